@@ -32,7 +32,7 @@ The store's seeded crash test found two ways to lose a pinned chunk. Both were i
 Then 30,000 seeds passed. The sweep found these:
 
 - A write that landed just after its slot had moved away stayed until the next restart.
-- A takedown left bytes in a torn write, in a segment that was being sealed, and in a role's log. The last is now a stated limit.
+- A takedown left bytes in a torn write, in a segment that was being sealed, and in a role's log. The last [now forces a checkpoint](takedown-left-bytes.md).
 - Three publishers made views so fast that one member was always behind, and housekeeping waited for it for 30 s.
 
 ## Getting space back
@@ -54,6 +54,8 @@ The index went from 47.5 to 53.3 resident bytes a chunk at a million chunks. It 
 
 ## Takedowns that no view lists
 
+This was the design under rules 2. [Views now keep every takedown](chunks-withheld-after-takedowns.md).
+
 A holder that had missed more than 1,024 takedowns served those chunks until it had levelled, and a cache kept what it got then.
 
 | Option | |
@@ -69,13 +71,8 @@ A holder whose record failed refuses from memory, and tries again. And views may
 The sweep then found the price, in 2 of 600 seeds: two holders lose power in the middle of takedowns, and the third never returns. Neither can tell that from an old disk,
 so they refuse reads until the third is declared lost, as they do for roles. Serving once any two had compared would keep those reads, and let one old disk undo a takedown.
 
-The sweep is weak against a holder that journals its count before it has compared its slots. That was the planted bug `holder-forgets-missed-takedowns`.
-Seeds 0 to 999 miss it, though one seed in 50 restarts holders just after they return, and so it is no longer planted. Tried again, it was first caught at seed 1612,
-as a read after a takedown. To plant it, make `Deletion::flush` raise `recorded` whatever `is_recorded` says.
-
 ## Known limits
 
-- Once a fabric has had over 1,024 takedowns, a peer's cache is empty after each restart, since its files don't say which it has heeded.
 - Pins were not tried among 4,000 peers, where each view costs the most.
 
 ## The rules in detail
@@ -88,4 +85,3 @@ A segment with nothing left in it is removed at once. Others are copied forward:
 | Has had none | A sixteenth dead | 512 MiB/s |
 
 - So up to a sixteenth of a quiet peer's segments stays dead. Slots that move away are freed in the same way.
-- A peer that missed over 1,024 takedowns empties its cache, and serves chunks again once it has compared its slots with their other holders.

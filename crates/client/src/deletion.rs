@@ -28,8 +28,10 @@ impl Client {
     }
 
     /// The same for every chunk of a file, even one that other files share. Gives their number.
+    /// It is [`Failure::Gone`] if a list of the file's chunks can't be found, so that some may be left.
     pub async fn take_down_file(&self, name: Hash) -> Result<u64, Failure> {
-        file::take_down(name, |operation| self.persist(operation)).await
+        let is_done = |part: &Hash| self.view().is_some_and(|view| view.keeps_takedown(part));
+        file::take_down(name, |operation| self.persist(operation), is_done).await
     }
 
     /// Asks every peer that is up what its chunks take. `None` until the client has a view.

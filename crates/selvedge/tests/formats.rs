@@ -218,6 +218,12 @@ fn a_fabric_with_drops_and_forgotten_takedowns_opens_whole() {
         let output = fabric.command(&read(&chunk)).output().unwrap();
         assert!(String::from_utf8_lossy(&output.stderr).contains("taken down"), "{output:?}");
     }
+    eventually("a view that lists the forgotten takedowns again", || {
+        let views = fs::read_dir(fabric.home.path().join("d")).unwrap().map(Result::unwrap);
+        let views = views.filter(|file| file.file_name().to_string_lossy().starts_with("views-"));
+        let bytes: Vec<u8> = views.flat_map(|file| fs::read(file.path())).flatten().collect();
+        chunks("early").all(|chunk| bytes.windows(32).any(|it| it == Hash::of(chunk.as_bytes()).0))
+    });
     eventually("the erasure of what d had missed", || {
         let files = fs::read_dir(fabric.home.path().join("d")).unwrap().map(Result::unwrap);
         // A file that compaction has just removed may have a successor that was not listed.

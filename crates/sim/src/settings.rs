@@ -39,7 +39,7 @@ pub struct Settings {
     pub publishers: bool,
     /// How many of the latest takedowns a view lists under rules 2, whatever the tuning.
     pub listed_takedowns: Option<u32>,
-    /// The fabric is founded under rules 2, and upgraded once it has had so many views.
+    /// The fabric is founded under rules 2, and upgraded after so many views, or 20 calm seconds.
     pub old_rules_until: Option<u32>,
     /// Whether a test role migrates to a second version, which peers get when they restart.
     pub upgrade: bool,

@@ -139,6 +139,9 @@ impl Deletion {
     pub fn flush(&mut self, cx: &mut Cx, store: &mut LocalStore) {
         let (me, is_full) = (store.me(), store.is_short_of_space());
         let LocalStore { view, chunks, slots, replicas, .. } = store;
+        if me.is_some() {
+            replicas.heed_takedowns(cx, view);
+        }
         if me.is_some() && chunks.is_idle() && chunks.failure().is_none() {
             if !self.unrecorded.is_empty() && cx.now >= self.retry_at {
                 self.retry_at = cx.now + RETRY;

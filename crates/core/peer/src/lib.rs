@@ -85,6 +85,7 @@ pub fn planted() -> Vec<&'static str> {
         "cache-ignores-takedown",
         "holder-serves-missed-takedowns",
         "holder-forgets-missed-takedowns",
+        "takedown-skips-role-logs",
         "old-view-serves-takedowns",
         "absent-on-old-proof",
         "cache-says-absent",

@@ -21,6 +21,7 @@ pub use api::key::Key;
 pub use api::map::{Entries, Map};
 pub use api::resource::{Admission, FenceRecord, Resource};
 pub use api::role::Role;
+pub use engine::bodies;
 pub use engine::lifecycle::{Control, Lifecycle, is_idle};
 pub use engine::outbox::outbox;
 pub use engine::port::{

@@ -296,7 +296,7 @@ impl Router {
             );
         }
         let result_bytes = answer.response.result_bytes();
-        self.step(cx, id, |task, run| task.hear(run, peer, sender.peer.is_some(), answer, body));
+        self.step(cx, id, |task, run| task.hear(run, peer, sender, answer, body));
         if result_bytes > SMALL_RESULT_BYTES {
             self.count_result(cx, id, result_bytes);
         }

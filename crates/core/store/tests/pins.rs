@@ -206,6 +206,23 @@ fn a_takedown_erases_the_bytes_even_of_a_chunk_that_was_freed_before() {
 }
 
 #[test]
+fn a_takedown_erases_a_failed_write_that_an_index_does_not_mention() {
+    let mut rig = Rig::new(1, Tuning::default());
+    (2..200).for_each(|number| store(&mut rig, number, 0));
+    rig.reopen();
+    rig.wait(MINUTE);
+    // As the first release left a segment whose last write had failed.
+    let (name, body) = chunk(1);
+    let (file, bytes) = rig.bench.disk.files().find(|it| it.0.ends_with("1.seg")).unwrap();
+    let (file, bytes) = (file.clone(), [bytes, &[0; 65], &body].concat());
+    rig.bench.disk.insert(&file, &[bytes.into()]);
+    assert!(rig.bench.disk.files().any(|it| it.0.ends_with("1.idx")) && !rig.reopen());
+    rig.store.want(&mut rig.bench.cx(), vec![(name, Pins::TakenDown)], 0).unwrap();
+    rig.wait(MINUTE);
+    assert!(!is_on_disk(&rig, 1) && (2..200).all(|number| rig.reads_back(number)));
+}
+
+#[test]
 fn a_quiet_store_gets_back_a_fifth_of_a_disk_that_is_full() {
     const SEGMENT: u64 = 64 << 10;
     let mut rig = Rig::new(1, Tuning { segment_bytes: SEGMENT as u32, ..Tuning::default() });

@@ -135,6 +135,8 @@ pub enum Operation {
     Order(Order),
     /// Asks one peer, up or down, what it knows.
     Inspect { peer: PeerId, topic: Topic },
+    /// Asks the cache of every peer that is up for a chunk. `Absent` means only that none has it.
+    SearchCaches(Hash),
 }
 
 impl Operation {

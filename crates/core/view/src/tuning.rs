@@ -35,7 +35,7 @@ pub struct Tuning {
     pub move_timeout: Duration,
     /// How many of the latest takedowns a view lists under rules 2.
     pub listed_takedowns: u64,
-    /// The rules are not raised before this version. A simulation acts out an upgrade with it.
+    /// The rules rise only from this version on, or after 20 s. A simulation acts out an upgrade with it.
     pub old_rules_until: u64,
 }
 

@@ -55,7 +55,10 @@ pub async fn take_down(gateway: &Gateway, granted: Granted, hash: Hash, is_file:
     granted.require(Access::Admin)?;
     let execute = |operation| gateway.peer.execute(operation);
     let chunks = match is_file {
-        true => file::take_down(hash, execute).await?,
+        true => {
+            let view = gateway.view().await?;
+            file::take_down(hash, execute, |part| view.keeps_takedown(part)).await?
+        }
         false => execute(Operation::Order(Order::TakeDown(hash))).await.map(|_| 1)?,
     };
     Ok(reply::json(&json!({ "chunks": chunks })))

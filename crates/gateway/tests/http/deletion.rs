@@ -50,6 +50,20 @@ async fn a_chunk_goes_with_its_last_pin_and_a_file_with_its_takedown() {
 }
 
 #[tokio::test]
+async fn a_takedown_says_when_it_cannot_find_a_files_parts() {
+    let fabric = Fabric::start().await;
+    let file = fabric.ask("POST /v1/files", "part").await.json()["hash"].take();
+    let (file, absent) = (file.as_str().unwrap(), &*"7".repeat(64));
+    assert_eq!(fabric.ask(&format!("PUT /v1/takedowns/chunks/{file}"), "").await.status, 200);
+    for name in [file, absent, absent] {
+        let answer = fabric.ask(&format!("PUT /v1/takedowns/files/{name}"), "").await;
+        assert_eq!(answer.status, 410);
+        assert!(answer.json()["cause"].as_str().unwrap().contains("that it names are left"));
+        assert_eq!(fabric.ask(&format!("GET /v1/files/{name}"), "").await.status, 410);
+    }
+}
+
+#[tokio::test]
 async fn a_wrong_pin_is_refused_with_its_cause() {
     let fabric = Fabric::start().await;
     for (request, cause) in [

@@ -63,8 +63,7 @@ impl Ledger {
                 let fault = |node: NodeId, is_holder: bool| {
                     let (peer, disk) = (world.node(node).peer()?, &world.node(node).disk);
                     if self.taken_down.contains(&chunk) {
-                        // Erasing takes a copy of the rest of the segment.
-                        let can_write = !disk.dead && !disk.full && !disk.is_tight();
+                        let can_write = !disk.dead && !disk.full;
                         let is_left =
                             peer.holds(&hash) || can_write && disk.files.has_anywhere(&body);
                         is_left.then(|| "has its bytes, though it is taken down".into())

@@ -41,6 +41,8 @@ pub fn draw(seed: u64) -> Scenario {
     let takedown_rng = &mut Rng::new(seed.rotate_left(24) ^ 0x7461_6b65);
     if takedown_rng.one_in(50) {
         return super::takedowns::draw(takedown_rng, seed);
+    } else if takedown_rng.one_in(20) {
+        return super::takedowns::long_absences(takedown_rng, seed);
     }
     let fabric = fabric(rng);
     let mut settings = settings(rng, seed);

@@ -40,6 +40,12 @@ impl Librarian {
         flow.put_pinned(pin, body(chunk)).await
     }
 
+    /// Reads one of the pool's chunks, and keeps it in the call's record for a while.
+    pub async fn browse(flow: Flow<'_, Self>, chunk: u64) -> Result {
+        flow.get(Hash::of(&body(chunk))).await?;
+        flow.sleep(Duration::from_millis(300)).await
+    }
+
     /// Drops a pin, and waits for that.
     pub async fn retire(flow: Flow<'_, Self>, pin: PinId) -> Result {
         flow.drop_pin(pin).await
@@ -133,7 +139,11 @@ impl Publishers {
                 }
             }
             if user.random(6) == 0 {
-                self.take_down(user, user.random(DOOMED)).await;
+                let chunk = user.random(DOOMED);
+                if user.random(2) == 0 {
+                    let _may_fail = user.call(Librarian::at(0).browse(chunk)).await;
+                }
+                self.take_down(user, chunk).await;
             }
             user.sleep(Duration::from_millis(user.random(600))).await;
         }
@@ -204,8 +214,7 @@ impl Publishers {
         is_roles: bool,
     ) -> Result<Hash, CallError> {
         self.ledger().written.insert((chunk, pin));
-        // What a role stores is in its log too, which no takedown erases.
-        match is_roles && chunk >= DOOMED && user.random(2) == 0 {
+        match is_roles && user.random(2) == 0 {
             true => user.call(Librarian::at(0).shelve(pin, chunk)).await,
             false => user.put_pinned(pin, body(chunk)).await,
         }
@@ -223,8 +232,7 @@ impl Publishers {
         };
         if is_dropped {
             self.ledger().dropped.insert(pin);
-            // A role's drop may have yet to reach this client and the holders.
-            if self.store(user, pin, user.random(SHARED), false).await.is_ok() && !is_roles {
+            if self.store(user, pin, user.random(SHARED), false).await.is_ok() {
                 return Err(format!("a write under pin {pin} was acknowledged after its drop"));
             }
         }

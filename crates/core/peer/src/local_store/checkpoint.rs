@@ -61,7 +61,9 @@ impl Checkpoint {
         let least = replicas.tuning.checkpoint_bytes.min(budget.base());
         let usual = least.max(3 * replicas.state_bytes).max(2 * budget.checkpoint);
         let bytes = replicas.journal.bytes();
-        (bytes > usual.max(LEAST_BYTES) || bytes > LEAST_BYTES && budget.wants_checkpoint(bytes))
+        let is_large =
+            bytes > usual.max(LEAST_BYTES) || bytes > LEAST_BYTES && budget.wants_checkpoint(bytes);
+        (is_large || replicas.carried.wants_checkpoint)
             && budget.fits_checkpoint()
             && self.progress(replicas).is_none()
     }
@@ -141,6 +143,7 @@ fn estimate(replicas: &Replicas) -> u64 {
 /// Starts the new file with everything but the roles, and returns those.
 fn write_slots(replicas: &mut Replicas) -> Vec<RoleId> {
     replicas.journal.begin_checkpoint();
+    replicas.forget_carried();
     let (mut caught_up_in, mut fences, mut roles) = (Vec::new(), Vec::new(), Vec::new());
     for (&slot, contents) in &replicas.slots {
         if contents.caught_up_in > ViewVersion(0) {

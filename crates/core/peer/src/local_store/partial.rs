@@ -51,6 +51,12 @@ impl Page {
         Page { from, pos: log.last(), changes, pairs, is_last }
     }
 
+    /// The keys that it gives values, with those.
+    pub fn entries(&self) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        let changed = self.changes.iter().filter_map(|(key, value)| Some((key, value.as_ref()?)));
+        changed.chain(self.pairs.iter().map(|(key, value)| (key, value)))
+    }
+
     /// Where a copy is after this page, unless it is whole.
     pub fn cursor(&self) -> Option<Cursor> {
         let (key, _) = self.pairs.last().filter(|_| !self.is_last)?;

@@ -46,7 +46,7 @@ impl Record {
         self.borrowed_writes().map(|(key, _)| key)
     }
 
-    fn borrowed_writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    pub(crate) fn borrowed_writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         let mut rest = &self.writes[..];
         core::iter::from_fn(move || {
             let (write, after) = postcard::take_from_bytes(rest).ok()?;

@@ -36,7 +36,9 @@ impl Recovery {
         self.closed = None;
         let segments = core::mem::take(&mut self.segments);
         let earlier_pages = self.snapshot.take();
-        match Entry::decode(record)? {
+        let entry = Entry::decode(record)?;
+        replicas.carried.note(&entry);
+        match entry {
             Entry::Seal { role, generation } => {
                 let replica = replicas.replica(&role);
                 replica.seal = replica.seal.max(generation);

@@ -2,6 +2,7 @@
 //!
 //! A change shows in memory at once. Whoever acknowledges it first waits for its [`Lsn`].
 
+use super::carried::Carried;
 use super::digest::Sum;
 use super::entry::{Entry, Heeded};
 use super::log::{Log, page_of};
@@ -59,6 +60,7 @@ pub struct Replicas {
     /// What was durable of the open segment when a slot's catching up was last recorded.
     pub(super) caught_up_chunks: Extent,
     pub(super) takedowns: Heeded,
+    pub(super) carried: Carried,
     /// The size of every role's state together.
     pub(super) state_bytes: u64,
     /// The same for their recent records.
@@ -86,6 +88,7 @@ impl Replicas {
             wiped: ViewVersion(0),
             caught_up_chunks: Extent::default(),
             takedowns: Heeded::default(),
+            carried: Carried::default(),
             state_bytes: 0,
             tail_bytes: 0,
             taken_out: VecDeque::new(),
@@ -179,6 +182,7 @@ impl Replicas {
     }
 
     pub(super) fn write(&mut self, entry: &Entry) -> Lsn {
+        self.carried.note(entry);
         self.journal.append(entry.encode())
     }
 

@@ -3,7 +3,11 @@
 //! Each is an order, and ends only when the caller's own view has it, so that the caller's later
 //! requests heed it. The holders of a chunk must then record its takedown too. Under rules 2, views may
 //! have forgotten it by then, so it is ordered once more: a cache may have been filled in between.
+//!
+//! A drop ends only once no slot has two holders that are up and have yet to hear of it, or those could
+//! acknowledge another caller's write under the pin.
 
+use super::canvass::Canvass;
 use super::{Run, order};
 use alloc::format;
 use selvedge_types::operation::{Done, Failure, Order, Outcome};
@@ -17,9 +21,27 @@ pub(crate) struct Deletion {
     pub decided: Option<ViewVersion>,
     /// Whether a quorum of holders has the takedown on disk.
     pub is_recorded: bool,
+    /// The peers that have the drop.
+    canvass: Canvass,
 }
 
 impl Deletion {
+    pub fn new(order: Order) -> Deletion {
+        Deletion { order, decided: None, is_recorded: false, canvass: Canvass::default() }
+    }
+
+    /// Whether it is a drop that only waits for peers to hear of it.
+    pub fn is_spreading(&self) -> bool {
+        self.decided.is_some() && matches!(self.order, Order::DropPin { .. })
+    }
+
+    /// `peer` has answered, and had this view by then.
+    pub fn on_view_shown(&mut self, peer: PeerId, version: ViewVersion) {
+        if self.decided.is_some_and(|decided| version >= decided) {
+            self.canvass.note(peer);
+        }
+    }
+
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let Some(decided) = self.decided else { return self.give(run) };
         if run.view.version() < decided {
@@ -41,6 +63,11 @@ impl Deletion {
                 forget_members(*hash, run);
                 order::drive(&self.order, run)
             }
+            Order::DropPin { .. } if !self.canvass.binds_every_slot(run) => {
+                // No cache has this chunk, so each only says when it has the view.
+                self.canvass.ask(run, decided, Hash::default());
+                None
+            }
             _ => Some(Ok(Done::Ordered)),
         }
     }
@@ -59,6 +86,7 @@ impl Deletion {
         *run.ordered = version.max(*run.ordered);
         if self.decided.is_none() {
             self.decided = Some(version);
+            self.canvass.note(peer);
             run.contacts.forget(peer);
             if let Order::TakeDown(hash) = self.order {
                 forget_members(hash, run);

@@ -5,6 +5,7 @@
 //! a new view and when its timer fires, and it is harmless to run it more often.
 
 mod call;
+mod canvass;
 mod cause;
 mod contacts;
 mod deletion;
@@ -22,6 +23,7 @@ use crate::flows::Reservations;
 use alloc::format;
 use cause::Obstacle;
 use contacts::Heard;
+use selvedge_types::net::Sender;
 use selvedge_types::operation::{
     Done, Failure, Invocation, Operation, Order, Outcome, RoleError, Topic,
 };
@@ -41,6 +43,7 @@ pub(crate) enum Task {
     Order(Order),
     Deletion(deletion::Deletion),
     Inspect(PeerId, Topic),
+    Search(canvass::Search),
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +69,7 @@ pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
         Operation::Get(_)
         | Operation::GetHeld(_)
         | Operation::Fill(_)
+        | Operation::SearchCaches(_)
         | Operation::Order(_)
         | Operation::Inspect { .. } => return Ok(0),
         Operation::Put { bytes, .. } | Operation::PutPinned { bytes, .. } => {
@@ -108,7 +112,10 @@ impl Task {
             }
             Operation::Query(invocation) => Task::query(invocation),
             Operation::Order(order) if order.is_deletion() => {
-                Task::Deletion(deletion::Deletion { order, decided: None, is_recorded: false })
+                Task::Deletion(deletion::Deletion::new(order))
+            }
+            Operation::SearchCaches(hash) => {
+                Task::Search(canvass::Search { hash, canvass: canvass::Canvass::default() })
             }
             Operation::Order(order) => Task::Order(order),
             Operation::Inspect { peer, topic } => Task::Inspect(peer, topic),
@@ -187,6 +194,7 @@ impl Task {
             Task::Query(query) => query.drive(run),
             Task::Order(order) => order::drive(order, run),
             Task::Deletion(deletion) => deletion.drive(run),
+            Task::Search(search) => search.drive(run),
             Task::Inspect(peer, topic) => {
                 let version = run.view.version();
                 if !run.is_awaited(*peer) && run.may_ask(*peer, version) {
@@ -197,18 +205,22 @@ impl Task {
         }
     }
 
-    /// Takes an answer from `peer`, which is `listed` if it spoke as that member.
+    /// Takes an answer from `peer`.
     pub fn hear(
         &mut self,
         run: &mut Run,
         peer: PeerId,
-        listed: bool,
+        sender: Sender,
         answer: Answer,
         body: Bytes,
     ) -> Option<Outcome> {
-        let Answer { op, epoch, response } = answer;
+        let (Answer { op, epoch, response }, listed) = (answer, sender.peer.is_some());
         let acked = |sealed| Heard::Acked { epoch, sealed };
         match (&mut *self, response) {
+            (Task::Search(search), response) => return search.hear(run, peer, response, body),
+            (Task::Deletion(deletion), _) if deletion.is_spreading() => {
+                deletion.on_view_shown(peer, sender.view);
+            }
             (
                 Task::Get(get),
                 response @ (Response::Chunk | Response::Hot { .. } | Response::Cached { .. }),

@@ -4,6 +4,7 @@ mod bodies;
 mod caller;
 mod chunks;
 mod client;
+mod deletion;
 mod gathering;
 mod homes;
 mod overload;

@@ -176,6 +176,16 @@ pub(super) fn index_file(segment: u32, listed: &[Listed], has_unlisted_bytes: bo
     ]
 }
 
+/// The largest segment that has nothing after these names. The first release's indexes do not say
+/// whether a failed write follows them.
+pub(super) fn most_explained_by(listed: &[Listed]) -> u64 {
+    let end_of = |body: BodyRange| u64::from(body.offset) + u64::from(body.len);
+    let bodies = listed.iter().filter_map(|it| it.body.map(end_of)).max().unwrap_or(0);
+    let later = listed.iter().rev().take_while(|it| it.body.is_none());
+    // An empty batch may end it.
+    bodies + later.map(|it| OVERHEAD + cost_of_pins(&it.pins)).sum::<u64>() + HEADER as u64 + 8
+}
+
 /// The names in an index file's list.
 pub(super) fn decode_index(list: &[u8]) -> Option<Vec<Listed>> {
     decode(list, Some)

@@ -189,7 +189,8 @@ impl Recovery {
                     Some(listed) => scan.proven = listed,
                     None => return self.without_index(cx, jobs, scan),
                 }
-                scan.has_unlisted_bytes = header.is_some_and(|header| header.words[0] != 0);
+                scan.has_unlisted_bytes = header.is_some_and(|header| header.words[0] != 0)
+                    || scan.data_size > Some(format::most_explained_by(&scan.proven));
                 Finalising::Done
             }
             Ok(DiskReply::Data(bytes)) => match self.parse(cx, &mut scan, &bytes) {

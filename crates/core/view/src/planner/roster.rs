@@ -5,13 +5,14 @@ use super::clocks::{Clocks, Trouble};
 use crate::{Edit, Member, RULES, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use core::cell::LazyCell;
-use selvedge_types::{Backoff, Cx, PeerId, Time, ViewVersion};
+use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
 
 /// The longest probation is this many doublings of the shortest.
 const MAX_FLAPS: u8 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Roster {
+    planning_since: Option<Time>,
     seen: ViewVersion,
     /// The members that are down, unsettled or leaving, and since when they have been as they are.
     watched: BTreeMap<PeerId, Clock>,
@@ -64,7 +65,7 @@ impl Roster {
         self.watched.get(&peer).filter(|_| !view.is_up(peer)).map(|clock| clock.started)
     }
 
-    pub fn plan(&self, cx: &mut Cx, round: &mut Round) {
+    pub fn plan(&mut self, cx: &mut Cx, round: &mut Round) {
         let (view, grace) = (round.view, round.view.grace());
         let mut down_in = BTreeMap::new();
         let watched = || self.watched.iter().filter_map(|(&p, c)| Some((p, view.member(p)?, *c)));
@@ -127,7 +128,9 @@ impl Roster {
             cx.mark("planner-forgets-takedowns");
             round.edits.push(Edit::ForgetTakedowns(unlisted));
         }
-        let may_raise = view.version().0 >= round.tuning.old_rules_until;
+        let planning_since = *self.planning_since.get_or_insert(cx.now);
+        let may_raise = view.version().0 >= round.tuning.old_rules_until
+            || round.reached(planning_since + Duration::from_secs(20));
         if may_raise && view.rules() < RULES && view.check(&Edit::Rules(RULES)).is_ok() {
             round.edits.push(Edit::Rules(RULES));
         }

@@ -228,6 +228,12 @@ impl Run<'_, '_> {
         self.ask_for(peer, epoch, kind, Portion::Whole, body, Time(0));
     }
 
+    /// Sends a request that changes nothing, and that the operation keeps track of by itself.
+    pub fn ask_aside(&mut self, peer: PeerId, request: impl FnOnce(OpId) -> Request) {
+        self.counters.requests += 1;
+        self.send(peer, self.cx.now, Lane::Data, &request(self.op(LAST_ATTEMPT)), Bytes::new());
+    }
+
     pub(super) fn op(&self, attempt: u8) -> OpId {
         OpId::request(self.id, attempt)
     }
