@@ -6,7 +6,7 @@
 
 **Fix.** A refill needs two holders. A sole holder refuses puts, takedowns and calls while the roster has another peer. Such slots all begin to move at once, outside the planner's window, since the incoming holder can acknowledge from then on.
 
-**Test.** `refill-to-a-single-holder.toml`, and `a_sole_holder_acknowledges_nothing_while_the_roster_has_another` in the model.
+**Test.** `refill-to-a-single-holder.toml`, `one-founder-and-three-joiners.toml`, and `a_sole_holder_acknowledges_nothing_while_the_roster_has_another` in the model.
 
 **Cost.** Writes pause when a second peer joins, and when the last but one leaves. A slot's roles pause until they are copied.
 

@@ -41,7 +41,9 @@ pub fn read(bytes: &[u8]) -> Option<(Bookmark, Remembered)> {
     if format != FORMAT || checksum != Hash::of(head).0 || Hash::of(contents) != digest.hash {
         return None;
     }
-    Some((bookmark, Remembered { ends, contents: postcard::from_bytes(contents).ok()? }))
+    let (mut contents, rest): (Contents, _) = postcard::take_from_bytes(contents).ok()?;
+    contents.unsure = postcard::from_bytes(rest).unwrap_or(None);
+    Some((bookmark, Remembered { ends, contents }))
 }
 
 /// Makes the record unreadable, so that it serves only one start.
@@ -76,6 +78,7 @@ impl BootRecord {
 }
 
 fn encode(contents: &Contents) -> (Digest, Vec<u8>) {
-    let bytes = postcard::to_allocvec(contents).expect("lists of numbers can be encoded");
+    let bytes = postcard::to_allocvec(&(contents, &contents.unsure))
+        .expect("lists of numbers can be encoded");
     (Digest { len: bytes.len() as u32, hash: Hash::of(&bytes) }, bytes)
 }

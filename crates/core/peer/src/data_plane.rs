@@ -393,7 +393,10 @@ impl DataPlane {
             Notice::Orphaned(slot, epoch) => {
                 self.upcalls.member_requests.push(MemberRequest::Renew { slot, epoch })
             }
-            Notice::Filled(slot) => anti_entropy.settle(cx, store, slot),
+            Notice::Filled(slot) => {
+                anti_entropy.settle(cx, store, slot);
+                store.on_filled(slot);
+            }
         }
     }
 

@@ -176,7 +176,10 @@ impl Health {
                 return self.gather.on_fabric(summary);
             }
             HealthMessage::Have(writes) => return self.receipts.on_have(from, writes),
-            HealthMessage::Check(writes) => return receipts::answer(cx, store, from, writes),
+            HealthMessage::Check(writes) => {
+                self.receipts.on_check(&writes);
+                return receipts::answer(cx, store, from, writes);
+            }
         }
         let now = self.clock.read(cx.now);
         if let Some(summary) = self.gather.fabric(now) {

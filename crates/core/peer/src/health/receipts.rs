@@ -60,6 +60,8 @@ pub struct Receipts {
     early: Vec<(PeerId, Pinned)>,
     chunks: Table<Pinned, Awaited>,
     complete: Vec<Pinned>,
+    /// The chunks whose receipts this peer was asked for since the last look.
+    asked: Vec<Pinned>,
     roles: Table<RoleId, Role>,
     /// Whether the peer has come back since the last look.
     has_returned: bool,
@@ -135,6 +137,15 @@ impl Receipts {
         }
     }
 
+    /// A fellow has long waited for these, so they are that old whatever this peer's clock shows.
+    pub fn on_check(&mut self, writes: &[Write]) {
+        let chunks = writes.iter().filter_map(|write| match write {
+            Write::Chunk(chunk) => Some(*chunk),
+            Write::Log(..) => None,
+        });
+        self.asked.extend(chunks.take(CHUNKS_PER_LOOK.saturating_sub(self.asked.len())));
+    }
+
     pub fn on_have(&mut self, from: PeerId, writes: Vec<Write>) {
         for write in writes {
             match write {
@@ -194,6 +205,11 @@ impl Receipts {
         }
         for (from, chunk) in core::mem::take(&mut self.early) {
             self.chunks.get_mut(&chunk).into_iter().for_each(|it| it.peers.retain(|p| *p != from));
+        }
+        for chunk in core::mem::take(&mut self.asked) {
+            if let Some(awaited) = self.chunks.get_mut(&chunk) {
+                awaited.looks = awaited.looks.max(ASK_AFTER - 1);
+            }
         }
         for (peer, writes) in receipts {
             store.send(cx, peer, Lane::Data, &HealthMessage::Have(writes));

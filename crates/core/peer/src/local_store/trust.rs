@@ -3,6 +3,7 @@
 
 use super::{LocalStore, Slots};
 use alloc::vec::Vec;
+use selvedge_chunks::Chunks;
 use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
 use selvedge_types::{Cx, Duration, SlotId, Time, TrustLevel};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,10 @@ impl Ends {
 pub struct Contents {
     trusted: Vec<SlotId>,
     earlier_segments: Vec<Extent>,
+    /// The trusted slots that may lack a body which the peer owes, or `None` if any may. The record
+    /// has it last, and may end without it.
+    #[serde(skip)]
+    pub unsure: Option<Vec<SlotId>>,
 }
 
 /// What a process recorded of its local store.
@@ -44,10 +49,12 @@ pub struct Remembered {
 #[derive(Default)]
 pub struct Trust {
     durable: Vec<SlotId>,
-    /// Counts the changes to `durable`.
+    /// Those of them that were not intact, in order.
+    unsure: Vec<SlotId>,
+    /// Counts the changes to both lists.
     revision: u32,
     /// A longer list, which holds once the journal is durable so far.
-    next: Option<(Lsn, Vec<SlotId>)>,
+    next: Option<(Lsn, Vec<SlotId>, Vec<SlotId>)>,
     may_have_grown: bool,
     survey_at: Time,
 }
@@ -58,6 +65,11 @@ impl Trust {
         self.may_have_grown = true;
     }
 
+    /// Nothing is wanted in the slot any more.
+    pub fn on_filled(&mut self, slot: SlotId) {
+        self.may_have_grown |= self.next.is_some() || self.unsure.binary_search(&slot).is_ok();
+    }
+
     /// A view may have taken slots away, and that must show before their data goes.
     pub(super) fn on_view(&mut self, slots: &Slots) {
         let is_trusted = |slot: &SlotId| {
@@ -65,23 +77,26 @@ impl Trust {
         };
         let before = self.durable.len();
         self.durable.retain(is_trusted);
-        self.next.iter_mut().for_each(|(_, next)| next.retain(is_trusted));
+        self.next.iter_mut().for_each(|(_, next, _)| next.retain(is_trusted));
         self.revision = self.revision.wrapping_add((self.durable.len() != before).into());
         self.may_have_grown |= self.durable.len() < slots.count();
     }
 
-    pub(super) fn flush(&mut self, cx: &Cx, slots: &Slots, journal: &Journal) {
+    pub(super) fn flush(&mut self, cx: &Cx, slots: &Slots, chunks: &Chunks, journal: &Journal) {
         if self.deadline() <= cx.now {
             let is_taken =
                 |trust_level| trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all");
             let trusted = slots.iter().filter(|(_, slot)| is_taken(slot.trust_level));
-            self.next = Some((journal.last(), trusted.map(|(id, _)| id).collect()));
+            let trusted: Vec<_> = trusted.map(|(id, _)| id).collect();
+            let unsure = trusted.iter().copied().filter(|&slot| !chunks.is_intact(slot)).collect();
+            self.next = Some((journal.last(), trusted, unsure));
             (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL);
         }
-        if let Some((_, next)) = self.next.take_if(|(lsn, _)| *lsn <= journal.durable())
-            && next != self.durable
+        if let Some((_, next, unsure)) = self.next.take_if(|(lsn, ..)| *lsn <= journal.durable())
+            && (next != self.durable || unsure != self.unsure)
         {
-            (self.durable, self.revision) = (next, self.revision.wrapping_add(1));
+            (self.durable, self.unsure) = (next, unsure);
+            self.revision = self.revision.wrapping_add(1);
         }
     }
 
@@ -97,18 +112,19 @@ impl LocalStore {
             roles: self.replicas.journal.end(),
             segments: segments.len() as u32,
             last_segment: segments.next_back().unwrap_or_default(),
-            revision: self.trust.revision,
+            revision: self.trust.revision << 1 | u32::from(self.chunks.store().has_lost_bodies()),
         }
     }
 
     pub fn contents(&self) -> Contents {
         let earlier_segments = self.chunks.store().ends().rev().skip(1).collect();
-        Contents { trusted: self.trust.durable.clone(), earlier_segments }
+        let unsure = (!self.chunks.store().has_lost_bodies()).then(|| self.trust.unsure.clone());
+        Contents { trusted: self.trust.durable.clone(), earlier_segments, unsure }
     }
 
     /// The slots that the last process trusted, in order, if the start found all that it had written.
     pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Option<Vec<SlotId>> {
-        let Remembered { ends, contents: Contents { trusted, earlier_segments } } = remembered;
+        let Remembered { ends, contents: Contents { trusted, earlier_segments, .. } } = remembered;
         let mut segments = earlier_segments.into_iter().chain([ends.last_segment]);
         let is_whole = self.replicas.journal.was_found_at(ends.roles)
             && segments.all(|end| self.chunks.store().was_found_to(end));

@@ -81,3 +81,21 @@ fn the_order_does_not_give_up_what_another_holder_loses_later() {
     }
     assert!(!loses_the_chunk(&[LoseBodies(C), Wait, Restart(C)], None));
 }
+
+#[test]
+fn a_crash_does_not_make_a_holder_unsure_of_what_it_never_had() {
+    let is_stuck = |faults: &[Step], has_old_records| {
+        let mut world = World::new(None);
+        world.has_old_records = has_old_records;
+        // Only `C` gets the write. `B` learns its name, but has yet to hear from `A` when `C` dies.
+        world.play(&[Put(Y, 2), Hold(Link(X, A)), Hold(Link(X, B)), Put(X, 1), FailReads(C)]);
+        world.play(&[Hold(Link(X, D)), Hold(Link(A, B)), Crash(B), Wait, Kill(C), Down(C)]);
+        assert!(world.wants_any(B));
+        world.play(faults);
+        world.play(&[Release(Link(A, B)), Replace(C)]).play(&[Wait; 16]).is_moving()
+    };
+    assert!(!is_stuck(&[Crash(B)], false));
+    assert!(!is_stuck(&[Crash(B), Crash(B)], false));
+    assert!(is_stuck(&[Crash(B)], true), "an older build's record vouches for no body");
+    assert!(is_stuck(&[LoseBodies(B), Crash(B)], false), "a loss outlasts a crash");
+}

@@ -88,6 +88,8 @@ pub struct World {
     /// For some deliveries, by number: for how many steps their channel stalls first.
     pub delays: Vec<(usize, usize)>,
     pub deliveries: usize,
+    /// Whether boot records end before they say which slots are intact.
+    pub has_old_records: bool,
     pub history: History,
     /// Effects that reached the outside, which never answers.
     pub outside: Vec<OutsideEffect>,
@@ -135,6 +137,7 @@ impl World {
             old_builds: old_builds.to_vec(),
             delays: Vec::new(),
             deliveries: 0,
+            has_old_records: false,
             history: History::default(),
             outside: Vec::new(),
         };
@@ -249,7 +252,9 @@ impl World {
             | Step::CrashBack(node) => {
                 let remembered = (step.trust_level() == TrustLevel::Trusted).then(|| {
                     let store = &self.data_plane(node).expect("only a running peer crashes").store;
-                    Remembered { ends: store.ends(), contents: store.contents() }
+                    let mut contents = store.contents();
+                    contents.unsure.take_if(|_| self.has_old_records);
+                    Remembered { ends: store.ends(), contents }
                 });
                 self.kill(node);
                 match step {
@@ -464,6 +469,10 @@ impl World {
 
     pub fn holds(&self, node: usize, chunk: u8) -> bool {
         self.data_plane(node).is_some_and(|data_plane| data_plane.store.holds(&Hash::of(&[chunk])))
+    }
+
+    pub fn wants_any(&self, node: usize) -> bool {
+        self.data_plane(node).is_some_and(|data_plane| !data_plane.store.chunks.is_filled(SLOT))
     }
 
     pub fn replicas(&self, node: usize) -> usize {

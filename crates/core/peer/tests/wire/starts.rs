@@ -54,6 +54,12 @@ fn a_start_goes_on_without_a_file_only_once_both_other_holders_have_all_of_it() 
     fabric.net.loses = Box::new(|_| false);
     fabric.wait(60);
     assert!(status(&fabric, unreadable).admitted);
+
+    fabric.unreadable_chunks = None;
+    fabric.submit(Operation::Order(Order::TakeDown(Hash::of(&CHUNK))));
+    fabric.wait(30);
+    let has_bytes = |file: &[u8]| file.windows(CHUNK.len()).any(|it| it == CHUNK);
+    assert!(!fabric.disks[unreadable].files().any(|(_, file)| has_bytes(file)));
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub(super) enum Finalising {
     Writing(Vec<Listed>),
     #[default]
     Done,
-    /// The segment could not be read at the start, so it is left exactly as it is.
+    /// The segment could not be read at the start, so it is left as it is until a takedown.
     Unreadable,
 }
 

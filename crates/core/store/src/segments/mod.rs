@@ -152,6 +152,8 @@ pub struct Segments<T> {
     rechecking: BTreeSet<Hash>,
     unreadable: Unreadable,
     rotten: u64,
+    /// Whether a body that the start did not count as held has turned out to be gone.
+    has_torn_body: bool,
     removed: u64,
     notices: VecDeque<SegmentNotice<T>>,
 }
@@ -180,6 +182,7 @@ impl<T> Segments<T> {
             rechecking: BTreeSet::new(),
             unreadable: Unreadable::default(),
             rotten: 0,
+            has_torn_body: false,
             removed: 0,
             notices: VecDeque::new(),
         }
@@ -260,6 +263,11 @@ impl<T> Segments<T> {
     /// orderly stop they are rot, which may have taken the last names with it.
     pub fn was_torn(&self) -> bool {
         !self.torn.is_empty()
+    }
+
+    /// Whether this process has found any body to be bad, unreadable or gone.
+    pub fn has_lost_bodies(&self) -> bool {
+        self.rotten > 0 || self.has_torn_body
     }
 
     /// How far the open segment is durable.
@@ -575,6 +583,8 @@ impl<T> Segments<T> {
         let vanished = core::mem::take(&mut recovery.vanished);
         self.holdings = recovery.finish(self.slots, core::mem::take(&mut self.holdings.dropped));
         self.found = self.ends().collect();
+        let mut segments = self.holdings.counts.segments.values();
+        self.has_torn_body = segments.any(|segment| segment.size == 0 && segment.names > 0);
         self.on_vanished(cx, &vanished);
         self.upkeep.salvage_by(cx.now);
         self.measure_segments();

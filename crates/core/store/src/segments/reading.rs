@@ -134,6 +134,7 @@ impl<T> Segments<T> {
             }
             _ if !held => {
                 cx.mark("segment-torn-body");
+                self.has_torn_body = true;
                 // Its name may have no other record than this one, which can't be relied on.
                 let listing = Place { body: None, ..place };
                 if self.holdings.relies_on(&name, listing) {

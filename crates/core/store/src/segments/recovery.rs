@@ -244,7 +244,8 @@ impl Recovery {
     }
 
     fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, finalising: Finalising) {
-        let has_unlisted_bytes = scan.has_unlisted_bytes || scan.gap;
+        let is_unread = matches!(finalising, Finalising::Unreadable);
+        let has_unlisted_bytes = scan.has_unlisted_bytes || scan.gap || is_unread;
         let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
         for Listed { name, body, pins } in proven {

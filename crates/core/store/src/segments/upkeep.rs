@@ -182,7 +182,8 @@ impl<T> Segments<T> {
                 self.writer.roll();
             }
             if salvaged.contains(&number)
-                || matches!(segment.finalising, Finalising::Writing(_) | Finalising::Unreadable)
+                || matches!(segment.finalising, Finalising::Writing(_))
+                || matches!(segment.finalising, Finalising::Unreadable) && !segment.is_condemned
             {
                 return true;
             }
