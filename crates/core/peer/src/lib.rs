@@ -79,8 +79,6 @@ pub fn planted() -> Vec<&'static str> {
         "record-ignores-files",
         "record-trusts-all",
         "level-from-any-one",
-        "level-believes-one-record",
-        "refill-is-trusted",
         "move-ready-before-copy",
         "any-survivor-excuses",
         "put-ignores-fence",

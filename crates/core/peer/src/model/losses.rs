@@ -1,6 +1,6 @@
 //! `declare-lost` gives up what the named peer had at that time, and nothing else.
 
-use super::Channel::Link;
+use super::Channel::{Disk, Link};
 use super::Step::{self, *};
 use super::world::World;
 use super::{A, B, C, D, X, Y};
@@ -98,4 +98,16 @@ fn a_crash_does_not_make_a_holder_unsure_of_what_it_never_had() {
     assert!(!is_stuck(&[Crash(B), Crash(B)], false));
     assert!(is_stuck(&[Crash(B)], true), "an older build's record vouches for no body");
     assert!(is_stuck(&[LoseBodies(B), Crash(B)], false), "a loss outlasts a crash");
+}
+
+#[test]
+fn one_doubted_record_of_catching_up_excuses_nobody() {
+    let is_right = |bug| {
+        // `A` records that it has caught up without `C`, before `B` has the chunk's name on disk.
+        let mut world = World::new(bug);
+        world.play(&[Hold(Disk(B)), Put(X, 1), Cut(C), Down(C), Wait, Wait, Kill(A), Kill(B)]);
+        world.play(&[LoseBodies(A), Release(Disk(B)), Restart(A), Restart(B), Get(Y, 1), Wait]);
+        world.history.succeeded(0) && world.history.check().is_ok()
+    };
+    assert!(is_right(None) && !is_right(Some("level-believes-one-record")));
 }

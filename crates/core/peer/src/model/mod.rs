@@ -77,7 +77,7 @@ enum Step {
     /// The peer's reads fail, and a view says so.
     FailReads(usize),
     Mend(usize),
-    /// The running peer loses every chunk's body, and notices.
+    /// The peer loses every segment, and notices if it runs.
     LoseBodies(usize),
     /// The peer has been down past the grace time.
     Out(usize),

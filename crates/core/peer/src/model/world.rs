@@ -291,10 +291,10 @@ impl World {
                 self.decide(Edit::Disk { peer, incarnation, disk });
             }
             Step::LoseBodies(node) => self.run(node, |it, cx| {
-                let Machine::Peer(data_plane, _) = &mut it.machine else { return };
                 let names = it.disk.files().map(|(name, _)| name.clone());
                 let gone: Vec<_> = names.filter(|name| name.starts_with("chunks-")).collect();
                 gone.iter().for_each(|name| it.disk.remove(name));
+                let Machine::Peer(data_plane, _) = &mut it.machine else { return };
                 let news = DiskDone::vanished(gone).filter(|done| done.tag.area == Area::Chunks);
                 news.for_each(|done| data_plane.store.on_chunks_disk(cx, done));
             }),
