@@ -148,7 +148,8 @@ impl Admission {
     /// Notes that the peer is running.
     pub fn on_step(&mut self, now: Time) {
         let silence = now - core::mem::replace(&mut self.last_step, now);
-        if silence >= SILENCE {
+        // A peer that was far behind already is starved, and its every turn may take this long.
+        if silence >= SILENCE && self.last_wait <= self.tuning.longest_wait {
             self.share = ALL;
             self.excused_until = now + (2 * silence).min(LONGEST_EXCUSE);
         }
@@ -275,6 +276,16 @@ mod tests {
             plant.run(4000, 50);
             assert_eq!(plant.admission.shed_below(), 0);
         }
+    }
+
+    #[test]
+    fn a_peer_whose_every_turn_is_as_long_as_a_pause_sheds() {
+        let mut admission = Admission::new(Time(0), AdmissionTuning::default());
+        for turn in 1..8 {
+            admission.on_step(Time(0) + SILENCE * turn);
+            admission.on_frame(Time(0) + SILENCE * turn, SILENCE / 2 * turn);
+        }
+        assert!(admission.shed_below() > 0);
     }
 
     #[test]

@@ -423,11 +423,18 @@ impl DataPlane {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Cx) {
+    /// `is_strained` says whether lateness is put down to overload.
+    pub fn tick(&mut self, cx: &mut Cx, is_strained: bool) {
         self.store.tick(cx);
         self.pulls.tick(cx, &self.store);
         self.exports.tick(cx, &mut self.store);
-        self.anti_entropy.tick(cx, &mut self.store, &mut self.pulls, &mut self.upcalls);
+        self.anti_entropy.tick(
+            cx,
+            &mut self.store,
+            &mut self.pulls,
+            &mut self.upcalls,
+            is_strained,
+        );
         let (owners, mut ocx) = self.owners();
         owners.tick(cx, &mut ocx);
     }

@@ -184,12 +184,15 @@ impl Paths {
 
     /// `peer` is late with an answer that can't wait for a link to be given up.
     pub fn on_unanswered(&mut self, cx: &Cx, peer: PeerId) {
-        // If a dial is under way, its failure begins the search.
-        if let Some(view) = &self.view
-            && (!self.detours.is_thrifty(cx, view) || self.links.is_open(cx.now, peer))
-        {
+        // Under overload all answers are late, and only a link's failure begins a search.
+        if let Some(view) = self.view.as_ref().filter(|_| !self.is_strained(cx)) {
             self.detours.on_unanswered(cx, view, peer);
         }
+    }
+
+    /// Whether the fabric is large and some peer is overloaded, so that lateness is put down to that.
+    pub fn is_strained(&self, cx: &Cx) -> bool {
+        self.view.as_ref().is_some_and(|view| self.detours.is_thrifty(cx, view))
     }
 
     /// Opens the trunks to all sites, one after another, and pings them once in every `period`.

@@ -27,6 +27,10 @@ const RECOVERY_SLOWDOWN: u32 = 10;
 /// of slots, and the questions of many steps in one message would hold up the requests behind it.
 const FULL_INTERVAL_ROSTER: u32 = 32;
 
+/// When a late fellow is probed in an overloaded fabric. It has some hundred fellows, each of which
+/// probes it for being late, and each probe makes it later.
+const STRAINED_PROBES: Backoff = Backoff::new(Duration::from_secs(5), 2);
+
 /// The time between one fellow's turn and the next.
 pub(super) fn interval(store: &LocalStore) -> Duration {
     let members = (store.view.roster_len() as u32).min(FULL_INTERVAL_ROSTER);
@@ -172,12 +176,15 @@ impl AntiEntropy {
         store: &mut LocalStore,
         pulls: &mut Pulls,
         upcalls: &mut Upcalls,
+        is_strained: bool,
     ) {
         if cx.now >= self.retry_at {
+            let probes =
+                if is_strained { STRAINED_PROBES } else { Backoff::new(store.tuning.resend, 3) };
             let due = self.rounds.iter().filter(|(_, round)| round.retry_at <= cx.now);
             for slot in due.map(|(&slot, _)| slot).collect::<Vec<_>>() {
                 upcalls.unanswered.extend(self.blockers(store, slot));
-                self.retry(cx, store, pulls, slot);
+                self.retry(cx, store, pulls, slot, probes);
             }
             let next = self.rounds.values().map(|round| round.retry_at).min();
             self.retry_at =
@@ -203,7 +210,14 @@ impl AntiEntropy {
         }
     }
 
-    fn retry(&mut self, cx: &mut Cx, store: &mut LocalStore, pulls: &mut Pulls, slot: SlotId) {
+    fn retry(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        pulls: &mut Pulls,
+        slot: SlotId,
+        probes: Backoff,
+    ) {
         let (Some(_), Some(round)) = (store.slots.get(slot), self.rounds.get_mut(&slot)) else {
             self.rounds.remove(&slot);
             return;
@@ -219,7 +233,7 @@ impl AntiEntropy {
         let stuck =
             round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));
         for (peer, progress) in &mut round.sources {
-            self.flow.probe(cx.now, *peer, store.tuning.resend);
+            self.flow.probe(cx.now, *peer, probes);
             match progress {
                 Progress::Taking { logs, .. } => {
                     logs.iter().for_each(|(role, last)| pulls.queue(role, *peer, *last));

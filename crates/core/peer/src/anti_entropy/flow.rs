@@ -7,7 +7,7 @@
 use crate::replication::{Flight, Window};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
-use selvedge_types::{Duration, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Backoff, Duration, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::View;
 
 /// About what a question about a slot with chunks takes, which is more than a report without lists.
@@ -35,8 +35,8 @@ struct FellowQueue {
     /// When the fellow last answered, or was sent a batch after a rest, or was probed.
     active_at: Time,
     wants_probe: bool,
-    /// Whether it has been probed since it last answered.
-    is_silent: bool,
+    /// How often it has been probed since it last answered.
+    probes: u32,
 }
 
 #[derive(Default)]
@@ -63,7 +63,7 @@ impl Flow {
             unanswered: VecDeque::new(),
             active_at: now,
             wants_probe: false,
-            is_silent: false,
+            probes: 0,
         });
         line.waiting.insert((!is_urgent, slot));
         self.stirred.insert(fellow);
@@ -76,16 +76,16 @@ impl Flow {
     }
 
     pub fn is_silent(&self, fellow: PeerId) -> bool {
-        self.lines.get(&fellow).is_some_and(|line| line.is_silent)
+        self.lines.get(&fellow).is_some_and(|line| line.probes > 0)
     }
 
-    /// Has an empty batch sent, if the fellow owes an answer and has been quiet for `timeout`.
-    pub fn probe(&mut self, now: Time, fellow: PeerId, timeout: Duration) {
+    /// Has an empty batch sent, if the fellow owes an answer and has been quiet for its next wait.
+    pub fn probe(&mut self, now: Time, fellow: PeerId, waits: Backoff) {
         if let Some(line) = self.lines.get_mut(&fellow)
             && !line.unanswered.is_empty()
-            && now - line.active_at >= timeout
+            && now - line.active_at >= waits.wait(line.probes)
         {
-            (line.active_at, line.wants_probe, line.is_silent) = (now, true, true);
+            (line.active_at, line.wants_probe, line.probes) = (now, true, line.probes + 1);
             self.stirred.insert(fellow);
         }
     }
@@ -96,7 +96,7 @@ impl Flow {
         let Some(line) = self.lines.get_mut(&fellow).filter(|_| number <= self.batches) else {
             return lost;
         };
-        (line.active_at, line.is_silent) = (now, false);
+        (line.active_at, line.probes) = (now, 0);
         while let Some(batch) = line.unanswered.pop_front_if(|batch| batch.number <= number) {
             if batch.number == number {
                 line.window.land(now, batch.flight, batch.flight.bytes);
@@ -168,6 +168,19 @@ mod tests {
 
     const FELLOW: PeerId = PeerId(1);
     const TIMEOUT: Duration = Duration::from_secs(1);
+    const WAITS: Backoff = Backoff::new(TIMEOUT, 2);
+
+    #[test]
+    fn probes_of_a_late_fellow_back_off() {
+        let mut flow = Flow::default();
+        flow.add(Time(0), FELLOW, SlotId(0), false);
+        batches(&mut flow, Time(0));
+        let is_probed = |&second: &u32| {
+            flow.probe(Time(0) + TIMEOUT * second, FELLOW, WAITS);
+            !batches(&mut flow, Time(0) + TIMEOUT * second).is_empty()
+        };
+        assert_eq!(Vec::from_iter((1..16).filter(is_probed)), [1, 3, 7, 11, 15]);
+    }
 
     fn batches(flow: &mut Flow, now: Time) -> Vec<(BatchNumber, Vec<SlotId>)> {
         let all = core::iter::from_fn(|| flow.next(now, |_, slot, _| Some(slot)));
@@ -181,8 +194,8 @@ mod tests {
         let sent: Vec<_> = batches(&mut flow, Time(0)).into_iter().flat_map(|it| it.1).collect();
         assert_eq!((sent.len(), sent[0]), (2048, SlotId(60_000)));
 
-        flow.probe(now, FELLOW, TIMEOUT);
-        flow.probe(now, FELLOW, TIMEOUT);
+        flow.probe(now, FELLOW, WAITS);
+        flow.probe(now, FELLOW, WAITS);
         let [(probe, slots)] = &batches(&mut flow, now)[..] else { panic!("one probe is due") };
         assert!(slots.is_empty() && flow.is_silent(FELLOW) && flow.is_awaited(FELLOW, 1));
         assert_eq!(flow.on_answer(now, FELLOW, *probe), sent);

@@ -331,7 +331,7 @@ impl World {
             self.items.advance(Duration::from_millis(250));
             for node in A..=Y {
                 self.run(node, |it, cx| match &mut it.machine {
-                    Machine::Peer(data_plane, _) => data_plane.tick(cx),
+                    Machine::Peer(data_plane, _) => data_plane.tick(cx, false),
                     Machine::Client(router) => router.tick(cx),
                     Machine::Dead => {}
                 });

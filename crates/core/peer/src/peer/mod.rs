@@ -435,7 +435,7 @@ impl PeerState {
             self.paths.tick(cx, self.membership.timeout_slack());
         }
         if let Some(data_plane) = &mut self.data_plane {
-            data_plane.tick(cx);
+            data_plane.tick(cx, self.paths.is_strained(cx));
         }
         while let Some(arrival) = self.parking.take_overdue(cx.now) {
             self.on_arrival(cx, arrival);
