@@ -5,7 +5,7 @@ a minority had heard took effect 38 s later, on the named peer's next absence, a
 
 **Cause.** A caller's order counted as the peer's own request. Those never expire, and each view dated them anew.
 
-**Fix.** An order is pressed for 10 s after its caller last asked, and only the newest 1,024 are. A loss has no time limit, since stuck views may need
+**Fix.** An order is pressed for 10 s after its caller last asked, and only the newest 1,024 are. A loss gets 60 s, since stuck views may need
 orders for several peers, given one after another. It is dropped by any view that changes the named member's process, state or reach. A caller who still waits asks again.
 
 **Tests.** `tests/fabric/orders.rs` in `core/membership`, and the regression `order-waits-behind-a-cut`.

@@ -23,6 +23,8 @@ pub(crate) struct DetectorCx {
     pub newest: ViewVersion,
     /// The newest version that this process has voted for.
     pub voted: ViewVersion,
+    /// The newest version for which it has voted to change the roster.
+    pub roster_changed: ViewVersion,
     /// Messages to itself, so that a peer can be its own delegate or aggregator with no special
     /// case.
     pub loopback: VecDeque<DetectorMessage>,
@@ -32,7 +34,7 @@ pub(crate) struct DetectorCx {
 
 impl DetectorCx {
     pub fn new(cx: &mut Cx, view: Arc<View>, me: PeerId, tuning: Tuning) -> DetectorCx {
-        let (local_health, newest, voted, loopback) = Default::default();
+        let (local_health, newest, voted, roster_changed, loopback) = Default::default();
         let scale = cx.probe.scale;
         let startup_grace = StartupGrace::on_admission(cx.now, &view, me)
             .filter(|_| view.groups().len() > scale.sparing_groups);
@@ -46,9 +48,17 @@ impl DetectorCx {
             convictions: Convictions::default(),
             newest,
             voted,
+            roster_changed,
             loopback,
             salt: cx.rng.u64(),
         }
+    }
+
+    /// Whether a peer whose view is `version` may count this one towards a majority. Whoever decides
+    /// a new roster has a voter in every majority of the old, so no proof of the old outlasts that
+    /// decision by more than its life. Builds that know only older rules can't read the refusal.
+    pub fn counts_in(&self, version: ViewVersion) -> bool {
+        version.min(self.view.version()) >= self.roster_changed || self.view.rules() < 3
     }
 
     /// What overload may add to an exchange.

@@ -9,7 +9,7 @@ use crate::sleep::Sleep;
 use crate::suspicion::{
     Aggregator, Duties, Observer, Prober, RejoinPolicy, SiteMonitor, aggregators,
 };
-use crate::{DetectorMessage, Tuning};
+use crate::{DetectorMessage, Stamp, Tuning};
 use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
 use core::mem;
 use selvedge_types::net::{Ack, Endpoint, Envelope, LinkEvent, SocketAddr, WireError};
@@ -18,6 +18,9 @@ use selvedge_view::{Cause, View};
 
 /// A timer that fires this late shows that the process was stalled.
 const STALL: Duration = Duration::from_millis(50);
+
+/// A vote for another roster that is undecided for this long is brought to a decision.
+const ROSTER_VOTE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What the detector tells its owner.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +35,7 @@ pub enum Notice {
     },
     /// [`Detector::proven_since`] or [`Detector::current_at`] has moved on.
     Proof,
-    /// Confirmations have long waited for the next view, which peers have voted for.
+    /// Confirmations or proofs have long waited for the next view, which peers have voted for.
     Undecided,
     /// This peer will soon be suspected, unless some way to it is found.
     Unanswered(PeerId),
@@ -58,6 +61,8 @@ struct Listed {
     confirmer: Confirmer,
     /// The prover and the proof cache for others' confirmations.
     confirmations: (Prover, ProofCache),
+    /// When it voted for another roster that is still undecided, or last asked for the decision.
+    roster_vote_at: Option<Time>,
     sleep: Sleep,
     observer: Observer,
     rejoin: RejoinPolicy,
@@ -137,11 +142,26 @@ impl Detector {
         }
     }
 
+    /// Asks that [`Detector::current_at`] reach the present moment, until it does.
+    pub fn confirm_now(&mut self, cx: &mut Cx) {
+        if let Some(listed) = &mut self.listed {
+            listed.step(cx, |listed, cx| listed.confirmer.need(cx.now));
+        }
+    }
+
     /// Notes that this process has voted for `version`. Call it before the next input.
     pub fn on_vote(&mut self, version: ViewVersion) {
         if let Some(Listed { dcx, .. }) = self.listed.as_deref_mut() {
             assert_eq!(version.0 - 1, dcx.view.version().0, "a peer votes on the next view only");
             dcx.voted = version;
+        }
+    }
+
+    /// Notes that the view that it has just voted for would change the roster.
+    pub fn on_roster_vote(&mut self, now: Time) {
+        if let Some(Listed { dcx, roster_vote_at, .. }) = self.listed.as_deref_mut() {
+            dcx.roster_changed = dcx.voted;
+            roster_vote_at.get_or_insert(now);
         }
     }
 
@@ -243,6 +263,7 @@ impl Listed {
             proof_cache: ProofCache::default(),
             confirmer: Confirmer::default(),
             confirmations: (Prover::default(), ProofCache::of(Grade::Confirmation)),
+            roster_vote_at: None,
             sleep: Sleep::default(),
             observer: Observer::default(),
             rejoin: RejoinPolicy::default(),
@@ -307,6 +328,7 @@ impl Listed {
         let old = mem::replace(&mut dcx.view, view);
         assert!(old.version() <= dcx.view.version(), "views never go back");
         dcx.newest = dcx.newest.max(dcx.view.version());
+        self.roster_vote_at.take_if(|_| dcx.roster_changed <= dcx.view.version());
         self.new_proof |= self.confirmer.on_view(dcx, &old, cx.now);
         self.confirmations.1.on_view(dcx);
         self.confirmations.0.on_view(cx, dcx, &mut self.confirmations.1, &old);
@@ -371,25 +393,29 @@ impl Listed {
         let question = |stamp, max_lead| Question { from, peer, stamp, arrived: now, max_lead };
         match message {
             DetectorMessage::Beat => self.observer.on_life(peer, now),
+            DetectorMessage::Ping(stamp) if !dcx.counts_in(view) => {
+                dcx.reply(cx, from, DetectorMessage::Uncounted(stamp));
+                // Proofs are about to lapse, and the proposer may be gone.
+                if self.roster_vote_at.is_some_and(|at| now - at >= ROSTER_VOTE_PATIENCE) {
+                    (self.roster_vote_at, self.confirmations.0.awaits_decision) = (Some(now), true);
+                }
+            }
+            // Its envelope tells the asker of the newer view.
+            DetectorMessage::Count { .. } if !dcx.counts_in(view) && view < dcx.view.version() => {
+                dcx.reply(cx, from, DetectorMessage::Unproven);
+            }
+            DetectorMessage::Uncounted(stamp) => drop(self.on_answer(cx, peer, stamp)),
             DetectorMessage::Ping(stamp) => {
                 let has_voted = dcx.voted > dcx.view.version() && !cx.bug("watch-hides-vote");
                 dcx.reply(cx, from, DetectorMessage::Pong { stamp, has_voted });
             }
             DetectorMessage::Pong { stamp, has_voted } => {
                 let vote = Vote { peer, voted: voted(view, has_voted) };
-                let Some(asked) = dcx.read(stamp, now) else { return };
-                dcx.startup_grace.iter_mut().for_each(|it| it.on_answer(now - asked));
-                self.observer.on_pong(peer, now);
-                self.prober.on_pong(cx, dcx, peer, asked);
+                let Some(asked) = self.on_answer(cx, peer, stamp) else { return };
+                let dcx = &mut self.dcx;
                 self.poller.on_pong(cx, dcx, vote, asked);
                 self.prover.on_pong(cx, dcx, &mut self.proof_cache, vote, asked);
                 self.confirmations.0.on_pong(cx, dcx, &mut self.confirmations.1, vote, asked);
-                for site_monitor in &mut self.site_monitors {
-                    if dcx.view.member(peer).is_some_and(|member| member.site == site_monitor.site)
-                    {
-                        site_monitor.on_pong(peer, asked, now);
-                    }
-                }
             }
             DetectorMessage::Prove { stamp, max_lead } => {
                 self.prover.on_prove(cx, dcx, &mut self.proof_cache, question(stamp, max_lead));
@@ -457,6 +483,21 @@ impl Listed {
             }
             DetectorMessage::Swamped => self.prober.on_swamped(cx, peer),
         }
+    }
+
+    /// Takes an answer to a ping as a sign of life, and says when the ping was sent.
+    fn on_answer(&mut self, cx: &mut Cx, peer: PeerId, stamp: Stamp) -> Option<Time> {
+        let (dcx, now) = (&mut self.dcx, cx.now);
+        let asked = dcx.read(stamp, now)?;
+        dcx.startup_grace.iter_mut().for_each(|it| it.on_answer(now - asked));
+        self.observer.on_pong(peer, now);
+        self.prober.on_pong(cx, dcx, peer, asked);
+        for site_monitor in &mut self.site_monitors {
+            if dcx.view.member(peer).is_some_and(|member| member.site == site_monitor.site) {
+                site_monitor.on_pong(peer, asked, now);
+            }
+        }
+        Some(asked)
     }
 
     fn on_proof(&mut self, cx: &mut Cx, had_lapsed: bool) {

@@ -73,6 +73,9 @@ pub enum DetectorMessage {
     SuspectMachine { peer: PeerId, since: ViewVersion },
     /// To the sender's monitor: its machine is overloaded, and may drop probes.
     Swamped,
+    /// Answers a `Ping` as a sign of life that counts for no majority, since the roster that the
+    /// asker counts in may have been replaced.
+    Uncounted(Stamp),
 }
 
 /// A peer that a reporter can't reach.

@@ -73,6 +73,10 @@ pub enum MembershipMessage {
     Deferring { version: ViewVersion, ballot: Ballot },
     /// Where members are that the view lists elsewhere. Unless it is a reply, it asks for one.
     Addresses { sightings: Vec<Sighting>, is_reply: bool },
+    /// From a start that has long failed to read its votes: can the fabric do without them?
+    AskToForget,
+    /// Whether it can.
+    MayForget(bool),
 }
 
 impl Message for MembershipMessage {

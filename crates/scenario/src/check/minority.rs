@@ -49,7 +49,6 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             }
         }
 
-        let has_just_woken = |at| starts[1..].iter().any(|&it| it <= at && at <= it + WINDOW);
         let mut held_at_cut = vec![ViewVersion(0); case.conditions.peers.len()];
         for sighting in case.sightings.iter().take_while(|sighting| sighting.at < to) {
             let (at, peer) = (sighting.at, sighting.peer);
@@ -60,11 +59,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
                 {
                     // An activation that had its proof before the cut may still be committing.
                     let began_before = generation.view() <= held_at_cut[peer];
-                    // A frozen peer's old proof may pass for a fresh one, but it decides no view.
-                    let is_on_old_proof = has_just_woken(at)
-                        && held_at_cut.iter().any(|&held| generation.view() <= held);
-                    if !(began_before || is_on_old_proof) || (is_late(at, at) && !slowed(peer, at))
-                    {
+                    if !began_before || (is_late(at, at) && !slowed(peer, at)) {
                         let (peer, at) = (peer_name(peer), case.clock(at));
                         let detail = format_args!("after {cut}, {peer} activated {role} at {at}");
                         verdict.broke(Promise::Minority, detail);

@@ -26,6 +26,8 @@ pub(crate) struct Confirmer {
     early: Option<Early>,
     /// The latest moment that someone waits to have confirmed.
     wanted: Option<Time>,
+    /// The latest moment for which that goes on however long it takes.
+    needed: Option<Time>,
     /// When it last asked, and when it next does if anyone still waits.
     asked: Option<Time>,
     next_ask: Time,
@@ -54,6 +56,12 @@ impl Confirmer {
         }
     }
 
+    /// The same for the present moment, with no limit in time.
+    pub fn need(&mut self, now: Time) {
+        self.needed = Some(now);
+        self.want(now, now);
+    }
+
     /// Leaves out `span`, in which this peer was stalled.
     pub fn discount(&mut self, now: Time, span: Duration) {
         self.delegates.discount(now, span);
@@ -71,7 +79,9 @@ impl Confirmer {
         if now < self.deadline() {
             return;
         }
-        self.wanted.take_if(|wanted| now - *wanted > PROOF_LIFE);
+        if self.wanted.is_some_and(|wanted| now - wanted > PROOF_LIFE) {
+            self.wanted = self.needed.filter(|_| self.needed > self.current_at);
+        }
         // The delegate may wait for its own turn to ask, and so may each group's.
         let timeout = dcx.hedge() * 4;
         self.next_ask = now + if has_majority { timeout + dcx.spacing() } else { dcx.hedge() };

@@ -123,3 +123,23 @@ fn a_count_that_began_before_its_question_confirms_nothing_however_young() {
         );
     }
 }
+
+#[test]
+fn votes_for_another_roster_end_the_proofs_of_this_one_and_convict_nobody() {
+    for shape in SHAPES {
+        let mut fabric = Fabric::new(shape, 4);
+        let (all, voters) = (fabric.some(100), [fabric.site(1), fabric.site(2)].concat());
+        vote(&mut fabric, &voters);
+        let now = fabric.net.now();
+        voters.iter().for_each(|&peer| fabric.nodes[peer].detector.on_roster_vote(now));
+        fabric.run(ms(3000));
+        assert!(all.iter().all(|&peer| !fabric.has_majority(peer)));
+        assert!(fabric.undecided > 0, "someone must ask for the decision");
+        fabric.run(ms(10_000));
+        assert_eq!(fabric.view.up_count(), all.len());
+        let peer = PeerId(voters[0] as u32);
+        fabric.propose(Edit::Stalled { peer, incarnation: Incarnation(1), stalled: true });
+        fabric.run(ms(3000));
+        assert!(all.iter().all(|&peer| fabric.has_majority(peer)));
+    }
+}

@@ -26,11 +26,12 @@ impl Membership {
         envelope: Envelope,
         body: Bytes,
     ) -> Result<(), WireError> {
-        // Nothing is said or written before the folder is known to be this peer's.
+        // Nothing is written, and no vote is cast, before the folder is known to be this peer's.
         if self.is_halted || !self.view_log.is_open() {
-            if matches!(from, Endpoint::Peer(_)) && envelope.sender.view.0 > 0 {
-                // The fabric goes on, so this folder's view is not the last one.
-                self.view_log.journal.may_skip_unreadable(true);
+            if let (Endpoint::Peer(from), 1.., false) =
+                (from, envelope.sender.view.0, self.is_halted)
+            {
+                self.on_frame_while_opening(cx, from, &envelope);
             }
             // A client that has no view will not ask again for a long time.
             if let (Protocol::Follow, Endpoint::Client(_), 0) =
@@ -121,7 +122,11 @@ impl Membership {
                     Message::Ceded { version, ballot }.send(cx, from);
                 }
             }
-            Message::Nudge | Message::Ceded { .. } | Message::Deferring { .. } => {}
+            Message::AskToForget => self.on_ask_to_forget(cx, from),
+            Message::MayForget(_)
+            | Message::Nudge
+            | Message::Ceded { .. }
+            | Message::Deferring { .. } => {}
             Message::Addresses { sightings, is_reply } => {
                 if !is_reply {
                     self.addresses.share(cx, from, true);

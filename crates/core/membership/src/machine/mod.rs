@@ -1,6 +1,7 @@
 //! The machine that a peer holds, and its public face.
 
 mod adoption;
+mod forgetting;
 mod frames;
 mod grace;
 mod greeting;
@@ -22,6 +23,7 @@ use crate::view_log::{Bookmark, ViewLog};
 use crate::voter::{PaxosCall, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
+use forgetting::Forgetting;
 use greeting::Greetings;
 use selvedge_detector::Detector;
 use selvedge_types::disk::{DiskDone, DiskError};
@@ -75,6 +77,7 @@ pub struct Membership {
     /// How long a quorum took when this peer last called all groups at once.
     brisk_time: Option<Duration>,
     greetings: Greetings,
+    forgetting: Forgetting,
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
     reported_at: Time,
@@ -130,6 +133,7 @@ impl Membership {
             laggard_at: None,
             brisk_time: None,
             greetings: Greetings::NOT_BEGUN,
+            forgetting: Forgetting::default(),
             nudged_at: Time(0),
             reported_at: Time(0),
             complain_at: cx.now + work::COMPLAIN_EVERY,
@@ -203,15 +207,16 @@ impl Membership {
         self.detector.timeout_slack()
     }
 
-    /// When the challenge of the newest complete proof was issued.
+    /// When the challenge of the newest proof for activations was issued. That is a confirmation,
+    /// since a peer whose clock stood still would pass an old proof off as a fresh one.
     pub fn proven_since(&self) -> Option<Time> {
-        self.me().and(self.detector.proven_since())
+        self.current_at()
     }
 
-    /// Begins a proof now.
+    /// Begins such a proof now.
     pub fn want_proof(&mut self, cx: &mut Cx) {
         if !self.is_halted {
-            self.detector.want_proof(cx);
+            self.detector.confirm_now(cx);
         }
     }
 

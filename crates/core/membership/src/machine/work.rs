@@ -6,7 +6,7 @@ use crate::requests::{AddressBook, ChangeRequest, DatedRequest, Origin, may_come
 use crate::{Identity, Notice};
 use alloc::format;
 use selvedge_types::{Cx, Duration, Time};
-use selvedge_view::View;
+use selvedge_view::{Edit, View};
 
 /// How often a process that has a view, and is not admitted, says why.
 pub(super) const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
@@ -78,6 +78,12 @@ impl Membership {
             }
             if self.voter.release(cx, self.view_log.journal.durable()) {
                 self.detector.on_vote(next);
+                let change =
+                    self.voter.acceptor.value().and_then(|it| self.views.change(it.clone()));
+                if change.is_some_and(|it| it.edits.iter().any(|edit| changes_roster(&view, edit)))
+                {
+                    self.detector.on_roster_vote(cx.now);
+                }
             }
             self.delegate.flush(cx);
             self.pending.sweep(cx.now);
@@ -138,5 +144,12 @@ impl Membership {
             }
         }
         self.return_at
+    }
+}
+
+fn changes_roster(view: &View, edit: &Edit) -> bool {
+    match edit {
+        Edit::Admit { applicant, predecessor: None, .. } => view.find(&applicant.name).is_none(),
+        edit => matches!(edit, Edit::Remove(_)),
     }
 }

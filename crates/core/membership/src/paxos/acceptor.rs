@@ -17,6 +17,11 @@ impl Acceptor {
         self.promised
     }
 
+    /// The value accepted.
+    pub(crate) fn value(&self) -> Option<&Bytes> {
+        self.accepted.as_ref().map(|proposal| &proposal.value)
+    }
+
     /// The value accepted, for a journal that stores it apart from the rest.
     pub(crate) fn value_mut(&mut self) -> Option<&mut Bytes> {
         self.accepted.as_mut().map(|proposal| &mut proposal.value)

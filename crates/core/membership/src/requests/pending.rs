@@ -15,6 +15,8 @@ const CAPACITY: usize = 1 << 18;
 /// A caller's order is pressed for as long as a caller waits, and only the newest are. One who still
 /// waits asks again.
 const ORDER_LIFE: Duration = Duration::from_secs(10);
+/// Stuck views may need several losses to be declared, one after another.
+const LOSS_LIFE: Duration = Duration::from_secs(60);
 const MOST_ORDERS: usize = 1024;
 
 /// Requests for the planner are many and patient, so they are repeated this much less often.
@@ -113,7 +115,7 @@ pub(crate) struct PendingRequests {
     orders_from: ViewVersion,
     /// A loss that is dated before this may speak of a disk that has failed or recovered since.
     losses_from: ViewVersion,
-    /// Callers' orders, with their `until`, oldest first.
+    /// The newest of callers' orders, with their `until`, oldest first.
     callers: VecDeque<(Time, Key)>,
     stalls: Stalls,
 }
@@ -185,31 +187,25 @@ impl PendingRequests {
         self.entries.insert(key, Entry { dated, expires, until, since, heard: now, is_return });
     }
 
-    /// Adds an order that this process makes for a caller. A loss outlasts its caller, since stuck
-    /// views may need several, and ends with the absence that it was declared for.
+    /// Adds an order that this process makes for a caller.
     pub fn add_for_caller(&mut self, now: Time, view: &View, dated: DatedRequest, tuning: &Tuning) {
-        let (key, until) = (Key::of(&dated.request), now + ORDER_LIFE);
+        let (key, is_loss) = (Key::of(&dated.request), dated.request.declared_loss().is_some());
         let is_own = |held: &Entry| held.expires.min(held.until) == Time::NEVER;
-        let stays =
-            dated.request.declared_loss().is_some() || self.entries.get(&key).is_some_and(is_own);
+        let stays = self.entries.get(&key).is_some_and(is_own);
         self.add(now, view, dated, Origin::Own, tuning);
-        if let Some(entry) = self.entries.get_mut(&key).filter(|_| !stays) {
-            entry.until = until;
-            self.callers.push_back((until, key));
-            self.sweep_at = self.sweep_at.min(until);
-            self.withdraw_orders(now);
+        let Some(entry) = self.entries.get_mut(&key).filter(|_| !stays) else { return };
+        entry.until = now + if is_loss { LOSS_LIFE } else { ORDER_LIFE };
+        self.sweep_at = self.sweep_at.min(entry.until);
+        // The roster bounds the losses, and no flood of other orders may push one out.
+        if !is_loss {
+            self.callers.push_back((entry.until, key));
         }
-    }
-
-    fn withdraw_orders(&mut self, now: Time) {
-        loop {
-            let is_full = self.callers.len() > MOST_ORDERS;
-            let oldest = self.callers.pop_front_if(|(until, _)| is_full || *until <= now);
-            let Some((until, key)) = oldest else { return };
-            if self.entries.get(&key).is_some_and(|entry| entry.until == until) {
-                self.entries.remove(&key);
-                self.fresh.remove(&key);
-            }
+        if self.callers.len() > MOST_ORDERS
+            && let Some((until, oldest)) = self.callers.pop_front()
+            && self.entries.get(&oldest).is_some_and(|entry| entry.until == until)
+        {
+            self.entries.remove(&oldest);
+            self.fresh.remove(&oldest);
         }
     }
 
@@ -275,8 +271,7 @@ impl PendingRequests {
     /// Forgets the requests that nobody has repeated.
     pub fn sweep(&mut self, now: Time) {
         if self.sweep_at <= now {
-            self.withdraw_orders(now);
-            self.retain(|entry| entry.expires > now);
+            self.retain(|entry| entry.expires.min(entry.until) > now);
             let next = self.entries.values().map(|entry| entry.expires.min(entry.until)).min();
             self.sweep_at = next.unwrap_or(Time::NEVER).max(now + Duration::from_millis(200));
         }

@@ -62,3 +62,19 @@ fn a_loss_that_was_declared_behind_a_cut_does_not_strike_a_later_absence() {
         assert!(!world.view(1).member(PeerId(4)).unwrap().lost, "was down: {was_down}");
     }
 }
+
+#[test]
+fn a_loss_waits_for_stuck_views_longer_than_its_caller_but_not_for_ever() {
+    for (millis, is_taken) in [(30_000, true), (70_000, false)] {
+        let mut world = World::running(1, 5, 1);
+        world.cut_power(4);
+        world.converge(ms(20_000));
+        (2..4).for_each(|host| world.cut_power(host));
+        world.run(ms(5000));
+        take(&mut world, 0, Order::DeclareLost("p4".into()));
+        world.run(ms(millis));
+        (2..4).for_each(|host| world.start(host));
+        world.run(ms(20_000));
+        assert_eq!(world.view(0).member(PeerId(4)).unwrap().lost, is_taken);
+    }
+}

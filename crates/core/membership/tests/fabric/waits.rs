@@ -95,3 +95,29 @@ fn a_majority_of_empty_folders_waits_for_the_real_ones_or_for_an_order() {
         world.converge(ms(10_000));
     }
 }
+
+/// Restarts `hosts` with disks whose reads fail, and says which of them have given up 3 minutes later.
+fn forgetters(world: &mut World, hosts: &[usize]) -> Vec<usize> {
+    for &host in hosts {
+        world.hosts[host].bench.disk.failing_reads = u32::MAX;
+        reboot(world, host);
+    }
+    world.run(ms(180_000));
+    let has_view = |&host: &usize| world.hosts[host].machine.as_ref().unwrap().view().is_some();
+    hosts.iter().copied().filter(has_view).collect()
+}
+
+#[test]
+fn a_start_gives_up_on_unreadable_votes_only_if_views_can_do_without_them() {
+    for peers in [2, 3, 5] {
+        assert_eq!(forgetters(&mut World::running(1, peers, 1), &[0]), [0]);
+    }
+    let mut world = World::running(1, 3, 1);
+    (1..3).for_each(|host| reboot(&mut world, host));
+    assert_eq!(forgetters(&mut world, &[0]), [0]);
+
+    let mut world = World::running(1, 3, 1);
+    assert_eq!(forgetters(&mut world, &[0, 1]), [0; 0]);
+    (0..2).for_each(|host| world.hosts[host].bench.disk.failing_reads = 0);
+    world.converge(ms(60_000));
+}

@@ -8,7 +8,6 @@ use crate::caller::Caller;
 use crate::health::HealthMessage;
 use crate::parking::Arrival;
 use alloc::format;
-use selvedge_membership::MemberRequest;
 use selvedge_net::{Delivery, Forward, PathMessage};
 use selvedge_role::Control;
 use selvedge_router::Consignment;
@@ -231,7 +230,7 @@ impl PeerState {
             }
             (RequestKind::Order(order), Some(data_plane)) => {
                 if self.orders.take(cx, &data_plane.store.view, caller, &order) {
-                    self.membership.request_edit(cx, MemberRequest::Order(order));
+                    self.membership.take_order(cx, order);
                 }
                 return Taken::Yes;
             }

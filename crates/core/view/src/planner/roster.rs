@@ -131,7 +131,13 @@ impl Roster {
         let planning_since = *self.planning_since.get_or_insert(cx.now);
         let may_raise = view.version().0 >= round.tuning.old_rules_until
             || round.reached(planning_since + Duration::from_secs(20));
-        if may_raise && view.rules() < RULES && view.check(&Edit::Rules(RULES)).is_ok() {
+        // A rise locks older builds out, so it waits for a peer that is only restarting.
+        let is_ready = || view.members().all(|(_, member)| member.rules >= RULES || member.out);
+        if may_raise
+            && view.rules() < RULES
+            && is_ready()
+            && view.check(&Edit::Rules(RULES)).is_ok()
+        {
             round.edits.push(Edit::Rules(RULES));
         }
     }

@@ -128,3 +128,19 @@ fn trap_9_two_layouts_under_one_version_cannot_share_a_chain() {
     assert_ne!(ours.placement_digest(), theirs.placement_digest());
     assert!(matches!(ours.apply(&theirs.prepare(Vec::new()).0), Err(ApplyError::Digest { .. })));
 }
+
+#[test]
+fn the_rules_do_not_rise_while_the_last_old_build_is_only_restarting() {
+    let mut fabric = Fabric::new(4, 4, 4);
+    fabric.view = View::decode(fabric.view.snapshot()).unwrap().under_rules(RULES - 1).into();
+    let mut old = fabric.admission(3, TrustLevel::Trusted);
+    if let Edit::Admit { rules, .. } = &mut old {
+        *rules -= 1;
+    }
+    assert_eq!(fabric.decide(vec![old]), 1);
+    fabric.kill([3]);
+    fabric.run(590);
+    assert_eq!(fabric.view.rules(), RULES - 1);
+    fabric.run(20);
+    assert_eq!(fabric.view.rules(), RULES);
+}

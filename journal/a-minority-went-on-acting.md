@@ -1,0 +1,34 @@
+# A minority went on acting
+
+No data was lost in any of these, since slots' quorums and seals need no majority of the roster.
+
+## As the roster grew
+
+**How it showed.** Five of nine peers voted for eight joiners, and were cut off before they heard the decision. They acknowledged writes for the whole cut.
+
+**Cause.** They were still a majority of the only roster that they knew.
+
+**Fix.** From its vote for a join or a removal, a peer answers pings only as a sign of life. After the decision it does the same to those who still have the old roster.
+The deciding quorum has a voter in every majority of the old roster, so every proof of that roster began before the decision. A voter whose view stays undecided for a second asks for it to be concluded.
+
+**Tests.** `a_side_that_voted_for_joiners_and_never_heard_the_outcome_is_no_majority`, and `votes_for_another_roster_end_the_proofs_of_this_one_and_convict_nobody`.
+
+**Cost.** Writes stop while a join or removal stays undecided for over about 2 s. There is one new message, sent only under rules 3.
+
+**Option that lost.** Dropping the held proof when the roster changes. Every join would hold up all writes for a round, and a side that never learns of the change would go on.
+
+## After a freeze
+
+**How it showed.** A peer whose clocks all stood still lent its old proof as a fresh one, and a role activated in the minority.
+
+**Fix.** An activation waits for a confirmation, in which every answer is given after the question. No clock's word on an age enters that. The checker's excuse for it is gone,
+so the regression `frozen-peer-lends-an-old-proof` now demands this.
+
+**Cost.** An activation also waits while a majority has voted for a view that is still undecided.
+
+## What no protocol can do cheaply
+
+A frozen minority still acknowledges writes for up to 3 s after it wakes. Take two runs. In one, a side gets a write just after its last proof. In the other, it is frozen just after that proof,
+is cut off, and gets the same write when it wakes. Its clocks and its messages are the same in both, so it acts alike. To refuse in the second run, it must in the first hear from a majority
+after the write has arrived. That is a round of the whole roster for every batch of writes, 160 to 390 ms at full size, in place of one round trip to a holder.
+The same argument shows why the window can't be zero for any cut. Such a write is as safe as any other inside the window.
