@@ -6,6 +6,8 @@
 | 91503364: a write was acknowledged with one copy | Accepts the answer of a holder that was declared lost afterwards and has since dropped the slot. Its answer is still checked against its synced bytes. |
 | A joiner was demanded though one of three members had a dead disk | Counts the members that can vote. |
 | A run ended while a peer was still stopping, so views had not converged | Waits for the restart. A stop that takes 60 s fails. |
+| A third holder was demanded among three peers, one of which had a dead disk | Counts the members whose disks are not failing. Another check sees to it that the view has those right. |
+| `healthy` was demanded beside a dead disk, since a joiner made up the number of running members | Counts members only. |
 | 7091575: a message was "missing" among 278 peers that saturate eight cores | It was still in the outbox. Over 60 peers on one machine draw at most ten times the cost. |
 
 The first, second and fourth are in `scenarios/regressions`.

@@ -50,7 +50,10 @@ impl Chunks {
                     || has(&world.node(node).disk.files, &body)
                     || was_written_off(world, chain, view, peer, hash)
             };
+            let members = view.slot(hash.slot(view.slot_count()));
             holders.iter().filter(|peer| stores(peer)).nth(holders.len() / 2).is_some()
+                && (holders.len() > 1
+                    || members.members().filter(stores).count() >= view.roster_len().min(2))
         };
         // Disks are seen a moment after the acknowledgement. By then a holder may have adopted the
         // view that ends a move, which the chain has yet to hear of, and dropped its copy.
@@ -66,7 +69,8 @@ impl Chunks {
         let slot = self.acknowledged.entry(hash.slot(newest.slot_count())).or_default();
         slot.push((hash, body, newest.version()));
         stored.then_some(()).ok_or_else(|| {
-            let detail = "was acknowledged before a majority of its holders had it in synced bytes";
+            let detail =
+                "was acknowledged before two disks, and a majority of its holders, had synced it";
             (Promise::Durability, format!("chunk {hash:?} {detail}"))
         })
     }

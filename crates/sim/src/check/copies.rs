@@ -3,7 +3,7 @@
 use super::chain::node_of;
 use super::{Checked, Promise};
 use selvedge_types::{PeerId, SlotId};
-use selvedge_view::View;
+use selvedge_view::{Condition, Member, View};
 
 /// A move may drop a holder with nobody in its place only if the holder is down, and an operator
 /// has given it up. The exception is a fabric of two, which could never shrink otherwise.
@@ -33,7 +33,9 @@ pub fn none_shed(before: &View, after: &View) -> Checked {
 
 /// Names a slot that lacks a copy which some peer could hold.
 pub fn short(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<String> {
-    let able = view.members().filter(|(_, member)| member.is_up() && !member.leaving).count();
+    let is_failing = |it: &Member| it.disk.condition == Condition::Failing;
+    let able =
+        view.members().filter(|(_, it)| it.is_up() && !it.leaving && !is_failing(it)).count();
     let is_short = |&slot: &SlotId| view.slot(slot).holders.len() < able.min(3) && must_work(slot);
     let slot = (0..view.slot_count()).map(SlotId).find(is_short)?;
     Some(format!("slot {slot} has too few holders: {:?}", view.slot(slot)))

@@ -311,7 +311,9 @@ impl Runner<'_> {
     fn await_health(&mut self) -> Result<(), Halted> {
         let alarm = |run: &mut Self| {
             let (view, outlook) = (run.checkers.chain.newest(), run.outlook());
-            let is_whole = outlook.is_whole(view) && outlook.connected.len() == view.roster_len();
+            let is_member = |&&node: &&NodeId| view.find(run.world.shared.names.of(node)).is_some();
+            let members = outlook.connected.iter().filter(is_member).count();
+            let is_whole = outlook.is_whole(view) && members == view.roster_len();
             let is_mended = is_whole && view.is_redundant() && view.up_count() == view.roster_len();
             health::false_alarm(&run.world, view).filter(|_| is_mended && run.violations.is_empty())
         };
