@@ -2,7 +2,7 @@
 
 use crate::{Error, Settings, Simulator};
 use rayon::prelude::*;
-use selvedge_scenario::{Fault, FaultKind, Load, Scenario, Span, Who};
+use selvedge_scenario::{Fault, FaultKind, Load, Scenario, Span, TIMEOUT, Who};
 use selvedge_types::Duration;
 
 /// Any change shifts the schedule, so each smaller scenario gets a few seeds to fail on.
@@ -78,6 +78,15 @@ fn resize(scenario: &mut Scenario, peers: usize) {
     (fabric.sites, fabric.largest_site) = (fabric.sites.min(fabric.peers), None);
 }
 
+/// Several short faults may add up to what one longer fault does.
+fn leave_to_the_others(scenario: &mut Scenario, index: usize) {
+    scenario.faults.remove(index);
+    let spans = scenario.faults.iter_mut().filter_map(|fault| fault.lasts.as_mut());
+    for span in spans.filter(|span| span.high < TIMEOUT) {
+        (span.low, span.high) = (span.low * 2, span.high * 2);
+    }
+}
+
 fn edit_settings(scenario: &mut Scenario, change: impl FnOnce(&mut Settings)) {
     if let Ok(mut settings) = Settings::of(scenario) {
         change(&mut settings);
@@ -110,7 +119,8 @@ pub fn shrink(simulator: &Simulator, scenario: &Scenario, seed: u64) -> Result<S
     for _ in 0..MOST_PASSES {
         let before = best.clone();
         for index in (0..best.faults.len()).rev() {
-            attempt(&mut best, &|scenario| drop(scenario.faults.remove(index)));
+            let _is_smaller = attempt(&mut best, &|scenario| drop(scenario.faults.remove(index)))
+                || attempt(&mut best, &|scenario| leave_to_the_others(scenario, index));
         }
         for change in SCENARIO_CHANGES {
             while attempt(&mut best, &change) {}
