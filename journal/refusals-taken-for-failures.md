@@ -5,7 +5,7 @@ The engine knew only "failed" and "busy", and a refusal counted as failed. So th
 A role at its 1 GiB dropped messages in the same way. An async call that passed a limit was ended from outside, so its refund never ran.
 
 `Stop` now also has `Unable`, `Full` and `TooLarge`. They are noted in the context, so a method can't swallow one. Work that nobody awaits waits, a key gets a refusal that
-leaves no trace, and a step that will never fit gives its method the error, with a reserve for undoing. A value that the build can't read counts as `Unable`.
+leaves no trace, and a step that will never fit gives its method the error, with a reserve for undoing. A stored value that the build can't read counts as `Unable`, and so does a method that it lacks.
 A periodic timer had the same fault: it lost a whole period, also while its method was set aside.
 
 | Option | Against |
@@ -13,7 +13,7 @@ A periodic timer had the same fault: it lost a whole period, also while its meth
 | Take the message, and park it in the receiver | Later messages overtake it, or need a queue that older builds would ignore. |
 | Answer a keyed call with the error, and don't remember it | A delayed copy could run after its caller was told no. The router handles that for refusals. |
 | Carry a step that does not fit over to a new turn | An older build would read the journal as a divergence. |
-| Let a message for an unknown method wait | One misspelt name would stop that sender's messages for good. The manual has methods shipped a release early. |
+| Let a message wait whose argument can't be read | A role that relays a client's JSON would be stopped by one bad request. The manual has new variants shipped a release early. |
 
 Tests: `mixed_builds.rs` and `half_done.rs` in the engine's tests.
 

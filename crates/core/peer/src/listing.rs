@@ -21,7 +21,7 @@ pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> V
     let roles = roles.take_while(|role| kind.is_none_or(|kind| role.kind() == kind));
     let copy = |role: &RoleId| {
         let log = &store.replicas.get(role)?.log;
-        let (last, lifecycle) = (log.last(), Lifecycle::of(log.state()));
+        let (last, lifecycle) = (log.last(), Lifecycle::of(&log.state()));
         let listed = Listed {
             role: role.clone(),
             generation: last.generation,

@@ -371,7 +371,7 @@ pub enum Refusal {
     /// It would be refused again until an operator acts, so the caller need not wait.
     #[error("{0}")]
     NeedsOperator(String),
-    /// The role does not exist, and is not created for a method that its kind lacks.
+    /// The owner's build lacks the method. No role is created for it, and no key remembers it.
     #[error("{0}")]
     NoSuchMethod(String),
     #[error("the site's cache can't get the chunk")]

@@ -73,7 +73,7 @@ impl Replicas {
         let Carried { takedowns, look_at, .. } = self.carried;
         let mut carried = Carried { takedowns, look_at, ..Carried::default() };
         for (role, replica) in self.working().iter().filter_map(|it| Some((it, self.get(it)?))) {
-            for (_, effect) in outbox(replica.log.state(), 0) {
+            for (_, effect) in outbox(&replica.log.state(), 0) {
                 if let Effect::Get(hash) = effect {
                     carried.add_chunk(role, hash);
                 }
@@ -97,7 +97,7 @@ impl Replicas {
         }
         *look_at = cx.now + REST + Duration::from_secs(*state_bytes >> 20);
         let is_in_use = |hash: &Hash, role: &RoleId| {
-            roles.get(role).is_some_and(|replica| has_chunk(replica.log.state(), *hash))
+            roles.get(role).is_some_and(|replica| has_chunk(&replica.log.state(), *hash))
         };
         if doomed.iter().any(|hash| chunks[hash].iter().any(|role| !is_in_use(hash, role))) {
             cx.mark("takedown-rewrites-role-journal");

@@ -111,7 +111,7 @@ impl Checkpoint {
         let (role, from) = self.copying.take().or_else(next)?;
         replicas.unpin(&role, me);
         let Some(replica) = replicas.get(&role) else { return Some(ROLE_BYTES) };
-        if cx.bug("checkpoint-drops-deleted") && Lifecycle::of(replica.log.state()).is_deleted() {
+        if cx.bug("checkpoint-drops-deleted") && Lifecycle::of(&replica.log.state()).is_deleted() {
             return Some(ROLE_BYTES);
         }
         let spent = bytes.min(ROLE_BYTES + replica.log.state_bytes());

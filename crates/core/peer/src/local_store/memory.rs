@@ -7,14 +7,24 @@ use selvedge_types::RoleId;
 
 /// What a role costs besides its state and its recent records: the first node of each of its trees.
 const ROLE_BYTES: u64 = 1536;
+/// The same for a deleted role that is packed: its places in the tables.
+const PACKED_ROLE_BYTES: u64 = 128;
+/// About the least that such a role takes with its state.
+const DELETED_ROLE_BYTES: u64 = 384;
+/// Deleted roles may take this part of the budget beside it, since no operator can free them.
+const DELETED_PART: u64 = 2;
 /// A role is large once it has more than this part of the budget.
 const LARGE_PART: u64 = 1024;
 
 impl LocalStore {
-    /// About what the peer's copies of roles take.
+    /// About what the peer's copies of roles take of the budget.
     pub fn role_memory(&self) -> u64 {
         let replicas = &self.replicas;
-        replicas.state_bytes + replicas.tail_bytes + replicas.count() as u64 * ROLE_BYTES
+        let open = replicas.count() as u64 - replicas.packed;
+        let roles = open * ROLE_BYTES + replicas.packed * PACKED_ROLE_BYTES;
+        let beside =
+            (replicas.packed * DELETED_ROLE_BYTES).min(self.tuning.memory_bytes / DELETED_PART);
+        (replicas.state_bytes + replicas.tail_bytes + roles).saturating_sub(beside)
     }
 
     /// Whether this peer's copy of `role` may grow, or be made.

@@ -65,6 +65,8 @@ pub struct Replicas {
     pub(super) state_bytes: u64,
     /// The same for their recent records.
     pub(super) tail_bytes: u64,
+    /// How many roles are deleted and packed.
+    pub(super) packed: u64,
     /// The slots of the roles that were last taken out of their sums, oldest first.
     taken_out: VecDeque<SlotId>,
     /// Every role, in order.
@@ -91,6 +93,7 @@ impl Replicas {
             carried: Carried::default(),
             state_bytes: 0,
             tail_bytes: 0,
+            packed: 0,
             taken_out: VecDeque::new(),
             names: BTreeSet::new(),
             working: BTreeSet::new(),
@@ -167,11 +170,13 @@ impl Replicas {
     pub(super) fn edit(&mut self, role: &RoleId, lsn: Lsn, change: impl FnOnce(&mut Log)) {
         let replica = self.replica(role);
         let before = (replica.log.state_bytes(), replica.log.tail_bytes());
+        let was_packed = replica.log.is_packed();
         change(&mut replica.log);
+        let is_packed = replica.log.is_packed();
         replica.seal = replica.seal.max(replica.log.last().generation);
         replica.lsn = lsn;
         let after = (replica.log.state_bytes(), replica.log.tail_bytes());
-        let has_work = !selvedge_role::is_idle(replica.log.state());
+        let has_work = !selvedge_role::is_idle(&replica.log.state());
         match (core::mem::replace(&mut replica.has_work, has_work), has_work) {
             (false, true) => _ = self.working.insert(role.clone()),
             (true, false) => _ = self.working.remove(role),
@@ -179,6 +184,7 @@ impl Replicas {
         }
         self.state_bytes = self.state_bytes + after.0 - before.0;
         self.tail_bytes = self.tail_bytes + after.1 - before.1;
+        self.packed = self.packed + u64::from(is_packed) - u64::from(was_packed);
     }
 
     pub(super) fn write(&mut self, entry: &Entry) -> Lsn {
@@ -226,6 +232,17 @@ impl Replicas {
             assert!(log.last() > from, "a patch took the log of {role} back from {from:?}");
         });
         true
+    }
+
+    /// Lets go of records that were kept only until they had committed, up to the index `commit`.
+    pub fn trim(&mut self, role: &RoleId, commit: u64) {
+        let least = self.tuning.tail_bytes;
+        if let Some(replica) = self.get(role)
+            && replica.log.wants_trim(least)
+            && !self.pins.contains_key(role)
+        {
+            self.edit(role, replica.lsn, |log| log.trim(least, commit));
+        }
     }
 
     /// Keeps the role's records after `index` for `puller`, within a bound.
@@ -363,6 +380,7 @@ impl Replicas {
             self.names.remove(role);
             self.working.remove(role);
             self.tail_bytes -= replica.log.tail_bytes();
+            self.packed -= u64::from(replica.log.is_packed());
             self.state_bytes -= replica.log.state_bytes();
         }
         true

@@ -288,6 +288,7 @@ impl Activation {
             }
             self.resends = 0;
             self.gate.release(cx);
+            ocx.store.replicas.trim(&self.role, self.gate.commit.min(self.gate.sent));
             self.send_effects(cx, ocx, shared);
         }
     }

@@ -5,7 +5,7 @@ use super::{OwnerCx, Shared};
 use crate::caller::Caller;
 use crate::local_store::{LocalStore, Pos, Record, Replica};
 use crate::replication::DirectReply;
-use alloc::{format, vec};
+use alloc::{borrow::Cow, format, sync::Arc, vec};
 use selvedge_role::{Control, Env, Input, Lifecycle, Machine, Registry, Reply, State, Turn};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{CallId, Refusal, Response, RoundTrips};
@@ -118,7 +118,7 @@ impl Activation {
         let Work { invocation: Invocation { method, args, .. }, id, round_trips } = work;
         let Some(id) = id else {
             let (state, env) = self.prepare(cx, store);
-            let reply = (self.generation, shared.registry.query(state, &env, &method, &args));
+            let reply = (self.generation, shared.registry.query(&state, &env, &method, &args));
             let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
             let (generation, result) = reply;
             return self.gate.answer(
@@ -200,7 +200,7 @@ impl Activation {
         &'a self,
         cx: &mut Cx<'c>,
         store: &'a LocalStore,
-    ) -> (&'a State, Env<'a>) {
+    ) -> (Cow<'a, Arc<State>>, Env<'a>) {
         assert!(self.phase == Phase::Running, "{} runs before it is activated", self.role);
         let Replica { seal, log, .. } =
             store.replicas.get(&self.role).expect("an owner has sealed its own replica");
@@ -236,7 +236,7 @@ impl Activation {
         }
         let machine = Machine { steady_ms: (cx.now - Time(0)).as_millis() as u64, has_memory };
         let (state, env) = self.prepare(cx, store);
-        shared.registry.turn_on(machine, state, &env, input)
+        shared.registry.turn_on(machine, &state, &env, input)
     }
 
     /// Logs a turn's writes. Returns the reply to a call that ends in it.
@@ -280,7 +280,7 @@ impl Activation {
             && let Some(replica) = store.replicas.get(&self.role)
         {
             self.outbox.collect(
-                replica.log.state(),
+                &replica.log.state(),
                 last.index,
                 first && cx.bug("outbox-not-resent"),
             );
@@ -311,7 +311,7 @@ impl Activation {
 
     /// A role that is always on comes back if it was deleted before it was declared.
     pub fn revive_if_declared(&mut self, cx: &mut Cx, store: &mut LocalStore, shared: &mut Shared) {
-        let is_deleted = |replica: &Replica| Lifecycle::of(replica.log.state()).is_deleted();
+        let is_deleted = |replica: &Replica| Lifecycle::of(&replica.log.state()).is_deleted();
         let is_wanted = self.is_declared && self.phase == Phase::Running;
         if is_wanted && store.replicas.get(&self.role).is_some_and(is_deleted) {
             self.turn(cx, store, shared, Input::Revive);

@@ -10,7 +10,8 @@ impl Peer {
     /// the whole state.
     pub fn role_digest(&self, role: &RoleId) -> Option<(Pos, u64)> {
         let log = &self.state.data_plane.as_ref()?.store.replicas.get(role)?.log;
-        let state = log.state().iter().flat_map(|(key, value)| [&key[..], &value[..]]);
+        let state = log.state();
+        let state = state.iter().flat_map(|(key, value)| [&key[..], &value[..]]);
         Some((log.last(), state.fold(0, |digest, part| xxh3_64_with_seed(part, digest))))
     }
 }

@@ -6,7 +6,6 @@ use super::Pulls;
 use crate::caller::Caller;
 use crate::local_store::LocalStore;
 use crate::upcalls::QuorumCheck;
-use alloc::sync::Arc;
 use selvedge_role::{Env, Registry};
 use selvedge_store::Lsn;
 use selvedge_types::operation::{Invocation, RoleError};
@@ -75,7 +74,7 @@ fn run(
     registry: &Registry,
     Invocation { role, method, args }: &Invocation,
 ) -> Option<Result<Bytes, RoleError>> {
-    let (unused, log) = (Arc::default(), store.replicas.get(role).map(|replica| &replica.log));
+    let log = store.replicas.get(role).map(|replica| &replica.log);
     let env = Env {
         role,
         generation: store.replicas.last_of(role).generation,
@@ -84,7 +83,11 @@ fn run(
         state_bytes: log.map_or(0, |log| log.state_bytes()),
         probe: cx.probe,
     };
-    let result =
-        registry.query_again(log.map_or(&unused, |log| log.state()), &env, method, args)?;
+    let result = registry.query_again(
+        &log.map(|log| log.state()).unwrap_or_default(),
+        &env,
+        method,
+        args,
+    )?;
     matches!(result, Ok(_) | Err(RoleError::Rejected(_))).then_some(result)
 }

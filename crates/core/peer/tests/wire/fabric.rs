@@ -41,6 +41,7 @@ pub struct Fabric {
     deadlines: [Time; PEERS + 1],
     requests: VecDeque<(usize, DiskRequest)>,
     pub tuning: Tuning,
+    pub registry: Registry,
     ops: u64,
     deliveries: usize,
     pub most_deliveries: usize,
@@ -79,6 +80,7 @@ impl Fabric {
         let (view, mut rng) = (View::found(founding).unwrap(), Rng::new(seed));
         let mut fabric = Fabric {
             tuning: Tuning::draw(&mut rng),
+            registry: Registry::stock(),
             rng,
             peers: (0..PEERS).map(|_| None).collect(),
             outcomes: Vec::new(),
@@ -120,7 +122,7 @@ impl Fabric {
             let config = ClientConfig { seeds, site: None, seed, views, probe, tuning };
             self.client = Some(Client::new(now, config, &mut out));
         } else {
-            let (mut identity, registry) = (identity(node), Registry::stock());
+            let (mut identity, registry) = (identity(node), self.registry.clone());
             if self.renamed == Some(node) {
                 identity.name = "newcomer".into();
             }

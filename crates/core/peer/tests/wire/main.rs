@@ -6,6 +6,7 @@ mod full_slots;
 mod healing;
 mod health;
 mod limits;
+mod memory;
 mod mutate;
 mod orders;
 mod refusals;

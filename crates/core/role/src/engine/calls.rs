@@ -77,10 +77,15 @@ impl Runner<'_> {
             });
         }
         // Running a read-only method twice does no harm, so it is not remembered.
-        let is_read = matches!(self.kind.handler(role, method, true), Ok(Handler::Read(_)));
+        let handler = self.kind.handler(role, method, true);
+        let is_read = matches!(handler, Ok(Handler::Read(_)));
         let control = Control::named(method);
         if control.is_none() {
             self.cx.may_take(method)?;
+            // A retry with the key may meet a build that has the method.
+            if let (CallId::Key(_), Err(why)) = (id, handler) {
+                return Err(Refusal::NoSuchMethod(alloc::format!("{why}")));
+            }
         }
         if !is_read {
             self.admit(id)?;

@@ -125,6 +125,12 @@ impl Runner<'_> {
         if matches!(subject, Subject::OneWay | Subject::Request) {
             self.cx.may_take(method)?;
         }
+        // Another build may have the method, and no caller would hear that this one lacks it.
+        if subject == Subject::OneWay
+            && let Err(why) = self.kind.handler(self.cx.env.role, method, false)
+        {
+            return Err(self.put_off(from, method, &Stop::Unable(format!("{why}"))));
+        }
         match subject {
             Subject::Reply => self.hand_over(effect, Ok(args.clone())),
             Subject::Error => {

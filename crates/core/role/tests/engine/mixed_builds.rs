@@ -48,6 +48,14 @@ macro_rules! build {
                     cx.step("refund", |me, _| Ok(me.deposit(amount)))
                 }
 
+                $(pub fn annotate(&mut self, $note: String) {
+                    self.balance += $note.len() as i64;
+                })?
+
+                $(pub fn send_note(&mut self, cx: &mut Context, $note: String) {
+                    cx.send(Account::at("b").annotate($note));
+                })?
+
                 pub fn save_daily(&mut self, cx: &mut Context) {
                     let day = selvedge_types::Duration::from_secs(86_400);
                     cx.every("save", day, Account::at(cx.name()).deposit(100));
@@ -108,6 +116,17 @@ fn a_keyed_call_that_the_old_build_refused_runs_on_the_new_one() {
     after_an_old_owner(&mut world, |it| drop(it.send(&call, Account::at("b").deposit(100))));
     let reply = world.send(&call, Account::at("b").deposit(100));
     assert_eq!(world.call(Account::at("b").balance()), Ok(103), "{reply:?}");
+}
+
+#[test]
+fn a_method_that_the_old_build_lacks_loses_no_message_and_spoils_no_key() {
+    let (mut world, call) = (upgraded(), CallId::Key("note".into()));
+    world.call(Account::at("a").send_note("x".into())).unwrap();
+    after_an_old_owner(&mut world, |it| {
+        drop(it.send(&call, Account::at("b").annotate("yy".into())))
+    });
+    world.send(&call, Account::at("b").annotate("yy".into()));
+    assert_eq!(world.call(Account::at("b").balance()), Ok(6));
 }
 
 #[test]

@@ -37,6 +37,10 @@ macro_rules! build {
                     ROOMS.insert(cx, &room, &Booking { guest, ..Booking::default() });
                 }
 
+                pub fn look_and_book(&mut self, cx: &mut Context, room: u64, guest: String) -> Result {
+                    ROOMS.get(cx, &room).map(|_| self.book(cx, room, guest))
+                }
+
                 /// The same, with the old record removed first.
                 pub fn evict_and_book(&mut self, cx: &mut Context, room: u64, guest: String) {
                     ROOMS.remove(cx, &room);
@@ -148,4 +152,12 @@ fn a_record_that_the_new_build_took_out_waits_for_it_to_put_it_back() {
         world.run(300_000);
     }
     assert_eq!(world.call(hotel.get(2)), Ok(Some(Booking { guest: "ann".into(), paid: 500 })));
+}
+
+/// The engine sees what it sees of an edit.
+#[test]
+#[should_panic(expected = "(\"bob\", 500)")]
+fn known_issue_a_record_that_replaces_one_just_read_inherits_its_fields() {
+    let call = Hotel::at("a").look_and_book(1, "bob".into());
+    assert_done_or_refused(call, [Some(("bob", 0)), None]);
 }

@@ -3,13 +3,16 @@
 //! A record is applied as soon as it is accepted, committed or not, and can be undone while it is
 //! in the tail. So owners and replicas keep the same thing, and a replica needs no commit index.
 
+mod stored_state;
+
 use super::record::{Pos, Record};
 use alloc::collections::{BTreeMap, VecDeque};
-use alloc::{sync::Arc, vec::Vec};
+use alloc::{borrow::Cow, sync::Arc, vec::Vec};
 use bytes::BytesMut;
 use selvedge_role::{State, StateKey, Write};
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
+use stored_state::StoredState;
 
 /// What an entry costs in memory beyond its own bytes, roughly.
 const OVERHEAD: u64 = 64;
@@ -76,8 +79,7 @@ pub struct LogSummary {
 
 #[derive(Default)]
 pub struct Log {
-    /// It is shared only with a read that was given up.
-    state: Arc<State>,
+    state: StoredState,
     state_bytes: u64,
     /// The place just before the tail.
     base: Pos,
@@ -88,16 +90,24 @@ pub struct Log {
 impl Log {
     pub fn from_snapshot(pos: Pos, state: State) -> Log {
         let state_bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
-        Log { state: Arc::new(state), state_bytes, base: pos, ..Log::default() }
+        let state = StoredState::Open(Arc::new(state));
+        let mut log = Log { state, state_bytes, base: pos, ..Log::default() };
+        log.trim(0, u64::MAX);
+        log
     }
 
     #[cfg(test)]
     pub fn snapshot(&self) -> State {
-        State::clone(&self.state)
+        State::clone(&self.state())
     }
 
-    pub fn state(&self) -> &Arc<State> {
-        &self.state
+    pub fn state(&self) -> Cow<'_, Arc<State>> {
+        self.state.read()
+    }
+
+    /// Whether it is what a deleted role has left, in little memory.
+    pub fn is_packed(&self) -> bool {
+        matches!(self.state, StoredState::Packed(_))
     }
 
     pub fn state_bytes(&self) -> u64 {
@@ -113,7 +123,8 @@ impl Log {
         let size = |key: &[u8], value: Option<&Bytes>| value.map_or(0, |it| key.len() + it.len());
         let last: BTreeMap<_, _> = writes.iter().map(|(key, value)| (&key[..], value)).collect();
         let new: usize = last.iter().map(|(key, value)| size(key, value.as_ref())).sum();
-        new.saturating_sub(last.keys().map(|&key| size(key, self.state.get(key))).sum()) as u64
+        let state = self.state();
+        new.saturating_sub(last.keys().map(|&key| size(key, state.get(key))).sum()) as u64
     }
 
     pub fn last(&self) -> Pos {
@@ -147,7 +158,7 @@ impl Log {
     fn write(&mut self, key: &[u8], value: Option<Bytes>) -> Option<Bytes> {
         let empty = entry_size(key, 0);
         self.state_bytes += value.as_ref().map_or(0, |value| empty + value.len() as u64);
-        let state = Arc::make_mut(&mut self.state);
+        let state = self.state.open();
         let old = match value {
             Some(value) => state.insert(StateKey::from_slice(key), value),
             None => state.remove(key),
@@ -159,7 +170,15 @@ impl Log {
     /// Forgets old records, but none after the index `keep_after`. Once the tail is half the size
     /// of the state, a snapshot is about as cheap a way to catch up.
     pub fn trim(&mut self, least_bytes: u64, keep_after: u64) {
+        if keep_after >= self.last().index && self.state.pack() {
+            (self.base, self.tail, self.tail_bytes) = (self.last(), VecDeque::new(), 0);
+        }
         self.trim_to(self.usual_tail(least_bytes), keep_after);
+    }
+
+    /// Whether `trim` may free anything.
+    pub fn wants_trim(&self, least_bytes: u64) -> bool {
+        self.tail_bytes > self.usual_tail(least_bytes) || self.state.can_pack()
     }
 
     /// Like `trim`, but keeps the records after the index `pinned` for a puller, as long as the

@@ -1,0 +1,135 @@
+//! Roles keep to the memory budget, and can always get back under it.
+
+use crate::fabric::{Fabric, PEERS};
+use selvedge_role::{Call, Context, Control, Flow, Map, Registry, Result, reject, role};
+use selvedge_types::operation::{Operation, Outcome};
+use selvedge_types::{Bytes, Duration, Hash, RoleId};
+use serde::{Deserialize, Serialize};
+
+const BUDGET: u64 = 256 << 10;
+const ITEMS: Map<u64, String> = Map::new("items");
+
+#[derive(Default, Serialize, Deserialize)]
+struct Depot;
+
+/// The fabric's peers announce this kind.
+#[role(kind = "list", crate = selvedge_role)]
+impl Depot {
+    pub fn keep(&mut self, cx: &mut Context, key: u64, bytes: usize) {
+        ITEMS.insert(cx, &key, &"x".repeat(bytes));
+    }
+
+    pub fn evict(&mut self, cx: &mut Context, key: u64) -> bool {
+        ITEMS.remove(cx, &key)
+    }
+
+    pub async fn measure(cx: Flow<'_, Self>, parts: Vec<Hash>) -> Result<usize> {
+        let mut bytes = 0;
+        for part in parts {
+            bytes += cx.get(part).await?.ok_or(reject("absent"))?.len();
+        }
+        cx.sleep(Duration::from_secs(1)).await.map(|()| bytes)
+    }
+}
+
+fn restart(fabric: &mut Fabric) {
+    (0..PEERS - 1).for_each(|node| fabric.start(node));
+    fabric.wait(8);
+}
+
+fn fabric() -> Fabric {
+    let mut fabric = Fabric::new(7);
+    fabric.most_deliveries += 200_000;
+    fabric.registry = Registry::default().with_role::<Depot>();
+    fabric.tuning.data_plane.memory_bytes = BUDGET;
+    restart(&mut fabric);
+    fabric
+}
+
+fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
+    let op = fabric.submit(operation);
+    while fabric.outcome(op).is_none() {
+        fabric.step(&mut |_, _| {});
+    }
+    fabric.outcome(op).unwrap().clone()
+}
+
+fn call<T>(fabric: &mut Fabric, call: Call<T>) -> Outcome {
+    run(fabric, call.into_operation().unwrap())
+}
+
+fn delete(fabric: &mut Fabric, name: impl std::fmt::Display) {
+    run(fabric, Control::Delete.operation(RoleId::new("list", name).unwrap())).unwrap();
+}
+
+fn fill(fabric: &mut Fabric, name: &str) {
+    assert!((1..100).any(|key| call(fabric, Depot::at(name).keep(key, 10_000)).is_err()));
+}
+
+fn store(fabric: &mut Fabric, bytes: usize) -> Hash {
+    let bytes = Bytes::from(vec![7; bytes]);
+    run(fabric, Operation::Put { bytes: bytes.clone(), fence: None }).unwrap();
+    Hash::of(&bytes)
+}
+
+#[test]
+fn a_full_role_can_remove_a_small_entry() {
+    let mut fabric = fabric();
+    call(&mut fabric, Depot::at("a").keep(0, 5)).unwrap();
+    fill(&mut fabric, "a");
+    assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("a").evict(0))), Ok(true));
+}
+
+#[test]
+fn the_chunks_that_a_call_reads_keep_to_the_budget() {
+    let mut fabric = fabric();
+    let parts = vec![store(&mut fabric, 20_000); 64];
+    let op = fabric.submit(Depot::at("a").measure(parts).into_operation().unwrap());
+    while fabric.outcome(op).is_none() {
+        fabric.step(&mut |fabric, _| {
+            for peer in fabric.peers.iter().flatten() {
+                let used = peer.status(fabric.now()).role_memory_bytes;
+                assert!(used < 2 * BUDGET, "{used}");
+            }
+        });
+    }
+    let error = Call::<usize>::decode_outcome(fabric.outcome(op).unwrap().clone()).unwrap_err();
+    assert!(error.to_string().contains("memory budget"), "{error}");
+    call(&mut fabric, Depot::at("b").keep(0, 5)).expect("the call's end has freed its chunks");
+}
+
+#[test]
+fn a_chunk_is_read_once_another_role_has_made_room() {
+    let mut fabric = fabric();
+    let part = store(&mut fabric, 20_000);
+    fill(&mut fabric, "hog");
+    // A declared role is small, so it may still begin the call.
+    let op = fabric.submit(Depot::at(0).measure(vec![part; 2]).into_operation().unwrap());
+    fabric.wait(3);
+    assert!(fabric.outcome(op).is_none());
+    delete(&mut fabric, "hog");
+    fabric.wait(6);
+    assert_eq!(Call::decode_outcome(fabric.outcome(op).unwrap().clone()), Ok(40_000));
+}
+
+/// Makes and deletes `count` roles, and then makes one again after a restart.
+fn make_and_delete(count: u64) {
+    let mut fabric = fabric();
+    for name in 100..100 + count {
+        call(&mut fabric, Depot::at(name).keep(0, 1)).expect("a new role has room");
+        delete(&mut fabric, name);
+    }
+    restart(&mut fabric);
+    assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at(100).evict(0))), Ok(false));
+}
+
+#[test]
+fn deleted_roles_give_their_memory_back() {
+    make_and_delete(600);
+}
+
+#[test]
+#[should_panic(expected = "a new role has room")]
+fn known_issue_enough_deleted_roles_still_fill_the_budget() {
+    make_and_delete(2000);
+}
