@@ -25,3 +25,4 @@ pub use mailbox::{Command, Handle, Mailbox};
 pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;
 pub use trust::{Authority, ClientCredentials, Credentials, TokenDigests};
+pub use wire::KNOWN_RULES;

@@ -54,8 +54,14 @@ impl Links {
             let path = shaper.path(endpoint, hello.site.as_ref());
             (link.emulated.path, link.emulated.last_due) = (path, self.now + 5 * path.one_way);
         }
-        link.remote =
-            Some(Remote { instance: hello.instance, name, site: hello.site, access, greeted });
+        link.remote = Some(Remote {
+            instance: hello.instance,
+            name,
+            site: hello.site,
+            access,
+            rules: hello.rules,
+            greeted,
+        });
         let limit = if access == Access::Peer { MAX_FRAME_BYTES } else { LARGEST_CLIENT_FRAME };
         link.inbox.limit = Some(limit);
         let dialled = link.dialled;
@@ -104,6 +110,10 @@ impl Links {
                     )))
                 }),
             },
+            _ if hello.rules < self.rules => Err(reject(&format!(
+                "the fabric follows view rules {}, and this client knows only up to {}: upgrade it",
+                self.rules, hello.rules
+            ))),
             Who::Client { token } => {
                 listening.and_then(|it| it.tokens.access(token.as_bytes())).ok_or_else(bad_token)
             }

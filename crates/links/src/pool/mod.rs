@@ -14,13 +14,13 @@ use crate::probes::Probed;
 use crate::quic::Quic;
 use crate::trust::{ClientCredentials, Credentials, TokenDigests, tls};
 use crate::wake::{Key, ReadyList};
-use crate::wire::{Hello, Who};
+use crate::wire::{Hello, KNOWN_RULES, Who};
 use anyhow::Context as _;
 use link::Link;
 use quirks::Quirks;
 use rustls::{ClientConfig, ServerConfig};
 use selvedge_types::net::{
-    Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr, WIRE_VERSION,
+    Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr,
 };
 use selvedge_types::{ClientId, SmolStr, Table};
 use slotmap::{Key as _, SlotMap};
@@ -163,6 +163,8 @@ pub struct Links {
     quic: Quic,
     limits: Limits,
     is_removed: IsRemoved,
+    /// The view rules that a client must know.
+    rules: u16,
     rival: Rival,
     links: SlotMap<Key, Box<Link>>,
     /// The link on which frames for each endpoint go.
@@ -243,13 +245,14 @@ impl Links {
         let now = Instant::now();
         Links {
             strangers: VecDeque::new(),
-            hello: Hello { instance: crate::random(), site, who, wire: WIRE_VERSION },
+            hello: Hello { instance: crate::random(), site, who, rules: KNOWN_RULES },
             config,
             listening,
             probed: Probed::default(),
             quic,
             limits,
             is_removed: Box::new(|_| false),
+            rules: 0,
             rival: Box::new(|_, _| None),
             links: SlotMap::with_key(),
             routes: Table::default(),
@@ -378,6 +381,12 @@ impl Links {
     /// are closed within seconds, which gives them time to learn of it.
     pub fn ban(&mut self, is_removed: impl Fn(&str) -> bool + Send + 'static) {
         self.is_removed = Box::new(is_removed);
+    }
+
+    /// Says which rules the fabric's views follow. A client that could not read them is told so
+    /// from now on, and its open link is closed within seconds.
+    pub fn demand_rules(&mut self, rules: u16) {
+        self.rules = rules;
     }
 
     /// Says who has which address. A peer that claims another's is refused, since it would be

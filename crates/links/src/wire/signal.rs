@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// fields at the end of a signal and keep this, since what follows the known fields is ignored.
 pub const VERSION: u8 = 2;
 
+/// The newest view rules that this build knows.
+pub const KNOWN_RULES: u16 = 3;
+
 /// A message on lane 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Signal {
@@ -44,8 +47,8 @@ pub struct Hello {
     pub instance: u64,
     pub site: Option<SmolStr>,
     pub who: Who,
-    /// The newest wire version that it reads. A later release can talk down to this one by it.
-    pub wire: u8,
+    /// The newest view rules that it knows.
+    pub rules: u16,
 }
 
 /// A claim, which the other end checks.

@@ -201,6 +201,16 @@ async fn a_removed_peer_loses_its_open_link_however_busy_it_keeps_it() {
 }
 
 #[tokio::test]
+async fn a_client_that_could_not_read_the_views_is_told_why() {
+    let (authority, mut peer, _) = pair();
+    peer.links.demand_rules(selvedge_links::KNOWN_RULES + 1);
+    let mut client = End::client(&authority.client(Access::Read));
+    client.send(peer.address, 0, 0);
+    until(&mut peer, &mut client, |_, client| client.rejection().is_some()).await;
+    assert!(client.rejection().unwrap().contains("upgrade it") && peer.arrivals.is_empty());
+}
+
+#[tokio::test]
 async fn a_removed_peer_cannot_tell_a_member_that_it_was_removed() {
     let (_, mut member, mut removed) = pair();
     member.links.ban(|name| name == "b");

@@ -26,6 +26,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinHandle;
 
+const _: () = assert!(selvedge_links::KNOWN_RULES == selvedge_view::RULES);
+
 /// Refuses a size that leaves too little beside a peer's reserve.
 pub fn check_size(bytes: u64) -> Result<()> {
     ensure!(bytes >= 64 << 20, "a peer's size is at least 64MiB, not {bytes} bytes");
