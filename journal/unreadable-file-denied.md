@@ -4,7 +4,7 @@
 
 **Cause.** The start went on if the view had the other holders up and not stalled. That says nothing of what they have.
 
-**Fix.** It asks them. Each says whether it has caught up, since this process was admitted, on every slot that they share, and has every body. The start acknowledges nothing meanwhile, so the answer stays true. A start that skips its journal of views has lost its votes, but is now admitted as doubted and not as blank: two such holders had stopped their slot for good. A skipped segment kept bytes that were taken down, so a takedown now removes it, which the others' word makes safe.
+**Fix.** It asks them. Each says whether it has caught up, since this process was admitted, on every slot that they share, and has every body. The start acknowledges nothing meanwhile, so the answer stays true. A start that skips its journal of views has lost its votes, but is now admitted as doubted and not as blank: two such holders had stopped their slot for good. A skipped segment kept bytes that were taken down, so a takedown now removes it, and a skipped role journal goes with the next checkpoint. The others' word makes that safe.
 
 **Test.** `unreadable-file-says-no-bytes`, `unreadable-files-on-two-holders`, and the first test of `tests/wire/starts.rs`, which also shows that the start does go on.
 

@@ -2,7 +2,8 @@
 //!
 //! It then says that it lacks what the file has, though the fault may pass. That is harmless only
 //! if every other holder of its slots has all of it, and only they can know that. The start
-//! acknowledges nothing meanwhile, so what they have said stays true.
+//! acknowledges nothing meanwhile, so what they have said stays true. It does without a holder's
+//! word only if an operator has given up both disks.
 
 use super::AntiEntropyMessage;
 use crate::local_store::LocalStore;
@@ -39,7 +40,8 @@ impl Sparing {
                 // Its word is for the process that gave it, and the slots that it held then.
                 let since = view.member(peer).map(|it| it.since.max(config.placed));
                 let has_said = self.fellows.get(&peer).copied() >= since;
-                is_spare &= view.is_up(peer) && has_said;
+                let are_given_up = view.is_given_up(me) && view.is_given_up(peer);
+                is_spare &= view.is_up(peer) && has_said || are_given_up;
                 fellows.insert(peer);
             }
         }

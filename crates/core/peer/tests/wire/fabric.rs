@@ -33,8 +33,8 @@ pub struct Fabric {
     pub loading: Option<usize>,
     /// The area whose reads fail on every machine.
     pub unreadable: Option<Area>,
-    /// The machine that can't read its chunks.
-    pub unreadable_chunks: Option<usize>,
+    /// The same on one machine.
+    pub unreadable_at: Option<(usize, Area)>,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
@@ -90,7 +90,7 @@ impl Fabric {
             disks: vec![Disk::new(seed); PEERS],
             loading: None,
             unreadable: None,
-            unreadable_chunks: None,
+            unreadable_at: None,
             deadlines: [Time::NEVER; PEERS + 1],
             requests: VecDeque::new(),
             ops: 0,
@@ -219,7 +219,7 @@ impl Fabric {
         }
         while self.deliveries < self.most_deliveries {
             if let Some((node, request)) = self.requests.pop_front() {
-                let own = (self.unreadable_chunks == Some(node)).then_some(Area::Chunks);
+                let own = self.unreadable_at.filter(|(at, _)| *at == node).map(|(_, area)| area);
                 let fails = self.unreadable.or(own) == Some(request.tag.area);
                 self.disks[node].failing_reads = fails.into();
                 let done = self.disks[node].run(request);

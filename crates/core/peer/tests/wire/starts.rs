@@ -3,6 +3,7 @@
 use super::fabric::{Fabric, PEERS};
 use selvedge_peer::{Condition, Input, Status};
 use selvedge_store::testing::Disk;
+use selvedge_types::disk::Area;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::{Bytes, Hash};
@@ -47,7 +48,7 @@ fn a_start_goes_on_without_a_file_only_once_both_other_holders_have_all_of_it() 
     let (mut fabric, [unreadable, behind, _]) = settled();
     fabric.net.loses = Box::new(move |it| it.to == behind && it.frame.body.ends_with(&CHUNK));
     put(&mut fabric, CHUNK);
-    fabric.unreadable_chunks = Some(unreadable);
+    fabric.unreadable_at = Some((unreadable, Area::Chunks));
     fabric.start(unreadable);
     fabric.wait(150);
     assert!(!status(&fabric, unreadable).admitted, "the file has one of two copies");
@@ -55,11 +56,47 @@ fn a_start_goes_on_without_a_file_only_once_both_other_holders_have_all_of_it() 
     fabric.wait(60);
     assert!(status(&fabric, unreadable).admitted);
 
-    fabric.unreadable_chunks = None;
+    fabric.unreadable_at = None;
     fabric.submit(Operation::Order(Order::TakeDown(Hash::of(&CHUNK))));
     fabric.wait(30);
     let has_bytes = |file: &[u8]| file.windows(CHUNK.len()).any(|it| it == CHUNK);
     assert!(!fabric.disks[unreadable].files().any(|(_, file)| has_bytes(file)));
+}
+
+#[test]
+fn a_role_journal_that_a_start_went_on_without_is_removed() {
+    let (mut fabric, [node, ..]) = settled();
+    let is_journal = |name: &&str| name.starts_with("roles-") && name.ends_with(".log");
+    let journals = |fabric: &Fabric| -> Vec<String> {
+        let names = fabric.disks[node].files().map(|(name, _)| name.as_str());
+        names.filter(is_journal).map(String::from).collect()
+    };
+    fabric.give(node, Input::Stop);
+    fabric.wait(3);
+    let before = journals(&fabric);
+    fabric.unreadable_at = Some((node, Area::Roles));
+    fabric.start(node);
+    fabric.wait(150);
+    assert!(!before.is_empty());
+    assert!(status(&fabric, node).admitted);
+    assert!(journals(&fabric).iter().all(|name| !before.contains(name)));
+}
+
+#[test]
+fn a_start_waits_for_a_dead_holder_until_both_are_declared_lost() {
+    let (mut fabric, [unreadable, dead, _]) = settled();
+    put(&mut fabric, CHUNK);
+    fabric.unreadable_at = Some((unreadable, Area::Chunks));
+    fabric.start(unreadable);
+    fabric.wait(2);
+    fabric.peers[dead] = None;
+    for named in [dead, unreadable] {
+        fabric.wait(150);
+        assert!(!status(&fabric, unreadable).admitted);
+        fabric.submit(Operation::Order(Order::DeclareLost(format!("p{named}").into())));
+    }
+    fabric.wait(30);
+    assert!(status(&fabric, unreadable).admitted);
 }
 
 #[test]

@@ -100,6 +100,7 @@ pub struct Journal {
     rereads: bool,
     may_skip_unreadable: bool,
     has_skipped: bool,
+    discards_unread: bool,
     /// Held back until what was replayed is durable.
     opened: Option<JournalNotice>,
     /// Until then, the file and offset of the last batch, unless the disk is known to lack it.
@@ -141,6 +142,7 @@ impl Journal {
             rereads: false,
             may_skip_unreadable: false,
             has_skipped: false,
+            discards_unread: false,
             opened: None,
             unproven_at: None,
             empty: true,

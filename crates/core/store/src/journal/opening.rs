@@ -14,6 +14,12 @@ impl Journal {
         self.may_skip_unreadable = may;
     }
 
+    /// Lets the next checkpoint remove such files after all. Call it if a skip means that others are
+    /// known to have every record.
+    pub fn discard_unread(&mut self) {
+        self.discards_unread = true;
+    }
+
     /// Whether replay went on without a file that is there, and that it could not read.
     pub fn has_skipped(&self) -> bool {
         self.has_skipped
@@ -58,8 +64,10 @@ impl Journal {
             }
             result => {
                 if result != Err(DiskError::NotFound) {
-                    self.files.set_aside();
                     self.has_skipped = true;
+                    if !self.discards_unread {
+                        self.files.set_aside();
+                    }
                 }
                 cx.warn(format!("going on without {name}: {}", crate::cause(result)));
                 replay.damaged = true;
