@@ -21,10 +21,13 @@ The deciding quorum has a voter in every majority of the old roster, so every pr
 
 **How it showed.** A peer whose clocks all stood still lent its old proof as a fresh one, and a role activated in the minority.
 
-**Fix.** An activation waits for a confirmation, in which every answer is given after the question. No clock's word on an age enters that. The checker's excuse for it is gone,
+**Fix.** An activation waits for a check in which every answer is given after the question. No clock's word on an age enters that. The checker's excuse for it is gone,
 so the regression `frozen-peer-lends-an-old-proof` now demands this.
 
-**Cost.** An activation also waits while a majority has voted for a view that is still undecided.
+**Cost.** Two new messages. An activation can no longer borrow another peer's proof.
+
+**Wrong guess.** Confirmations are such a check, so activations first used those. But a confirmation waits while a majority has voted for an undecided view. On overloaded hosts that is
+most of the time, and in three seeds of a site's restart the longest gap in a role grew from 29 to 49 s to 53 to 98 s. Only fabrics under older rules still do that.
 
 ## What no protocol can do cheaply
 

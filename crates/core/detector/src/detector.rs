@@ -3,7 +3,7 @@
 use crate::context::{DetectorCx, group};
 use crate::local_health::LocalHealth;
 use crate::quorum_check::{
-    Confirmer, Grade, Poller, ProofCache, Prover, Question, Renewer, Timing, Vote,
+    Grade, OrderedCheck, Poller, ProofCache, Prover, Question, Renewer, Timing, Vote,
 };
 use crate::sleep::Sleep;
 use crate::suspicion::{
@@ -33,7 +33,7 @@ pub enum Notice {
         /// The evidence.
         cause: Cause,
     },
-    /// [`Detector::proven_since`] or [`Detector::current_at`] has moved on.
+    /// [`Detector::proven_since`], [`Detector::current_at`] or [`Detector::reached_at`] has moved on.
     Proof,
     /// Confirmations or proofs have long waited for the next view, which peers have voted for.
     Undecided,
@@ -58,9 +58,8 @@ struct Listed {
     prover: Prover,
     poller: Poller,
     proof_cache: ProofCache,
-    confirmer: Confirmer,
-    /// The prover and the proof cache for others' confirmations.
-    confirmations: (Prover, ProofCache),
+    confirmation: OrderedCheck,
+    contact: OrderedCheck,
     /// When it voted for another roster that is still undecided, or last asked for the decision.
     roster_vote_at: Option<Time>,
     sleep: Sleep,
@@ -138,14 +137,19 @@ impl Detector {
     /// Asks that [`Detector::current_at`] reach `moment`, which has passed.
     pub fn confirm(&mut self, cx: &mut Cx, moment: Time) {
         if let Some(listed) = &mut self.listed {
-            listed.step(cx, |listed, cx| listed.confirmer.want(cx.now, moment));
+            listed.step(cx, |listed, cx| listed.confirmation.confirmer.want(cx.now, moment));
         }
     }
 
-    /// Asks that [`Detector::current_at`] reach the present moment, until it does.
-    pub fn confirm_now(&mut self, cx: &mut Cx) {
+    /// Asks that [`Detector::reached_at`] reach the present moment, until it does.
+    pub fn want_contact(&mut self, cx: &mut Cx) {
         if let Some(listed) = &mut self.listed {
-            listed.step(cx, |listed, cx| listed.confirmer.need(cx.now));
+            listed.step(cx, |it, cx| {
+                // Builds that know only older rules answer only the stronger question.
+                let check =
+                    if it.dcx.view.rules() < 3 { &mut it.confirmation } else { &mut it.contact };
+                check.confirmer.need(cx.now);
+            });
         }
     }
 
@@ -215,7 +219,7 @@ impl Detector {
             listed.aggregator.poll().or_else(|| listed.observer.poll().map(Notice::Unanswered));
         let notice = notice.or_else(|| mem::take(&mut listed.new_proof).then_some(Notice::Proof));
         notice.or_else(|| {
-            mem::take(&mut listed.confirmations.0.awaits_decision).then_some(Notice::Undecided)
+            mem::take(&mut listed.confirmation.prover.awaits_decision).then_some(Notice::Undecided)
         })
     }
 
@@ -234,7 +238,12 @@ impl Detector {
     /// The latest moment before which no view newer than this peer's was decided. It is right
     /// whatever any clock does.
     pub fn current_at(&self) -> Option<Time> {
-        self.listed.as_ref()?.confirmer.current_at()
+        self.listed.as_ref()?.confirmation.confirmer.current_at()
+    }
+
+    /// The latest moment after which a majority has answered. It is right whatever any clock does.
+    pub fn reached_at(&self) -> Option<Time> {
+        self.listed.as_ref()?.contact.confirmer.current_at().max(self.current_at())
     }
 
     /// When the newest complete proof began.
@@ -261,8 +270,8 @@ impl Listed {
             prover: Prover::default(),
             poller: Poller::default(),
             proof_cache: ProofCache::default(),
-            confirmer: Confirmer::default(),
-            confirmations: (Prover::default(), ProofCache::of(Grade::Confirmation)),
+            confirmation: OrderedCheck::of(Grade::Confirmation),
+            contact: OrderedCheck::of(Grade::Contact),
             roster_vote_at: None,
             sleep: Sleep::default(),
             observer: Observer::default(),
@@ -292,8 +301,8 @@ impl Listed {
             self.observer.discount(cx.now, span);
             self.renewer.discount(cx.now, span);
             self.prover.discount(cx.now, span);
-            self.confirmer.discount(cx.now, span);
-            self.confirmations.0.discount(cx.now, span);
+            self.confirmation.discount(cx.now, span);
+            self.contact.discount(cx.now, span);
             self.site_monitors.iter_mut().for_each(|site_monitor| site_monitor.discount(span));
         }
         input(self, cx);
@@ -304,7 +313,7 @@ impl Listed {
         }
         let proofs =
             self.renewer.deadline().min(self.prover.deadline()).min(self.poller.deadline());
-        let proofs = proofs.min(self.confirmer.deadline()).min(self.confirmations.0.deadline());
+        let proofs = proofs.min(self.confirmation.deadline()).min(self.contact.deadline());
         let others =
             proofs.min(self.observer.deadline()).min(self.prober.deadline()).min(self.warm.1);
         self.deadline = self
@@ -329,9 +338,8 @@ impl Listed {
         assert!(old.version() <= dcx.view.version(), "views never go back");
         dcx.newest = dcx.newest.max(dcx.view.version());
         self.roster_vote_at.take_if(|_| dcx.roster_changed <= dcx.view.version());
-        self.new_proof |= self.confirmer.on_view(dcx, &old, cx.now);
-        self.confirmations.1.on_view(dcx);
-        self.confirmations.0.on_view(cx, dcx, &mut self.confirmations.1, &old);
+        self.new_proof |= self.confirmation.on_view(cx, dcx, &old);
+        self.new_proof |= self.contact.on_view(cx, dcx, &old);
         self.proof_cache.on_view(dcx);
         self.prover.on_view(cx, dcx, &mut self.proof_cache, &old);
         let duties = Duties::of(dcx);
@@ -397,7 +405,8 @@ impl Listed {
                 dcx.reply(cx, from, DetectorMessage::Uncounted(stamp));
                 // Proofs are about to lapse, and the proposer may be gone.
                 if self.roster_vote_at.is_some_and(|at| now - at >= ROSTER_VOTE_PATIENCE) {
-                    (self.roster_vote_at, self.confirmations.0.awaits_decision) = (Some(now), true);
+                    (self.roster_vote_at, self.confirmation.prover.awaits_decision) =
+                        (Some(now), true);
                 }
             }
             // Its envelope tells the asker of the newer view.
@@ -415,7 +424,9 @@ impl Listed {
                 let dcx = &mut self.dcx;
                 self.poller.on_pong(cx, dcx, vote, asked);
                 self.prover.on_pong(cx, dcx, &mut self.proof_cache, vote, asked);
-                self.confirmations.0.on_pong(cx, dcx, &mut self.confirmations.1, vote, asked);
+                for check in [&mut self.confirmation, &mut self.contact] {
+                    check.prover.on_pong(cx, dcx, &mut check.proof_cache, vote, asked);
+                }
             }
             DetectorMessage::Prove { stamp, max_lead } => {
                 self.prover.on_prove(cx, dcx, &mut self.proof_cache, question(stamp, max_lead));
@@ -431,13 +442,22 @@ impl Listed {
                 }
             }
             DetectorMessage::Confirm(stamp) => {
-                let (prover, proof_cache) = &mut self.confirmations;
+                let OrderedCheck { prover, proof_cache, .. } = &mut self.confirmation;
                 prover.on_prove(cx, dcx, proof_cache, question(stamp, Duration::ZERO));
+            }
+            DetectorMessage::Reach(stamp) => {
+                let OrderedCheck { prover, proof_cache, .. } = &mut self.contact;
+                prover.on_prove(cx, dcx, proof_cache, question(stamp, Duration::ZERO));
+            }
+            DetectorMessage::Reached { stamp, roster } => {
+                let Some(asked) = dcx.read(stamp, now) else { return };
+                let (confirmer, any) = (&mut self.contact.confirmer, ViewVersion(0));
+                self.new_proof |= confirmer.on_confirmed(now, dcx, peer, asked, roster, any);
             }
             DetectorMessage::Confirmed { stamp, roster, newest } => {
                 let Some(asked) = dcx.read(stamp, now) else { return };
                 self.new_proof |=
-                    self.confirmer.on_confirmed(now, dcx, peer, asked, roster, newest);
+                    self.confirmation.confirmer.on_confirmed(now, dcx, peer, asked, roster, newest);
             }
             DetectorMessage::Unproven => self.renewer.on_unproven(now, peer),
             DetectorMessage::Count { stamp, max_lead } => {
@@ -450,14 +470,9 @@ impl Listed {
                 let vote = |peer| Vote { peer, voted: voted(newest, ahead.contains(&peer)) };
                 let (votes, timing) = (|| peers.iter().copied().map(vote), Timing { asked, lead });
                 self.prover.on_counted(cx, dcx, &mut self.proof_cache, peer, timing, votes());
-                self.confirmations.0.on_counted(
-                    cx,
-                    dcx,
-                    &mut self.confirmations.1,
-                    peer,
-                    timing,
-                    votes(),
-                );
+                for check in [&mut self.confirmation, &mut self.contact] {
+                    check.prover.on_counted(cx, dcx, &mut check.proof_cache, peer, timing, votes());
+                }
             }
             DetectorMessage::Suspect(suspected) => {
                 let is_last = self.observer.is_last(dcx);
@@ -523,8 +538,9 @@ impl Listed {
         }
         self.renewer.tick(cx, dcx, self.observer.neighbours());
         self.prover.tick(cx, dcx, &mut self.proof_cache, self.renewer.lenience(dcx));
-        self.confirmer.tick(cx, dcx, self.renewer.has_majority(cx.now));
-        self.confirmations.0.tick(cx, dcx, &mut self.confirmations.1, self.renewer.lenience(dcx));
+        for check in [&mut self.confirmation, &mut self.contact] {
+            check.tick(cx, dcx, self.renewer.has_majority(cx.now), self.renewer.lenience(dcx));
+        }
         self.poller.tick(cx, dcx);
         self.observer.tick(cx, dcx, self.renewer.has_majority(cx.now));
         self.prober.tick(cx, dcx);

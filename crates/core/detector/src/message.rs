@@ -76,6 +76,10 @@ pub enum DetectorMessage {
     /// Answers a `Ping` as a sign of life that counts for no majority, since the roster that the
     /// asker counts in may have been replaced.
     Uncounted(Stamp),
+    /// As `Confirm`, where it does not matter what those who answer have voted for.
+    Reach(Stamp),
+    /// More than half of `roster` have since answered.
+    Reached { stamp: Stamp, roster: RosterId },
 }
 
 /// A peer that a reporter can't reach.

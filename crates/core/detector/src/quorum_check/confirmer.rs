@@ -3,10 +3,10 @@
 //! A view is decided by a majority of the roster before it. If a majority of the same roster later
 //! say that they have voted for nothing after version N, no later version was decided by then.
 
-use super::PROOF_LIFE;
 use super::delegates::Delegates;
 use super::fresh_limit::FreshLimit;
 use super::renewer::choose_provers;
+use super::{Grade, PROOF_LIFE};
 use crate::context::DetectorCx;
 use crate::{DetectorMessage, RosterId};
 use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
@@ -74,7 +74,7 @@ impl Confirmer {
     }
 
     /// A peer with no ordinary proof would only add to the load that may have cost it that.
-    pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, has_majority: bool) {
+    pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, grade: Grade, has_majority: bool) {
         let now = cx.now;
         if now < self.deadline() {
             return;
@@ -90,7 +90,11 @@ impl Confirmer {
             self.fresh_limit.started(now, dcx);
             for delegate in choose_provers(cx, dcx, &self.delegates, true, timeout) {
                 self.delegates.asked(cx, delegate);
-                dcx.send(cx, delegate, DetectorMessage::Confirm(dcx.stamp(now)));
+                let ask = match grade {
+                    Grade::Contact => DetectorMessage::Reach,
+                    Grade::Proof | Grade::Confirmation => DetectorMessage::Confirm,
+                };
+                dcx.send(cx, delegate, ask(dcx.stamp(now)));
             }
         }
     }

@@ -11,7 +11,7 @@
 //!
 //! A [`Confirmer`] asks in the same way, of a second prover and proof cache at each delegate. Those
 //! take only counts that began after they asked, so no clock's word on an age enters a
-//! confirmation.
+//! confirmation. Activations have a third such pair, which does not wait for undecided views.
 //!
 //! Trouble must not add load where it began, so whoever is late gets fewer questions.
 
@@ -19,6 +19,7 @@ mod confirmer;
 mod delegates;
 mod fresh_limit;
 mod lenders;
+mod ordered;
 mod poller;
 mod proof_cache;
 mod prover;
@@ -26,6 +27,7 @@ mod renewer;
 mod tally;
 
 pub(crate) use confirmer::Confirmer;
+pub(crate) use ordered::OrderedCheck;
 pub(crate) use poller::Poller;
 pub(crate) use proof_cache::ProofCache;
 pub(crate) use prover::Prover;
@@ -49,6 +51,8 @@ pub(crate) enum Grade {
     Proof,
     /// A majority answered after the question, and had voted for no view that may be undecided.
     Confirmation,
+    /// A majority answered after the question. No undecided view holds that up.
+    Contact,
 }
 
 /// A peer's answer to a challenge.

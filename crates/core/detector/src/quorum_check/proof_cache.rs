@@ -91,6 +91,7 @@ impl ProofCache {
         let (stamp, lead) = (question.stamp, question.lead(since));
         let answer = match self.grade {
             Grade::Proof => DetectorMessage::Proven { stamp, lead, roster },
+            Grade::Contact => DetectorMessage::Reached { stamp, roster },
             Grade::Confirmation => {
                 assert!(since >= question.arrived, "a confirmation begins after its question");
                 DetectorMessage::Confirmed { stamp, roster, newest: dcx.newest }

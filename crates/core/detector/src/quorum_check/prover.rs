@@ -161,7 +161,7 @@ impl Prover {
         self.tally.release(&dcx.view, dcx.newest);
         for Vote { peer, voted } in votes {
             match proof_cache.grade {
-                Grade::Proof => self.tally.note(&dcx.view, peer, at),
+                Grade::Proof | Grade::Contact => self.tally.note(&dcx.view, peer, at),
                 Grade::Confirmation => self.tally.note_vote(&dcx.view, peer, at, voted),
             }
         }

@@ -207,16 +207,16 @@ impl Membership {
         self.detector.timeout_slack()
     }
 
-    /// When the challenge of the newest proof for activations was issued. That is a confirmation,
+    /// When the challenge of the newest proof for activations was issued. It rests on no clock,
     /// since a peer whose clock stood still would pass an old proof off as a fresh one.
     pub fn proven_since(&self) -> Option<Time> {
-        self.current_at()
+        self.me().and(self.detector.reached_at())
     }
 
     /// Begins such a proof now.
     pub fn want_proof(&mut self, cx: &mut Cx) {
         if !self.is_halted {
-            self.detector.confirm_now(cx);
+            self.detector.want_contact(cx);
         }
     }
 
