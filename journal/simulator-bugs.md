@@ -305,13 +305,10 @@ It is still caught by only two seeds of the thousand, and several others need ov
 
 ## Still open
 
-None of these gave a wrong answer or lost anything.
+None of these gave a wrong answer or lost anything. Seeds 7091575 and 8074024 were [false alarms](false-alarms.md).
 
 - **6015199: the last peer waits for one that has left.** Of two peers, one leaves and restarts meanwhile. It votes for the view that removes it before it is admitted again,
   and so ends at once. Only an admitted process stays until a member has that view on disk. The other peer loses power before its write is synced,
   returns to the view before, and waits for a vote that never comes. The likely fix is to let an unadmitted process wait too.
-- **7091575: proofs of a majority arrive nearly expired.** 278 peers share one saturated machine, and the preload fails with no fault. One peer's proofs are 2.4 to 2.9 s old, and last 2.8 s.
-  It passes with twice the cores. With `rare` removed and seed 2, the same scenario instead reports a courier's message as missing. That has not been examined.
 - **8046475:** a holder's move waits for a fellow that lost power for good, after failed reads and several cuts. The cause is not known.
-- **8074024:** health names a drained peer's dead disk, with no slot affected, and calls the fabric healthy. The checker wants more. It is not known which is right.
 - **8077796:** one peer of four stops for good while another restarts, and the view that would admit the second waits for the first one's vote. It is not known whether safety demands that.

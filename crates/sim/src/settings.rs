@@ -41,6 +41,8 @@ pub struct Settings {
     pub listed_takedowns: Option<u32>,
     /// The fabric is founded under rules 2, and upgraded after so many views, or 20 calm seconds.
     pub old_rules_until: Option<u32>,
+    /// Whether each site's user makes and drops pins, back to back.
+    pub orders: bool,
     /// Whether a test role migrates to a second version, which peers get when they restart.
     pub upgrade: bool,
     /// Whether test roles that are not declared are suspended, deleted and left idle.
@@ -150,6 +152,7 @@ impl Default for Settings {
             publishers: false,
             listed_takedowns: None,
             old_rules_until: None,
+            orders: false,
             upgrade: false,
             mayflies: false,
             hoard_kb: 0,

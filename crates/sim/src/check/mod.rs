@@ -12,6 +12,7 @@ mod convictions;
 pub mod copies;
 pub mod deletion;
 mod fences;
+mod grace;
 pub mod health;
 mod held_reads;
 mod owners;
@@ -45,6 +46,7 @@ pub struct Checkers {
     pub convictions: convictions::Convictions,
     pub owners: owners::Owners,
     pub chunks: chunks::Chunks,
+    pub grace: grace::Grace,
     pub health: health::Health,
     pub resources: Resources,
     pub settling: settling::Settling,

@@ -19,6 +19,7 @@ pub(crate) use repairs::REPAIRED;
 
 use crate::check::deletion::Ledger;
 use crate::check::{Balance, Checkers};
+use crate::sweep::Orderers;
 use crate::trace::{Header, Log, Recorder, Trace, build};
 use crate::users::Script;
 use crate::world::{NEVER, Nanos, SECOND, Sighting, World};
@@ -129,6 +130,7 @@ pub fn run(
         simulator.with_couriers(settings.couriers).with_upgraded_roles(settings.upgrade);
     let simulator = simulator.with_mayflies(settings.mayflies);
     let simulator = simulator.with_hoard(settings.hoard_kb, settings.hoard_kb_s);
+    let simulator = if settings.orders { simulator.workload(Orderers) } else { simulator };
     let ledger = Arc::<Mutex<Ledger>>::default();
     let simulator = simulator.with_publishers(settings.publishers.then(|| ledger.clone()));
     let workload = Workload::new(scenario, seed, bodies(scenario, &settings), 0);

@@ -44,6 +44,9 @@ pub fn draw(seed: u64) -> Scenario {
     } else if takedown_rng.one_in(20) {
         return super::takedowns::long_absences(takedown_rng, seed);
     }
+    if let Some(scenario) = super::harsh::draw(seed) {
+        return scenario;
+    }
     let fabric = fabric(rng);
     let mut settings = settings(rng, seed);
     let mut scenario = Scenario {

@@ -5,6 +5,7 @@ mod coincidences;
 mod courier;
 mod draw;
 mod fault_generator;
+mod harsh;
 mod hoard;
 mod mayfly;
 mod network;
@@ -19,6 +20,7 @@ mod upgrades;
 
 pub(crate) use courier::{Courier, Couriers};
 pub use draw::draw;
+pub(crate) use harsh::Orderers;
 pub(crate) use hoard::{Hoard, Hoarder};
 pub(crate) use mayfly::{Mayflies, Mayfly};
 pub(crate) use publisher::{Librarian, Publishers};
