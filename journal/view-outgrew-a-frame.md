@@ -7,6 +7,9 @@
 **Fix.** A snapshot that fits no frame is fetched in parts of 2 MiB, each asked for in turn. The source keeps that snapshot while views go on, or a slow reader would never get its end.
 Under rules 3 a removed peer keeps no kinds. Refusing large views was no option, since slots can't be changed and takedowns only grow.
 
-**Tests.** `a_view_that_fits_no_frame_is_fetched_in_parts_while_views_go_on`, `a_removed_peer_keeps_no_list_of_kinds`.
+On disk, a snapshot that was still being written counted towards the journal's backlog of 4 MiB. The next view then left a gap, which only another snapshot could close. It no longer counts.
+
+**Tests.** `a_view_that_fits_no_frame_is_fetched_in_parts_while_views_go_on`, `a_removed_peer_keeps_no_list_of_kinds`,
+`a_snapshot_that_is_larger_than_the_backlog_is_not_written_again_and_again`.
 
 **Cost.** A round trip for each part. Smaller snapshots travel as before, so older builds get all that they could. On disk a snapshot is one record, which ends at 4 GiB, or over 100 million takedowns.

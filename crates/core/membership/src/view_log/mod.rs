@@ -65,6 +65,8 @@ pub(crate) struct ViewLog {
     /// The last record of the clocks.
     clocks: Option<Bytes>,
     checkpoint_end: Lsn,
+    /// The size of that checkpoint's snapshot.
+    snapshot_bytes: u64,
     /// The size past which compaction is next considered.
     compact_at: u64,
     compact_bytes: u64,
@@ -90,6 +92,7 @@ impl ViewLog {
             snapshot_rules: None,
             clocks: None,
             checkpoint_end: Lsn(0),
+            snapshot_bytes: 0,
             compact_at: tuning.compact_bytes,
             compact_bytes: tuning.compact_bytes,
             backlog_bytes: tuning.backlog_bytes,
@@ -338,7 +341,10 @@ impl ViewLog {
     }
 
     fn has_room(&self) -> bool {
-        !self.has_gap && self.journal.pending_bytes() <= self.backlog_bytes
+        // A snapshot may be larger than the backlog, and each gap would call for another.
+        let is_pending = self.journal.durable() < self.checkpoint_end;
+        let snapshot = if is_pending { self.snapshot_bytes } else { 0 };
+        !self.has_gap && self.journal.pending_bytes() <= self.backlog_bytes + snapshot
     }
 
     /// Closes a gap once the backlog allows. `acceptor` is that of the version after `view`.
@@ -362,6 +368,7 @@ impl ViewLog {
             self.append_vote(version, acceptor);
         }
         self.checkpoint_end = self.journal.last();
+        self.snapshot_bytes = view.map_or(0, |view| view.snapshot().len() as u64);
         self.journal.end_checkpoint();
         (self.has_gap, self.snapshot_rules) = (false, view.map(View::rules));
     }

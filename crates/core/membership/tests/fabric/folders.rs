@@ -225,3 +225,29 @@ fn the_first_release_refuses_a_folder_whose_rules_have_risen() {
     world.restart_from(0, folder_of(&old, &[raise(&world, &old, 2)]));
     assert_safe(&mut world);
 }
+
+#[test]
+fn a_snapshot_that_is_larger_than_the_backlog_is_not_written_again_and_again() {
+    let mut world = World::founded(5, 5, 1);
+    world.tuning.backlog_bytes = 25_000;
+    (0..5).for_each(|host| world.start(host));
+    world.converge(ms(2000));
+    let proposer = world.proposer(0);
+    let voter = (proposer + 2) % 5;
+    // A disk that falls behind needs a first snapshot.
+    world.hosts[voter].disk_delay = ms(200);
+    world.with(proposer, |machine, cx| {
+        for hash in (0..1000_u32).map(|number| selvedge_types::Hash::of(&number.to_le_bytes())) {
+            machine.request_edit(cx, MemberRequest::Order(Order::TakeDown(hash)));
+        }
+    });
+    make_views(&mut world, 20);
+    world.hosts[voter].disk_delay = ms(20);
+    make_views(&mut world, 200);
+    assert_eq!(world.view(voter).takedowns(), 1000);
+    let last_file =
+        |world: &World| world.hosts[voter].bench.disk.files().map(|it| it.0.clone()).max();
+    let before = last_file(&world);
+    make_views(&mut world, 200);
+    assert_eq!(last_file(&world), before, "each checkpoint begins a file");
+}
