@@ -7,6 +7,7 @@ A checkpoint after every takedown would be simpler, but would rewrite every role
 **In a write that failed under the first release.** Its indexes don't say that a segment has unlisted bytes. A start now also compares the segment's size with what the index explains.
 
 **Tests.** The publishers store and read doomed chunks in a role, and catch `takedown-skips-role-logs`. The checker no longer excuses a peer that is short of space.
+It does excuse role journals while the role itself has to wait, since its calls can't end (seed 5423).
 `a_takedown_erases_a_failed_write_that_an_index_does_not_mention`.
 
 **Cost.** Each holder of a role hashes the chunks that the role stores, and keeps about 150 bytes for each chunk until the next checkpoint.

@@ -3,7 +3,7 @@
 use super::Outlook;
 use super::chain::node_of;
 use crate::world::{NodeId, World};
-use selvedge_types::{Bytes, Hash, PinId, Rng};
+use selvedge_types::{Bytes, Hash, PinId, Rng, RoleId};
 use selvedge_view::View;
 use std::collections::BTreeSet;
 
@@ -55,6 +55,11 @@ impl Ledger {
         {
             return Some(format!("pin {pin} was dropped, though nobody asked for that"));
         }
+        // A call keeps its chunk until it ends, which it can't while its role has to wait.
+        let librarian =
+            RoleId::new("sim-librarian", 0).expect("it is legal").slot(view.slot_count());
+        let calls_end = outlook.must_work(view, &view.slot(librarian));
+        let counts = |file: &str| calls_end || !file.starts_with("roles-");
         (0..CHUNKS).filter(|_| !self.made.is_empty() || !self.condemned.is_empty()).find_map(
             |chunk| {
                 let (body, hash) = (body(chunk), Hash::of(&body(chunk)));
@@ -64,8 +69,8 @@ impl Ledger {
                     let (peer, disk) = (world.node(node).peer()?, &world.node(node).disk);
                     if self.taken_down.contains(&chunk) {
                         let can_write = !disk.dead && !disk.full;
-                        let is_left =
-                            peer.holds(&hash) || can_write && disk.files.has_anywhere(&body);
+                        let is_left = peer.holds(&hash)
+                            || can_write && disk.files.has_anywhere(&body, counts);
                         is_left.then(|| "has its bytes, though it is taken down".into())
                     } else if is_unpinned {
                         let is_left = config.missing.is_empty() && peer.holds(&hash);

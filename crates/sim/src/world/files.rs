@@ -215,9 +215,9 @@ impl Files {
         self.0.iter().filter(|(name, _)| !name.starts_with(selvedge_cache::PREFIX)).map(|it| it.1)
     }
 
-    /// Whether `body` can be read from any file, the cache's included.
-    pub fn has_anywhere(&self, body: &[u8]) -> bool {
-        let mut parts = self.0.values().flat_map(|file| &file.parts);
+    /// Whether `body` can be read from any file that `counts`, the cache's included.
+    pub fn has_anywhere(&self, body: &[u8], counts: impl Fn(&str) -> bool) -> bool {
+        let mut parts = self.0.iter().filter(|file| counts(file.0)).flat_map(|file| &file.1.parts);
         let finder = memchr::memmem::Finder::new(body);
         parts.any(|(_, part)| finder.find(part).is_some())
     }
