@@ -8,6 +8,6 @@
 
 **Test.** `refill-passes-over-the-last-copy`, `refill-believes-a-rotten-holder`, `lost-holder-beside-a-failing-survivor`, `rot-beside-a-failing-disk-in-a-refill` and both `*-counts-as-sure` in `scenarios/regressions`; the model's loss scripts.
 
-**Cost.** An incomplete slot waits for a failing holder, even over an unfinished write. A new repair message, `Lacking`. During that wait the failing peer fetched each body again as soon as it had stored it, about 13,000 messages a second among seven simulated peers, so a disk that fails now rests 2 s between passes.
+**Cost.** An incomplete slot waits for a failing holder, even over an unfinished write. A new repair message, `Lacking`. During that wait the failing peer fetched each body again as soon as it had stored it, about 13,000 messages a second among seven simulated peers, so a disk that fails now rests 3 s between passes.
 
 **Wrong guesses.** Closing the six holes one by one let the rolled-back variant through.
