@@ -265,19 +265,25 @@ impl View {
     }
 
     /// The peers that are in the target only because too few take slots for three copies: those
-    /// that are up, and of them first those with a usable disk that mean to stay.
+    /// that are up, and of them first those with a usable disk that mean to stay, in sites of their own.
     pub fn stand_ins(&self) -> Holders {
-        let takers = self.members().filter(|(_, member)| member.takes_slots()).take(3).count();
-        if takers == 3 {
-            return Holders::new();
-        }
+        let takers = self.members().filter(|(_, member)| member.takes_slots());
+        let mut sites: Vec<_> = takers.take(3).map(|(_, member)| member.site).collect();
         // Two peers decide nothing once one has stopped, so there a peer must leave while it runs.
         let may_go = |member: &Member| member.leaving && self.roster_len() < 3;
-        let able = self.members().filter(|(_, it)| it.is_up() && !it.takes_slots() && !may_go(it));
-        let mut able: Vec<_> =
-            able.map(|(peer, it)| (it.has_bad_disk(), it.leaving, it.draining, peer)).collect();
-        able.sort_unstable();
-        able.into_iter().map(|(.., peer)| peer).take(3 - takers).collect()
+        let mut chosen = Holders::new();
+        while sites.len() < 3 {
+            let able = self.members().filter(|(peer, it)| {
+                it.is_up() && !it.takes_slots() && !may_go(it) && !chosen.contains(peer)
+            });
+            let rank = |&(peer, it): &(PeerId, &Member)| {
+                (it.has_bad_disk(), it.leaving, it.draining, sites.contains(&it.site), peer)
+            };
+            let Some((peer, member)) = able.min_by_key(rank) else { break };
+            chosen.push(peer);
+            sites.push(member.site);
+        }
+        chosen
     }
 
     /// Whether every slot has three holders.
