@@ -1,6 +1,8 @@
 """The page that every peer serves, in a real browser."""
 
+import os
 import signal
+import socket
 from typing import Any
 
 from playwright.sync_api import Page, expect
@@ -41,8 +43,42 @@ def test_it_shows_latency_and_then_the_handoffs_from_a_dead_peer(
     expect(page.locator("#peers tbody tr")).to_have_count(1)
     expect(page.locator("#peers tbody")).to_contain_text("its port refused connections")
 
+    expect(page.locator("#roles tbody tr").first).to_contain_text("peer-3")
+
     fabric.send_signal(0, signal.SIGKILL)
     expect(page.get_by_role("status")).to_contain_text("No news from this peer")
+    expect(page.locator("main .up:not(.legend *)")).to_have_count(0)
+
+
+def test_it_shows_failed_downloads_suspended_roles_and_what_it_has_missed(
+    fabric: Fabric, page: Page
+) -> None:
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    reads = page.locator("#latency tr", has_text="File reads").locator("td").last
+    expect(reads).to_have_text("0")
+    stored = page.request.post(f"{page.url}v1/files", headers=headers, data=os.urandom(24 << 20))
+    host, port = fabric.peers[0]["http"].split(":")
+    with socket.create_connection((host, int(port))) as link:
+        head = f"GET /v1/files/{stored.json()['hash']} HTTP/1.1\r\nHost: {host}\r\n"
+        link.sendall(f"{head}Authorization: Bearer {fabric.token}\r\n\r\n".encode())
+        assert link.recv(12) == b"HTTP/1.1 200"
+    expect(reads).to_have_text("1")
+
+    assert page.request.post(f"{page.url}v1/roles/list/7/$suspend", headers=headers).ok
+    expect(page.locator("#roles tbody tr").first).to_contain_text("list/7")
+    expect(page.locator("#roles tbody tr").first).to_contain_text("suspended")
+
+    page.goto(f"{fabric.url(0)}/healthz")
+    assert page.request.put(f"{fabric.url(0)}/v1/pins/makes-a-view", headers=headers).ok
+    page.goto(fabric.url(0))
+    expect(page.locator("#changes")).to_contain_text("passed while this page was away")
+
+    # Another fabric at this address would refuse the token too.
+    page.evaluate("sessionStorage.token = 'old'")
+    expect(page.get_by_role("alert")).to_contain_text("not one of this fabric's")
+    expect(page.locator("#peers tr, #changes li")).to_have_count(0)
 
 
 def test_it_shows_missing_copies_and_does_not_guess_without_a_majority(
@@ -57,6 +93,7 @@ def test_it_shows_missing_copies_and_does_not_guess_without_a_majority(
     fabric.send_signal(3, signal.SIGKILL)
     expect(page.get_by_role("status")).to_contain_text("Degraded")
     expect(page.locator("#troubles")).to_contain_text("peer-3 is down")
+    expect(page.locator("#copies")).to_contain_text("Slots with three copiesat least ")
     expect(page.locator("#changes")).to_contain_text("peer-3 its port refused connections")
     page.reload()
     expect(page.locator("#changes")).to_contain_text("peer-3 its port refused connections")
@@ -99,6 +136,8 @@ def test_it_sums_up_4000_peers_and_keeps_names_as_text(fabric: Fabric, page: Pag
     overview.update(large_overview(peer, site_is_down=True))
     expect(page.locator("#changes")).to_contain_text(f"300 peers down at {MARKUP}")
     expect(page.locator("#changes")).to_contain_text("900 handoffs")
+    overview.update(slots_full=7)
+    expect(page.get_by_role("status")).to_contain_text("Writes of new chunks are refused in 7 of")
     expect(page.locator("#peers caption")).to_have_text("The first 100 of 4,000 peers")
     page.get_by_label("Filter").fill("list/11999")
     expect(page.locator("#roles tbody")).to_contain_text("peer-3999")

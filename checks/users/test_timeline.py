@@ -83,3 +83,19 @@ def test_it_sums_up_many_faults_by_site(page: Page, tmp_path: Path) -> None:
     """)
     assert show(page, tmp_path / "large.toml", tmp_path) == 0
     expect(page.locator("#chart rect.dead title")).to_contain_text("50 peers: killed")
+
+
+def test_it_gives_the_real_cause_of_each_change_of_owner(page: Page, tmp_path: Path) -> None:
+    (tmp_path / "leave.toml").write_text("""
+        name = "leave"
+        duration = "20s"
+        fabric = { peers = 5, sites = 5, roles = 40, slots = 64 }
+        fault = [
+            { at = "1s", kind = "pause", who = "peer:1", lasts = "100ms" },
+            { at = "12s", kind = "leave", who = "peer:3" },
+        ]
+    """)
+    assert show(page, tmp_path / "leave.toml", tmp_path) == 0
+    causes = [text for text in page.locator("#chart title").all_text_contents() if "after" in text]
+    assert causes
+    assert [cause for cause in causes if "after peer-3: left at" not in cause] == []

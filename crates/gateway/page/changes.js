@@ -12,6 +12,16 @@ const byId = (things) => new Map(things.map((thing) => [thing.id, thing]));
 /** The newest first, as plain data, so that they outlive a reload. */
 const entries = recall("changes", () => entries);
 
+/** The last view that this tab has seen. */
+const seen = recall("seen", () => seen);
+
+function add(when, groups) {
+  entries.unshift({ when: `${new Date().toLocaleTimeString()}, ${when}`, groups });
+  entries.splice(MOST_ENTRIES);
+  $("#changes").prepend(showEntry(entries[0]));
+  $("#changes").children[MOST_ENTRIES]?.remove();
+}
+
 function group(className, title, things, describe) {
   const lines = things.slice(0, MOST_LINES).map((thing) => [thing.id, describe(thing)]);
   return { className, title, lines, count: things.length };
@@ -33,7 +43,15 @@ function peerGroup(className, what, peers) {
   return group(className, `${counted(peers.length, "peer")} ${what} at ${where}`, peers, (peer) => peer.notes.join("; "));
 }
 
-export function showChanges(before, after) {
+/** There is no `before` after a reload. With `wasAway`, the page has had no news for a while. */
+export function showChanges(before, after, wasAway) {
+  const [last = after.view] = seen;
+  seen[0] = after.view;
+  const views = after.view === last + 1 ? `view ${after.view}` : `views ${last + 1} to ${after.view}`;
+  if (after.view > last + (before ? 1 : 0) && (wasAway || !before)) {
+    add(`${views} passed while this page was away, so ${before ? "some of their" : "their"} changes are not listed`, []);
+  }
+  if (!before) return;
   const [oldPeers, newPeers, oldRoles] = [before.peers, after.peers, before.roles].map(byId);
   const changed = after.peers.filter((peer) => peer.since_view !== oldPeers.get(peer.id)?.since_view);
   const owner = (role) => role.owner?.id ?? "nobody";
@@ -44,10 +62,5 @@ export function showChanges(before, after) {
     peerGroup("out", "removed", before.peers.filter((peer) => !newPeers.has(peer.id))),
     group("", counted(moved.length, "handoff"), moved, (role) => `${owner(oldRoles.get(role.id))} → ${owner(role)}`),
   ].filter(({ count }) => count);
-  if (!groups.length) return;
-  const views = after.view === before.view + 1 ? `view ${after.view}` : `views ${before.view + 1} to ${after.view}`;
-  entries.unshift({ when: `${new Date().toLocaleTimeString()}, ${views}`, groups });
-  entries.splice(MOST_ENTRIES);
-  $("#changes").prepend(showEntry(entries[0]));
-  $("#changes").children[MOST_ENTRIES]?.remove();
+  if (groups.length) add(views, groups);
 }

@@ -12,6 +12,25 @@ export function addSurvey({ peers }) {
   surveyed = new Map(Object.entries(peers));
 }
 
+/** The stored roles of the last survey by name, and whether those are all. */
+let stored = { roles: new Map(), isWhole: false };
+
+export function addStoredRoles(roles, isWhole) {
+  stored = { roles: new Map(roles.map((role) => [role.role, role])), isWhole };
+}
+
+/** What keeps a role from serving although it has an owner, or "" if nothing does. */
+function restraint({ id }) {
+  const { suspended, set_aside: setAside = {} } = stored.roles.get(id) ?? {};
+  const methods = Object.keys(setAside).join(", ");
+  return suspended ? "suspended" : methods && `set aside: ${methods}`;
+}
+
+function roleState(role) {
+  if (restraint(role)) return element("span", { className: "down" }, restraint(role));
+  return stored.isWhole || stored.roles.has(role.id) ? "" : element("span", { className: "muted" }, "unknown");
+}
+
 function ownReport({ id }) {
   if (!surveyed.has(id)) return ["–", "–"];
   const { disk, build } = surveyed.get(id);
@@ -105,9 +124,10 @@ export function showTables({ peers, roles, declared }) {
   const fitsPeer = (peer) => peer && (fits(peer.id) || fits(peer.site));
 
   // Whatever needs attention comes first.
-  const foundRoles = roles.filter((role) => fits(role.id) || fitsPeer(role.owner));
-  foundRoles.sort((a, b) => !b.owner - !a.owner);
-  const owners = new Set(foundRoles.map((role) => role.owner));
+  const foundRoles = roles.filter((role) => fits(role.id) || role.holders.some((place) => fitsPeer(peers[place])));
+  const need = (role) => 4 * !role.owner + 2 * Boolean(restraint(role)) + Boolean(fitsPeer(role.owner));
+  foundRoles.sort((a, b) => need(b) - need(a));
+  const owners = new Set(foundRoles.filter((role) => fits(role.id)).map((role) => role.owner));
   const foundPeers = peers.filter((peer) => fitsPeer(peer) || owners.has(peer));
   foundPeers.sort((a, b) => a.up - b.up || b.notes.length - a.notes.length);
 
@@ -130,7 +150,8 @@ export function showTables({ peers, roles, declared }) {
     link(id),
     ...(owner ? [link(owner.id), link(owner.site)] : nobody()),
     element("span", {}, ...holders.map(holder)),
+    roleState({ id }),
   ]);
   const unfollowed = declared > roles.length ? `. This page follows ${number(roles.length)} of ${number(declared)}.` : "";
-  fillTable($("#roles"), ["Role", "Owner", "Site", "Holders"], roleRows, caption(foundRoles, "declared role") + unfollowed);
+  fillTable($("#roles"), ["Role", "Owner", "Site", "Holders", "Notes"], roleRows, caption(foundRoles, "declared role") + unfollowed);
 }

@@ -6,8 +6,14 @@ import { link } from "./fabric.js";
 const MOST_LINES = 50;
 const CLASSES = { healthy: "up", degraded: "unsettled", unavailable: "down", unknown: "unsettled" };
 
-export function showHeadline(className, textContent) {
+function showHeadline(className, textContent) {
   Object.assign($("#health"), { className, textContent });
+}
+
+/** Takes back the figures, when there is no news to stand by them. */
+export function showNoHealth(why) {
+  showHeadline("down", why);
+  for (const value of $("#copies").querySelectorAll("dd")) Object.assign(value, { className: "unsettled", textContent: "unknown" });
 }
 
 function headline(health, status) {
@@ -21,11 +27,18 @@ function headline(health, status) {
 /** Each text begins with its peer's name. */
 const line = ({ peer, text }) => element("li", {}, link(peer), text.slice(peer.length));
 
-export function showHealth(health, status) {
-  showHeadline(...headline(health, status));
+export function showHealth(health, status, fullSlots) {
+  const [className, text] = headline(health, status);
+  if (fullSlots && status.majority) {
+    showHeadline("down", `${text}. Writes of new chunks are refused in ${number(fullSlots)} of ${number(health.slots)} slots, whose holders are full`);
+  } else {
+    showHeadline(className, text);
+  }
   const { slots, slots_short: short, slots_unavailable: unavailable, fullest_peer: fullest } = health;
   const isKnown = health.age_ms !== null;
-  const whole = isKnown && health.condition !== "unknown" ? `${number(slots - short)} of ${number(slots)}` : "unknown";
+  // A slot with several troubles may be counted as short for each.
+  const bound = short ? "at least " : "";
+  const whole = isKnown && health.condition !== "unknown" ? `${bound}${number(slots - short)} of ${number(slots)}` : "unknown";
   const hasDisks = isKnown && fullest;
   $("#copies").replaceChildren(
     figure("Slots with three copies", whole, health.condition === "healthy" ? "" : "unsettled"),

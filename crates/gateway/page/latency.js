@@ -9,11 +9,13 @@ const ROUTES = {
   file_put: "File writes",
   role_call: "Role calls",
 };
-const BUCKET = /^selvedge_http_request_seconds_bucket\{le="([^"]+)",route="(\w+)",status="(\d+)"\} (\d+)/gm;
+const BUCKET = /^selvedge_http_exchange_seconds_bucket\{le="([^"]+)",route="(\w+)",outcome="(\w+)"\} (\d+)/gm;
 const CHART_MS = 120_000;
 const TABLE_MS = 10_000;
 /** Stands for the last bucket's bound, since JSON has no infinity. */
 const UNBOUNDED = Number.MAX_VALUE;
+/** Of a request that takes longer, only that much is known. */
+const LAST_BOUND = 16.384;
 const LINES = [["0.1 ms", 1e-4], ["1 ms", 1e-3], ["10 ms", 1e-2], ["100 ms", 0.1], ["1 s", 1], ["10 s", 10]];
 
 /** The counts of the last scrape, by series. */
@@ -23,12 +25,12 @@ let samples = recall("latency", () => samples);
 
 function record(text, at) {
   const [counts, gains] = [new Map(), []];
-  for (const [, le, route, status, count] of text.matchAll(BUCKET)) {
+  for (const [, le, route, outcome, count] of text.matchAll(BUCKET)) {
     if (!(route in ROUTES)) continue;
-    const series = `${route} ${status} ${le}`;
+    const series = `${route} ${outcome} ${le}`;
     counts.set(series, Number(count));
     const gain = count - (totals?.counts.get(series) ?? 0);
-    gains.push({ route, failed: status >= 500, bound: le === "+Inf" ? UNBOUNDED : Number(le), gain });
+    gains.push({ route, failed: outcome !== "answered", bound: le === "+Inf" ? UNBOUNDED : Number(le), gain });
   }
   // Counts fall when the peer has restarted.
   if (totals && gains.every(({ gain }) => gain >= 0)) samples.push({ at, span: at - totals.at, gains });
@@ -75,13 +77,13 @@ export function showLatency(metrics) {
   showChart(now);
   const recent = samples.filter(({ at }) => at > now - TABLE_MS);
   const seconds = recent.reduce((total, { span }) => total + span / 1000, 0) || 1;
-  const ms = (value) => (value ? `${number(Number((value * 1000).toPrecision(2)))} ms` : "–");
+  const ms = (value) => (value ? `${value >= LAST_BOUND ? "over " : ""}${number(Number((value * 1000).toPrecision(2)))} ms` : "–");
   const rows = Object.entries(ROUTES).map(([wanted, name]) => {
     const gains = recent.flatMap((sample) => sample.gains).filter(({ route }) => route === wanted);
     const all = gains.filter(({ bound }) => bound === UNBOUNDED);
     const [rate, failures] = [sum(all) / seconds, sum(all.filter(({ failed }) => failed))];
     return [name, number(Number(rate.toFixed(1))), ms(quantile(gains, 0.5)), ms(quantile(gains, 0.99)), number(failures)];
   });
-  const note = "HTTP requests to this peer. Native clients go straight to holders, and are not counted.";
+  const note = "HTTP requests to this peer, timed to their last byte. One that is cut short or given up has failed. Native clients go straight to holders, and are not counted.";
   fillTable($("#latency"), ["Last 10 s", "Per second", "p50", "p99", "Failed"], rows, note);
 }

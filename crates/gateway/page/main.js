@@ -2,19 +2,23 @@
 
 import { $ } from "./dom.js";
 import { showChanges } from "./changes.js";
-import { addSurvey, addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
-import { showHeadline, showHealth } from "./health.js";
+import { addStoredRoles, addSurvey, addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
+import { showHealth, showNoHealth } from "./health.js";
 import { showLatency } from "./latency.js";
 import { showSites } from "./sites.js";
 
 const POLL_MS = 1000;
 const SURVEY_MS = 5000;
 const PATIENCE_MS = 5000;
+/** A list of the stored roles asks every peer, and has at most this many. */
+const MOST_PEERS_ASKED = 64;
+const MOST_STORED_ROLES = 1000;
 
 class Unauthorized extends Error {}
 
 let fabric;
 let surveyAt = 0;
+let refreshedAt = Date.now();
 
 async function get(path) {
   const response = await fetch(path, {
@@ -30,7 +34,10 @@ async function get(path) {
 /** This waits for other peers, so it runs beside the loop, and a silent one holds nothing up. */
 async function survey() {
   surveyAt = Infinity;
-  const answer = await get("v1/sites").then((response) => response.json()).catch(() => ({ sites: {}, peers: {} }));
+  const ask = (path) => get(path).then((response) => response.json());
+  const listing = fabric.peers.length <= MOST_PEERS_ASKED ? ask("v1/stored-roles").catch(() => ({})) : {};
+  const [answer, { roles }] = await Promise.all([ask("v1/sites").catch(() => ({ sites: {}, peers: {} })), listing]);
+  addStoredRoles(roles ?? [], roles?.length < MOST_STORED_ROLES);
   surveyAt = performance.now() + SURVEY_MS;
   addSurvey(answer);
   showSites(answer, fabric.sites.map(([name]) => name));
@@ -40,16 +47,24 @@ async function survey() {
 async function refresh() {
   const [status, health] = await Promise.all(["v1/status", "v1/health"].map(async (path) => (await get(path)).json()));
   $("#viewpoint").textContent = `as seen by ${status.id} at ${status.site}`;
-  showHealth(health, status);
 
   if (status.view !== fabric?.view) {
     const before = fabric;
     fabric = readFabric(await (await get("v1/overview")).json());
-    if (before) showChanges(before, fabric);
+    showChanges(before, fabric, Date.now() - refreshedAt > PATIENCE_MS);
   }
+  refreshedAt = Date.now();
+  showHealth(health, status, fabric.slots_full);
   if (addTroubles(fabric, health.troubles, status.majority)) showFabric(fabric);
   if (performance.now() >= surveyAt) survey();
   showLatency(await (await get("metrics")).text());
+}
+
+/** The next token may be another fabric's, so the page starts afresh. */
+function signOut(refusal) {
+  sessionStorage.clear();
+  sessionStorage.refusal = refusal;
+  location.reload();
 }
 
 async function watch() {
@@ -59,18 +74,17 @@ async function watch() {
       await refresh();
       $("main").classList.remove("stale");
     } catch (error) {
-      if (error instanceof Unauthorized) {
-        $("#refusal").textContent = `Refused: ${error.message}.`;
-        sessionStorage.clear();
-        break;
-      }
-      showHeadline("down", `No news from this peer (${error.message}). Trying again.`);
+      if (error instanceof Unauthorized) return signOut(`Refused: ${error.message}.`);
+      showNoHealth(`No news from this peer (${error.message}). Trying again.`);
+      if (fabric && addTroubles(fabric, [], false)) showFabric(fabric);
       $("main").classList.add("stale");
     }
     $("main").hidden = $("#sign-out").hidden = false;
     await new Promise((resolve) => setTimeout(resolve, POLL_MS));
   }
   $("main").hidden = $("#sign-out").hidden = true;
+  $("#refusal").textContent = sessionStorage.refusal ?? "";
+  delete sessionStorage.refusal;
   $("#sign-in").hidden = false;
   $("#token").focus();
 }
@@ -82,10 +96,7 @@ $("#sign-in").onsubmit = (event) => {
   watch();
 };
 
-$("#sign-out").onclick = () => {
-  sessionStorage.clear();
-  location.reload();
-};
+$("#sign-out").onclick = () => signOut("");
 
 $("#search").oninput = () => fabric && showTables(fabric);
 

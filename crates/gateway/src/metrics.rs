@@ -1,6 +1,9 @@
 //! Prometheus metrics.
 
-use hyper::StatusCode;
+use crate::reply::Reply;
+use http_body_util::{BodyExt, Either};
+use hyper::header::CONTENT_LENGTH;
+use hyper::{Method, StatusCode};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -9,7 +12,7 @@ use prometheus_client::{encoding::EncodeLabelSet, encoding::text::encode, regist
 use selvedge_live::Traffic;
 use selvedge_peer::{Condition, Verdict};
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::time::Instant;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct Labels {
@@ -17,22 +20,83 @@ struct Labels {
     status: u16,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Ending {
+    route: &'static str,
+    outcome: &'static str,
+}
+
+type Histograms<L> = Family<L, Histogram, fn() -> Histogram>;
+
 /// What the gateway itself measures.
 pub struct Metrics {
-    requests: Family<Labels, Histogram, fn() -> Histogram>,
+    requests: Histograms<Labels>,
+    exchanges: Histograms<Ending>,
+}
+
+/// A request and its response. It is counted when it is dropped, so also if its client has gone.
+pub struct Exchange {
+    pub route: &'static str,
+    began: Instant,
+    status: Option<StatusCode>,
+    /// The bytes of a streamed response that have yet to be handed to the connection.
+    unsent: u64,
+    exchanges: Histograms<Ending>,
+}
+
+impl Exchange {
+    fn on_sent(&mut self, bytes: usize) {
+        self.unsent = self.unsent.saturating_sub(bytes as u64);
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        let outcome = match self.status {
+            None => "abandoned",
+            Some(status) if status.is_server_error() => "failed",
+            Some(_) if self.unsent > 0 => "cut_short",
+            Some(_) => "answered",
+        };
+        let ending = Ending { route: self.route, outcome };
+        self.exchanges.get_or_create(&ending).observe(self.began.elapsed().as_secs_f64());
+    }
 }
 
 impl Default for Metrics {
     fn default() -> Metrics {
         let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 17));
-        Metrics { requests: Family::new_with_constructor(histogram) }
+        Metrics {
+            requests: Family::new_with_constructor(histogram),
+            exchanges: Family::new_with_constructor(histogram),
+        }
     }
 }
 
 impl Metrics {
-    pub fn observe(&self, route: &'static str, status: StatusCode, took: Duration) {
-        let labels = Labels { route, status: status.as_u16() };
-        self.requests.get_or_create(&labels).observe(took.as_secs_f64());
+    pub fn begin(&self) -> Exchange {
+        let exchanges = self.exchanges.clone();
+        Exchange { route: "other", began: Instant::now(), status: None, unsent: 0, exchanges }
+    }
+
+    /// Counts the head of `reply`, and has the exchange end with its body.
+    pub fn observe(&self, mut exchange: Exchange, method: &Method, reply: Reply) -> Reply {
+        let labels = Labels { route: exchange.route, status: reply.status().as_u16() };
+        self.requests.get_or_create(&labels).observe(exchange.began.elapsed().as_secs_f64());
+        exchange.status = Some(reply.status());
+        let length = reply.headers().get(CONTENT_LENGTH).filter(|_| method != Method::HEAD);
+        let length = length.and_then(|it| it.to_str().ok()?.parse().ok());
+        reply.map(|body| match (body, length) {
+            (Either::Right(stream), Some(length)) => {
+                exchange.unsent = length;
+                let counted = stream.map_frame(move |frame| {
+                    exchange.on_sent(frame.data_ref().map_or(0, |data| data.len()));
+                    frame
+                });
+                Either::Right(counted.boxed_unsync())
+            }
+            (body, _) => body,
+        })
     }
 
     /// The text of a scrape, with every number and flag in the peer's `status`.
@@ -40,6 +104,8 @@ impl Metrics {
         let mut registry = Registry::with_prefix("selvedge");
         let help = "Time until the head of the response";
         registry.register("http_request_seconds", help, self.requests.clone());
+        let help = "Time until the response has ended, or its client has gone";
+        registry.register("http_exchange_seconds", help, self.exchanges.clone());
         add_status(&mut registry, "", status);
         add_health(registry.sub_registry_with_prefix("fabric"), health);
         for (name, help, value) in [

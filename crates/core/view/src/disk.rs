@@ -3,7 +3,7 @@
 use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
 use crate::{Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::PeerId;
+use selvedge_types::{Holders, PeerId, SlotId};
 use serde::{Deserialize, Serialize};
 
 /// Moves fill a disk up to this many tenths, which leaves the rest for new writes.
@@ -116,6 +116,31 @@ impl View {
             }
         }
         needed > spare
+    }
+
+    /// How many of a slot's `holders` keep it from taking a new chunk, if those that are `full` refuse.
+    /// In a full fabric nobody would ever make the third copy, so there one is too many.
+    pub fn too_many_full(
+        &self,
+        holders: usize,
+        full: &[PeerId],
+        is_full: impl FnOnce() -> bool,
+    ) -> usize {
+        let is_at_size = |&peer: &PeerId| self.member(peer).is_some_and(Member::has_reached_size);
+        if full.iter().any(is_at_size) && is_full() { 1 } else { holders.div_ceil(2) }
+    }
+
+    /// How many slots have that many full holders. It looks at every slot.
+    pub fn full_slots(&self) -> usize {
+        let is_full = self.is_full();
+        let has_no_room = |peer: &PeerId| {
+            self.member(*peer).is_some_and(|it| it.is_up() && it.disk.condition == Condition::Full)
+        };
+        let refuses = |holders: &Holders| {
+            let full: Holders = holders.iter().copied().filter(has_no_room).collect();
+            full.len() >= self.too_many_full(holders.len(), &full, || is_full)
+        };
+        self.rows().map(|(_, row)| row.holders()).filter(refuses).count()
     }
 
     /// Whether some peer besides `holders` could take one more slot.

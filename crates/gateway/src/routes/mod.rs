@@ -28,14 +28,12 @@ use selvedge_types::{Duration, Hash, RoleId};
 use selvedge_view::View;
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::Instant;
 
 type Answer = Result<Reply, Error>;
 
 /// Answers one request.
 pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<Incoming>) -> Reply {
-    let (began, (head, body)) = (Instant::now(), request.into_parts());
-    let mut label = "other";
+    let (mut exchange, (head, body)) = (gateway.metrics.begin(), request.into_parts());
     let mut segments = [""; 6];
     let path = head.uri.path().split('/').skip(1);
     let count = segments.iter_mut().zip(path).map(|(slot, segment)| *slot = segment).count();
@@ -44,8 +42,8 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let is_anonymous = is_public && !head.headers.contains_key(AUTHORIZATION);
     let body = Upload::new(body, gateway.connections.charge_upload(on));
     let answer = match is_anonymous {
-        true => route_anonymous(gateway, &head, segments, &mut label).await,
-        false => route(gateway, &head, segments, body, &mut label).await,
+        true => route_anonymous(gateway, &head, segments, &mut exchange.route).await,
+        false => route(gateway, &head, segments, body, &mut exchange.route).await,
     };
     let asked = match head.method.is_safe() {
         _ if is_anonymous => Asked::Anonymously,
@@ -57,8 +55,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     if is_public {
         public::share(&mut reply);
     }
-    gateway.metrics.observe(label, reply.status(), began.elapsed());
-    reply
+    gateway.metrics.observe(exchange, &head.method, reply)
 }
 
 /// Such a reader can't get past the site's cache, or any browser's reload would.

@@ -47,6 +47,8 @@ pub fn file(name: &str) -> Answer {
 struct Overview {
     view: ViewVersion,
     slots_in_flux: usize,
+    /// The slots whose holders are too full to take a new chunk.
+    slots_full: usize,
     peers: Vec<Description>,
     kinds: Vec<Kind>,
 }
@@ -87,6 +89,7 @@ fn summarise(view: &View) -> Overview {
     Overview {
         view: view.version(),
         slots_in_flux: view.unusual_slots().len(),
+        slots_full: view.full_slots(),
         peers: view.describe_all().collect(),
         kinds: kinds.collect(),
     }

@@ -42,6 +42,11 @@ impl Runner<'_> {
                 let name = self.world.shared.names.of(node);
                 match &event {
                     Event::Activated { role, generation } => {
+                        if let Some(cause) =
+                            crate::trace::handoff(&self.checkers.chain.views, role, *generation)
+                        {
+                            self.trace.record(at, name, &cause);
+                        }
                         self.trace.record(at, name, &format!("activated {role} {generation}"));
                     }
                     Event::Deactivated { role, generation } => {

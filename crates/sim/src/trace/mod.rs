@@ -8,12 +8,14 @@
 
 mod compare;
 mod describe;
+mod handoff;
 mod log;
 mod recorder;
 mod timeline;
 
 pub(crate) use compare::Comparison;
 pub(crate) use describe::Names;
+pub(crate) use handoff::handoff;
 pub use log::{Detail, Filter};
 pub(crate) use log::{Log, seconds};
 pub(crate) use recorder::Recorder;

@@ -9,7 +9,7 @@ use selvedge_types::file::{FIRST_WINDOW, PART_BYTES};
 use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Duration, Fence, Hash, Holders, PeerId, PinId, SlotConfig};
-use selvedge_view::{Condition, Member};
+use selvedge_view::Condition;
 
 /// A quorum needs this many copies. If they would queue for the writer's line, one is quicker.
 /// So it always is for a file, which has as many parts under way as it takes to fill the line.
@@ -123,11 +123,7 @@ impl Put {
             is_full && config.up.contains(&peer) && !stored(peer)
         };
         let full: Holders = config.holders.iter().copied().filter(is_full).collect();
-        // In a full fabric nobody would ever make the third copy, so one full holder is too many.
-        let is_at_size =
-            |&peer: &PeerId| run.view.member(peer).is_some_and(Member::has_reached_size);
-        let is_strict = full.iter().any(is_at_size) && run.view.is_full();
-        let too_many = if is_strict { 1 } else { config.holders.len().div_ceil(2) };
+        let too_many = run.view.too_many_full(config.holders.len(), &full, || run.view.is_full());
         if full.len() >= too_many && run.has_quorum(&config) {
             return self.try_full_holders(run, config, &full, too_many);
         }

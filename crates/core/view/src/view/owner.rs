@@ -2,9 +2,14 @@
 
 use super::View;
 use crate::target::mix;
-use selvedge_types::{PeerId, RoleId, ViewVersion};
+use selvedge_types::{PeerId, RoleId, SlotId, ViewVersion};
 
 impl View {
+    /// Whether `peer` has said that it can't reach the slot's other holders.
+    pub fn has_yielded(&self, slot: SlotId, peer: PeerId) -> bool {
+        self.row(slot).is_some_and(|row| row.yielded().contains(&peer))
+    }
+
     /// The first of the role's holders, in an order drawn from its name, that is up, runs its kind
     /// and is settled; failing that, the one that has been up longest.
     ///

@@ -18,24 +18,37 @@ function impairments({ loss_ppm, disk_delay, disk_full, disk_bytes, disk_dead, f
 
 const GRAVEST_FIRST = ["dead", "paused", "cut", "impaired", "instant"];
 
-/** The fault of either owner that best explains a change of owner, in words. */
-function causeOf(before, after, faultsAt) {
-  const at = after.from;
-  const during = (owner) => (faultsAt.get(owner) ?? []).filter(({ from, to }) => from <= at && to >= before.from);
-  const lost = during(before.owner).map((fault) => ({
-    ...fault,
-    // An impairment may last for long and move nothing.
-    moment: fault.kind === "impaired" ? fault.from : Math.min(fault.to, at),
-    text: `${before.owner}: ${fault.label} at ${fault.from.toFixed(3)} s`,
-  }));
-  const back = during(after.owner).filter(({ to }) => to <= at && after.owner !== before.owner).map((fault) => ({
-    ...fault,
-    moment: fault.to,
-    text: `${after.owner}: ${fault.kind === "instant" ? fault.label : `back from "${fault.label}"`} at ${fault.to.toFixed(3)} s`,
-  }));
-  const rank = ({ kind }) => GRAVEST_FIRST.indexOf(kind);
-  const [fault] = [...lost, ...back].sort((a, b) => b.moment - a.moment || rank(a) - rank(b));
-  return fault ? `after ${fault.text}` : "with no fault at either owner";
+/** A view may tell of a fault this long after its end. */
+const LAG = 3;
+
+const SILENCING = /^(killed|power lost|stopped|left|paused|cut)|loses/;
+const DRAINING = /^(left|drained|removed)/;
+
+/** For each change of a view: what it did to the peer, and the faults that lead to that. */
+const CHANGES = {
+  down: ["marked it down", SILENCING],
+  restarted: ["admitted its new process", /^(killed|power lost|stopped)/],
+  disk: ["recorded that it can't write", /disk |syncs|reads/],
+  draining: ["began to drain it", DRAINING],
+  yielded: ["recorded that it can't reach the other holders", SILENCING],
+  resumed: ["ended its yield"],
+  up: ["marked it up"],
+  settled: ["gave it its roles back"],
+  sound: ["recorded that it can write again"],
+  undrained: ["ended its drain"],
+  out: ["moved the slot, since it is out"],
+  "sheds slots": ["moved the slot, since it is draining", DRAINING],
+  "takes slots": ["moved the slot, since it has come to take slots"],
+};
+
+/** The change of a view that gave a role its owner, and the fault behind that if there was one, in words. */
+function causeOf({ view, peer, change }, at, faults = []) {
+  const [what, causes] = CHANGES[change] ?? [change];
+  // An order stands until it is carried out.
+  const fits = ({ label, from, to }) => causes?.test(label) && from <= at && (causes === DRAINING || to >= at - LAG);
+  const rank = ({ kind, to }) => GRAVEST_FIRST.indexOf(kind) + (to < at) * GRAVEST_FIRST.length;
+  const [fault] = faults.filter(fits).sort((a, b) => (causes === DRAINING ? 0 : rank(a) - rank(b)) || b.from - a.from);
+  return `after ${peer}: ${fault ? `${fault.label} at ${fault.from.toFixed(3)} s, and ` : ""}view ${view} ${what}`;
 }
 
 function readTrace({ lines, end: endNanos }) {
@@ -103,11 +116,17 @@ function readTrace({ lines, end: endNanos }) {
 
   const push = (map, key, value) => (map.get(key) ?? map.set(key, []).get(key)).push(value);
 
+  /** What the line before an activation said of its cause. */
+  let handoff;
+
   for (const [nanos, owner, text] of lines) {
     const at = nanos / 1e9;
     const event = { at, text, kind: "" };
     let found;
-    if ((found = text.match(/^stage: (.*)/))) {
+    if ((found = text.match(/^handoff (.*)/))) {
+      handoff = JSON.parse(found[1]);
+      continue;
+    } else if ((found = text.match(/^stage: (.*)/))) {
       if (run.stages.length) run.stages.at(-1).to = at;
       run.stages.push({ label: found[1], from: at, to: end });
     } else if ((found = text.match(/^fault (.*)/))) {
@@ -121,7 +140,8 @@ function readTrace({ lines, end: endNanos }) {
         const generation = run.roles.get(role)?.findLast((other) => other.number === number);
         if (generation) generation.to = at;
       } else {
-        const generation = { number, owner, from: at, to: end, event };
+        const generation = { number, owner, from: at, to: end, event, handoff };
+        handoff = undefined;
         push(run.roles, role, generation);
         push(generationsAt, owner, generation);
       }
@@ -131,9 +151,13 @@ function readTrace({ lines, end: endNanos }) {
     run.events.push(event);
   }
   const faultsAt = Map.groupBy(run.faults, ({ peer }) => `peer-${peer}`);
+  const viewTimes = new Map(run.views.map(({ version, at }) => [Number(version), at]));
   for (const generations of run.roles.values()) {
     generations.slice(1).forEach((after, index) => {
-      after.cause = causeOf(generations[index], after, faultsAt);
+      const at = viewTimes.get(after.handoff?.view);
+      // An earlier change explains the generation before.
+      if (!(at > generations[index].from)) return;
+      after.cause = causeOf(after.handoff, at, faultsAt.get(after.handoff.peer));
       after.event.text += `, ${after.cause}`;
     });
   }
