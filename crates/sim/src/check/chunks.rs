@@ -129,10 +129,12 @@ impl Chunks {
             };
             let chunks = self.acknowledged.get(&slot).into_iter().flatten();
             for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
-                // One that stays with a bad disk is not waited for, if two others have the chunk.
+                // One that stays with a bad disk, or comes back with one to hand its data over, is
+                // not waited for, if two others have the chunk.
                 let lacking = || new.holders.iter().filter(|peer| has(peer, body) == Some(false));
                 let is_excused = |peer: &PeerId| {
-                    (new.holders.is_full() && lacking().count() == 1 && old.holders.contains(peer))
+                    (new.holders.is_full() && lacking().count() == 1)
+                        && (old.holders.contains(peer) || old.missing.contains(peer))
                         && before.member(*peer).is_some_and(|it| it.has_bad_disk())
                 };
                 if let Some(peer) = lacking().find(|peer| !is_excused(peer))

@@ -44,11 +44,15 @@ pub struct Clocks {
     absences: BTreeMap<ViewVersion, Duration>,
     /// Each with the version since which the member is up, and the reading of `running`.
     troubles: BTreeMap<PeerId, (ViewVersion, Trouble, Duration)>,
+    /// When this process last saw the fabric cease to be full. Never, while it is.
+    #[serde(skip)]
+    relieved: Option<Time>,
 }
 
 impl Clocks {
     /// Moves the clocks on to `now`, when `view` is the newest.
     pub fn on_view(&mut self, now: Time, view: &View) {
+        let is_first = self.read_at.is_none();
         let passed = now - self.read_at.replace(now).unwrap_or(now);
         self.running += passed;
         if self.is_calm {
@@ -56,11 +60,16 @@ impl Clocks {
         }
         let (version, seen) = (view.version(), core::mem::replace(&mut self.seen, view.version()));
         match view.changed_members().filter(|_| version.0 == seen.0 + 1) {
-            _ if version == seen => return,
+            _ if version == seen && !is_first => return,
             Some(changed) => changed.iter().for_each(|&peer| self.observe(view, peer)),
             None => (0..view.id_limit() as u32).for_each(|id| self.observe(view, PeerId(id))),
         }
         self.is_calm = view.may_put_out();
+        let is_at_size = |&peer: &PeerId| view.member(peer).is_some_and(Member::has_reached_size);
+        self.relieved = match self.troubles.keys().any(is_at_size) && view.is_full() {
+            true => Some(Time::NEVER),
+            false => self.relieved.map(|at| at.min(now)),
+        };
         if self.absences.len() > 2 * (view.roster_len() - view.up_count()) {
             let down = view.members().filter(|(_, member)| !member.is_up());
             let entries = down.filter_map(|(_, member)| self.absences.range(member.since..).next());
@@ -94,6 +103,11 @@ impl Clocks {
         let began = self.absences.range(member.since..).next().filter(|_| self.is_calm);
         let end = |((_, &began), at)| at + wait.saturating_sub(self.calm.saturating_sub(began));
         began.zip(self.read_at).map_or(Time::NEVER, end)
+    }
+
+    /// When the fabric will have had room for `wait`. Never, while it is full.
+    pub(super) fn roomy_for(&self, wait: Duration) -> Time {
+        self.relieved.map_or(Time(0), |at| if at == Time::NEVER { at } else { at + wait })
     }
 
     /// For how long `peer` had been unable to write when the clocks were last moved on.

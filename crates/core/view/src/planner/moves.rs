@@ -2,8 +2,8 @@
 
 use super::room::Room;
 use super::steps::{
-    down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_repair, refill,
-    stays, step,
+    down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_full, is_gone, is_repair,
+    refill, stays, step,
 };
 use super::{Roster, Round};
 use crate::view::Row;
@@ -57,11 +57,13 @@ impl Running {
     ///
     /// What the slot acknowledged is on two of its holders, of whom one at most leaves. So with the
     /// incoming holder it is on two of the next three. Only what a missing holder brings back must
-    /// be copied to a majority.
+    /// be copied to a majority. If that holder is full, the other two must have everything instead.
     fn may_finish(&self, view: &View, row: &Row) -> bool {
         let Some(next) = row.next() else { return false };
         let is_excused = |peer: PeerId| {
-            next.is_full() && row.holders().contains(&peer) && has_bad_disk(view, peer)
+            next.is_full()
+                && (row.holders().contains(&peer) && has_bad_disk(view, peer)
+                    || hands_over(view, row, peer))
         };
         let late = || next.iter().copied().filter(|&peer| !self.is_ready(view, &[peer]));
         late().all(is_excused) && (row.missing().is_empty() || late().count() <= 1)
@@ -135,7 +137,9 @@ impl Moves {
             let is_slow = running.started + round.interval * 4 <= round.now;
             let waits = cx.bug("planner-waits-for-bad-disk") && !running.is_ready(view, next);
             let may_finish = running.may_finish(view, row) && !waits;
-            let has_copied = row.incoming().is_none_or(|peer| running.is_ready(view, &[peer]));
+            let has_copied = row
+                .incoming()
+                .is_none_or(|peer| running.is_ready(view, &[peer]) || hands_over(view, row, peer));
             assert!(has_copied || !may_finish, "no move ends before its incoming holder is ready");
             if may_finish || cx.bug("planner-finishes-move-early") {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed() });
@@ -278,14 +282,23 @@ impl Load {
     }
 }
 
+/// Whether `peer` is a missing holder with a full disk, which joins the slot only to hand its data
+/// over. It has been up for the whole move, so no other holder is ready without having heard it.
+fn hands_over(view: &View, row: &Row, peer: PeerId) -> bool {
+    row.missing().contains(&peer)
+        && is_full(view, peer)
+        && view.member(peer).is_some_and(|member| member.since < row.placed())
+}
+
 /// A move narrows the slot's quorum, so one that can't end is given up.
 fn is_stuck(round: &mut Round, roster: &Roster, row: &Row) -> bool {
     let (view, timeout) = (round.view, round.tuning.down_holder_timeout);
     let sources = row.holders().iter().filter(|&&peer| view.is_up(peer)).count();
+    let can_write = |peer| view.member(peer).is_none_or(Member::can_write);
     let needed = |peer: &PeerId| {
         sources * 2 <= row.holders().len() || row.next().is_some_and(|next| next.contains(peer))
     };
-    row.incoming().and_then(|peer| view.member(peer)).is_some_and(|m| !m.can_write())
+    row.incoming().is_some_and(|peer| !can_write(peer) && !hands_over(view, row, peer))
         || row.holders().iter().filter(|peer| needed(peer)).any(|&peer| {
             let down_since = roster.down_since(view, peer);
             is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + timeout))

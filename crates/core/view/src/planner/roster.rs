@@ -4,7 +4,6 @@ use super::Round;
 use super::clocks::{Clocks, Trouble};
 use crate::{Edit, Member, RULES, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use core::cell::LazyCell;
 use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
 
 /// The longest probation is this many doublings of the shortest.
@@ -72,7 +71,7 @@ impl Roster {
         for (_, member, _) in watched().filter(|(_, member, _)| !member.is_up()) {
             *down_in.entry(member.site).or_insert(0) += 1;
         }
-        let (mut settling, is_fabric_full) = (Vec::new(), LazyCell::new(|| view.is_full()));
+        let mut settling = Vec::new();
         for (peer, member, Clock { state: (_, trouble), started, has_caught_up }) in watched() {
             let away_too_long = if trouble != Trouble::None {
                 // A stall is more often a busy disk than a dead one, so it gets a peer's time.
@@ -80,11 +79,13 @@ impl Roster {
                     Trouble::Stalled => grace.peer.max(round.tuning.disk_grace),
                     _ => grace.peer.min(round.tuning.disk_grace),
                 };
+                // After a drop, some peers have room again sooner than others.
+                let freed_by = self.clocks.roomy_for(wait);
                 // The trouble may be older than this planner.
                 let before = self.clocks.trouble_age(peer).saturating_sub(round.now - started);
                 let wait = wait.saturating_sub(before);
                 let is_due = !member.out && view.rules() >= 2 && round.reached(started + wait);
-                if is_due && member.has_reached_size() && *is_fabric_full {
+                if is_due && member.has_reached_size() && !round.reached(freed_by) {
                     cx.mark("planner-keeps-full-peer");
                 } else if is_due && !cx.bug("planner-keeps-bad-disk") {
                     cx.mark("planner-evict");

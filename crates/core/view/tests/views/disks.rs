@@ -211,9 +211,8 @@ fn after_any_trouble_with_disks_the_fabric_reaches_its_target_and_rests() {
 #[test]
 fn stand_ins_are_in_sites_of_their_own() {
     let mut fabric = Fabric::new(6, 3, 16);
-    for number in [1, 2, 4, 5, 0, 3] {
-        fabric.order(Order::Drain, number);
-    }
+    (0..6).for_each(|number| fabric.report(number, Condition::Full, None));
+    fabric.run(20);
     fabric.kill([1]);
     assert_eq!(fabric.view.stand_ins()[..], [0, 2, 4].map(PeerId));
 }

@@ -1,7 +1,7 @@
 use crate::fabric::Fabric;
 use selvedge_types::operation::Order;
 use selvedge_types::*;
-use selvedge_view::Edit;
+use selvedge_view::{Condition, Disk, Edit};
 
 #[test]
 fn a_site_restart_moves_no_slot_and_each_of_its_roles_twice() {
@@ -192,6 +192,24 @@ fn an_incomplete_slot_is_whole_again_once_its_holders_return() {
     fabric.run(100);
     assert_eq!(fabric.view.unusual_slots().len(), 0);
     assert_eq!(fabric.view.slot(SlotId(0)).floor, ViewVersion(0));
+    fabric.assert_at_target();
+}
+
+#[test]
+fn missing_holders_that_return_full_hand_their_data_to_two_others() {
+    let (mut fabric, lost) = incomplete();
+    fabric.start(lost);
+    let disk = Disk { condition: Condition::Full, ..Disk::default() };
+    let report = |it| Edit::Disk { peer: PeerId(it), incarnation: fabric.incarnation(it), disk };
+    fabric.decide(lost.map(report).into());
+    let stand_in = *fabric.view.slot(SlotId(0)).holders.last().unwrap();
+    fabric.slow = vec![PeerId(lost[0]), PeerId(lost[1]), stand_in];
+    fabric.run(30);
+    let config = fabric.view.slot(SlotId(0));
+    assert!(config.missing.len() == 2 || !config.holders.contains(&stand_in), "{config:?}");
+    fabric.slow.pop();
+    fabric.run(100);
+    assert_eq!(fabric.view.unusual_slots().len(), 0);
     fabric.assert_at_target();
 }
 

@@ -145,6 +145,19 @@ fn a_fabric_is_not_full_while_a_full_peers_slots_move_to_others_with_room() {
 }
 
 #[test]
+fn a_drop_on_a_full_fabric_gives_every_peer_time_to_free_its_share() {
+    let mut fabric = Fabric::new(10, 10, 1000);
+    fabric.tell(0..10, disk(Condition::Full, Some(3300)));
+    fabric.run(60);
+    fabric.tell(2..10, disk(Condition::Sound, None));
+    fabric.run(10);
+    fabric.tell(0..1, disk(Condition::Sound, None));
+    assert_eq!(fabric.out(), 0);
+    fabric.run(10);
+    assert_eq!(fabric.out(), 1);
+}
+
+#[test]
 fn one_peer_at_its_size_does_not_fill_a_fabric_whose_other_peers_have_none() {
     let mut fabric = Fabric::new(10, 10, 1000);
     fabric.tell(0..1, disk(Condition::Full, Some(3300)));
