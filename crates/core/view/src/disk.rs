@@ -3,7 +3,7 @@
 use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
 use crate::{Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::{Holders, PeerId, SlotId};
+use selvedge_types::{Holders, PeerId};
 use serde::{Deserialize, Serialize};
 
 /// Moves fill a disk up to this many tenths, which leaves the rest for new writes.

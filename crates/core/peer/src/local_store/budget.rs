@@ -99,7 +99,7 @@ impl Budget {
     }
 
     pub fn for_chunks(&self, is_short: bool, is_measured: bool) -> Space {
-        let for_names = match self.free < self.floor() {
+        let for_names = match self.is_overrun() {
             true => self.free.saturating_sub(self.bottom()).min(FEW_NAMES),
             false => self.spare().saturating_sub(self.left_to_write() + self.floor() * 3 / 2),
         };
@@ -134,6 +134,11 @@ impl Budget {
     pub fn lets_roles_grow(&self) -> bool {
         let kept = self.segment + self.views + 2 * self.floor();
         self.for_roles >= 2 * self.checkpoint + self.least_garbage() + kept
+    }
+
+    /// Whether less is free than the peer's own writes leave, so that another program has the reserve.
+    pub fn is_overrun(&self) -> bool {
+        self.free < self.floor()
     }
 
     /// Whether role records of `bytes` may be written now.

@@ -3,7 +3,8 @@
 use super::LocalStore;
 use super::gauge::Traffic;
 use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
-use selvedge_types::{Cx, Hash, Time};
+use selvedge_types::{Cx, Hash, PeerId, RoleId, Time};
+use selvedge_view::Condition;
 
 /// Roughly what a slot takes in a whole view.
 const VIEW_BYTES_PER_SLOT: u64 = 8;
@@ -59,6 +60,19 @@ impl LocalStore {
     /// Whether the disk has room for roles to grow.
     pub fn lets_roles_grow(&self) -> bool {
         self.gauge.budget.lets_roles_grow()
+    }
+
+    /// Whether this peer lets `role` grow, whoever owns it. With no room it rather falls behind, if
+    /// the other holders can do without it until it has been replaced.
+    pub fn has_disk_for(&self, role: &RoleId) -> bool {
+        let is_full = |&peer: &PeerId| {
+            let member = self.view.member(peer).filter(|_| Some(peer) != self.me);
+            member.is_some_and(|it| it.disk.condition == Condition::Full)
+        };
+        self.lets_roles_grow()
+            || self.gauge.budget.is_overrun()
+            || !self.view.slot(self.slot_of(role)).holders.iter().any(is_full)
+                && !self.view.is_full()
     }
 
     pub(super) fn share_space(&mut self, cx: &mut Cx) {

@@ -10,6 +10,7 @@ use selvedge_role::{Control, Env, Input, Lifecycle, Machine, Registry, Reply, St
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{CallId, Refusal, Response, RoundTrips};
 use selvedge_types::{Cx, Duration, Generation, PeerId, Time};
+use selvedge_view::Condition;
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
 const TIMER_RECHECK: Duration = Duration::from_secs(10);
@@ -291,9 +292,10 @@ impl Activation {
         turn.reply
     }
 
-    /// A holder that has no memory for the role to grow.
+    /// A holder that has no memory or no disk space for the role to grow.
     fn short_holder(&self, store: &LocalStore) -> Option<PeerId> {
-        let own = store.me().filter(|_| !store.has_memory_for(&self.role));
+        let has_room = store.has_memory_for(&self.role) && store.has_disk_for(&self.role);
+        let own = store.me().filter(|_| !has_room);
         own.or(self.short_of_memory.first().copied())
     }
 
@@ -306,7 +308,14 @@ impl Activation {
         {
             return None;
         }
-        Some(short.map_or(Refusal::Disk, |holder| no_memory(store, holder)))
+        // A holder does not say which of the two it lacks.
+        let lacks_memory = |&holder: &PeerId| match Some(holder) == store.me() {
+            true => !store.has_memory_for(&self.role),
+            false => {
+                store.view.member(holder).is_some_and(|it| it.disk.condition != Condition::Full)
+            }
+        };
+        Some(short.filter(lacks_memory).map_or(Refusal::Disk, |holder| no_memory(store, holder)))
     }
 
     /// A role that is always on comes back if it was deleted before it was declared.

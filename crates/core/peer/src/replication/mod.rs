@@ -48,7 +48,7 @@ pub enum Step {
     Append { generation: Generation, after: Pos, records: Vec<Record> },
     /// From an owner that has the log on disk up to `pos`.
     DirectReply(DirectReply),
-    /// What a trusted replica has on disk, and whether it has memory for the role to grow.
+    /// What a trusted replica has on disk, and whether it has the memory and the disk space for the role to grow.
     State { seal: Generation, last: Pos, has_memory: bool },
     /// The replica runs, but can't take records yet: it is not trusted, or it is copying the log
     /// from another holder.

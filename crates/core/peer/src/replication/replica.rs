@@ -67,7 +67,8 @@ pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
             } else {
                 replica.seal
             };
-            let state = message(Step::State { seal, last, has_memory: store.has_memory_for(role) });
+            let has_memory = store.has_memory_for(role) && store.has_disk_for(role);
+            let state = message(Step::State { seal, last, has_memory });
             store.send_after(cx, replica.lsn, to, &state);
         }
         None => cx.send(to, Lane::Data, &message(Step::NotReady)),

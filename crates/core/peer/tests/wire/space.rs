@@ -2,7 +2,7 @@
 
 use super::fabric::{Fabric, PEERS, list};
 use selvedge_types::disk::DiskState;
-use selvedge_types::operation::{Done, Operation, Order, Outcome};
+use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
 use selvedge_types::{Bytes, Hash, PinId};
 
 const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
@@ -155,4 +155,23 @@ fn peers_that_start_with_less_room_than_their_last_writes_run_roles_and_delete()
     full.drop_pin(pin);
     full.0.wait(30);
     assert!(full.least_free() > free + (1 << 20));
+}
+
+#[test]
+fn a_role_stops_growing_when_its_replicas_are_full_though_its_owner_is_not() {
+    let mut full = Full::with_disks_of(SIZE);
+    let view = full.0.peers[0].as_ref().unwrap().view().unwrap();
+    let owner = view.owner(&list("read", "{}").role).unwrap();
+    full.0.disks[owner.0 as usize].size *= 16;
+    full.0.wait(5);
+    let refusal = loop {
+        if let Err(failure) = full.append(&"x".repeat(20_000)) {
+            break failure;
+        }
+    };
+    assert!(matches!(refusal, Failure::Refused { .. }), "{refusal:?}");
+    assert!(!format!("{refusal:?}").contains("memory"), "{refusal:?}");
+    assert!(full.least_free() > SIZE / 3, "no checkpoint would fit");
+    full.restart();
+    full.run(Operation::Query(list("read", r#"{"from":1000}"#))).unwrap();
 }
