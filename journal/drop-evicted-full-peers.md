@@ -10,6 +10,7 @@ Apart from that, writes were told that the fabric was full while a shrunken peer
 
 **Tests.** In `view`'s tests: `a_drop_on_a_full_fabric_gives_every_peer_time_to_free_its_share`, `stand_ins_are_in_sites_of_their_own` and `a_fabric_is_not_full_while_a_full_peers_slots_move_to_others_with_room`.
 
-**A wrong guess.** The first fix kept that clock in the planner. But the first peer with a sound disk becomes the proposer, so the drop itself brought a new planner, and two peers were evicted in one run of two.
+**Wrong guesses.** The first fix kept that clock in the planner. But the first peer with a sound disk becomes the proposer, so the drop itself brought a new planner, and two peers were evicted in one run of two.
+Then one still was, in one run of three: measured between a segment's removal and the next survey, its disk seemed to have shrunk. A peer now waits for that survey.
 
 **Cost.** When peers join a full fabric, the full ones are put out up to 15 s later.

@@ -31,7 +31,7 @@ impl DiskReport {
         let last = *self.last.get_or_insert((member.disk, member.disk));
         let mut disk = Disk { size: store.tuning.size, ..last.0 };
         disk.condition = self.condition(now, store.disk_health(), disk.condition);
-        if now >= self.measure_at && store.disk_health().total > 0 {
+        if now >= self.measure_at && store.knows_free_space() {
             self.measure_at = now + MEASURE_EVERY;
             // With no figure, a peer that has reached its size would seem to have a smaller disk.
             let kept = disk.space.filter(|_| disk.condition == Condition::Full);

@@ -34,6 +34,13 @@ impl LocalStore {
         &self.gauge.health
     }
 
+    /// Whether the free space is known, and counts every segment that has gone.
+    pub fn knows_free_space(&self) -> bool {
+        self.gauge.health.total > 0
+            && !self.gauge.is_surveying()
+            && !self.chunks.store().is_removing()
+    }
+
     /// Whether chunks have come up to the reserve.
     pub fn is_short_of_space(&self) -> bool {
         self.gauge.is_short

@@ -61,6 +61,11 @@ impl Gauge {
         }
     }
 
+    /// Whether a survey is under way.
+    pub fn is_surveying(&self) -> bool {
+        self.running.is_some()
+    }
+
     /// Whether any survey has ended.
     pub fn has_surveyed(&self) -> bool {
         self.surveyed_at.is_some()

@@ -99,11 +99,12 @@ impl<T> Segments<T> {
     pub fn is_erasing(&self) -> bool {
         !self.holdings.erasing.is_empty()
             || self.holdings.counts.segments.values().any(|segment| segment.is_condemned)
-            || self
-                .jobs
-                .running
-                .values()
-                .any(|job| matches!(job, Job::Remove(_) | Job::RemoveData(_)))
+            || self.is_removing()
+    }
+
+    /// Whether some segment no longer counts in the store's figures, but still takes space.
+    pub fn is_removing(&self) -> bool {
+        self.jobs.running.values().any(|job| matches!(job, Job::Remove(_) | Job::RemoveData(_)))
     }
 
     /// Marks the segments that the takedowns since the last call concern.
