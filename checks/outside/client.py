@@ -4,7 +4,7 @@ import hashlib
 import json
 import time
 from dataclasses import replace
-from http.client import HTTPConnection, HTTPException
+from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteRead
 from typing import Any
 
 from .blake3 import blake3
@@ -35,6 +35,7 @@ class Client:
         self._fabric, self._history = fabric, history
         # Spaces after an append's JSON make it heavy to carry, and leave the lists small.
         self.padding = 0
+        self._heard = 0.0
         self._silence = HUNG if patience >= PATIENT_S else BROKEN
 
     def close(self) -> None:
@@ -157,6 +158,7 @@ class Client:
         request.start = time.monotonic()
         request.status, head, answer = self.exchange(request.peer, method, path, body, headers)
         request.end = time.monotonic()
+        request.heard = self._heard
         request.retry_after = "retry-after" in head
         generation = head.get("selvedge-generation", "")
         request.generation = int(generation) if generation.isdecimal() else None
@@ -171,6 +173,7 @@ class Client:
         self, peer: int, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> tuple[int, dict[str, str], bytes]:
         """Returns the status, the head and the body. An empty header is left out."""
+        self._heard = 0.0
         link, authorization = self._links[peer], {"Authorization": f"Bearer {self._fabric.token}"}
         try:
             if link.sock is None:
@@ -183,10 +186,22 @@ class Client:
             link.request(method, path, body, sent)
             response = link.getresponse()
             head = {name.lower(): value for name, value in response.getheaders()}
-            return response.status, head, response.read()
+            return response.status, head, self._read(response)
         except (OSError, HTTPException) as error:
             link.close()
             return self._silence if isinstance(error, TimeoutError) else BROKEN, {}, b""
+
+    def _read(self, response: HTTPResponse) -> bytes:
+        """Reads a body, and notes when it last moved."""
+        pieces = []
+        self._heard = time.monotonic()
+        while piece := response.read1(1 << 18):
+            pieces.append(piece)
+            self._heard = time.monotonic()
+        response.close()
+        if response.length:
+            raise IncompleteRead(b"", response.length)
+        return b"".join(pieces)
 
 
 def _name(data: bytes) -> str:

@@ -42,6 +42,7 @@ class Request:
     retry_after: bool = False  # The answer had that header.
     size: int = 0  # The bytes of the larger body, the request's or the answer's.
     pin: str = ""
+    heard: float = 0.0  # When the last bytes of the answer's body came, or else its head.
 
     @property
     def ok(self) -> bool:

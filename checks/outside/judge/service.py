@@ -8,6 +8,8 @@ from ..history import BROKEN, HUNG, SERIES, UNSENT, History
 
 # A gateway gives up after 10 s. The rest is for carrying the request and its answer.
 _DEADLINE_S = 12
+# A file's part may be tried again for this long.
+_RETRIES_S = 2
 # No line here is so slow that a body of this size moves for seconds.
 _SMALL_BYTES = 65536
 _ERRORS = {"get": [404], "fetch": [404, 410], "fetch-cached": [404, 410], "pinned-put": [410]}
@@ -48,24 +50,29 @@ def answers(history: History) -> Iterator[str]:
 
 
 def deadline(history: History) -> Iterator[str]:
-    """A gateway that runs gives a request up in time. A file is many requests.
+    """A gateway that runs gives a request up in time.
 
     A chunk's time runs from when it last moved, which can't be seen here. So a large one that did
-    arrive may have taken longer.
+    arrive may have taken longer. A file is many requests, and only a download that fails shows when
+    the last of them began.
     """
     for request in history.requests + history.acts:
-        has_moved = request.file or (
-            request.kind in ("put", "get") and request.ok and request.size > _SMALL_BYTES
-        )
-        if request.end - request.start > _DEADLINE_S and request.status > 0 and not has_moved:
+        since, limit = request.start, _DEADLINE_S
+        if not request.file:
+            is_large = request.kind in ("put", "get") and request.size > _SMALL_BYTES
+            is_judged = request.status > 0 and not (is_large and request.ok)
+        else:
+            is_judged, limit = request.kind == "get" and not request.ok, limit + _RETRIES_S
+            since = request.heard if request.status < 0 and request.heard else since
+        if is_judged and request.end - since > limit:
             # A paused or starved gateway can't, so only the time counts in which it was answering.
             awake = sorted(
                 seen.end
                 for seen in history.sightings
-                if seen.peer == request.peer and request.start < seen.start < seen.end < request.end
+                if seen.peer == request.peer and since < seen.start < seen.end < request.end
             )
-            if sum(b - a for a, b in itertools.pairwise(awake) if b - a < 1) > _DEADLINE_S:
-                yield f"it took {request.end - request.start:.1f} s: {request}"
+            if sum(b - a for a, b in itertools.pairwise(awake) if b - a < 1) > limit:
+                yield f"it took {request.end - since:.1f} s: {request}"
 
 
 def delays(history: History) -> Iterator[str]:

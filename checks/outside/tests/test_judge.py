@@ -352,6 +352,12 @@ class Service(Case):
             record = History([replace(put(0), end=14, size=size)], sightings=sightings)
             self.expect(record, *["deadline"] * broken)
 
+    def test_a_download_that_is_silent_for_long_and_then_cut_short(self) -> None:
+        sightings = [Sighting(0, n / 2, n / 2 + 0.1, "status", {"view": 1}) for n in range(70)]
+        for heard, broken in ((1, True), (20, False)):
+            get = Request("get", 0, 0, end=32, status=BROKEN, file=True, heard=heard)
+            self.expect(History([get], sightings=sightings), *["deadline"] * broken)
+
     def test_a_delay(self) -> None:
         self.expect(History(delays=["it waited for its paused owner"]), "delays")
 
