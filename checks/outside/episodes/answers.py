@@ -8,7 +8,7 @@ from contextlib import ExitStack, closing
 from ..client import Client
 from ..history import SERIES
 from ..judge.views import RECOVERY_S
-from .stage import Aimed, Stage
+from .stage import Aimed, Stage, between
 
 _MIB = 1 << 20
 
@@ -101,6 +101,21 @@ def _read_by_a_role(on: Stage) -> None:
     _expect_erased(on, "a chunk that a role had read", body)
 
 
+def _dropped_pin(on: Stage) -> None:
+    """Two holders are cut off for a moment as a pin is dropped, and get a write under it."""
+    with closing(Client(on.fabric, on.history, 0.2)) as hasty:
+        for n in range(8):
+            pin, unaware = on.ask("PUT", f"/v1/pins/brief-{n}")["id"], on.hot_holders()[:2]
+            informed, path = on.others(*unaware), f"/v1/chunks?pin={pin}"
+            on.ask("POST", path, on.rng.randbytes(100), through=unaware[0])
+            on.cut(between(unaware, informed))
+            is_dropped = hasty.ask(informed[-1], "DELETE", f"/v1/pins/{pin}")[0] == 200
+            status = hasty.ask(unaware[0], "POST", path, on.rng.randbytes(100))[0]
+            on.cut([])
+            on.expect(not is_dropped or status != 201, f"the dropped pin {pin} took a write")
+            on.probes.recover(at_least_s=1)
+
+
 def _passed_call(on: Stage) -> None:
     """A gatherer holds the answer to a call of a series while the series moves on."""
 
@@ -158,6 +173,7 @@ AIMED: dict[str, Aimed] = {
     "file-takedowns": Aimed(_file_takedowns, peers=8, slots=256),
     "halted-takedown": Aimed(_halted_takedown, peers=5, slots=256, grace_s=600),
     "read-by-a-role": Aimed(_read_by_a_role, peers=3, slots=64, needs="couriers"),
+    "dropped-pin": Aimed(_dropped_pin, peers=7),
     "passed-call": Aimed(_passed_call, peers=4, slots=256),
     "uncommitted-suspension": Aimed(_uncommitted_suspension, peers=3, slots=64),
 }
