@@ -4,7 +4,7 @@
 
 **Cause.** Only a tear before the recorded extent voided the record. A missing file is no tear, and salvage and compaction move names past the extent.
 
-**Fix.** A doubted disk's record counts only beside another member's. A boot record that differs from the files voids the journal's records too, of takedowns as well.
+**Fix.** A doubted disk's record counts only beside another member's. A boot record that differs from the files voids the journal's records too, of takedowns as well. A doubted disk does not tell the view which forgotten takedowns a slot had, and relies on its record of them only once their bytes are erased. That part rests on argument, since only views of rules 2 forget any.
 
 **Test.** Four tests in `tests/wire/rot.rs` of `core/peer`, and `lost-segment-under-a-caught-up-record.toml`.
 

@@ -95,9 +95,10 @@ impl Deletion {
             return None;
         }
         let (mut recall, segments) = (Recall::default(), store.chunks.store());
+        // A doubted disk may have lost the segment with a takedown, and kept the journal's word for it.
         let can_vouch = |&slot: &SlotId| {
             view.has_forgotten(slot)
-                && store.slots.get(slot).is_some()
+                && store.trusted_slot(slot).is_some()
                 && !may_be_stale(store, slot)
         };
         for slot in view.slots_of(me).filter(can_vouch).take(RECALLED_SLOTS) {
@@ -179,7 +180,10 @@ fn may_be_stale(store: &LocalStore, slot: SlotId) -> bool {
     let held = store.slots.get(slot);
     let is_new = held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
     let is_unchecked = store.me().is_none() && !is_known_clean(store, slot);
-    is_unchecked || is_new || store.slots.is_suspect(slot)
+    // Until the bytes are erased, only the takedown's record keeps them from being served.
+    let may_lack_record = held.is_some_and(|it| it.trust_level == TrustLevel::Doubted)
+        && store.replicas.takedowns().erased < store.view.forgotten_takedowns();
+    is_unchecked || is_new || may_lack_record || store.slots.is_suspect(slot)
 }
 
 /// Whether the journal shows that no segment has the bytes of a takedown that the view no longer lists.
