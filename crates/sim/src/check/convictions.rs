@@ -61,7 +61,9 @@ impl Convictions {
         if !self.is_lossy && network.is_none_or(is_ordinary) && host.queue_ms.is_none() {
             self.judge(before, view)?;
         }
-        if world.now > self.last_fault + nanos(SETTLE) {
+        // A paused process has yet to read the reports that were sent to it then.
+        let is_paused = |node| world.node(node).process.as_ref().is_some_and(|it| it.paused);
+        if world.now > self.last_fault + nanos(SETTLE) && !(0..net.peers).any(is_paused) {
             self.is_lossy = net.hosts.iter().any(|host| host.loss > 0);
             self.excused.retain(|&node| !net.cuts.is_empty() || net.host(node).life == Life::Dark);
         }
