@@ -84,6 +84,8 @@ impl Replicas {
 
     /// Asks for a checkpoint if that would erase a chunk that `view` has taken down.
     pub fn heed_takedowns(&mut self, cx: &mut Cx, view: &View) {
+        // Nobody knows what is in a file that was never read, and the other holders had all of it.
+        self.carried.wants_checkpoint |= view.takedowns() > 0 && self.journal.release_unread();
         let Replicas { carried, roles, state_bytes, .. } = self;
         let Carried { chunks, unchecked, doomed, takedowns, look_at, wants_checkpoint } = carried;
         let is_down = |hash: &Hash| view.check_not_deleted(hash, PinId::PERMANENT).is_err();

@@ -164,10 +164,16 @@ impl Files {
         self.ask(cx, Job::Verify, DiskOp::ReadUncached { file, offset, len });
     }
 
-    /// Keeps every file that is here now for good. One of them could not be read, and its records
+    /// Keeps every file that is here now. One of them could not be read, and its records
     /// make sense only with the others'.
     pub fn set_aside(&mut self) {
         (self.unread, self.is_unread_marked) = (self.open - 1, false);
+    }
+
+    /// Lets the next checkpoint replace the files that were set aside. Says whether there are any.
+    pub fn release_unread(&mut self) -> bool {
+        self.is_unread_marked = true;
+        core::mem::take(&mut self.unread) > 0
     }
 
     /// Whether the next start would need any of `names`.

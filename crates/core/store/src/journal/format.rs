@@ -19,7 +19,7 @@ pub(super) struct Start {
 /// One of a journal's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum File {
-    /// Empty. The files up to this number were set aside unread, and are never removed.
+    /// Empty. The files up to this number were set aside unread, and are kept.
     Unread(u64),
     Log(u64),
     Start(Start),

@@ -9,7 +9,7 @@ use selvedge_types::{Cx, Event};
 
 impl Journal {
     /// Says whether others have what this journal does. Only then does replay go on without a file
-    /// that it has long failed to read. It reports damage, and leaves the old files for good.
+    /// that it has long failed to read. It reports damage, and keeps the old files.
     pub fn may_skip_unreadable(&mut self, may: bool) {
         self.may_skip_unreadable = may;
     }
@@ -23,6 +23,12 @@ impl Journal {
     /// Whether replay went on without a file that is there, and that it could not read.
     pub fn has_skipped(&self) -> bool {
         self.has_skipped
+    }
+
+    /// Has the next checkpoint remove the files that a start went on without, and says whether there
+    /// are any.
+    pub fn release_unread(&mut self) -> bool {
+        self.replay.is_none() && self.files.release_unread()
     }
 
     pub(super) fn on_listed(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
