@@ -214,6 +214,18 @@ fn missing_holders_that_return_full_hand_their_data_to_two_others() {
 }
 
 #[test]
+fn in_a_full_fabric_missing_holders_take_the_places_of_the_stand_ins() {
+    let (mut fabric, lost) = incomplete();
+    fabric.start(lost);
+    let disk = Disk { condition: Condition::Full, ..Disk::default() };
+    let report = |it| Edit::Disk { peer: PeerId(it), incarnation: fabric.incarnation(it), disk };
+    fabric.decide((0..12).map(report).collect());
+    fabric.slow = fabric.view.slot(SlotId(0)).holders[1..].to_vec();
+    fabric.run(10);
+    assert!(fabric.view.slot(SlotId(0)).missing.is_empty());
+}
+
+#[test]
 fn a_survivor_that_is_replaced_while_it_is_down_is_waited_for_too() {
     let (mut fabric, [first, second]) = incomplete();
     let survivor = fabric.view.slot(SlotId(0)).holders[0];

@@ -158,6 +158,15 @@ fn a_drop_on_a_full_fabric_gives_every_peer_time_to_free_its_share() {
 }
 
 #[test]
+fn a_full_fabric_waits_for_two_holders_that_are_away_and_refills_nothing() {
+    let mut fabric = Fabric::new(10, 10, 1000);
+    fabric.tell(0..10, disk(Condition::Full, Some(3300)));
+    fabric.kill([0, 1]);
+    fabric.run(700);
+    assert_eq!((fabric.out(), fabric.view.unusual_slots().len()), (2, 0));
+}
+
+#[test]
 fn one_peer_at_its_size_does_not_fill_a_fabric_whose_other_peers_have_none() {
     let mut fabric = Fabric::new(10, 10, 1000);
     fabric.tell(0..1, disk(Condition::Full, Some(3300)));
