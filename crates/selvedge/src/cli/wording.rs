@@ -1,7 +1,7 @@
 //! Says in words what a view records about slots and owners.
 
 use selvedge_types::{PeerId, RoleId, SlotConfig, SmolStr};
-use selvedge_view::View;
+use selvedge_view::{Condition, View};
 
 pub(crate) fn name(view: &View, peer: PeerId) -> SmolStr {
     view.member(peer).map(|member| member.name.clone()).unwrap_or_default()
@@ -21,8 +21,13 @@ pub(crate) fn waits(view: &View, slot: &SlotConfig) -> Vec<String> {
     }
     if !slot.missing.is_empty() {
         let missing = list(&mut slot.missing.iter().copied());
-        waits
-            .push(format!("it is incomplete: it waits for {missing} to return, or `declare-lost`"));
+        let is_full = |&peer: &PeerId| {
+            view.member(peer).is_some_and(|it| it.is_up() && it.disk.condition == Condition::Full)
+        };
+        waits.push(match slot.missing.iter().all(is_full) {
+            true => format!("it is incomplete: {missing} came back full; if that lasts, drop a pin or raise `--size`"),
+            false => format!("it is incomplete: it waits for {missing} to return, or `declare-lost`"),
+        });
     }
     if let Some(next) = &slot.next {
         let next = list(&mut next.iter().copied());

@@ -213,16 +213,27 @@ fn missing_holders_that_return_full_hand_their_data_to_two_others() {
     fabric.assert_at_target();
 }
 
-#[test]
-fn in_a_full_fabric_missing_holders_take_the_places_of_the_stand_ins() {
+/// The fabric fills after a refill, and the slot's holders from `first_lacking` on lack some chunk.
+fn return_to_a_full_fabric(first_lacking: usize) {
     let (mut fabric, lost) = incomplete();
     fabric.start(lost);
     let disk = Disk { condition: Condition::Full, ..Disk::default() };
     let report = |it| Edit::Disk { peer: PeerId(it), incarnation: fabric.incarnation(it), disk };
     fabric.decide((0..12).map(report).collect());
-    fabric.slow = fabric.view.slot(SlotId(0)).holders[1..].to_vec();
+    fabric.slow = fabric.view.slot(SlotId(0)).holders[first_lacking..].to_vec();
     fabric.run(10);
-    assert!(fabric.view.slot(SlotId(0)).missing.is_empty());
+    assert!(fabric.view.slot(SlotId(0)).missing.is_empty(), "the slot is still incomplete");
+}
+
+#[test]
+fn in_a_full_fabric_missing_holders_take_the_places_of_the_stand_ins() {
+    return_to_a_full_fabric(1);
+}
+
+#[test]
+#[should_panic(expected = "the slot is still incomplete")]
+fn known_issue_a_slot_stays_incomplete_if_its_full_survivor_lacks_a_chunk_too() {
+    return_to_a_full_fabric(0);
 }
 
 #[test]
