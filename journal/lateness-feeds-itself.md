@@ -11,3 +11,11 @@ A silence is excused as a pause only if the peer was keeping up before it.
 **Tests.** `collapse-outlasts-its-load.toml`, `probes_of_a_late_fellow_back_off` and `a_peer_whose_every_turn_is_as_long_as_a_pause_sheds`.
 
 **Cost.** Under overload, a question that a broken link lost is asked again up to 20 s later, and a silent cut is gone round only once its link has failed.
+
+## What is left
+
+A host that its calm load already saturates still recovers slowly. With 240 live peers on one core and a calm p99 of 1.1 s, the loss of 60 left roles without an owner for 85 s, against 99 to 114 s before. Nothing was lost.
+
+The verdicts were not what was late. A proposer had them, and was waiting for votes, within 14 s of the kill. Its ballot then took 12 s more.
+With every process runnable, the proposer and each group's delegate get a 240th of the core, and their frames waited over a second at each hop. Backing off can't give them more, and no bound holds on an arbitrarily slow host.
+In the simulator, such a host also has starved peers marked down one by one. `known_issue_a_saturated_host_takes_over_30_s_to_one_view` shows that.

@@ -87,3 +87,19 @@ fn a_host_that_cannot_be_is_refused_by_name() {
         assert!(error.to_string().contains(key), "{error}");
     }
 }
+
+/// The calm load already takes the whole core.
+#[test]
+#[should_panic(expected = "did not hold one view within 30s")]
+fn known_issue_a_saturated_host_takes_over_30_s_to_one_view() {
+    let text = r#"
+        name = "saturated"
+        duration = "40s"
+        fabric = { peers = 120, sites = 8, largest_site = 30, roles = 360, wan_rtt = ["10ms", "120ms"] }
+        load = { rate = 100, preload_chunks = 50 }
+        fault = [{ at = "10s", kind = "kill", who = "site:0", lasts = ["5s", "7s"] }]
+        sim.cpu_cost_percent = 3600
+        sim.host = { peers = 120, cores = 1, packet_us = 300, handshake_us = 7200 }
+    "#;
+    run(&Scenario::parse(text).unwrap(), 1);
+}
