@@ -25,4 +25,5 @@ That is inside the assumption of one lost disk, so marking one old folder in a r
 | Rewrite the version in each folder | Folders end at different views, and their votes name digests. |
 | Trust a marked folder outright | One peer marked by mistake would then give wrong 404s. |
 
-A wrong guess was a fixed skip alone. A second restore of the same backup then lands on the first one's numbers, so the clock gives a second floor.
+A wrong guess was a fixed skip alone. A second restore of the same backup then lands on the first one's numbers, so the target follows the clock.
+The larger of the two was wrong as well: [a backup that followed a restore](second-restore-reuses-numbers.md) is ahead of the clock.

@@ -2,11 +2,15 @@
 
 use crate::folder::{LABEL, lock, write_synced};
 use anyhow::{Context, Result, ensure};
+use selvedge_peer::Restoring;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 /// The core's files never have this name.
 const MARK: &str = "RESTORED";
+/// What it holds once the fabric has skipped its views.
+const SKIPPED: &[u8] = b"skipped\n";
 
 /// Marks every data folder at or below `root` as restored, and lists them. It marks none if one is in use.
 pub fn mark_restored(root: &Path) -> Result<Vec<PathBuf>> {
@@ -30,20 +34,38 @@ pub fn mark_restored(root: &Path) -> Result<Vec<PathBuf>> {
 }
 
 /// A mark that a start has found.
-pub struct Mark(PathBuf);
+pub struct Mark {
+    path: PathBuf,
+    stage: Option<Restoring>,
+}
 
 impl Mark {
     pub fn find(folder: &Path) -> Result<Option<Mark>> {
         let path = folder.join(MARK);
-        let is_there =
-            path.try_exists().with_context(|| format!("can't read {}", path.display()))?;
-        Ok(is_there.then_some(Mark(path)))
+        let stage = match fs::read(&path) {
+            Ok(text) if text == SKIPPED => Restoring::Comparing,
+            Ok(_) => Restoring::Skipping,
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) => return Err(error).context(format!("can't read {}", path.display())),
+        };
+        Ok(Some(Mark { path, stage: Some(stage) }))
     }
 
-    /// A mark that stays only has the next start skip views again.
-    pub fn erase(self) {
-        if let Err(error) = fs::remove_file(&self.0) {
-            tracing::warn!("can't remove {}: {error}", self.0.display());
+    pub fn stage(&self) -> Option<Restoring> {
+        self.stage
+    }
+
+    /// Notes how far the restore has come. If that is lost, the next start only repeats a stage.
+    pub fn follow(&mut self, stage: Option<Restoring>) {
+        if std::mem::replace(&mut self.stage, stage) == stage {
+            return;
+        }
+        let changed = match stage {
+            Some(_) => fs::write(&self.path, SKIPPED),
+            None => fs::remove_file(&self.path),
+        };
+        if let Err(error) = changed {
+            tracing::warn!("can't change {}: {error}", self.path.display());
         }
     }
 }

@@ -63,6 +63,7 @@ pub use home::{CacheCounters, CacheStatus};
 pub use local_store::{Pos, Record};
 pub use peer::{Config, Input, Peer};
 pub use replication::{ReplicationMessage, Step};
+pub use restore::Restoring;
 pub use selvedge_membership::{Identity, founding_files};
 pub use status::{Counters, DiskStatus, RoleStatus, SlotCounts, Status, WaitingSlot};
 pub use tuning::{DataPlaneTuning, Tuning};

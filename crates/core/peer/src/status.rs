@@ -232,10 +232,9 @@ impl Peer {
             || self.view().is_some_and(|view| view.was_removed(&self.state.identity.name))
     }
 
-    /// Whether its folder is from a backup, and the fabric has yet to skip the views since.
-    pub fn is_restoring(&self) -> bool {
-        let restore = self.state.restore.as_ref();
-        restore.is_some_and(|it| self.view().is_none_or(|view| !it.is_done(view)))
+    /// What is left to do, if its folder is from a backup.
+    pub fn restoring(&self) -> Option<crate::Restoring> {
+        self.state.restore.as_ref().map(|restore| restore.stage)
     }
 
     /// The reports that the next process needs if this one ends in a method, oldest first.

@@ -155,8 +155,8 @@ pub fn start(settings: Settings) -> Result<Running> {
         address,
         fault_switch,
     };
-    if host.restored.is_some() {
-        host.handle(Input::Restored);
+    if let Some(stage) = host.restored.as_ref().and_then(Mark::stage) {
+        host.handle(Input::Restored(stage));
     }
     host.read_faults()?;
     for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {

@@ -171,9 +171,7 @@ impl EventLoop {
     /// Hands the core's outputs to the adapters.
     fn dispatch(&mut self) {
         crate::watchdog::on_round(&self.host.peer);
-        if let Some(mark) = self.host.restored.take_if(|_| !self.host.peer.is_restoring()) {
-            mark.erase();
-        }
+        self.host.restored.iter_mut().for_each(|mark| mark.follow(self.host.peer.restoring()));
         let Host { peer, out, links, disk, boot_record, logbook, is_leaving, .. } = &mut self.host;
         if let Err(error) = out.boot_record.drain(..).try_for_each(|it| boot_record.write(&it)) {
             self.ending = Some(Err(error));

@@ -67,12 +67,13 @@ fn send(settings: &Settings, view: &View, runaway: Runaway) -> Result<()> {
     let me = view.find(&settings.credentials.name);
     let holders = view.slot(runaway.role.slot(view.slot_count())).up;
     let others = view.succession().iter().filter(|peer| !holders.contains(peer)).take(BYSTANDERS);
-    let address = |&peer: &_| view.endpoint(peer).filter(|_| Some(peer) != me);
+    let is_told = |peer| Some(peer) != me && view.may_hear(peer, &runaway);
+    let address = |&peer: &_| view.endpoint(peer).filter(|_| is_told(peer));
     let mut awaited: Vec<Endpoint> = holders.iter().filter_map(address).collect();
     // A report may follow a warning at any time.
     let patience = if runaway.is_warning() { PATIENCE / 2 } else { PATIENCE };
-    let request =
-        Request { priority: u16::MAX, ..Request::new(OpId(1), RequestKind::SetAside(runaway)) };
+    let kind = RequestKind::SetAside(runaway.clone());
+    let request = Request { priority: u16::MAX, ..Request::new(OpId(1), kind) };
     let frame = Frame::new(Sender::default(), &request, Bytes::new());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {

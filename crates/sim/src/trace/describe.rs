@@ -145,7 +145,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::AddressTaken(_) => "address taken".into(),
         Input::Moved(address) => format!("moved to {address}"),
         Input::Seeds(_) => "new seeds".into(),
-        Input::Restored => "a restored folder".into(),
+        Input::Restored(_) => "a restored folder".into(),
     }
 }
 

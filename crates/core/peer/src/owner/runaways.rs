@@ -57,7 +57,8 @@ impl Owners {
         if is_first_hand {
             let (store, kind) = (&*ocx.store, RequestKind::SetAside(runaway.clone()));
             let request = Request { priority: u16::MAX, ..Request::new(OpId(0), kind) };
-            for holder in store.view.slot(store.slot_of(&role)).members() {
+            let config = store.view.slot(store.slot_of(&role));
+            for holder in config.members().filter(|&it| store.view.may_hear(it, &runaway)) {
                 store.send(cx, holder, Lane::Control, &request);
             }
         }

@@ -6,6 +6,8 @@
 use super::PeerState;
 use crate::orders;
 use crate::parking::Arrival;
+use crate::restore::Restoring;
+use selvedge_types::operation::Order;
 use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{Cx, Time};
 
@@ -18,6 +20,12 @@ impl PeerState {
         kind: &RequestKind,
     ) -> Option<Refusal> {
         let store = &self.data_plane.as_ref()?.store;
+        // Before the skip, a pin would get the id of one that the backup has forgotten.
+        if let RequestKind::Order(Order::CreatePin { .. } | Order::CreatePinSince { .. }) = kind
+            && self.restore.as_ref().is_some_and(|it| it.stage == Restoring::Skipping)
+        {
+            return Some(Refusal::CatchingUp);
+        }
         let rests_on_view = match kind {
             RequestKind::Confirm(hash) => !store.holds(hash) && !cx.bug("absent-on-old-proof"),
             RequestKind::Put { pin, .. } => {

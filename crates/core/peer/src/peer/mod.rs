@@ -16,7 +16,7 @@ use crate::orders::Orders;
 use crate::owner::Reported;
 use crate::parking::{Arrival, Parking};
 use crate::quota::Quota;
-use crate::restore::Restore;
+use crate::restore::{Restore, Restoring};
 use crate::status::Counters;
 use crate::upcalls::QuorumCheck;
 use alloc::{format, string::String, sync::Arc, vec::Vec};
@@ -93,8 +93,8 @@ pub enum Input {
     /// The seeds' names stand for these addresses now.
     Seeds(Vec<SocketAddr>),
     /// An operator has put the data folder back from a backup. It must be the first input, at each
-    /// start until [`Peer::is_restoring`] has turned false.
-    Restored,
+    /// start, for as long as [`Peer::restoring`] has given a stage.
+    Restored(Restoring),
 }
 
 /// One peer.
@@ -311,7 +311,7 @@ impl PeerState {
             Input::Runaway(runaway) => {
                 self.runaways.push(Reported { runaway, is_first_hand: true })
             }
-            Input::Restored => self.restore = Some(Restore::default()),
+            Input::Restored(stage) => self.restore = Some(Restore::new(stage)),
             Input::Stop => self.membership.stop(cx),
             Input::Removed => self.membership.on_removed(cx),
             Input::AddressTaken(cause) => self.membership.on_address_taken(cx, cause),

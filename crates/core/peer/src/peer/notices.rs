@@ -4,6 +4,7 @@ use super::{CLOSE_LIMIT, PeerState, Stage};
 use crate::data_plane::DataPlane;
 use crate::local_store::Admitted;
 use crate::parking::Arrival;
+use crate::restore::Restoring;
 use crate::upcalls::Spread;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_membership::Notice;
@@ -98,7 +99,7 @@ impl PeerState {
             self.router.submit(cx, op, operation);
         }
         let view = &data_plane.store.view;
-        if let Some(restore) = self.restore.as_mut().filter(|it| !it.is_done(view)) {
+        if let Some(restore) = self.restore.as_mut().filter(|it| it.stage == Restoring::Skipping) {
             if let Some(version) =
                 self.admitted.as_ref().and_then(|_| restore.request(view, cx.wall_ms))
             {
@@ -107,6 +108,7 @@ impl PeerState {
             }
             return busy;
         }
+        self.restore.take_if(|restore| restore.is_over(&data_plane.store));
         data_plane.store.is_restored = self.restore.is_some();
         // The local store's view must be the one that membership judged, with no notice still to
         // come.

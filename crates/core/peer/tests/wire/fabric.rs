@@ -9,7 +9,7 @@ use selvedge_types::disk::{Area, DiskRequest};
 use selvedge_types::net::{Access, Endpoint, Frame};
 use selvedge_types::operation::{Invocation, Operation, Order, Outcome, Topic};
 use selvedge_types::*;
-use selvedge_view::{Founding, Grace, Unshared, View};
+use selvedge_view::{Founding, Grace, RULES, Unshared, View};
 use std::{collections::VecDeque, sync::Arc};
 
 pub const PEERS: usize = 5;
@@ -74,10 +74,15 @@ pub fn list(method: &str, args: &str) -> Invocation {
 
 impl Fabric {
     pub fn new(seed: u64) -> Fabric {
+        Fabric::under_rules(seed, RULES)
+    }
+
+    /// Founds it as a build with these rules would have.
+    pub fn under_rules(seed: u64, rules: u16) -> Fabric {
         let members = (0..FOUNDERS).map(|node| identity(node).applicant()).collect();
         let (declared, grace) = (vec![("list".into(), 2)], Grace::default());
         let founding = Founding { fabric: FabricId(1), slots: 4, members, declared, grace };
-        let (view, mut rng) = (View::found(founding).unwrap(), Rng::new(seed));
+        let (view, mut rng) = (View::found(founding).unwrap().under_rules(rules), Rng::new(seed));
         let mut fabric = Fabric {
             tuning: Tuning::draw(&mut rng),
             registry: Registry::stock(),

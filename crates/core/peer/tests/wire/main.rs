@@ -10,6 +10,7 @@ mod memory;
 mod mutate;
 mod orders;
 mod refusals;
+mod restores;
 mod roles;
 mod rot;
 mod space;

@@ -12,7 +12,7 @@ use once_cell::race::OnceBox;
 use selvedge_types::operation::Order;
 use selvedge_types::pin::{Dropped, MAX_PINS, check_pin_name};
 use selvedge_types::request::{Refusal, RequestKind};
-use selvedge_types::{Fence, Generation, Hash, PinId, RoleId, SlotId, SmolStr};
+use selvedge_types::{Fence, Generation, Hash, PinId, RoleId, SlotId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// A live pin.
@@ -256,9 +256,12 @@ impl Draft<'_> {
         deletions
     }
 
-    /// Counts the next `count` ids as those of pins that were dropped.
-    pub fn skip_pins(&mut self, count: u64) {
-        self.deletions().last_pin.0 += count;
+    /// Counts the ids that may have been used before `version` as those of pins that were dropped.
+    /// A view may make many pins.
+    pub fn skip_pins(&mut self, version: ViewVersion) {
+        let skipped = version.0 - self.base.version().0;
+        let last = &mut self.deletions().last_pin.0;
+        *last = (*last + skipped).max(version.0 << 10);
     }
 
     /// Carries out an order for which [`Body::has_deletion`] is false.

@@ -189,7 +189,7 @@ impl<'a> Draft<'a> {
         self.body.header.proposer = self.body.choose_proposer();
         // As if views with no edits followed. Whoever adopts it has then missed some.
         if let Some(version) = self.skips_to {
-            self.skip_pins(version.0 - self.base.version().0);
+            self.skip_pins(version);
             self.body.header.version = version;
             return self.body.seal(None);
         }
