@@ -17,6 +17,6 @@
 
 The link's limit is twice that for chunks, so that a download does not shut out its client's calls.
 
-**Tests.** `nothing_with_a_large_answer_is_done_for_a_full_link`, `results_that_wait_for_a_commit_have_a_budget`, `results_that_wait_for_their_witnesses_have_a_budget`, `a_large_result_is_copied_for_only_so_many_readers` and `a_head_has_a_limit`.
+**Tests.** `nothing_with_a_large_answer_is_done_for_a_full_link`, `results_that_wait_for_a_commit_have_a_budget`, `results_that_wait_for_a_replicas_journal_have_a_budget`, `the_answers_to_parked_requests_count_against_their_link`, `no_view_is_sent_to_a_client_whose_link_is_full`, `results_that_wait_for_their_witnesses_have_a_budget`, `a_large_result_is_copied_for_only_so_many_readers` and `a_head_has_a_limit`.
 
 **Cost.** A burst of large reads is served in several goes.

@@ -13,6 +13,10 @@ use std::io;
 use std::task::Context;
 use std::time::Instant;
 
+/// quinn does not say what it holds behind a gap, so each client's window counts in full, and only
+/// so many get one. The others stay on TCP.
+const MOST_QUIC_CLIENTS: usize = 32;
+
 impl Owners for SlotMap<Key, Box<Link>> {
     fn connection(&mut self, key: Key) -> Option<&mut Connection> {
         self.get_mut(key)?.quic.as_deref_mut()
@@ -22,7 +26,10 @@ impl Owners for SlotMap<Key, Box<Link>> {
         let key = KeyData::from_ffi(u64::from_le_bytes(*id.first_chunk()?)).into();
         let link = self.get_mut(key).filter(|link| !link.dialled && link.phase == Phase::InUse)?;
         let origin = if link.is_client() { Origin::FromClient } else { Origin::FromPeer };
-        Some((key, link.ticket.take_if(|ticket| ticket.id == id)?, origin))
+        let ticket = link.ticket.take_if(|ticket| ticket.id == id)?;
+        let clients = self.values().filter(|link| link.is_client() && link.quic.is_some());
+        let has_room = origin == Origin::FromPeer || clients.count() < MOST_QUIC_CLIENTS;
+        has_room.then_some((key, ticket, origin))
     }
 
     fn adopt(&mut self, key: Key, connection: Connection) {

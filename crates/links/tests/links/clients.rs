@@ -2,7 +2,7 @@
 
 use super::{End, any_port, until};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use selvedge_links::{Arrival, Authority, Credentials, Limits};
+use selvedge_links::{Arrival, Authority, Credentials, Limits, Links};
 use selvedge_types::net::{Access, Frame, Lane, LinkEvent, Outgoing};
 use std::io::Read;
 use std::sync::Arc;
@@ -70,6 +70,27 @@ async fn unread_answers_have_a_budget() {
     }
     assert!(peer.links.traffic().queued_bytes <= 1 << 20);
     assert_eq!(peer.open(), 2);
+}
+
+#[tokio::test]
+async fn only_so_many_clients_get_a_quic_window_and_the_others_stay_on_tcp() {
+    let authority = Authority::generate().unwrap();
+    let limits = Limits { quic_everywhere: true, ..Limits::default() };
+    let mut peer = End::at(&authority.issue("a").unwrap(), any_port(), limits);
+    let mut clients = Vec::new();
+    for number in 0..36 {
+        let links = Links::of_client(&authority.client(Access::Read), Some("b".into()), limits);
+        let mut client = End { links: links.unwrap(), address: any_port(), arrivals: Vec::new() };
+        for _ in 0..20 {
+            peer.arrivals.clear();
+            client.send(peer.address, number, 20_000);
+            until(&mut peer, &mut client, |peer, _| peer.numbers() == [number]).await;
+        }
+        let upgraded = 32.min(number as usize + 1);
+        until(&mut peer, &mut client, |peer, _| peer.links.traffic().quic_links >= upgraded).await;
+        clients.push(client);
+    }
+    assert_eq!((peer.links.traffic().quic_links, peer.open()), (32, 36));
 }
 
 fn file_of(credentials: &Credentials) -> toml::Table {

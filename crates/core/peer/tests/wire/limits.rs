@@ -1,9 +1,11 @@
 //! Clients that pass the limits which a router would have kept.
 
 use crate::STRANGER;
-use crate::fabric::{Fabric, PEERS, endpoint, list};
+use crate::fabric::{CLIENT, Fabric, PEERS, endpoint, list};
 use selvedge_net::{Forward, Leg, PathMessage};
-use selvedge_types::net::{Access, Frame, Lane, MAX_FRAME_BYTES, Outgoing, Sender};
+use selvedge_peer::{Input, Pressure};
+use selvedge_testkit::Packet;
+use selvedge_types::net::{Access, Frame, Lane, MAX_FRAME_BYTES, Outgoing, Protocol, Sender};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{
     Ahead, Answer, CallId, MAX_KEY_BYTES, Portion, Refusal, Request, RequestKind, Response,
@@ -193,4 +195,79 @@ fn results_that_wait_for_a_commit_have_a_budget() {
         }
     }
     assert_eq!(busy, 50 - 17);
+}
+
+/// A fabric whose list has a value of 1 MB, and the holders of that list.
+fn with_large_list() -> (Fabric, Vec<usize>) {
+    let mut fabric = running();
+    let invocation = list("append", &format!(r#"{{"value":"{}"}}"#, "x".repeat(1_000_000)));
+    fabric.submit(operation::Operation::Call { invocation, key: None });
+    fabric.wait(2);
+    let (view, role) = (fabric.peers[0].as_ref().unwrap().view().unwrap(), list("", "").role);
+    let mut holders = view.slot(role.slot(view.slot_count())).holders;
+    holders.sort_by_key(|&peer| Some(peer) != view.owner(&role));
+    (fabric, holders.iter().map(|peer| peer.0 as usize).collect())
+}
+
+/// How many answers of 1 MB reach the client in the next seconds.
+fn large_answers(fabric: &mut Fabric) -> usize {
+    let mut count = 0;
+    let mut watch = |_: &mut Fabric, packet: &Packet| {
+        count += usize::from(packet.to == CLIENT && packet.frame.size() > 1_000_000);
+    };
+    (0..100).for_each(|_| fabric.step(&mut watch));
+    count
+}
+
+fn replicas_read() -> Frame {
+    request(RequestKind::QueryReplica { invocation: list("read", r#"{"from":0}"#), ahead: None }, 0)
+}
+
+#[test]
+fn results_that_wait_for_a_replicas_journal_have_a_budget() {
+    let (mut fabric, holders) = with_large_list();
+    let (invocation, id) = (list("append", r#"{"value":1}"#), CallId::Key("k".into()));
+    let write = request(RequestKind::Call { invocation, id, round_trips: Default::default() }, 0);
+    let sends = fabric.receive(holders[0], STRANGER, Access::Write, write).sends;
+    // The replica takes the record, and its disk gets no turn until all the reads have come.
+    for send in sends.into_iter().filter(|send| send.to == endpoint(holders[1])) {
+        fabric.deliver(Packet { from: holders[0], to: holders[1], frame: send.frame });
+    }
+    for _ in 0..100 {
+        fabric.receive(holders[1], endpoint(CLIENT), Access::Read, replicas_read());
+    }
+    assert_eq!(large_answers(&mut fabric), 34);
+}
+
+#[test]
+fn the_answers_to_parked_requests_count_against_their_link() {
+    let (mut fabric, holders) = with_large_list();
+    let version = fabric.peers[holders[1]].as_ref().unwrap().view().unwrap().version();
+    let early: Request = replicas_read().open().unwrap().message().unwrap();
+    let early = Request { epoch: ViewVersion(version.0 + 1), ..early };
+    for _ in 0..100 {
+        let frame = Frame::new(Sender::default(), &early, Bytes::new());
+        fabric.receive(holders[1], endpoint(CLIENT), Access::Read, frame);
+    }
+    let order = operation::Order::DeclareRoles { kind: "list".into(), count: 3 };
+    fabric.submit(operation::Operation::Order(order));
+    assert_eq!(large_answers(&mut fabric), 51);
+}
+
+#[test]
+fn no_view_is_sent_to_a_client_whose_link_is_full() {
+    let (mut fabric, mut asked) = (running(), None);
+    fabric.start(CLIENT);
+    fabric.step(&mut |_, packet| {
+        if packet.from == CLIENT && packet.frame.open().unwrap().protocol == Protocol::Follow {
+            asked.get_or_insert(packet.frame.clone());
+        }
+    });
+    let mut is_answered = |unsent| {
+        let pressure = Pressure { arrived: fabric.net.now(), unsent, quality: Default::default() };
+        let (from, access, frame) = (STRANGER, Access::Read, asked.clone().unwrap());
+        let sends = fabric.give(0, Input::Frame { from, access, frame, pressure }).sends;
+        sends.iter().any(|send| send.to == STRANGER)
+    };
+    assert_eq!([is_answered(50 << 20), is_answered(0)], [false, true]);
 }
