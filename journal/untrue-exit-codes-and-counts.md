@@ -2,7 +2,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| `get -o` and `put` exited with 0 when their reader had gone, and an error with no standard error panicked | Any broken pipe counted as success | It exits with 1, and errors are written without panicking | `a_command_whose_output_is_lost_exits_with_1` |
+| `get -o` and `put` exited with 0 when their reader had gone, and an error with no standard error panicked | Any broken pipe counted as success | It exits with 1, in commands that need no fabric too, and nothing that is written panics | `a_command_whose_output_is_lost_exits_with_1` |
 | `SIGTERM` left the hidden draft of `get -o` behind | Only `SIGINT` was handled | Both are | `a_terminated_get_leaves_no_draft` |
 | A removed peer mostly exited with 0 | One that saw its own removal through ended like an orderly stop | It exits with 3, unless it was told to leave | `a_peer_exits_with_3_when_it_is_removed_and_its_site_is_no_longer_counted` |
 | `status` counted sites with no peer | A view keeps every site's number | It counts the roster's sites | The same |

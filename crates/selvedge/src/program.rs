@@ -107,7 +107,7 @@ fn exit_code(matches: &ArgMatches, ended: anyhow::Result<ExitCode>) -> ExitCode 
     ended.unwrap_or_else(|error| {
         let json = matches.subcommand().and_then(|(_, flags)| flags.try_get_one("json").ok()?);
         Output { json: json == Some(&true) }.fail(&error);
-        ExitCode::from(2)
+        ExitCode::from(if Output::is_lost(&error) { 1 } else { 2 })
     })
 }
 

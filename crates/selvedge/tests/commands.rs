@@ -167,7 +167,15 @@ fn a_command_whose_output_is_lost_exits_with_1() {
     let stored = fabric.json(&["put", "in"]);
     let hash = stored["hash"].as_str().unwrap();
     let closed = || std::io::pipe().unwrap().1;
-    for arguments in [&["put", "in", "--json"][..], &["get", hash], &["get", &"0".repeat(64)]] {
+    for arguments in [
+        &["put", "in", "--json"][..],
+        &["get", hash],
+        &["get", &"0".repeat(64)],
+        &["init", "--dir", "other", "--slots", "64", "--host", "a,one,127.0.0.1:1"],
+        &["issue", "--dir", "other", "--host", "b"],
+        &["rotate", "--dir", "other"],
+        &["restore", "--dir", "other"],
+    ] {
         let status = fabric.command(arguments).stdout(closed()).stderr(closed()).status();
         assert_eq!(status.unwrap().code(), Some(1), "{arguments:?}");
     }

@@ -118,7 +118,7 @@ fn is_mistake(error: &anyhow::Error) -> bool {
         None => (error.downcast_ref(), error.downcast_ref()),
     };
     !(error.is::<Failed>()
-        || error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::BrokenPipe)
+        || Output::is_lost(error)
         || matches!(
             failure,
             Some(Failure::Refused { .. } | Failure::Unknown(_) | Failure::Gone(_))

@@ -29,6 +29,11 @@ impl Output {
         Ok(())
     }
 
+    /// Whether `error` says that the output's reader has gone, which is no mistake in the command.
+    pub(crate) fn is_lost(error: &anyhow::Error) -> bool {
+        error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::BrokenPipe)
+    }
+
     /// Reports an error on standard error, and as the one JSON object if that was asked for.
     /// Either stream may be closed, and the exit code then says all.
     pub(crate) fn fail(self, error: &anyhow::Error) {

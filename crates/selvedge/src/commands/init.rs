@@ -10,6 +10,7 @@ use selvedge_scenario::{Capacity, Scenario, peer_name};
 use selvedge_types::{Duration, SmolStr};
 use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace, View};
 use std::collections::BTreeMap;
+use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -141,17 +142,27 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
         found_folder(bundle.data(&credentials.name), &view, &credentials.name)?;
     }
 
-    println!("Founded fabric {fabric} with {} peers in {}.", founders.len(), dir.display());
-    println!("Keep {} secret. Clients use read.toml, write.toml or admin.toml.", Authority::FILE);
-    println!("Move each folder under hosts/ to its host, and start it there:");
+    writeln!(
+        stdout(),
+        "Founded fabric {fabric} with {} peers in {}.",
+        founders.len(),
+        dir.display()
+    )?;
+    writeln!(
+        stdout(),
+        "Keep {} secret. Clients use read.toml, write.toml or admin.toml.",
+        Authority::FILE
+    )?;
+    writeln!(stdout(), "Move each folder under hosts/ to its host, and start it there:")?;
     let program = crate::cli::wording::program();
     let seeds: Vec<_> = firsts.iter().take(5).map(SocketAddr::to_string).collect();
     for FoundingHost { name, site, address, size, .. } in &args.hosts {
         let (site, seeds) = (shlex::try_quote(site)?, seeds.join(","));
         let size = size.map_or(String::new(), |size| format!(" --size {size}"));
-        println!(
+        writeln!(
+            stdout(),
             "  {program} host --dir {name} --site {site} --advertise {address} --seed {seeds}{size}"
-        );
+        )?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -3,6 +3,7 @@
 use crate::Program;
 use anyhow::{Context, Result};
 use selvedge_live::Authority;
+use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -28,7 +29,7 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
         let credentials = authority.issue(&Bundle::peer_name(&args.host, number))?;
         credentials.save(bundle.credentials(&credentials.name))?;
     }
-    println!("Copy {} to the host, and start or restart its peers.", bundle.0.display());
+    writeln!(stdout(), "Copy {} to the host, and start or restart its peers.", bundle.0.display())?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -2,6 +2,7 @@
 
 use super::load::ReachArgs;
 use crate::Program;
+use std::io::{Write, stdout};
 use std::{path::PathBuf, process::ExitCode};
 
 /// Try again, from any host, to read what `load` could not read back, and update its records
@@ -18,6 +19,6 @@ pub struct Args {
 
 pub fn run(args: Args, _: &Program) -> anyhow::Result<ExitCode> {
     let unread = selvedge_local::read_back(args.reach.read()?, &args.records)?;
-    println!("{unread} chunks and lists are unread");
+    writeln!(stdout(), "{unread} chunks and lists are unread")?;
     Ok(if unread == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

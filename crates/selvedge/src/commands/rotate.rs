@@ -3,6 +3,7 @@
 use crate::Program;
 use anyhow::Result;
 use selvedge_live::Authority;
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -24,15 +25,22 @@ pub fn run(Args { dir, finish }: Args, _: &Program) -> Result<ExitCode> {
         true => authority.finish_rotation()?,
     }
     authority.save_in(&dir)?;
-    println!("For each host in turn: run `issue`, copy its credentials there, and restart it.");
+    writeln!(
+        stdout(),
+        "For each host in turn: run `issue`, copy its credentials there, and restart it."
+    )?;
     if finish {
-        println!("Each peer then refuses the old tokens and certificates.");
+        writeln!(stdout(), "Each peer then refuses the old tokens and certificates.")?;
     } else {
-        println!(
+        writeln!(
+            stdout(),
             "Until that is done, clients need the old files, now in {}/.",
             Authority::RETIRING
-        );
-        println!("Then hand out the new read.toml, write.toml and admin.toml, and use --finish.");
+        )?;
+        writeln!(
+            stdout(),
+            "Then hand out the new read.toml, write.toml and admin.toml, and use --finish."
+        )?;
     }
     Ok(ExitCode::SUCCESS)
 }
