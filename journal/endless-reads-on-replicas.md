@@ -13,6 +13,8 @@ A program may link an allocator of its own, so a peer with such a thread restart
 | Run each read in a fork | Copying page tables takes milliseconds for each read, just when a site's owners are all late. |
 | Cancel the thread | Unwinding Rust from a signal is undefined. |
 
+The thread first ran at the lowest priority. Beside one busy process on each core it then took 100 s to use a limit of 1 s, so it now gets a tenth of a core.
+
 **Test.** `each_runaway_costs_one_restart` waits until no read's thread runs.
 
 **Cost.** What the read allocated within the limit stays until the peer restarts.

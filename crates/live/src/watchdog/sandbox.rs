@@ -20,7 +20,9 @@ const TIMEOUT: Duration = Duration::from_millis(40);
 const STACK_BYTES: usize = 8 << 20;
 /// With so many threads left behind, no more reads are tried.
 pub const MOST_LEFT: usize = 8;
-const LOWEST_PRIORITY: i32 = 19;
+/// A thread that is left behind gets a tenth of a busy core. At the lowest priority it would take
+/// minutes to reach the limit, and might hold a lock all that time.
+const NICENESS: i32 = 10;
 
 struct Left {
     role: RoleId,
@@ -46,7 +48,7 @@ pub fn run(role: &RoleId, read: Read) -> Option<Result<Bytes, RoleError>> {
     });
     let (thread, (id, meter)) = (thread.ok()?, begun.recv().ok()?);
     let Ok(result) = ended.recv_timeout(TIMEOUT) else {
-        let _ = rustix::process::setpriority_process(Some(id), LOWEST_PRIORITY);
+        let _ = rustix::process::setpriority_process(Some(id), NICENESS);
         tracing::warn!("a read of {role} took over {TIMEOUT:?} here, and is left to its owner");
         lock(&LEFT).push(Left { role: role.clone(), thread, meter });
         lock(&WATCHED).wake();
