@@ -1,11 +1,12 @@
 //! Whether a start may go on without votes that it has long failed to read.
 //!
-//! It is blank from then on, even if the disk recovers. If several did that, views would wait for an
-//! operator where they need only have waited for the disks. So it asks the others first.
+//! It is blank from then on, even if the disk recovers. Beside other voters that have forgotten, that
+//! could stop views or decide one twice, where they need only have waited for the disk. So it asks the
+//! others first.
 
 use super::Membership;
 use crate::wire::MembershipMessage as Message;
-use selvedge_types::net::{Endpoint, Envelope, Protocol, SocketAddr};
+use selvedge_types::net::{Envelope, Protocol, SocketAddr};
 use selvedge_types::{Cx, Duration, Time};
 
 /// A start that is only slow asks nothing.
@@ -40,14 +41,12 @@ impl Membership {
         }
     }
 
-    /// Agrees if the fabric goes on, or waits for the asker alone.
+    /// Agrees if views go on without the asker, or if this peer has voted on every one and remembers.
+    /// A view that waits for the asker may need just what it would forget.
     pub(super) fn on_ask_to_forget(&self, cx: &mut Cx, from: SocketAddr) {
         let Some(view) = &self.view else { return };
-        let (asker, missing) = (view.peer_at(Endpoint::Peer(from)), self.waiting_for(cx.now));
-        if !missing.is_empty() {
-            Message::MayForget(missing.iter().all(|&peer| Some(peer) == asker)).send(cx, from);
-        } else if self.has_majority(cx.now) || view.roster_len() <= 2 {
-            Message::MayForget(true).send(cx, from);
-        }
+        let is_in_every_quorum = self.me().is_some() && view.roster_len() <= 2;
+        let views_go_on = self.has_majority(cx.now) && self.waiting_for(cx.now).is_empty();
+        Message::MayForget(is_in_every_quorum || views_go_on).send(cx, from);
     }
 }

@@ -114,7 +114,10 @@ fn a_start_gives_up_on_unreadable_votes_only_if_views_can_do_without_them() {
     }
     let mut world = World::running(1, 3, 1);
     (1..3).for_each(|host| reboot(&mut world, host));
-    assert_eq!(forgetters(&mut world, &[0]), [0]);
+    assert_eq!(forgetters(&mut world, &[0]), [0; 0], "one of the others may have an old disk");
+    declare_lost(&mut world, 1, 0);
+    world.run(ms(60_000));
+    assert!(world.hosts[0].machine.as_ref().unwrap().view().is_some());
 
     let mut world = World::running(1, 3, 1);
     assert_eq!(forgetters(&mut world, &[0, 1]), [0; 0]);
