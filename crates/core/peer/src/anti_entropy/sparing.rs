@@ -1,7 +1,7 @@
 //! When a start may go on without a file that it can't read.
 //!
 //! It then says that it lacks what the file has, though the fault may pass. That is harmless only
-//! if every other holder of its slots has all of it, and only they can know that. The start
+//! if two other holders of each slot have all of it, and only they can know that. The start
 //! acknowledges nothing meanwhile, so what they have said stays true. It does without a holder's
 //! word only if an operator has given up both disks.
 
@@ -35,7 +35,9 @@ impl Sparing {
         let mut is_spare = view.unusual_slots().all(|slot| !view.slot(slot).missing.contains(&me));
         let mut fellows = BTreeSet::new();
         for config in view.slots_of(me).map(|slot| view.slot(slot)) {
-            is_spare &= config.holders.len() > 1 && config.missing.is_empty();
+            // One other copy is not enough, since it may have rotted unseen or be lost next.
+            let fewest = if view.is_given_up(me) { 2 } else { 3 };
+            is_spare &= config.holders.len() >= fewest && config.missing.is_empty();
             for &peer in config.holders.iter().filter(|&&peer| peer != me) {
                 // Its word is for the process that gave it, and the slots that it held then.
                 let since = view.member(peer).map(|it| it.since.max(config.placed));
