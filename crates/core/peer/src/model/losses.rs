@@ -62,7 +62,7 @@ fn the_order_frees_a_slot_that_waits_for_the_named_peer() {
 /// `A` is named while `C` has all that it has, and `C` then loses that.
 fn loses_the_chunk(later: &[Step], bug: Option<&'static str>) -> bool {
     let mut world = World::new(bug);
-    world.play(&[Kill(B), Down(B), Put(X, 1), Cut(A), Down(A), Lose(A)]).play(later);
+    world.play(&[Copy(C), Kill(B), Down(B), Put(X, 1), Cut(A), Down(A), Lose(A)]).play(later);
     world.play(&[Restart(B), Wait, Wait, Get(Y, 1), Wait, Wait]);
     let is_wrong = world.history.check().is_err();
     // The operator can accept the second loss too.
@@ -80,6 +80,13 @@ fn the_order_does_not_give_up_what_another_holder_loses_later() {
         assert!(loses_the_chunk(&later, Some(bug)), "{bug}");
     }
     assert!(!loses_the_chunk(&[LoseBodies(C), Wait, Restart(C)], None));
+}
+
+#[test]
+fn the_order_does_not_give_up_what_another_holder_is_later_rolled_back_from() {
+    let later = [RollBack(C)];
+    assert!(!loses_the_chunk(&later, None));
+    assert!(loses_the_chunk(&later, Some("order-covers-later-wipe")));
 }
 
 #[test]
