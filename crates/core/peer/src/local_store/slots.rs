@@ -37,7 +37,7 @@ impl Slot {
         self.trust_level == TrustLevel::Trusted && self.config.up.contains(&me)
     }
 
-    fn enter(&mut self, config: SlotConfig, me: PeerId, skipped: bool) {
+    fn enter(&mut self, view: &View, id: SlotId, config: SlotConfig, me: PeerId, skipped: bool) {
         assert!(config.has_member(me), "a peer keeps only the slots that name it");
         // A caught-up holder that every quorum needed has missed nothing since, so it stays caught
         // up.
@@ -49,7 +49,7 @@ impl Slot {
         let (seen, has_moved) = (self.config.epoch, config.placed != self.config.placed);
         if !config.holders.contains(&me) && has_moved {
             (self.trust_level, self.caught_up_in) = (TrustLevel::Blank, ViewVersion(0));
-        } else if skipped && seen > ViewVersion(0) && may_be_refilled(&config, seen) {
+        } else if skipped && seen > ViewVersion(0) && view.may_be_refilled(id, seen) {
             self.trust_level = self.trust_level.min(TrustLevel::Doubted);
             self.caught_up_in = ViewVersion(0);
         } else if has_moved
@@ -61,12 +61,6 @@ impl Slot {
         }
         self.config = config;
     }
-}
-
-/// Whether a refill may have given the slot to a holder since the view `seen`. That one has then
-/// missed what the slot acknowledged before, whatever its disk has kept.
-pub(super) fn may_be_refilled(config: &SlotConfig, seen: ViewVersion) -> bool {
-    config.placed > seen && (!config.missing.is_empty() || config.floor > seen)
 }
 
 /// What a view did to the peer's slots.
@@ -234,7 +228,7 @@ impl Slots {
             let config = view.slot(id);
             let is_new = config.epoch != slot.config.epoch;
             if is_new {
-                slot.enter(config, me, skipped);
+                slot.enter(view, id, config, me, skipped);
             }
             if is_new || has_changed && returned.is_some() {
                 changes.entered.push(id);

@@ -85,6 +85,8 @@ enum Step {
     Refill,
     /// An operator declares the peer lost.
     Lose(usize),
+    /// The peer takes the newest view whole, and never sees those that were on their way.
+    Skip(usize),
     Hold(Channel),
     Release(Channel),
     /// Holds every link to and from a node, and its views.

@@ -33,6 +33,22 @@ fn an_old_record_does_not_vouch_for_a_slot_that_a_refill_brings_back() {
 }
 
 #[test]
+fn a_holder_that_skips_views_doubts_a_slot_only_if_it_was_refilled_in_them() {
+    let trust_level = |unseen: &[&[Step]]| {
+        let mut world = World::new(None);
+        world.play(&[Replace(C), Wait, Wait, Cut(D), Down(D)]).play(&unseen.concat());
+        world.play(&[Skip(D)]).trust_level(D).unwrap()
+    };
+    let replaced: &[Step] = &[Swap(D, C), Wait, Wait, Put(X, 1), Up(D)];
+    let (named, refill): (&[Step], &[Step]) = (&[Lose(B), Lose(C)], &[Refill]);
+    for rest in [&[refill][..], &[refill, named], &[named, refill], &[named, refill, &[Lose(A)]]] {
+        let unseen = [&[replaced, TWO_ARE_OUT], rest].concat();
+        assert_eq!(trust_level(&unseen), TrustLevel::Doubted, "{rest:?}");
+    }
+    assert_eq!(trust_level(&[&[Lose(A), Up(D), Swap(B, C)]]), TrustLevel::Trusted);
+}
+
+#[test]
 fn a_holder_that_was_taken_back_is_no_empty_disk() {
     let mut world = World::new(None);
     world.play(&[Put(X, 1)]).play(TWO_ARE_OUT).play(&[Refill, Restart(B), TakeBack, Wait, Wait]);

@@ -208,9 +208,14 @@ impl World {
         self.items.extract(|_, (channel, _)| *channel == Channel::Disk(node)).for_each(drop);
     }
 
-    fn boot(&mut self, node: usize, trust_level: TrustLevel, remembered: Option<Remembered>) {
+    /// Gives the node the newest view in place of those on their way.
+    fn drop_views(&mut self, node: usize) {
         self.items.extract(|_, (channel, _)| *channel == Channel::Views(node)).for_each(drop);
         self.nodes[node].view = self.view.clone();
+    }
+
+    fn boot(&mut self, node: usize, trust_level: TrustLevel, remembered: Option<Remembered>) {
+        self.drop_views(node);
         let registry = match self.old_builds.contains(&node) {
             true => Registry::stock().with_role::<OldActor>(),
             false => Registry::stock().with_role::<Actor>(),
@@ -305,6 +310,14 @@ impl World {
             }
             Step::Lose(node) => {
                 self.decide(Edit::Order(Order::DeclareLost(applicant(self.ids[node]).name)));
+            }
+            Step::Skip(node) => {
+                self.drop_views(node);
+                self.run(node, |it, cx| {
+                    if let Machine::Peer(data_plane, _) = &mut it.machine {
+                        data_plane.on_view(cx, it.view.clone(), true);
+                    }
+                });
             }
             Step::Hold(channel) => _ = self.held.insert(channel, usize::MAX),
             Step::Release(channel) => _ = self.held.remove(&channel),

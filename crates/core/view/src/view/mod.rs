@@ -219,6 +219,18 @@ impl View {
         config
     }
 
+    /// Whether a refill may have given the slot to a holder since the view `seen`. That one has then
+    /// missed what the slot acknowledged before, whatever its disk has kept.
+    pub fn may_be_refilled(&self, slot: SlotId, seen: ViewVersion) -> bool {
+        let rare = self.row(slot).filter(|row| row.placed() > seen).and_then(Row::rare);
+        rare.is_some_and(|rare| {
+            // An order raises the floor too. Older rules don't always record which of the two did.
+            let is_by_order =
+                self.rules() >= 3 && rare.refilled == ViewVersion(0) && rare.ordered >= rare.floor;
+            !rare.missing.is_empty() || rare.floor > seen && !is_by_order
+        })
+    }
+
     /// The slots of which `peer` is a holder or the incoming holder, ascending.
     pub fn slots_of(&self, peer: PeerId) -> impl ExactSizeIterator<Item = SlotId> + '_ {
         self.body.slots_of(peer).iter().copied()

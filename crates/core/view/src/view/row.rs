@@ -18,7 +18,8 @@ pub(crate) struct Fields {
 pub(crate) struct Rare {
     pub next: Option<Holders>,
     pub missing: Holders,
-    /// The version that first made the slot incomplete, while it is.
+    /// The version of the refill that first made the slot incomplete, or that left it complete, until
+    /// a move or a survivor's word ends that.
     pub refilled: ViewVersion,
     pub floor: ViewVersion,
     /// The version that last changed `missing` or `floor` without a move or a refill.
