@@ -8,6 +8,8 @@ const ONE_IN: u64 = 5;
 /// A bad period has heavy loss of at least so many.
 const LEAST_PACKETS: u64 = 40;
 const BAD_PERIODS: u8 = 3;
+/// After so long with no heavy loss, even a period with little traffic is a good one.
+const CALM: Duration = Duration::from_secs(60);
 
 /// Counts of packets.
 #[derive(Clone, Copy, Default)]
@@ -34,6 +36,8 @@ pub struct Losses {
     before_trouble: Totals,
     /// Bad periods since the last good one. One with little traffic is neither.
     bad: u8,
+    /// When the last period with heavy loss ended.
+    heavy_at: Option<Instant>,
 }
 
 impl Losses {
@@ -45,11 +49,13 @@ impl Losses {
         let totals = totals();
         let period = totals.since(std::mem::replace(&mut self.before_period, totals));
         self.period_ends = Some(now + PERIOD);
+        self.heavy_at = if period.is_heavy() { Some(now) } else { self.heavy_at };
         if period.is_heavy() && period.lost >= LEAST_PACKETS {
             self.bad = self.bad.saturating_add(1);
             return self.bad >= BAD_PERIODS;
         }
-        if !period.is_heavy() && period.sent >= LEAST_PACKETS * ONE_IN {
+        let is_calm = self.heavy_at.is_some_and(|at| now - at >= CALM);
+        if is_calm || !period.is_heavy() && period.sent >= LEAST_PACKETS * ONE_IN {
             (self.bad, self.before_trouble) = (0, totals);
         }
         false
@@ -83,5 +89,11 @@ mod tests {
         assert_eq!(verdicts(&[bad, bad, good, bad, bad]), [false, true]);
         assert_eq!(verdicts(&[(10, 10); 20]), [false, true]);
         assert_eq!(verdicts(&[bad, good, quiet]), [false, false]);
+    }
+
+    #[test]
+    fn short_cuts_far_apart_on_a_quiet_link_do_not_add_up() {
+        let cut_and_calm = [&[(100, 60)][..], &[(100, 0); 40]].concat();
+        assert_eq!(verdicts(&cut_and_calm.repeat(5)), [false, false]);
     }
 }
