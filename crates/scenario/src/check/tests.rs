@@ -339,7 +339,7 @@ fn a_minority_activates_nothing() {
 }
 
 #[test]
-fn a_frozen_minority_activates_only_on_waking_and_in_a_view_from_before_the_cut() {
+fn a_frozen_minority_activates_nothing_on_waking() {
     let run = |decided, activated| {
         let mut run = Run::new();
         [0, 3, 4].into_iter().for_each(|peer| run.adopt(decided, peer, 2));
@@ -351,8 +351,7 @@ fn a_frozen_minority_activates_only_on_waking_and_in_a_view_from_before_the_cut(
         run.activate(activated, 1, 2);
         run
     };
-    run(1900, 6100).passes();
-    for (decided, activated) in [(2050, 6100), (1900, 2200), (1900, 9100)] {
+    for (decided, activated) in [(1900, 6100), (2050, 6100), (1900, 2200), (1900, 9100)] {
         run(decided, activated).breaks(Promise::Minority, "peer-1 activated");
     }
 }
