@@ -170,3 +170,8 @@ The queue for overloaded peers and the queue for windows still have a limit each
 - An upload that loses its path goes on from its first missing part.
 - A distant link drops parts that have waited 4 s in a long queue, and their senders slow down. A holder that is far behind gets its copies by repair.
 - Repair yields to other traffic, down to 100 kB/s a peer, or less if the line's queue is long. It can take 20 s to notice a download that had filled the line already. It takes an equal share for an incomplete slot, whose roles wait for it. `--site-repair` caps it, in equal shares for the site's peers.
+
+## A test of one draw
+
+The test of repair beside a download and under jitter judged seed 1 alone, and failed when unrelated fixes shifted its schedule. Over 16 seeds, repair's share under jitter ran from 0.26 to 0.54 with a mean of 0.40 at `020da4d`,
+and from 0.26 to 0.61 with a mean of 0.43 after those fixes. Beside a download, both means were 0.18. So nothing had changed, and a third of the seeds missed the limit of 0.35 on either build. The test now holds the mean of 32 seeds to the same limits.

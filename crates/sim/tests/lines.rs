@@ -4,7 +4,11 @@ use selvedge_role::Registry;
 use selvedge_sim::{Run, Scenario, Simulator};
 
 fn run(text: &str) -> Run {
-    let run = Simulator::new(Registry::stock()).run(&Scenario::parse(text).unwrap(), 1).unwrap();
+    run_seed(text, 1)
+}
+
+fn run_seed(text: &str, seed: u64) -> Run {
+    let run = Simulator::new(Registry::stock()).run(&Scenario::parse(text).unwrap(), seed).unwrap();
     assert!(run.report.ok, "{}", run.report);
     run
 }
@@ -24,9 +28,11 @@ fn a_line_that_is_offered_twice_its_speed_stays_useful_and_refuses_the_rest_earl
     assert!(report.strain.served_p99_ms < Some(6000.0), "{:?}", report.strain);
 }
 
-/// The share of its line that a wiped site's repair takes.
+/// The share of its line that a wiped site's repair takes. It varies twofold from seed to seed, so
+/// this is the mean of many.
 fn share_of_repair(network: &str) -> f64 {
-    let Run { report, load_began_s, .. } = run(&format!(
+    const SEEDS: u64 = 32;
+    let text = format!(
         "name = 'x'
         duration = '2s'
         fabric = {{ peers = 3, sites = 3, roles = 0, slots = 256, wan_rtt = '40ms' }}
@@ -38,8 +44,12 @@ fn share_of_repair(network: &str) -> f64 {
         preload_chunks = 80
         mix = {{ chunk_get = 1 }}
         chunk_sizes = {{ 1MiB = 1 }}"
-    ));
-    f64::from(80 << 23) / 20e6 / (report.simulated_s.unwrap() - load_began_s)
+    );
+    let share = |seed| {
+        let Run { report, load_began_s, .. } = run_seed(&text, seed);
+        f64::from(80 << 23) / 20e6 / (report.simulated_s.unwrap() - load_began_s)
+    };
+    (1..=SEEDS).map(share).sum::<f64>() / SEEDS as f64
 }
 
 /// The run's own reading back shares the line, and takes about a quarter of that time.
