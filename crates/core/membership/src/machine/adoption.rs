@@ -15,6 +15,7 @@ impl Membership {
     pub(super) fn on_recovered(&mut self, cx: &mut Cx, recovered: Recovered) {
         self.begin_greeting(cx);
         self.clocks = recovered.clocks;
+        self.clocks.run_until(cx.now, cx.now);
         let Some(view) = recovered.view else {
             if self.presence.identity.seeds.is_empty() {
                 let cause = "the data folder holds no view, and there is no seed to get one from";

@@ -15,7 +15,7 @@ use selvedge_types::{Bytes, Cx, Duration, Incarnation, Time, TrustLevel, ViewVer
 const NUDGE_EVERY: Duration = Duration::from_millis(5);
 
 /// How many of the members that a view waits for are named to those who submit requests.
-const MISSING_NAMED: usize = 16;
+pub(super) const MISSING_NAMED: usize = 16;
 
 impl Membership {
     /// Takes a frame of the Follow, Membership or Detector protocol.
@@ -164,7 +164,8 @@ impl Membership {
             if let Some(peer) = own.and_then(|(name, _)| view.find(name)) {
                 self.addresses.merge(cx.now, view, &[Sighting { peer, address: from, age_ms: 0 }]);
             }
-            self.pending.add(cx.now, view, dated, Origin::Passing, &self.tuning);
+            let origin = if help { Origin::Proposer } else { Origin::Passing };
+            self.pending.add(cx.now, view, dated, origin, &self.tuning);
         }
         if help {
             cx.mark("member-helping");

@@ -11,8 +11,19 @@ const SAVES_PER_UPTIME: u32 = 4;
 /// The least time between two records. Every member writes them, and many may share a disk.
 const LEAST_REST: Duration = Duration::from_secs(1);
 const REST_PER_MEMBER: Duration = Duration::from_millis(10);
+/// The clocks run for this long after a proof of a majority. Without one, no view can show how many
+/// are down, or that a member is back.
+const RUN_PER_PROOF: Duration = Duration::from_secs(15);
 
 impl Membership {
+    /// Lets the clocks run on, since a majority has answered.
+    pub(super) fn wind_clocks(&mut self, cx: &Cx) {
+        self.clocks.run_until(cx.now, cx.now + RUN_PER_PROOF);
+        if let Some(planner) = &mut self.planner {
+            planner.clocks_mut().run_until(cx.now, cx.now + RUN_PER_PROOF);
+        }
+    }
+
     /// Records the clocks if that is due, and says when it next is.
     pub(super) fn keep_clocks(&mut self, cx: &mut Cx, view: &View) -> Time {
         if !self.clocks.are_running() || self.presence.is_closing() {

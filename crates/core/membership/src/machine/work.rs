@@ -1,6 +1,7 @@
 //! The work that follows any input.
 
 use super::Membership;
+use super::frames::MISSING_NAMED;
 use crate::presence::Ending;
 use crate::requests::{AddressBook, ChangeRequest, DatedRequest, Origin, may_come_up};
 use crate::{Identity, Notice};
@@ -18,7 +19,10 @@ impl Membership {
         self.follow(cx);
         while let Some(notice) = self.detector.poll().filter(|_| !self.is_halted) {
             match notice {
-                selvedge_detector::Notice::Proof => self.notices.push_back(Notice::Proof),
+                selvedge_detector::Notice::Proof => {
+                    self.wind_clocks(cx);
+                    self.notices.push_back(Notice::Proof);
+                }
                 selvedge_detector::Notice::Undecided => {
                     cx.mark("member-vote-undecided");
                     self.request(
@@ -87,6 +91,10 @@ impl Membership {
             }
             self.delegate.flush(cx);
             self.pending.sweep(cx.now);
+            if self.pending.declared_losses().next().is_some() && self.is_majority_stuck(cx, &view)
+            {
+                self.pending.prolong_losses(cx.now);
+            }
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
@@ -111,6 +119,12 @@ impl Membership {
         let soonest = Time(cx.now.0 + 1);
         self.work_at = if self.next_version() == next { due.max(soonest) } else { Time(0) };
         self.timer = if self.work_at > soonest { self.work_at } else { Time::NEVER };
+    }
+
+    /// Whether views are known to wait although a majority votes.
+    fn is_majority_stuck(&self, cx: &Cx, view: &View) -> bool {
+        let missing = self.missing_voters(cx.now).take(MISSING_NAMED).count();
+        (1..MISSING_NAMED).contains(&missing) && missing * 2 < view.roster_len()
     }
 
     fn explain_wait(&mut self, cx: &mut Cx, view: &View) {

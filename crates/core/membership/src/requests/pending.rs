@@ -6,6 +6,7 @@ use crate::Tuning;
 use crate::wire::encode;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
+use core::ops::Range;
 use selvedge_types::{Bytes, Duration, PeerId, Scale, SlotId, SmolStr, Time, ViewVersion};
 use selvedge_view::{Member, MemberRequest, View};
 
@@ -15,7 +16,8 @@ const CAPACITY: usize = 1 << 18;
 /// A caller's order is pressed for as long as a caller waits, and only the newest are. One who still
 /// waits asks again.
 const ORDER_LIFE: Duration = Duration::from_secs(10);
-/// Stuck views may need several losses to be declared, one after another.
+/// Stuck views may need several losses to be declared, one after another. A member that is up may
+/// go on storing with no view to show it, so its loss lasts this long only while a majority is stuck.
 const LOSS_LIFE: Duration = Duration::from_secs(60);
 const MOST_ORDERS: usize = 1024;
 
@@ -46,6 +48,10 @@ enum Key {
 }
 
 impl Key {
+    fn orders() -> Range<Key> {
+        Key::Order(Bytes::new())..Key::FirstAdmit("".into())
+    }
+
     fn of(request: &ChangeRequest) -> Key {
         match *request {
             ChangeRequest::Admit { ref applicant, predecessor, .. } => match predecessor {
@@ -80,6 +86,8 @@ pub(crate) enum Origin {
     Own,
     /// Someone who will repeat it, so it is forgotten if they stop.
     Passing,
+    /// A proposer that wants help. An order is not handed back, or the two would repeat it for ever.
+    Proposer,
 }
 
 struct Entry {
@@ -93,6 +101,8 @@ struct Entry {
     heard: Time,
     /// [`ChangeRequest::is_return`] in the newest view.
     is_return: bool,
+    /// Whether it is an order that came from a proposer.
+    is_lent: bool,
 }
 
 /// New requests that a proposer has yet to look at.
@@ -148,7 +158,7 @@ impl PendingRequests {
         origin: Origin,
         tuning: &Tuning,
     ) {
-        if !dated.is_open(view) || (origin == Origin::Passing && self.entries.len() >= CAPACITY) {
+        if !dated.is_open(view) || (origin != Origin::Own && self.entries.len() >= CAPACITY) {
             return;
         }
         if dated.request.is_order() && dated.view < self.orders_from
@@ -168,7 +178,7 @@ impl PendingRequests {
         let is_new = held.is_none_or(|held| held.dated.request != dated.request);
         let since = held.filter(|_| !is_new).map_or(now, |held| held.since);
         if held.is_some_and(|held| held.dated.view > dated.view)
-            || (is_own && origin == Origin::Passing)
+            || (is_own && origin != Origin::Own)
         {
             return;
         }
@@ -183,18 +193,22 @@ impl PendingRequests {
         }
         self.sweep_at = self.sweep_at.min(expires);
         let is_return = dated.request.is_return(view);
-        let until = Time::NEVER;
-        self.entries.insert(key, Entry { dated, expires, until, since, heard: now, is_return });
+        let (until, is_lent) =
+            (Time::NEVER, origin == Origin::Proposer && dated.request.is_order());
+        let entry = Entry { dated, expires, until, since, heard: now, is_return, is_lent };
+        self.entries.insert(key, entry);
     }
 
     /// Adds an order that this process makes for a caller.
     pub fn add_for_caller(&mut self, now: Time, view: &View, dated: DatedRequest, tuning: &Tuning) {
         let (key, is_loss) = (Key::of(&dated.request), dated.request.declared_loss().is_some());
+        let named = dated.request.declared_loss().and_then(|name| view.find(name));
         let is_own = |held: &Entry| held.expires.min(held.until) == Time::NEVER;
         let stays = self.entries.get(&key).is_some_and(is_own);
         self.add(now, view, dated, Origin::Own, tuning);
         let Some(entry) = self.entries.get_mut(&key).filter(|_| !stays) else { return };
-        entry.until = now + if is_loss { LOSS_LIFE } else { ORDER_LIFE };
+        let is_down = named.is_some_and(|peer| !view.is_up(peer));
+        entry.until = now + if is_down { LOSS_LIFE } else { ORDER_LIFE };
         self.sweep_at = self.sweep_at.min(entry.until);
         // The roster bounds the losses, and no flood of other orders may push one out.
         if !is_loss {
@@ -206,6 +220,14 @@ impl PendingRequests {
         {
             self.entries.remove(&oldest);
             self.fresh.remove(&oldest);
+        }
+    }
+
+    /// Presses callers' losses for longer, since a majority votes and that is not enough.
+    pub fn prolong_losses(&mut self, now: Time) {
+        let orders = self.entries.range_mut(Key::orders()).map(|(_, entry)| entry);
+        for entry in orders.filter(|it| it.dated.request.declared_loss().is_some()) {
+            entry.until = entry.until.max((now + ORDER_LIFE).min(entry.heard + LOSS_LIFE));
         }
     }
 
@@ -341,7 +363,7 @@ impl PendingRequests {
 
     /// The peers that an operator has given up on, where no view says so yet.
     pub fn declared_losses(&self) -> impl Iterator<Item = &SmolStr> {
-        let orders = self.entries.range(Key::Order(Bytes::new())..Key::FirstAdmit("".into()));
+        let orders = self.entries.range(Key::orders());
         orders.filter_map(|(_, entry)| entry.dated.request.declared_loss())
     }
 
@@ -358,7 +380,8 @@ impl PendingRequests {
     /// Takes up to `limit` of the requests that are to be handed on.
     pub fn take_fresh(&mut self, limit: usize) -> Vec<DatedRequest> {
         let keys = core::iter::from_fn(|| self.fresh.pop_first()).take(limit);
-        keys.filter_map(|key| Some(self.entries.get(&key)?.dated.clone())).collect()
+        let entries = keys.filter_map(|key| self.entries.get(&key));
+        entries.filter(|entry| !entry.is_lent).map(|entry| entry.dated.clone()).collect()
     }
 
     /// Has every request handed on again.

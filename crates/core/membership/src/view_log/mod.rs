@@ -170,6 +170,7 @@ impl ViewLog {
                 let apply = |base| views.change(bytes).map(|change| views.apply(base, &change));
                 let why = match recovered.view.as_ref().map(apply) {
                     Some(Some(Ok(next))) => {
+                        recovered.clocks.follow(&next);
                         recovered.view = Some(next);
                         return Ok(());
                     }

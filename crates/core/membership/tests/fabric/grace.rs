@@ -73,3 +73,55 @@ fn a_dead_peer_is_removed_after_its_time_although_all_others_keep_rebooting() {
     let took = roll(&mut world, 7, false, |member| !member.is_listed());
     assert!(REMOVAL <= took && took < REMOVAL * 3 / 2, "{took:?}");
 }
+
+/// Checks that the last host, which is down, still has most of its time once the others are back.
+fn assert_has_its_time(world: &mut World) {
+    let last = PeerId(world.hosts.len() as u32 - 1);
+    world.converge(ms(20_000));
+    let took = world.until(GRACE * 2, |world| world.view(0).member(last).unwrap().out);
+    assert!(GRACE * 3 / 4 < took && took < GRACE * 5 / 4, "{took:?}");
+    world.run(GRACE);
+    assert!(world.view(0).member(last).unwrap().is_listed());
+}
+
+#[test]
+fn time_without_a_majority_puts_nobody_out() {
+    for is_restarted in [true, false] {
+        let mut world = fabric(7);
+        let joiner = world.add_host();
+        world.start(joiner);
+        world.converge(ms(5000));
+        world.kill(joiner);
+        world.converge(ms(5000));
+        let first = world.proposer(0);
+        let others = Vec::from_iter((0..joiner).filter(|&host| host != first));
+        others.iter().for_each(|&host| world.cut_power(host));
+        if is_restarted {
+            world.cut_power(first);
+            world.start(first);
+        }
+        world.run(REMOVAL + GRACE);
+        others.iter().for_each(|&host| world.start(host));
+        assert_has_its_time(&mut world);
+    }
+}
+
+#[test]
+fn a_disk_that_fails_again_has_its_full_time_although_the_others_crash() {
+    let mut world = fabric(5);
+    let report = |world: &mut World, condition| {
+        let disk = Disk { condition, ..Disk::default() };
+        world.with(4, |machine, cx| machine.request_edit(cx, MemberRequest::Disk(disk)));
+    };
+    report(&mut world, Condition::Failing);
+    world.run(ms(13_000));
+    report(&mut world, Condition::Sound);
+    world.run(ms(30_000));
+    report(&mut world, Condition::Failing);
+    world.run(ms(500));
+    (0..4).for_each(|host| world.kill(host));
+    (0..4).for_each(|host| world.start(host));
+    world.run(ms(500));
+    let took = world.until(GRACE, |world| world.view(0).member(PeerId(4)).unwrap().out);
+    assert!(took >= ms(13_000), "{took:?}");
+}

@@ -2,6 +2,7 @@
 
 use crate::world::World;
 use selvedge_membership::Membership;
+use selvedge_store::testing::Disk;
 use selvedge_testkit::ms;
 use selvedge_types::PeerId;
 use selvedge_types::operation::Order;
@@ -76,5 +77,58 @@ fn a_loss_waits_for_stuck_views_longer_than_its_caller_but_not_for_ever() {
         (2..4).for_each(|host| world.start(host));
         world.run(ms(20_000));
         assert_eq!(world.view(0).member(PeerId(4)).unwrap().lost, is_taken);
+    }
+}
+
+#[test]
+fn peers_that_help_each_other_to_propose_do_not_keep_an_order_alive() {
+    for host in 0..2 {
+        let mut world = World::running(1, 3, 1);
+        world.cut_power(2);
+        world.converge(ms(20_000));
+        world.run(ms(2000));
+        // Views wait for the dead peer from here on.
+        world.cut_power(1);
+        world.start(1);
+        world.run(ms(5000));
+        take(&mut world, host, pin(0));
+        world.run(ms(120_000));
+        world.start(2);
+        world.converge(ms(20_000));
+        world.run(ms(5000));
+        assert_eq!(world.view(0).pins().len(), 0, "given to {host}");
+    }
+}
+
+#[test]
+fn a_loss_behind_a_cut_does_not_strike_a_running_peer_that_dies_before_the_cut_heals() {
+    for (peers, named) in [3, 4, 5, 7].into_iter().flat_map(|peers| [(peers, 0), (peers, 1)]) {
+        for millis in [0, 1000, 5000] {
+            let mut world = World::running(1, peers, 1);
+            world.net.partition(&Vec::from_iter(peers / 2 + 1..peers));
+            take(&mut world, peers - 1, Order::DeclareLost(format!("p{named}").into()));
+            world.run(ms(16_000));
+            world.kill(named);
+            world.run(ms(millis));
+            world.net.heal();
+            world.run(ms(20_000));
+            let is_lost = world.view(1 - named).member(PeerId(named as u32)).unwrap().lost;
+            assert!(!is_lost, "p{named} of {peers}, healed after {millis} ms");
+        }
+    }
+}
+
+#[test]
+fn losses_of_peers_that_stuck_views_have_up_may_be_declared_one_after_another() {
+    for host in 0..2 {
+        let mut world = World::running(1, 5, 1);
+        (3..5).for_each(|host| world.cut_power(host));
+        world.restart_from(2, Disk::new(0));
+        for name in ["p3", "p4"] {
+            world.run(ms(25_000));
+            assert_eq!(world.view(0).up_count(), 5);
+            take(&mut world, host, Order::DeclareLost(name.into()));
+        }
+        world.converge(ms(10_000));
     }
 }

@@ -8,6 +8,9 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use selvedge_types::{Duration, PeerId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
 
+/// Clocks that are past their limit are read again no sooner than this.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
+
 /// What keeps a member that is up from writing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Trouble {
@@ -33,7 +36,10 @@ pub struct Clocks {
     /// When this process last moved the readings on.
     #[serde(skip)]
     read_at: Option<Time>,
-    /// The time that this peer's processes have run.
+    /// When they stand still, if ever.
+    #[serde(skip)]
+    limit: Option<Time>,
+    /// The time that this peer's processes have run within such limits.
     running: Duration,
     /// The part of it in which at most a third of the roster was down. After a long cut heals, the
     /// last to come back so get their full time too.
@@ -50,21 +56,44 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    /// Moves the clocks on to `now`, when `view` is the newest.
-    pub fn on_view(&mut self, now: Time, view: &View) {
-        let is_first = self.read_at.is_none();
-        let passed = now - self.read_at.replace(now).unwrap_or(now);
+    /// Has the clocks stand still from `limit` on, unless this is called again.
+    pub fn run_until(&mut self, now: Time, limit: Time) {
+        self.advance(now);
+        self.limit = Some(limit);
+    }
+
+    fn advance(&mut self, now: Time) {
+        let Some(read_at) = &mut self.read_at else { return };
+        let since = core::mem::replace(read_at, now);
+        let passed = self.limit.map_or(now, |limit| limit.max(since).min(now)) - since;
         self.running += passed;
         if self.is_calm {
             self.calm += passed;
         }
+    }
+
+    /// Notes who is down or in trouble in `view`, with no time passing.
+    pub fn follow(&mut self, view: &View) {
         let (version, seen) = (view.version(), core::mem::replace(&mut self.seen, view.version()));
         match view.changed_members().filter(|_| version.0 == seen.0 + 1) {
-            _ if version == seen && !is_first => return,
+            _ if version == seen => {}
             Some(changed) => changed.iter().for_each(|&peer| self.observe(view, peer)),
-            None => (0..view.id_limit() as u32).for_each(|id| self.observe(view, PeerId(id))),
+            None => {
+                // A trouble may have ended and begun again in the views between.
+                self.troubles.retain(|_, _| version.0 == seen.0 + 1);
+                (0..view.id_limit() as u32).for_each(|id| self.observe(view, PeerId(id)));
+            }
         }
         self.is_calm = view.may_put_out();
+    }
+
+    /// Moves the clocks on to `now`, when `view` is the newest.
+    pub fn on_view(&mut self, now: Time, view: &View) {
+        self.advance(now);
+        if self.read_at.replace(now).is_some() && view.version() == self.seen {
+            return;
+        }
+        self.follow(view);
         let is_at_size = |&peer: &PeerId| view.member(peer).is_some_and(Member::has_reached_size);
         self.relieved = match self.troubles.keys().any(is_at_size) && view.is_full() {
             true => Some(Time::NEVER),
@@ -98,10 +127,15 @@ impl Clocks {
         !self.absences.is_empty() || !self.troubles.is_empty()
     }
 
-    /// When `member`, which is down, will have been so for `wait`. Never, while the clock stands.
+    /// The earliest that `member`, which is down, will have been so for `wait`. Never, while over a
+    /// third of the roster is down.
     pub(super) fn away_for(&self, member: &Member, wait: Duration) -> Time {
         let began = self.absences.range(member.since..).next().filter(|_| self.is_calm);
-        let end = |((_, &began), at)| at + wait.saturating_sub(self.calm.saturating_sub(began));
+        let end = |((_, &began), at): (_, Time)| {
+            let left = wait.saturating_sub(self.calm.saturating_sub(began));
+            let is_past_limit = self.limit.is_some_and(|limit| limit <= at);
+            at + if is_past_limit { left.max(LOOK_AGAIN) } else { left }
+        };
         began.zip(self.read_at).map_or(Time::NEVER, end)
     }
 

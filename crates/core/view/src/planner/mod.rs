@@ -78,6 +78,11 @@ impl Planner {
         self
     }
 
+    /// Its clocks.
+    pub fn clocks_mut(&mut self) -> &mut Clocks {
+        &mut self.roster.clocks
+    }
+
     /// Notes an adopted view.
     pub fn on_view(&mut self, now: Time, view: &View) {
         if let Some(at) = self.planned_at.take() {
