@@ -124,3 +124,21 @@ fn a_start_gives_up_on_unreadable_votes_only_if_views_can_do_without_them() {
     (0..2).for_each(|host| world.hosts[host].bench.disk.failing_reads = 0);
     world.converge(ms(60_000));
 }
+
+/// The last step looks just like a reboot beside a lost peer, which views must not wait for.
+#[test]
+#[should_panic(expected = "the chain forks")]
+fn known_issue_two_lost_peers_return_in_turn_and_the_third_is_rolled_back() {
+    let mut world = with_dead(3, 1);
+    declare_lost(&mut world, 0, 2);
+    world.run(ms(2000));
+    world.cut_power(1);
+    let old = world.hosts[0].bench.disk.clone();
+    world.start(2);
+    declare_lost(&mut world, 0, 1);
+    world.converge(ms(10_000));
+    world.cut_power(2);
+    world.restart_from(0, old);
+    world.start(1);
+    world.run(ms(20_000));
+}
