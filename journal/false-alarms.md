@@ -9,5 +9,6 @@
 | A third holder was demanded among three peers, one of which had a dead disk | Counts the members whose disks are not failing. Another check sees to it that the view has those right. |
 | `healthy` was demanded beside a dead disk, since a joiner made up the number of running members | Counts members only. |
 | 7091575: a message was "missing" among 278 peers that saturate eight cores | It was still in the outbox. Over 60 peers on one machine draw at most ten times the cost. |
+| 11372: 644 chunks could not be read back over a lossy TCP line that carried 90 kB a second | Each refusal for a full line had let one more read begin, so all waited at once and gave up after 25 s. Such a read now waits its turn. It fails once nothing has been read for 55 s. |
 
 The first, second and fourth are in `scenarios/regressions`.

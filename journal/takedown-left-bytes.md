@@ -4,11 +4,15 @@
 Each peer now notes which chunks its journal has carried since the last checkpoint, as it writes and as it replays. Once one is taken down and no call has it any more, it makes a checkpoint.
 A checkpoint after every takedown would be simpler, but would rewrite every role on every peer, and miss a call that is still under way.
 
+**In journal files that nobody had read or removed.** A removal that failed, as on a disk that was dead for a while, was never tried again. It now is.
+And a start can't tell what a torn batch had. So a journal that was found torn is written again, if the fabric has or gets any takedown.
+
 **In a write that failed under the first release.** Its indexes don't say that a segment has unlisted bytes. A start now also compares the segment's size with what the index explains.
 
 **Tests.** The publishers store and read doomed chunks in a role, and catch `takedown-skips-role-logs`. The checker no longer excuses a peer that is short of space.
-It does excuse role journals while the role itself has to wait, since its calls can't end (seed 5423).
-`a_takedown_erases_a_failed_write_that_an_index_does_not_mention`.
+It does excuse a role journal whose own replica has the chunk in a call, while that role has to wait, since the call can't end (seed 5423).
+`a_takedown_erases_a_failed_write_that_an_index_does_not_mention`, `a_takedown_reaches_the_torn_end_of_a_role_journal`,
+`the_files_that_a_checkpoint_replaces_go_though_removals_fail_for_a_while`.
 
 **Cost.** Each holder of a role hashes the chunks that the role stores, and keeps about 150 bytes for each chunk until the next checkpoint.
 Forced checkpoints are 2 s apart, and a second more for each MiB of state.

@@ -18,7 +18,7 @@ mod writing;
 
 pub use format::PREFIX;
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use eviction::Eviction;
 use format::{Place, Queue, SegmentId};
@@ -98,7 +98,7 @@ pub struct Cache {
     unloaded: Vec<(SegmentId, [u64; 2])>,
     is_open: bool,
     /// The chunks that were erased before it was open.
-    to_erase: Vec<Hash>,
+    to_erase: BTreeSet<Hash>,
     /// Whether what an earlier process kept is to be removed unread.
     rejects_old_files: bool,
     /// After a failure the disk is left alone until then.
@@ -144,14 +144,16 @@ impl Cache {
         self.unbuffer(hash);
     }
 
-    /// Forgets a chunk, and soon removes every file that has had its bytes.
-    pub fn erase(&mut self, hash: Hash) {
-        if !self.is_open {
-            self.to_erase.push(hash);
-        }
-        self.remove(&hash);
-        let tainted = self.segments.iter().filter(|(_, segment)| segment.names.contains(&hash));
+    /// Forgets these chunks, and soon removes every file that has had their bytes. It takes one pass
+    /// over all names, so give them together.
+    pub fn erase(&mut self, mut hashes: BTreeSet<Hash>) {
+        hashes.iter().for_each(|hash| self.remove(hash));
+        let is_tainted = |segment: &Segment| segment.names.iter().any(|it| hashes.contains(it));
+        let tainted = self.segments.iter().filter(|(_, segment)| is_tainted(segment));
         self.eviction.condemned.extend(tainted.map(|(id, _)| *id));
+        if !self.is_open {
+            self.to_erase.append(&mut hashes);
+        }
     }
 
     /// Forgets every chunk, and soon removes every file that has had any.

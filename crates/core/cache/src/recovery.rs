@@ -32,7 +32,8 @@ impl Cache {
     fn load_next(&mut self, cx: &mut Cx) {
         let Some((segment, [bodies, index])) = self.unloaded.pop() else {
             self.is_open = true;
-            return core::mem::take(&mut self.to_erase).into_iter().for_each(|it| self.erase(it));
+            let hashes = core::mem::take(&mut self.to_erase);
+            return self.erase(hashes);
         };
         let len = index.min(LONGEST_INDEX) as u32;
         let read = DiskOp::Read { file: segment.index(), offset: 0, len };

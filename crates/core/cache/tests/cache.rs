@@ -156,7 +156,7 @@ fn an_erased_chunk_leaves_the_disk_whenever_it_is_erased() {
             home.reopen();
         }
         let erased = [0, 7, last].map(chunk);
-        erased.iter().for_each(|(hash, _)| home.cache.erase(*hash));
+        home.cache.erase(erased.iter().map(|it| it.0).collect());
         home.rest();
         for (hash, body) in erased {
             assert!(!home.cache.has(&hash) && !home.has_on_disk(&body[..32]), "seed {seed}");
@@ -169,7 +169,7 @@ fn erasing_a_chunk_keeps_its_neighbours() {
     let mut home = Home::new(1, 2000);
     home.hits(0..100);
     home.rest();
-    home.cache.erase(chunk(0).0);
+    home.cache.erase([chunk(0).0].into());
     home.rest();
     assert_eq!(home.hits(0..100), 99);
 }
@@ -181,7 +181,23 @@ fn erased_bytes_are_not_copied_under_a_neighbours_name() {
     home.hits(0..10);
     home.cache.insert(home.bench.now, chunk(10).0, body.clone());
     home.rest();
-    home.cache.erase(hash);
+    home.cache.erase([hash].into());
     home.rest();
     assert!(!home.has_on_disk(&body[..32]));
+}
+
+/// With a pass over the cache for each takedown, this would run for minutes.
+#[test]
+fn a_start_with_very_many_takedowns_takes_one_pass_over_the_cache() {
+    let mut home = Home::new(1, 100_000);
+    home.hits(0..20_000);
+    home.rest();
+    home.bench.kill();
+    home.reopen();
+    let others = (0..500_000_u64).map(|number| Hash::of(&number.to_le_bytes()));
+    home.cache.erase(others.chain([chunk(7).0]).collect());
+    let began = std::time::Instant::now();
+    home.rest();
+    assert!(began.elapsed().as_secs() < 5, "it took {:?}", began.elapsed());
+    assert!(!home.has_on_disk(&chunk(7).1[..32]) && home.read(8));
 }

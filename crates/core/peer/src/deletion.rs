@@ -41,7 +41,7 @@ impl Deletion {
             cx.mark("cache-missed-takedowns");
             home.clear(cx);
         }
-        view.takedowns_after(known).for_each(|hash| home.erase(cx, &hash));
+        home.erase(cx, view.takedowns_after(known).collect());
     }
 
     /// Call it once the peer's slots follow the view. Says whether they must all be compared.

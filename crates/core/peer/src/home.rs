@@ -5,7 +5,7 @@ use crate::caller::Caller;
 use crate::heat::Heat;
 use crate::parts::PROMPT_BYTES;
 use crate::upcalls::Upcalls;
-use alloc::vec::Vec;
+use alloc::{collections::BTreeSet, vec::Vec};
 use selvedge_cache::{Cache, Lookup, Read, Usage};
 use selvedge_net::flow::Recent;
 use selvedge_types::disk::{DiskDone, DiskHealth, DiskState};
@@ -164,18 +164,19 @@ impl Home {
         self.recent.forget(hash);
     }
 
-    /// Removes a chunk from the disk too, and sends away those who wait for it.
-    pub fn erase(&mut self, cx: &mut Cx, hash: &Hash) {
-        self.cache.erase(*hash);
-        self.recent.forget(hash);
-        let readers = self.take_readers(hash).into_iter();
-        readers.for_each(|it| it.caller.refuse(cx, ViewVersion(0), Refusal::NotCached));
+    /// Removes chunks from the disk too, and sends away those who wait for them.
+    pub fn erase(&mut self, cx: &mut Cx, hashes: BTreeSet<Hash>) {
+        for hash in &hashes {
+            self.recent.forget(hash);
+            let readers = self.take_readers(hash).into_iter();
+            readers.for_each(|it| it.caller.refuse(cx, ViewVersion(0), Refusal::NotCached));
+        }
+        self.cache.erase(hashes);
     }
 
     /// Erases every chunk.
     pub fn clear(&mut self, cx: &mut Cx) {
-        let fetching: Vec<_> = self.fetches.keys().copied().collect();
-        fetching.iter().for_each(|hash| self.erase(cx, hash));
+        self.erase(cx, self.fetches.keys().copied().collect());
         self.cache.clear();
     }
 

@@ -252,6 +252,11 @@ impl Peer {
         self.state.holds(hash)
     }
 
+    /// Whether its replica of some role has the chunk in a call that has yet to end.
+    pub fn lends(&self, hash: &Hash) -> bool {
+        self.state.data_plane.as_ref().is_some_and(|it| it.store.replicas.lends(hash))
+    }
+
     /// Whether it has the chunk under this pin.
     pub fn keeps(&self, hash: &Hash, pin: PinId) -> bool {
         self.state.data_plane.as_ref().is_some_and(|it| it.store.chunks.keeps(hash, pin))

@@ -31,6 +31,8 @@ pub struct Disk {
     pub failing_syncs: u32,
     /// This many of the next reads fail.
     pub failing_reads: u32,
+    /// This many of the next removals fail.
+    pub failing_removals: u32,
 }
 
 impl Disk {
@@ -44,6 +46,7 @@ impl Disk {
             size: AMPLE_BYTES,
             failing_syncs: 0,
             failing_reads: 0,
+            failing_removals: 0,
         }
     }
 
@@ -200,6 +203,10 @@ impl Disk {
                 } else if sync {
                     file.synced = Some(file.bytes.len());
                 }
+            }
+            DiskOp::Remove { .. } if self.failing_removals > 0 => {
+                self.failing_removals -= 1;
+                return Err(DiskError::Failed("the removal failed".into()));
             }
             DiskOp::Remove { file } => self.remove(&file),
             DiskOp::Survey => {

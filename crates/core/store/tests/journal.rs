@@ -353,3 +353,27 @@ fn a_start_on_a_full_disk_opens_only_if_the_disk_itself_has_the_last_batch() {
         assert_eq!(open(&mut bench, &tuning).1.records, [1, 2].map(record));
     }
 }
+
+#[test]
+fn the_files_that_a_checkpoint_replaces_go_though_removals_fail_for_a_while() {
+    let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+    let (mut journal, _) = open(&mut bench, &tuning);
+    write(&mut bench, &mut journal, 7..8);
+    bench.disk.failing_removals = 5;
+    journal.begin_checkpoint();
+    write(&mut bench, &mut journal, 40..41);
+    journal.end_checkpoint();
+    settle(&mut bench, &mut journal);
+    assert!(bench.disk.bytes() < 200, "{} bytes are left", bench.disk.bytes());
+}
+
+#[test]
+fn a_start_says_whether_it_passed_over_any_bytes() {
+    let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+    let (mut journal, _) = open(&mut bench, &tuning);
+    write(&mut bench, &mut journal, 7..8);
+    let (name, size) = bench.disk.files().map(|it| (it.0.clone(), it.1.len())).next().unwrap();
+    assert!(!open(&mut bench, &tuning).0.was_torn());
+    bench.disk.flip(&name, size - 1);
+    assert!(open(&mut bench, &tuning).0.was_torn());
+}

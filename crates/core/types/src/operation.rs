@@ -289,6 +289,9 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// The cause of a refusal by a caller's own router, when more transfers wait than a line carries.
+    pub const LINE_IS_FULL: &str = "the line to or from the chunk's holders is full";
+
     /// The `retry_after` of a refusal that stands until an operator acts. All others are shorter.
     pub const OPERATOR_WAIT: Duration = Duration::from_secs(10);
 }

@@ -4,7 +4,7 @@ use super::bodies::Chunk;
 use super::list::{self, Page};
 use super::site::put_chunk;
 use super::{Findings, Mark, Part, SiteRecord, Source, TIMEOUT, Value, Workload};
-use selvedge_types::operation::{Done, Operation, Outcome};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::{Duration, Hash, OpId, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -35,6 +35,8 @@ pub struct Errands {
     open: BTreeMap<OpId, (Time, Errand)>,
     /// With when each may be tried again.
     resting: VecDeque<(Time, Time, Errand)>,
+    /// No other is begun until then, since the line is full.
+    held_until: Option<Time>,
     next_op: u64,
     persistence: Duration,
     last_success: Option<Time>,
@@ -116,6 +118,7 @@ impl Errands {
             waiting: VecDeque::new(),
             open: BTreeMap::new(),
             resting: VecDeque::new(),
+            held_until: None,
             next_op,
             persistence: PERSISTENCE,
             last_success: None,
@@ -179,9 +182,11 @@ impl Source for Errands {
         if now >= self.hopeless_at() {
             self.abandon("the fabric stopped answering");
         }
+        self.held_until.take_if(|until| *until <= now);
+        let has_room = self.open.len() < WINDOW && self.held_until.is_none();
         let (since, errand) = match self.resting.pop_front_if(|(until, ..)| *until <= now) {
             Some((_, since, errand)) => (since, errand),
-            None if self.open.len() < WINDOW => (now, self.waiting.pop_front()?),
+            None if has_room => (now, self.waiting.pop_front()?),
             None => return None,
         };
         let operation = match &errand {
@@ -208,6 +213,11 @@ impl Source for Errands {
                     self.give_up(errand, "a wrong answer".into());
                 }
             }
+            // The other errands fill the line, and no holder was asked. It waits for its turn again.
+            Err(Failure::Refused { cause, .. }) if cause == Failure::LINE_IS_FULL => {
+                self.held_until = Some(now + BACK_OFF);
+                self.waiting.push_back(errand);
+            }
             Err(failure) if now - since >= self.persistence => {
                 self.give_up(errand, failure.to_string())
             }
@@ -216,14 +226,49 @@ impl Source for Errands {
     }
 
     fn deadline(&self) -> Time {
-        match self.resting.front() {
-            _ if self.is_done() => Time::NEVER,
-            Some((until, ..)) => self.hopeless_at().min(*until),
-            None => self.hopeless_at(),
+        if self.is_done() {
+            return Time::NEVER;
         }
+        let rested = self.resting.front().map(|(until, ..)| *until);
+        self.held_until.into_iter().chain(rested).fold(self.hopeless_at(), Time::min)
     }
 
     fn is_done(&self) -> bool {
         self.waiting.is_empty() && self.open.is_empty() && self.resting.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Bodies, Scenario};
+
+    /// How many of 200 chunks stay unstored if the line takes one in each `interval`.
+    fn unstored(interval: Duration) -> usize {
+        let text = "name = 't'\nduration = '1s'\n[fabric]\npeers = 1\nsites = 1\nroles = 1\n\
+                    [load]\npreload_chunks = 200\n[load.chunk_sizes]\n32B = 1";
+        let workload = Workload::new(&Scenario::parse(text).unwrap(), 1, Bodies::Real, 0);
+        let (mut errands, mut now, mut free_at) =
+            (Errands::preload(&workload, 0), Time(0), Time(0));
+        while !errands.is_done() {
+            let Some((op, Operation::Put { bytes, .. })) = errands.poll(now) else {
+                now = errands.deadline();
+                continue;
+            };
+            let (cause, retry_after) = (Failure::LINE_IS_FULL.into(), BACK_OFF);
+            if now < free_at {
+                errands.finish(now, op, Err(Failure::Refused { cause, retry_after }));
+            } else {
+                errands.finish(now, op, Ok(Done::Stored(Hash::of(&bytes))));
+                free_at = now + interval;
+            }
+        }
+        errands.into_findings().unstored.len()
+    }
+
+    #[test]
+    fn errands_wait_for_a_full_line_only_while_it_moves() {
+        assert_eq!(unstored(Duration::from_secs(1)), 0);
+        assert_eq!(unstored(Duration::from_secs(100)), 199);
     }
 }

@@ -59,7 +59,6 @@ impl Ledger {
         let librarian =
             RoleId::new("sim-librarian", 0).expect("it is legal").slot(view.slot_count());
         let calls_end = outlook.must_work(view, &view.slot(librarian));
-        let counts = |file: &str| calls_end || !file.starts_with("roles-");
         (0..CHUNKS).filter(|_| !self.made.is_empty() || !self.condemned.is_empty()).find_map(
             |chunk| {
                 let (body, hash) = (body(chunk), Hash::of(&body(chunk)));
@@ -68,6 +67,8 @@ impl Ledger {
                 let fault = |node: NodeId, is_holder: bool| {
                     let (peer, disk) = (world.node(node).peer()?, &world.node(node).disk);
                     if self.taken_down.contains(&chunk) {
+                        let is_stranded = !calls_end && peer.lends(&hash);
+                        let counts = |file: &str| !(is_stranded && file.starts_with("roles-"));
                         let can_write = !disk.dead && !disk.full;
                         let is_left = peer.holds(&hash)
                             || can_write && disk.files.has_anywhere(&body, counts);

@@ -6,8 +6,7 @@ use super::entry::Entry;
 use super::replicas::Replicas;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
-use selvedge_role::bodies::{chunk_in, has_chunk, may_bring_chunk};
-use selvedge_role::{Effect, outbox};
+use selvedge_role::bodies::{chunk_in, chunks_in, may_bring_chunk, may_have_chunk};
 use selvedge_types::{Bytes, Cx, Duration, Hash, PinId, RoleId, Time};
 use selvedge_view::View;
 
@@ -26,19 +25,29 @@ pub struct Carried {
     takedowns: u64,
     look_at: Time,
     pub(super) wants_checkpoint: bool,
+    /// Whether a checkpoint has begun since the start, and so replaces whatever was torn.
+    is_rewritten: bool,
 }
 
 impl Carried {
-    /// Takes an entry that is written or replayed.
+    /// Takes an entry that is written. A call's result is known already, by the effect that brought it.
     pub(super) fn note(&mut self, entry: &Entry) {
+        self.look_into(entry, may_bring_chunk);
+    }
+
+    /// Takes one that is replayed. That effect may have been in a file that is gone.
+    pub(super) fn note_replayed(&mut self, entry: &Entry) {
+        self.look_into(entry, may_have_chunk);
+    }
+
+    fn look_into(&mut self, entry: &Entry, counts: fn(&[u8]) -> bool) {
         match entry {
             Entry::Patch { role, rewind, records, .. } => {
                 for (key, value) in rewind.iter().flat_map(|rewind| &rewind.writes) {
                     value.iter().for_each(|value| self.add(role, key, value));
                 }
                 for record in records.iter() {
-                    for (key, value) in record.borrowed_writes().filter(|it| may_bring_chunk(it.0))
-                    {
+                    for (key, value) in record.borrowed_writes().filter(|it| counts(it.0)) {
                         let value = value.map(|value| record.encoded().slice_ref(value));
                         value.iter().for_each(|value| self.add(role, key, value));
                     }
@@ -68,42 +77,47 @@ impl Carried {
 }
 
 impl Replicas {
-    /// A checkpoint begins. The reads under way may end before it has copied their roles.
+    /// A checkpoint begins. Calls may write their chunks again, and end before it has copied their roles.
     pub(super) fn forget_carried(&mut self) {
         let Carried { takedowns, look_at, .. } = self.carried;
-        let mut carried = Carried { takedowns, look_at, ..Carried::default() };
-        for (role, replica) in self.working().iter().filter_map(|it| Some((it, self.get(it)?))) {
-            for (_, effect) in outbox(&replica.log.state(), 0) {
-                if let Effect::Get(hash) = effect {
-                    carried.add_chunk(role, hash);
-                }
-            }
+        let mut carried = Carried { takedowns, look_at, is_rewritten: true, ..Carried::default() };
+        let roles = BTreeSet::from_iter(self.carried.chunks.values().flatten());
+        for (role, replica) in roles.into_iter().filter_map(|it| Some((it, self.get(it)?))) {
+            chunks_in(&replica.log.state()).for_each(|hash| carried.add_chunk(role, hash));
         }
         self.carried = carried;
     }
 
-    /// Asks for a checkpoint if that would erase a chunk that `view` has taken down.
+    /// Whether a call that is under way in a replica has the chunk.
+    pub fn lends(&self, hash: &Hash) -> bool {
+        let mut roles = self.carried.chunks.get(hash).into_iter().flatten();
+        roles.any(|role| self.is_in_use(hash, role))
+    }
+
+    fn is_in_use(&self, hash: &Hash, role: &RoleId) -> bool {
+        self.get(role).is_some_and(|it| chunks_in(&it.log.state()).any(|found| found == *hash))
+    }
+
+    /// Asks for a checkpoint if that would erase a chunk that `view` has taken down, or might.
     pub fn heed_takedowns(&mut self, cx: &mut Cx, view: &View) {
-        // Nobody knows what is in a file that was never read, and the other holders had all of it.
-        self.carried.wants_checkpoint |= view.takedowns() > 0 && self.journal.release_unread();
-        let Replicas { carried, roles, state_bytes, .. } = self;
-        let Carried { chunks, unchecked, doomed, takedowns, look_at, wants_checkpoint } = carried;
+        let Carried { chunks, unchecked, doomed, takedowns, .. } = &mut self.carried;
         let is_down = |hash: &Hash| view.check_not_deleted(hash, PinId::PERMANENT).is_err();
         doomed.extend(unchecked.drain(..).filter(is_down));
         if *takedowns < view.takedowns() {
             let known = core::mem::replace(takedowns, view.takedowns());
             doomed.extend(view.takedowns_after(known).filter(|hash| chunks.contains_key(hash)));
         }
-        if doomed.is_empty() || cx.now < *look_at || cx.bug("takedown-skips-role-logs") {
+        let Carried { chunks, doomed, takedowns, look_at, is_rewritten, .. } = &self.carried;
+        let is_unknown = *takedowns > 0 && self.journal.was_torn() && !is_rewritten;
+        let is_due = cx.now >= *look_at && (is_unknown || !doomed.is_empty());
+        if !is_due || cx.bug("takedown-skips-role-logs") {
             return;
         }
-        *look_at = cx.now + REST + Duration::from_secs(*state_bytes >> 20);
-        let is_in_use = |hash: &Hash, role: &RoleId| {
-            roles.get(role).is_some_and(|replica| has_chunk(&replica.log.state(), *hash))
-        };
-        if doomed.iter().any(|hash| chunks[hash].iter().any(|role| !is_in_use(hash, role))) {
+        let is_left = |hash| chunks[hash].iter().any(|role| !self.is_in_use(hash, role));
+        if is_unknown || doomed.iter().any(is_left) {
             cx.mark("takedown-rewrites-role-journal");
-            *wants_checkpoint = true;
+            self.carried.wants_checkpoint = true;
         }
+        self.carried.look_at = cx.now + REST + Duration::from_secs(self.state_bytes >> 20);
     }
 }

@@ -8,6 +8,9 @@ use selvedge_view::Condition;
 
 /// Roughly what a slot takes in a whole view.
 const VIEW_BYTES_PER_SLOT: u64 = 8;
+/// The journal of views grows to twice a view before it is written again, so these count twice.
+const VIEW_BYTES_PER_TAKEDOWN: u64 = 2 * 36;
+const VIEW_BYTES_PER_PIN: u64 = 2 * 100;
 
 impl LocalStore {
     /// The space that the site's cache takes on the same disk.
@@ -89,7 +92,9 @@ impl LocalStore {
         budget.rewritten = progress.or(budget.rewritten);
         budget.segment = self.chunks.store().room_to_compact();
         budget.is_copying = self.chunks.store().is_compacting(cx.now);
-        budget.views = u64::from(self.view.slot_count()) * VIEW_BYTES_PER_SLOT;
+        budget.views = u64::from(self.view.slot_count()) * VIEW_BYTES_PER_SLOT
+            + self.view.takedowns() * VIEW_BYTES_PER_TAKEDOWN
+            + self.view.pins().len() as u64 * VIEW_BYTES_PER_PIN;
         let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
         let (chunk_bytes, removed_segments) =
             (chunk_bytes + self.cache.written, removed_segments + self.cache.removed);

@@ -37,7 +37,7 @@ impl Recovery {
         let segments = core::mem::take(&mut self.segments);
         let earlier_pages = self.snapshot.take();
         let entry = Entry::decode(record)?;
-        replicas.carried.note(&entry);
+        replicas.carried.note_replayed(&entry);
         match entry {
             Entry::Seal { role, generation } => {
                 let replica = replicas.replica(&role);

@@ -175,3 +175,26 @@ fn a_role_stops_growing_when_its_replicas_are_full_though_its_owner_is_not() {
     full.restart();
     full.run(Operation::Query(list("read", r#"{"from":1000}"#))).unwrap();
 }
+
+#[test]
+fn a_full_fabric_whose_views_list_many_takedowns_goes_on_deciding() {
+    let mut full = Full::with_disks_of(3 * SIZE);
+    let pin = full.pin("all");
+    for round in 0..750_u64 {
+        let hashes = (0..60).map(|number| Hash::of(&(round * 60 + number).to_le_bytes()));
+        full.run_all(hashes.map(|hash| Operation::Order(Order::TakeDown(hash))));
+    }
+    full.fill(50_000, 1, |_| pin);
+    // The journal of views grows until it has to be written again.
+    for round in 0..500 {
+        let create =
+            |number| Order::CreatePin { name: format!("p{number:063}").into(), fence: None };
+        let made = full.run_all((0..60).map(create).map(Operation::Order));
+        let drops = made.into_iter().map(|outcome| match outcome {
+            Ok(Done::Pinned(pin)) => Operation::Order(Order::DropPin { pin, fence: None }),
+            outcome => panic!("in round {round}: {outcome:?}"),
+        });
+        assert!(full.run_all(drops).iter().all(Result::is_ok), "in round {round}");
+    }
+    full.drop_pin(pin);
+}

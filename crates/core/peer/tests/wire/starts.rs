@@ -145,3 +145,17 @@ fn a_slot_that_waits_for_an_operator_is_unavailable() {
     fabric.wait(20);
     assert_eq!(verdict(&fabric).condition, Condition::Healthy);
 }
+
+#[test]
+fn a_takedown_reaches_the_torn_end_of_a_role_journal() {
+    let (mut fabric, [node, ..]) = settled();
+    fabric.peers[node] = None;
+    fabric.disks[node].insert("roles-00000009.log", &[CHUNK]);
+    fabric.start(node);
+    fabric.wait(10);
+    let is_left = |fabric: &Fabric| fabric.disks[node].files().any(|it| it.1.ends_with(&CHUNK));
+    assert!(is_left(&fabric));
+    fabric.submit(Operation::Order(Order::TakeDown(Hash::of(&CHUNK))));
+    fabric.wait(10);
+    assert!(!is_left(&fabric));
+}

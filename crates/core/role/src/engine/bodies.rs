@@ -4,6 +4,7 @@ use super::layout::{self, Space};
 use super::replay::Event;
 use super::timers::{Action, Timer};
 use crate::Effect;
+use core::ops::{Bound, RangeBounds};
 use selvedge_types::{Bytes, Hash};
 
 /// Whether a write of this key may be an effect. Only one brings a chunk into a role.
@@ -35,11 +36,16 @@ pub fn chunk_in(key: &[u8], value: &Bytes) -> Option<Hash> {
     Some(Hash::of(&body))
 }
 
-/// Whether a call that is under way in `state` still has the chunk.
-pub fn has_chunk(state: &crate::State, hash: Hash) -> bool {
-    let entries = state.range::<[u8], _>((
-        core::ops::Bound::Included(Space::Outbox.prefix()),
-        core::ops::Bound::Excluded(Space::TimerNames.prefix()),
-    ));
-    entries.filter_map(|(key, value)| chunk_in(key, value)).any(|found| found == hash)
+/// The chunks that the calls under way in `state` have, as [`chunk_in`] gives them.
+pub fn chunks_in(state: &crate::State) -> impl Iterator<Item = Hash> {
+    state.range::<[u8], _>(calls()).filter_map(|(key, value)| chunk_in(key, value))
+}
+
+/// Whether [`chunk_in`] may find one under this key.
+pub fn may_have_chunk(key: &[u8]) -> bool {
+    RangeBounds::<[u8]>::contains(&calls(), key)
+}
+
+fn calls() -> (Bound<&'static [u8]>, Bound<&'static [u8]>) {
+    (Bound::Included(Space::Outbox.prefix()), Bound::Excluded(Space::TimerNames.prefix()))
 }

@@ -101,7 +101,7 @@ pub(super) fn limit_queue(task: &Task, run: &mut Run) -> Result<(), Failure> {
 fn shed_backlog(task: &Task, run: &mut Run) -> Failure {
     let cause = match run.health.knows_of_overload(run.cx.now) {
         true => task.blame(run.view, &Refusal::Busy { retry_after_ms: 0 }),
-        false => "the line to or from the chunk's holders is full".into(),
+        false => Failure::LINE_IS_FULL.into(),
     };
     shed(run, cause)
 }

@@ -4,7 +4,7 @@ use super::format::{Batch, File, Start};
 use alloc::collections::VecDeque;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::disk::{Area, DiskOp, DiskTag};
-use selvedge_types::{Cx, SmolStr};
+use selvedge_types::{Cx, SmolStr, Time};
 use smol_str::format_smolstr;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,6 +42,9 @@ pub(super) struct Files {
     marking: Option<File>,
     /// They go one at a time, so that a commit waits behind no more than one.
     removing: VecDeque<File>,
+    /// Those that wait since a removal has failed, and until when.
+    unremoved: VecDeque<File>,
+    pub remove_at: Time,
     /// The files up to this number are set aside, and whether the disk says so.
     unread: u64,
     is_unread_marked: bool,
@@ -64,6 +67,8 @@ impl Files {
             untidy: false,
             marking: None,
             removing: VecDeque::new(),
+            unremoved: VecDeque::new(),
+            remove_at: Time::NEVER,
             unread: 0,
             is_unread_marked: true,
             reading: None,
@@ -227,6 +232,22 @@ impl Files {
     pub fn on_removed(&mut self, cx: &mut Cx) {
         self.removing.pop_front();
         self.remove_next(cx);
+    }
+
+    /// The file may have bytes that were taken down, so it is tried again at `retry`, after the others.
+    pub fn on_not_removed(&mut self, cx: &mut Cx, retry: Time) {
+        cx.mark("journal-removal-failed");
+        self.removing.rotate_left(1);
+        self.unremoved.extend(self.removing.drain(..));
+        self.remove_at = self.remove_at.min(retry);
+    }
+
+    /// Goes on with the removals that have waited, if that is due.
+    pub fn remove_again(&mut self, cx: &mut Cx) {
+        if self.remove_at <= cx.now {
+            self.remove_at = Time::NEVER;
+            core::mem::take(&mut self.unremoved).into_iter().for_each(|file| self.remove(cx, file));
+        }
     }
 
     fn remove_next(&mut self, cx: &mut Cx) {

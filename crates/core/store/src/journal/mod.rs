@@ -101,6 +101,7 @@ pub struct Journal {
     may_skip_unreadable: bool,
     has_skipped: bool,
     discards_unread: bool,
+    is_torn: bool,
     /// Held back until what was replayed is durable.
     opened: Option<JournalNotice>,
     /// Until then, the file and offset of the last batch, unless the disk is known to lack it.
@@ -143,6 +144,7 @@ impl Journal {
             may_skip_unreadable: false,
             has_skipped: false,
             discards_unread: false,
+            is_torn: false,
             opened: None,
             unproven_at: None,
             empty: true,
@@ -317,10 +319,11 @@ impl Journal {
         self.notices.pop_front()
     }
 
-    /// When a failed write is due to be made again, or a record can wait no longer.
+    /// When a failed operation is due to be made again, or a record can wait no longer.
     pub fn deadline(&self) -> Time {
         let waits = self.rereads || self.commit.as_ref().is_some_and(|commit| !commit.in_flight);
-        self.lazy_records_leave_at.min(if waits { self.backoff.until } else { Time::NEVER })
+        let retry = if waits { self.backoff.until } else { Time::NEVER };
+        self.lazy_records_leave_at.min(retry).min(self.files.remove_at)
     }
 
     /// The same as [`flush`](Journal::flush).
@@ -333,6 +336,7 @@ impl Journal {
         if cx.now >= self.backoff.until && core::mem::take(&mut self.rereads) {
             self.files.read(cx);
         }
+        self.files.remove_again(cx);
         if self.lazy_records_leave_at <= cx.now {
             self.queue_lazy_records();
         }
@@ -374,7 +378,10 @@ impl Journal {
                 }
                 self.advance();
             }
-            (Some(Job::Remove), _) => self.files.on_removed(cx),
+            (Some(Job::Remove), Ok(_) | Err(DiskError::NotFound)) => self.files.on_removed(cx),
+            (Some(Job::Remove), Err(_)) => {
+                self.files.on_not_removed(cx, cx.now + self.tuning.retry * 32);
+            }
             (Some(Job::Sync), result) => self.on_synced(cx, result.is_ok()),
             (Some(Job::Verify), result) => self.on_verified(cx, result),
             (None, _) => {}

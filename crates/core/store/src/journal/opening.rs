@@ -31,6 +31,11 @@ impl Journal {
         self.replay.is_none() && self.files.release_unread()
     }
 
+    /// Whether the start found bytes that are no part of a whole batch. What they say is not known.
+    pub fn was_torn(&self) -> bool {
+        self.is_torn
+    }
+
     pub(super) fn on_listed(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
         match result {
             Ok(DiskReply::Files(listing)) => {
@@ -97,9 +102,9 @@ impl Journal {
         if self.files.read_next(cx) {
             return;
         }
-        let Replay { last, highest, unproven, place, ends, damaged } =
+        let Replay { last, highest, unproven, place, ends, damaged, is_torn } =
             self.replay.take().expect("only replay reads");
-        (self.head, self.highest) = (last, highest);
+        (self.head, self.highest, self.is_torn) = (last, highest, is_torn);
         (self.end, self.found) = (ends[1], (!damaged).then_some(ends));
         self.backoff.succeed();
         if damaged {

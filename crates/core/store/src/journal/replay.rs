@@ -20,6 +20,8 @@ pub(super) struct Replay {
     /// The batch before the last one replayed, and that one.
     pub ends: [JournalEnd; 2],
     pub damaged: bool,
+    /// Whether any bytes were no part of a whole batch.
+    pub is_torn: bool,
 }
 
 impl Replay {
@@ -37,12 +39,14 @@ impl Replay {
             let Some((skipped, header)) = Header::find(rest, format::location(file, at as u64))
             else {
                 cx.mark("journal-torn-tail");
+                self.is_torn = true;
                 break;
             };
             if header.is_foreign(cx, name) {
                 return false;
             }
             let payload = header.payload(&rest[skipped..]).map(|payload| bytes.slice_ref(payload));
+            self.is_torn |= skipped > 0 || payload.is_none();
             let before = self.last;
             self.follow(cx, header, payload, notices);
             if self.last != before {
