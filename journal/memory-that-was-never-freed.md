@@ -4,10 +4,14 @@
 |---|---|---|
 | Expired items stayed. | The owner discarded a timer's turn that would grow, so that timer stayed first. | The engine puts that timer off alone, for up to 8 s. |
 | A call that removed a small entry got 503. | Its remembered reply counted as growth. | A method that shrinks the state may add 1 KiB. |
-| 313 keyed replies held 44 MiB after a deletion. | Keys were forgotten only past 100,000, and only when another came. | Replies over 256 bytes go at a deletion, and after 24 hours in a role of over 1 MiB. The key stays, so nothing runs twice. |
+| 313 keyed replies held 44 MiB after a deletion. | Keys were forgotten only past 100,000, and only when another came. | Where memory is short, replies over 256 bytes go after a deletion, and after 24 hours in a role of over 1 MiB. A deleted role's old keys shrink to hashes, so nothing runs twice. |
+| A reply never reached the async call whose chunks filled the budget. | It came as a message, which could add nothing. | A reply may add 4 KiB. |
 | A role's last calls were remembered for good. | Only later calls forgot them. | Over 1 MiB of them go on a timer. |
 | An owner kept a large turn's undo records. | It trimmed its log only at its next turn. | It trims at each commit. |
 | 2,000 deleted roles filled a 16 MiB peer for good. | Each kept a tree and its last records, 2.8 KiB. | Each is packed into about 400 bytes, and they may take half the budget beside it. |
+
+We first dropped replies whether memory was short or not, and forgot a deleted role's keys after 24 hours. That let a retry run again across a deletion. The price of keeping them is a timer,
+and so an owner, for each role that has such replies to give up.
 
 Enough deleted roles still fill the budget: about 1.5 million for each GiB of a peer's memory. Leaving them out of it altogether would end in a crash instead of a refusal.
 Freeing them needs [a floor on generations](idle-and-deleted-roles.md#deletion).

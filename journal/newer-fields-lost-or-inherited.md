@@ -5,7 +5,15 @@ An old build inserted Bob's booking over Ann's, and the new build read that Bob 
 An `insert` is now an edit only if the method has read that entry, and otherwise a removal and a new record. A step may not return a record with unknown fields that it has read or removed.
 Such records in a newer build's step results are followed into later steps and calls. A removed record in a message counts as moved.
 
-Refusing every overwrite was the other option. It would stop each `get` and `insert` during a rollback, which is the pattern that the manual advises.
-So a method that reads an entry and then inserts an unrelated record still hands on the field: nothing tells that from a counter's edit.
+A method that read Ann's booking and then inserted Bob's still handed on the field. Values can't show which of the two a method meant, so there were three choices.
 
-Tests: `newer_fields.rs` in the engine's tests. Costs: more turns wait on an old build, and a writing method hashes the key of each record that it reads.
+| Option | Against |
+|---|---|
+| Refuse every overwrite but through a new `update` method | After a rollback it stops each `get` and `insert`, which is the pattern that the manual advises. |
+| Run the turn again on altered entries, and see whether what it writes depends on them | Sound methods would meet data that was never stored. One altered link makes a loop endless, and the method is set aside. |
+| **Refuse a record that keeps none of its ids and free text** | It was chosen. An edit of a record's only string waits, and another record that shares one, or has none, still inherits. |
+
+Records also lost fields between roles: an old build stored one from a new build's message or reply, or gave up one in a reply. Those are followed now too. A role's own arguments end with a
+carriage return if they have records, since unknown fields in a client's relayed JSON must still be ignored. Blank fields don't count there, or such messages would wait in every rolling upgrade.
+
+Tests: `newer_fields.rs`, `replaced.rs` and `between_builds.rs` in the engine's tests. Costs: more turns wait on an old build, and a writing method hashes the key of each record that it reads.

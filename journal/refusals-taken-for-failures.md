@@ -13,8 +13,11 @@ A periodic timer had the same fault: it lost a whole period, also while its meth
 | Take the message, and park it in the receiver | Later messages overtake it, or need a queue that older builds would ignore. |
 | Answer a keyed call with the error, and don't remember it | A delayed copy could run after its caller was told no. The router handles that for refusals. |
 | Carry a step that does not fit over to a new turn | An older build would read the journal as a divergence. |
-| Let a message wait whose argument can't be read | A role that relays a client's JSON would be stopped by one bad request. The manual has new variants shipped a release early. |
+| Drop a message whose argument can't be read, lest one bad relayed request stop a channel | It loses a new build's variants. The sender checks an untyped message against its own build instead. |
 
-Tests: `mixed_builds.rs` and `half_done.rs` in the engine's tests.
+A reply that the caller's build could not read was the same fault: the method refunded a deposit that had been made. That call is parked now.
+A message that no build takes would stop its channel for good, so the receiver notes it, `roles --stored` shows it, and `$discard` drops it.
 
-Costs: a message that can never fit holds up its sender's later ones until a build takes it. A keyed call that passes a limit gets 503, not 413. No format changes.
+Tests: `mixed_builds.rs`, `between_builds.rs`, `waiting.rs` and `half_done.rs` in the engine's tests, `bank.rs` in `examples/upgrade`, and the planted bug `refusal-drops-message`.
+
+Costs: a message that can never fit holds up its sender's later ones until then. A keyed call that passes a limit gets 503, not 413. No format changes.

@@ -38,7 +38,7 @@ A copy that is stored in a later step, and a new record written over an old one,
 
 ## The rules in detail
 
-- Replies, effects and the arguments of `Call::untyped` are checked for the first three only, since their reader's type is not known. The check sees what `Serialize` shows it. So a `#[serde(skip)]` field starts each turn as its default, and of two untagged variants with the same contents the first is read.
+- Replies, effects and the arguments of `Call::untyped` are checked for the first three only, since their reader's type is not known. Skipped fields and variants with the same contents [took more than `Serialize`](values-that-became-other-variants.md).
 
 An old build keeps the fields that it does not know. It recognises a record by its field name or key, and in a list or set by its contents.
 Where it could lose such a field, it refuses the turn and names the field:

@@ -105,6 +105,12 @@ fn expand(Options { kind, version, root }: &Options, block: &ItemImpl) -> Result
                 const VERSION: u32 = #version;
                 const METHODS: &'static [#root::__private::Method] = &[#(#entries),*];
                 #(#hooks)*
+
+                fn is_alike(&self, other: &Self) -> bool {
+                    #[allow(unused_imports)]
+                    use #root::__private::{ByDebug as _, ByEq as _, ByNothing as _};
+                    (&&&#root::__private::Pair(self, other)).is_alike()
+                }
             }
 
             #[allow(dead_code, missing_docs, private_interfaces)]

@@ -117,8 +117,8 @@ impl<'a> Method<'a> {
     pub(crate) fn entry(&self, root: &Path) -> TokenStream {
         let name = self.function.sig.ident.unraw().to_string();
         let is_public = matches!(self.function.vis, Visibility::Public(_));
-        let handler = self.handler(root);
-        quote!(#root::__private::Method { name: #name, is_public: #is_public, handler: #handler })
+        let (arguments, handler) = (self.arguments_name(), self.handler(root));
+        quote!(#root::__private::Method::new::<#arguments>(#name, #is_public, #handler))
     }
 
     /// The function of the same name that builds a call to the method.
@@ -138,7 +138,9 @@ impl<'a> Method<'a> {
         quote! {
             #(#docs)*
             #vis fn #name(&self, #(#names: #types),*) -> #root::Call<#reply> {
-                self.0.call(#text, #is_query, &#arguments { #(#names),* })
+                self.0.call(#text, #is_query, &#arguments { #(#names),* }, |__a, __b| {
+                    true #(&& #root::__private::is_same_variant(&__a.#names, &__b.#names))*
+                })
             }
         }
     }

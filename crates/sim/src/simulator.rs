@@ -2,8 +2,8 @@
 
 use crate::check::deletion::Ledger;
 use crate::sweep::{
-    self, Courier, Couriers, Heirlooms, Hoard, Hoarder, Librarian, Mayflies, Mayfly, Pence, Pounds,
-    Publishers, Sweep,
+    self, Courier, Couriers, Heir, Heirlooms, Hoard, Hoarder, Librarian, Mayflies, Mayfly, Minor,
+    Pence, Pounds, Publishers, Sweep,
 };
 use crate::trace::Comparison;
 use crate::users::{Scripts, scripts};
@@ -126,9 +126,9 @@ impl Simulator {
             return self;
         }
         let previous = self.previous.as_ref().unwrap_or(&self.registry).clone();
-        let registry = self.registry.clone().with_role::<Pence>();
+        let registry = self.registry.clone().with_role::<Pence>().with_role::<Heir>();
         self.with_registry(registry)
-            .upgrading_from(&previous.with_role::<Pounds>())
+            .upgrading_from(&previous.with_role::<Pounds>().with_role::<Minor>())
             .workload(Heirlooms)
     }
 

@@ -28,8 +28,10 @@ pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> V
             state_bytes: log.state_bytes(),
             suspended: lifecycle.is_suspended(),
             set_aside: lifecycle.set_aside().iter().cloned().collect(),
+            waiting: selvedge_role::waiting_messages(&log.state()),
         };
-        let is_held_back = listed.suspended || !listed.set_aside.is_empty();
+        let is_held_back =
+            listed.suspended || !listed.set_aside.is_empty() || !listed.waiting.is_empty();
         let is_gone = last.index == 0 || lifecycle.is_deleted() && !is_held_back;
         Some(Copy { listed, index: last.index, is_gone })
     };

@@ -26,6 +26,9 @@ pub struct Listed {
     pub suspended: bool,
     /// The methods that ran away, and how.
     pub set_aside: BTreeMap<SmolStr, String>,
+    /// The first few senders whose next message it has put off, and why.
+    #[serde(default)]
+    pub waiting: BTreeMap<RoleId, String>,
 }
 
 /// One holder's copy, as [`Topic::Replicas`] reports it.

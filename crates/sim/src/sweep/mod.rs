@@ -25,7 +25,7 @@ pub(crate) use hoard::{Hoard, Hoarder};
 pub(crate) use mayfly::{Mayflies, Mayfly};
 pub(crate) use publisher::{Librarian, Publishers};
 pub use shrink::shrink;
-pub(crate) use upgrades::{Heirlooms, Pence, Pounds};
+pub(crate) use upgrades::{Heir, Heirlooms, Minor, Pence, Pounds};
 
 use crate::{Error, Run, Simulator, Violation};
 use rayon::iter::{ParallelBridge, ParallelIterator};

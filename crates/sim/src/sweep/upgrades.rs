@@ -1,4 +1,4 @@
-//! A role that is not declared, in two versions, and a workload that calls it while peers go from
+//! Roles that are not declared, in two versions, and a workload that calls them while peers go from
 //! the first to the second as they restart.
 
 use crate::{User, Verdict, Workload};
@@ -44,14 +44,57 @@ impl Pence {
         Ok(())
     }
 
-    /// As [`Pounds::add`].
-    pub fn add(&mut self) -> u64 {
+    /// As [`Pounds::add`]. It also sends an heir one message that only the second version takes,
+    /// and then one that either does.
+    pub fn add(&mut self, cx: &mut Context) -> u64 {
         self.pence += 100;
+        cx.send(Heir::at(cx.name()).inherit(self.pence));
+        cx.send(Heir::at(cx.name()).count(self.pence));
         self.pence / 100
     }
 }
 
-/// Shows that no migration loses or repeats a call, and that a refused call did nothing.
+/// The first version of an heir, which lacks a method.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Minor {
+    pence: u64,
+    missed: Option<u64>,
+}
+
+#[role(kind = "sim-heir", crate = selvedge_role)]
+impl Minor {
+    fn count(&mut self, pence: u64) {
+        self.missed = self.missed.or((self.pence != pence).then_some(pence));
+    }
+
+    /// The first sum that it was to have been sent and was not.
+    pub fn missed(&self) -> Option<u64> {
+        self.missed
+    }
+}
+
+/// The second version of an heir.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Heir(Minor);
+
+#[role(kind = "sim-heir", crate = selvedge_role)]
+impl Heir {
+    fn inherit(&mut self, pence: u64) {
+        self.0.pence = pence;
+    }
+
+    fn count(&mut self, pence: u64) {
+        self.0.count(pence);
+    }
+
+    /// As [`Minor::missed`].
+    pub fn missed(&self) -> Option<u64> {
+        self.0.missed
+    }
+}
+
+/// Shows that no migration loses or repeats a call, that a refused call did nothing, and that a
+/// message waits for a build that can take it.
 pub struct Heirlooms;
 
 /// For each call that may have run: its role, and the sum that it was told.
@@ -77,8 +120,11 @@ impl Workload for Heirlooms {
         Ok(sums)
     }
 
-    async fn check(&self, _: User, records: Vec<Sums>) -> Verdict {
+    async fn check(&self, user: User, records: Vec<Sums>) -> Verdict {
         for name in 0..HEIRLOOMS {
+            if let Ok(Some(pence)) = user.call(Heir::at(name).missed()).await {
+                return Err(format!("heir {name} never got its message of {pence} pence"));
+            }
             let calls = || records.iter().flatten().filter(|(own, _)| *own == name);
             let mut sums: Vec<u64> = calls().filter_map(|(_, sum)| *sum).collect();
             sums.sort_unstable();

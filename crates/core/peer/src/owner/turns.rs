@@ -19,8 +19,6 @@ const TIMER_RECHECK: Duration = Duration::from_secs(10);
 const UNCOMMITTED_PAGES: u64 = 16;
 /// The most that results may take while they wait for a commit.
 const WAITING_RESULT_BYTES: usize = 16 << 20;
-/// What remembering a call may add to a role that can't grow, if its method has made it smaller.
-const SHRINKING_CALL_BYTES: u64 = 1024;
 const TIMERS_PER_TICK: usize = 64;
 /// A replica is asked to hand over a reply only if that saves at least this much.
 const WORTH_A_MESSAGE: Duration = Duration::from_millis(4);
@@ -302,9 +300,8 @@ impl Activation {
     /// Where memory or disk space is short, a call may only shrink its role.
     fn refuse_growth(&self, store: &LocalStore, turn: &Turn) -> Option<Refusal> {
         let short = self.short_holder(store);
-        let allowed = if turn.has_shrunk { SHRINKING_CALL_BYTES } else { 0 };
         if short.is_none() && store.lets_roles_grow()
-            || store.replicas.get(&self.role)?.log.growth(&turn.writes) <= allowed
+            || store.replicas.get(&self.role)?.log.growth(&turn.writes) <= turn.may_add
         {
             return None;
         }

@@ -23,6 +23,18 @@ impl Depot {
         ITEMS.remove(cx, &key)
     }
 
+    /// Holds a chunk while it waits for an async method's reply.
+    pub async fn hold(cx: Flow<'_, Self>, part: Hash) -> Result<usize> {
+        let nap = cx.call(Depot::at(1).nap());
+        let bytes = cx.get(part).await?.ok_or(reject("absent"))?.len();
+        nap.await?;
+        cx.sleep(Duration::from_secs(1)).await.map(|()| bytes)
+    }
+
+    async fn nap(cx: Flow<'_, Self>) -> Result<String> {
+        cx.sleep(Duration::from_secs(2)).await.map(|()| "z".repeat(500))
+    }
+
     pub async fn measure(cx: Flow<'_, Self>, parts: Vec<Hash>) -> Result<usize> {
         let mut bytes = 0;
         for part in parts {
@@ -110,6 +122,14 @@ fn a_chunk_is_read_once_another_role_has_made_room() {
     delete(&mut fabric, "hog");
     fabric.wait(6);
     assert_eq!(Call::decode_outcome(fabric.outcome(op).unwrap().clone()), Ok(40_000));
+}
+
+#[test]
+fn a_reply_reaches_the_call_that_holds_the_memory() {
+    let mut fabric = fabric();
+    let part = store(&mut fabric, BUDGET as usize);
+    let held = call(&mut fabric, Depot::at("a").hold(part));
+    assert_eq!(Call::decode_outcome(held), Ok(BUDGET));
 }
 
 /// Makes and deletes `count` roles, and then makes one again after a restart.

@@ -1,12 +1,16 @@
 //! A typed call, ready to be sent by a role, a timer, a client or a test.
 
-use super::json;
+use super::{json, skew};
 use crate::{Error, Result, limits};
 use alloc::string::{String, ToString};
 use core::{fmt::Display, marker::PhantomData};
 use selvedge_types::operation::{Failure, Invocation, Operation, Outcome};
 use selvedge_types::{Bytes, RoleId, SmolStr};
 use serde::{Serialize, de::DeserializeOwned};
+
+/// Ends an argument from a role that has records, and no field but those that its build knows.
+/// Other fields in a client's JSON are to be ignored. To an older build this is white space.
+const TYPED: u8 = b'\r';
 
 /// A method of one role with its arguments, whose reply is a `T`. `Kind::at(name).method(..)`
 /// builds one. A bad name or an oversized argument is reported when the call is used.
@@ -15,6 +19,8 @@ use serde::{Serialize, de::DeserializeOwned};
 pub struct Call<T> {
     invocation: Result<Invocation>,
     is_query: bool,
+    /// How its reply is written, if it was built from the method's own signature.
+    pub(crate) writer: Option<json::Writer<T>>,
     reply: PhantomData<fn() -> T>,
 }
 
@@ -27,6 +33,18 @@ impl<T> Call<T> {
     /// The role, the method and the argument's JSON.
     pub fn into_invocation(self) -> Result<Invocation> {
         self.invocation
+    }
+
+    /// The same for a call that a role makes.
+    pub(crate) fn between_roles(self) -> Result<Invocation> {
+        let mut to = self.invocation?;
+        if self.writer.is_some()
+            && skew::has_inner_records(&to.args)
+            && to.args.len() < limits::MESSAGE_BYTES
+        {
+            to.args = [&to.args[..], &[TYPED]].concat().into();
+        }
+        Ok(to)
     }
 
     /// What a client submits to make this call.
@@ -88,13 +106,20 @@ impl Address {
         Address(RoleId::new(kind, name).map_err(|error| Error::BadArgument(error.to_string())))
     }
 
-    /// A call to the role at this address.
-    pub fn call<T, A>(&self, method: &str, is_query: bool, args: &A) -> Call<T>
+    /// A call to the role at this address. `is_alike` compares `args` with what is read back.
+    pub fn call<T, A>(
+        &self,
+        method: &str,
+        is_query: bool,
+        args: &A,
+        is_alike: fn(&A, &A) -> bool,
+    ) -> Call<T>
     where
+        T: Serialize,
         A: Serialize + DeserializeOwned,
     {
-        let args = json::encode_exactly("the argument", args, limits::MESSAGE_BYTES);
-        self.encoded(method, is_query, args)
+        let args = json::encode_if("the argument", args, limits::MESSAGE_BYTES, is_alike);
+        Call { writer: Some(json::written), ..self.encoded(method, is_query, args) }
     }
 
     fn encoded<T>(&self, method: &str, is_query: bool, args: Result<Bytes>) -> Call<T> {
@@ -107,6 +132,11 @@ impl Address {
             }
             Ok(Invocation { role, method: SmolStr::new(method), args: args? })
         });
-        Call { invocation, is_query, reply: PhantomData }
+        Call { invocation, is_query, writer: None, reply: PhantomData }
     }
+}
+
+/// Whether a role's argument has records, with only the fields that its build knows.
+pub(crate) fn is_typed(args: &[u8]) -> bool {
+    args.last() == Some(&TYPED)
 }

@@ -10,8 +10,9 @@ use crate::engine::pressure::Cause;
 use crate::engine::room::Allowance;
 use crate::engine::timers::{Action, Timer};
 use crate::engine::undo::Stop;
-use crate::{Call, Effect, Env, Lifecycle, Machine, Result, Tuning, limits};
+use crate::{Call, Effect, Env, Lifecycle, Machine, Registry, Result, Tuning, limits};
 use core::cell::{Cell, RefCell};
+use selvedge_types::operation::Invocation;
 use selvedge_types::{Duration, PinId, Rng, RoleId};
 use serde::Serialize;
 
@@ -22,6 +23,7 @@ use serde::Serialize;
 pub struct Context<'a> {
     pub(crate) env: Env<'a>,
     pub(crate) machine: Machine,
+    pub(crate) registry: &'a Registry,
     pub(crate) tuning: &'a Tuning,
     pub(crate) store: Overlay<'a>,
     pub(crate) ledger: Ledger,
@@ -62,7 +64,7 @@ impl Context<'_> {
     /// Sends a message, without waiting for its reply. Messages from one role to another arrive
     /// once each and in order, through any failover of either.
     pub fn send<T>(&mut self, call: Call<T>) {
-        if let Some(to) = self.require(call.into_invocation()) {
+        if let Some(to) = self.require(self.check(call)) {
             self.skew.note_copy(&to.args);
             self.post_message(to, Subject::OneWay);
         }
@@ -84,7 +86,7 @@ impl Context<'_> {
     /// Makes `call` once, after `delay`. It replaces any timer of the same name. If the call is
     /// to this role and fails, the timer tries again later.
     pub fn set_timer<T>(&mut self, name: &str, delay: Duration, call: Call<T>) {
-        if let Some(call) = self.require(check_name(name).and(call.into_invocation())) {
+        if let Some(call) = self.require(check_name(name).and(self.check(call))) {
             self.skew.note_copy(&call.args);
             self.arm(name.as_bytes(), self.after(delay), &Timer::new(Action::Once(call)));
         }
@@ -94,7 +96,7 @@ impl Context<'_> {
     /// its time, so calling this in `on_start` never postpones it.
     pub fn every<T>(&mut self, name: &str, period: Duration, call: Call<T>) {
         let period = period.max(Duration::from_millis(10));
-        let action = check_name(name).and(call.into_invocation());
+        let action = check_name(name).and(self.check(call));
         if let Some(call) = self.require(action) {
             self.skew.note_copy(&call.args);
             let due = self.after(period).min(self.timer(name).unwrap_or(u64::MAX));
@@ -110,6 +112,15 @@ impl Context<'_> {
     /// Removes the named timer, and says whether it was set.
     pub fn cancel_timer(&mut self, name: &str) -> bool {
         self.disarm(name.as_bytes())
+    }
+
+    /// A message waits until a build takes it, so this one sends none that it could not take itself.
+    fn check<T>(&self, call: Call<T>) -> Result<Invocation> {
+        let (is_typed, to) = (call.writer.is_some(), call.between_roles()?);
+        if !is_typed {
+            self.registry.check_call(&to)?;
+        }
+        Ok(to)
     }
 
     /// An error fails the turn when the method returns.

@@ -34,13 +34,14 @@ impl<R> Copy for Flow<'_, R> {}
 pub trait Host {
     /// The role that runs the method.
     fn role(&self) -> &RoleId;
-    /// Runs `work` and records its result, or gives the recorded one. `note` sees either.
+    /// Runs `work` and records its result, or gives the recorded one.
     fn step(
         &self,
         what: &[&str],
         work: &mut dyn FnMut(&mut Context) -> Result<Bytes>,
-        note: fn(&mut Context, &[u8]),
     ) -> Result<Bytes>;
+    /// Runs `note`, which looks at a result that the method is about to get.
+    fn note(&self, note: &dyn Fn(&mut Context));
     /// Runs `start` unless that is recorded, and gives the operation's number.
     fn begin(&self, what: &[&str], start: &mut dyn FnMut(&mut Context, Waiter)) -> Result<u32>;
     /// The result of an operation, once the replay has reached it.
@@ -79,21 +80,23 @@ impl<'a, R: Role> Flow<'a, R> {
                 json::encode_exactly("the step's result", &work(role, cx)?, limits::MESSAGE_BYTES)
             })
         };
-        let result = self.host.step(&["step", name], &mut once, skew::carry_on::<T>)?;
+        let result = self.host.step(&["step", name], &mut once)?;
+        self.host.note(&|cx| skew::carry_on::<T>(cx, &result));
         // The first run reads the result back too, so that it sees what every replay will see.
         json::decode("the step's result", &result)
     }
 
     /// Calls a role, which may be this one, and gives its reply. The call runs once.
     pub fn call<T: DeserializeOwned>(&self, call: Call<T>) -> Pending<'a, T> {
-        let operation = call.into_invocation().and_then(|to| {
+        let note = call.writer.map(|writer| (skew::note_reply as Note<T>, writer));
+        let operation = call.between_roles().and_then(|to| {
             self.host.begin(&["call", to.role.as_str(), &to.method], &mut |cx, waiter| {
                 skew::check_call(cx, &to.args);
                 let effect = cx.post_message(to.clone(), Subject::Request);
                 cx.wait_for(effect, waiter);
             })
         });
-        self.pending(operation, |reply| Call::decode_reply(&reply?))
+        Pending { note, ..self.pending(operation, |reply| Call::decode_reply(&reply?)) }
     }
 
     /// Stores a chunk for good under this role's fence, and gives its hash once a quorum has it.
@@ -184,10 +187,11 @@ impl<'a, R: Role> Flow<'a, R> {
     }
 
     fn pending<T>(&self, operation: Result<u32>, finish: Finish<T>) -> Pending<'a, T> {
-        Pending { host: self.host, operation, finish }
+        Pending { host: self.host, operation, note: None, finish }
     }
 }
 
+type Note<T> = fn(&mut Context, &[u8], json::Writer<T>);
 type Finish<T> = fn(Result<Bytes>) -> Result<T>;
 
 /// An operation that has begun. Awaiting it gives a `Result<T>`.
@@ -195,6 +199,8 @@ type Finish<T> = fn(Result<Bytes>) -> Result<T>;
 pub struct Pending<'a, T> {
     host: &'a dyn Host,
     operation: Result<u32>,
+    /// Sees the result first.
+    note: Option<(Note<T>, json::Writer<T>)>,
     finish: Finish<T>,
 }
 
@@ -203,7 +209,12 @@ impl<T> Future for Pending<'_, T> {
 
     fn poll(self: Pin<&mut Self>, task: &mut task::Context<'_>) -> Poll<Result<T>> {
         match &self.operation {
-            Ok(operation) => self.host.poll(*operation, task.waker()).map(self.finish),
+            Ok(operation) => self.host.poll(*operation, task.waker()).map(|result| {
+                if let (Ok(result), Some((note, writer))) = (&result, self.note) {
+                    self.host.note(&|cx| note(cx, result, writer));
+                }
+                (self.finish)(result)
+            }),
             Err(error) => Poll::Ready(Err(error.clone())),
         }
     }

@@ -2,6 +2,7 @@
 
 use super::error::within;
 use super::fingerprint::fingerprint;
+use super::likeness::is_same_variant;
 use crate::{Error, Result, limits};
 use alloc::{format, vec::Vec};
 use core::fmt::Display;
@@ -35,8 +36,19 @@ pub(crate) fn encode_exactly<T>(what: &str, value: &T, limit: usize) -> Result<B
 where
     T: Serialize + DeserializeOwned,
 {
+    encode_if(what, value, limit, is_same_variant)
+}
+
+/// The same, where `is_alike` sees more of the value and of what is read back than serde shows.
+pub(crate) fn encode_if<T: Serialize + DeserializeOwned>(
+    what: &str,
+    value: &T,
+    limit: usize,
+    is_alike: impl FnOnce(&T, &T) -> bool,
+) -> Result<Bytes> {
     let (json, written) = encode(what, value, limit)?;
-    if fingerprint(&decode::<T>(what, &json)?).ok() != Some(written) {
+    let read = decode::<T>(what, &json)?;
+    if fingerprint(&read).ok() != Some(written) || !is_alike(value, &read) {
         let why = "it would be read back as another value, such as an earlier untagged variant";
         return Err(unwritable(what, why));
     }
@@ -53,6 +65,13 @@ fn encode<T: Serialize + ?Sized>(what: &str, value: &T, limit: usize) -> Result<
     let json = serde_json::to_vec(value).map_err(|error| unwritable(what, error))?;
     within(what, json.len(), limit)?;
     Ok((json, fingerprint(value).map_err(|unfit| unwritable(what, unfit))?))
+}
+
+/// Gives a value's JSON and its fingerprint, where its type is not known to be `Serialize`.
+pub(crate) type Writer<T> = fn(&T) -> Option<(Vec<u8>, u64)>;
+
+pub(crate) fn written<T: Serialize>(value: &T) -> Option<(Vec<u8>, u64)> {
+    encode("a value", value, usize::MAX).ok()
 }
 
 fn unwritable(what: &str, why: impl Display) -> Error {

@@ -38,7 +38,8 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     }
 
     /// Sets the value under `key`. If the method has read the value that is there, this is an edit,
-    /// which keeps the fields that only other builds know. Otherwise it is a new record.
+    /// which keeps the fields that only other builds know. Otherwise it is a new record. A build
+    /// that lacks such fields refuses what could be either.
     pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
         let key = self.locate(key);
         let fits = within("the key", key.len() - self.prefix_len(), limits::KEY_BYTES);
@@ -49,7 +50,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
             if let Some(other) = old.take_if(|_| !cx.skew.has_read(&key)) {
                 skew::remove(cx, other, Self::decode)?;
             }
-            skew::replace(cx, old, new, Self::decode)
+            skew::replace(cx, old, new, skew::Place::Map, Self::decode)
         });
         if let Some(new) = cx.require(new) {
             cx.store.set(key.into_boxed_slice().into(), new);

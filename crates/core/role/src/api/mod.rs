@@ -7,6 +7,7 @@ mod fingerprint;
 pub(crate) mod flow;
 pub(crate) mod json;
 pub(crate) mod key;
+pub(crate) mod likeness;
 pub(crate) mod map;
 pub(crate) mod migration;
 pub(crate) mod resource;

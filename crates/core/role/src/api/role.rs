@@ -3,7 +3,8 @@
 use super::flow::Host;
 use super::{json, skew};
 use crate::engine::layout::Space;
-use crate::{Context, Result, Value, limits};
+use crate::engine::pressure::Cause;
+use crate::{Context, Error, Result, Value, limits};
 use alloc::boxed::Box;
 use core::pin::Pin;
 use selvedge_types::Bytes;
@@ -23,6 +24,9 @@ pub trait Role: Default + Serialize + DeserializeOwned + 'static {
     const ON_START: Option<Handler> = None;
     #[doc(hidden)]
     const ON_MIGRATE: Option<Migrate> = None;
+    /// Whether the type's `PartialEq` or `Debug`, if it has one, shows no difference.
+    #[doc(hidden)]
+    fn is_alike(&self, other: &Self) -> bool;
 }
 
 /// A row in a kind's table of methods.
@@ -34,6 +38,20 @@ pub struct Method {
     pub is_public: bool,
     /// Its code.
     pub handler: Handler,
+    pub(crate) check_argument: fn(&[u8]) -> Result,
+    pub(crate) note_argument: fn(&mut Context, &[u8]),
+}
+
+impl Method {
+    /// A method whose parameters are the fields of an `A`.
+    pub const fn new<A: Serialize + DeserializeOwned>(
+        name: &'static str,
+        is_public: bool,
+        handler: Handler,
+    ) -> Method {
+        let check_argument = |args: &[u8]| json::decode_arguments::<A>(args).map(drop);
+        Method { name, is_public, handler, check_argument, note_argument: skew::note_argument::<A> }
+    }
 }
 
 /// A running async method.
@@ -94,7 +112,7 @@ pub(crate) fn change<R: Role>(
     if size_of::<R>() > 0 {
         save(cx, &role)?;
     }
-    let checked = cx.skew.end(&result);
+    let checked = cx.skew.end(&result, matches!(cx.cause, Cause::Message { .. }));
     cx.understand(checked).map(|()| result)
 }
 
@@ -107,10 +125,21 @@ fn load<R: Role>(cx: &Context) -> Result<R> {
 }
 
 fn save<R: Role>(cx: &mut Context, role: &R) -> Result {
-    let new = cx.fit(json::encode_exactly("the role's new value", role, limits::VALUE_BYTES))?;
+    let mut is_alike = true;
+    let new =
+        cx.fit(json::encode_if("the role's new value", role, limits::VALUE_BYTES, |a, b| {
+            is_alike = a.is_alike(b);
+            true
+        }))?;
+    if !is_alike {
+        // No input is at fault, and a mended build can take the turn.
+        let why = "the role's new value would be read back as another, since it has a field that \
+                   serde skips, or an untagged variant with the same contents as an earlier one";
+        return cx.understand(Err(Error::Crashed(why.into())));
+    }
     let old = cx.store.get(Space::Value.prefix()).cloned();
     if old.as_ref() != Some(&new) {
-        let new = skew::replace(cx, old, new, skew::decode_with_defaults::<R>)?;
+        let new = skew::replace(cx, old, new, skew::Place::Role, skew::decode_with_defaults::<R>)?;
         cx.store.set(Bytes::from_static(Space::Value.prefix()), new);
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! Clients' calls, each of which takes effect once however often it is sent.
 
-use super::expiry::LARGE_STATE;
+use super::expiry::{LARGE_STATE, answer_is_gone};
 use super::flows::Caller;
 use super::layout::{self, Space};
 use super::pressure::Cause;
@@ -30,6 +30,9 @@ const LEAD_MS: u64 = 1 << 42;
 
 /// No call with such a stamp is taken.
 const NO_TIME: u64 = 1 << 62;
+
+/// Begins the place of a series. It is in no UTF-8, so no plain key has that place.
+pub(crate) const SERIES: u8 = u8::MAX;
 
 /// What is remembered of a call, before its result.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -76,6 +79,9 @@ impl Runner<'_> {
                 false => Some((generation, Err(Error::KeyReused))),
             });
         }
+        if matches!(id, CallId::Key(_)) && self.cx.is_packed(&key) {
+            return Ok(Some((generation, Err(answer_is_gone()))));
+        }
         // Running a read-only method twice does no harm, so it is not remembered.
         let handler = self.kind.handler(role, method, true);
         let is_read = matches!(handler, Ok(Handler::Read(_)));
@@ -93,8 +99,8 @@ impl Runner<'_> {
         let invoked = match control {
             Some(control) => {
                 let stamp = if let CallId::Session { stamp, .. } = id { *stamp } else { u64::MAX };
-                self.control(control, stamp.min(self.cx.env.wall_ms));
-                Ok(Some(Bytes::from_static(b"null")))
+                let done = self.control(control, args, stamp.min(self.cx.env.wall_ms));
+                done.map(|()| Some(Bytes::from_static(b"null"))).map_err(Stop::from)
             }
             None => self.invoke(method, args, || Caller::Client(id.clone())),
         };
@@ -227,7 +233,7 @@ impl Context<'_> {
     /// Such stamps are refused now, so their calls need not be remembered. The real calls that
     /// were forgotten before them are older than the present.
     fn mend_stamps(&mut self) {
-        if self.ledger.forgotten >= Some(NO_TIME) {
+        if self.ledger.forgotten >= Some(NO_TIME - LEAD_MS) {
             let now = self.env.wall_ms.saturating_add(self.tuning.session_memory_ms);
             self.ledger.forgotten = Some(now.min(NO_TIME / 2));
             self.expire_later();
@@ -254,8 +260,7 @@ fn locate(id: &CallId) -> Bytes {
             Space::Sessions.key(&[*stamp, *session, *seq], &[])
         }
         CallId::Key(key) => match series(id) {
-            // That byte is in no UTF-8, so no plain key has this place.
-            Some((name, _)) => Space::Keys.key(&[], &[&[u8::MAX], name.as_bytes()].concat()),
+            Some((name, _)) => Space::Keys.key(&[], &[&[SERIES], name.as_bytes()].concat()),
             None => Space::Keys.key(&[], key.as_bytes()),
         },
         CallId::Message { from, .. } => Space::Senders.key(&[], from.role.as_str().as_bytes()),

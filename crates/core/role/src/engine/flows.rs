@@ -10,6 +10,7 @@ use super::undo::{Stop, guarded};
 use crate::api::error::shorten;
 use crate::api::flow::Waiter;
 use crate::api::role::{Begin, Handler};
+use crate::api::skew;
 use crate::{Context, Error, Guard, Result};
 use alloc::{format, vec::Vec};
 use selvedge_types::request::CallId;
@@ -99,6 +100,9 @@ impl Runner<'_> {
         flow.journal.push((Event::Ended(waiter.operation), result.clone()));
         self.note_method(&flow.header.method);
         let (guard, begin) = (self.guard, self.code_of(&flow)?);
+        if !matches!(flow.header.caller, Caller::Client(_)) {
+            self.note_argument(&flow.header.method, &flow.args);
+        }
         if let Some(result) = self.cx.undoably(|cx| flow.advance(cx, begin, guard))? {
             self.end_flow(flow, result.map_err(shorten));
         }
@@ -210,7 +214,12 @@ impl Stored {
             Some(Err(error @ Error::TooLarge(_))) if is_first && cx.allowance.has_passed => {
                 return Err(Stop::TooLarge(error));
             }
-            Some(result) => return Ok(Some(result)),
+            Some(result) => {
+                if let (Ok(reply), Caller::Role(..)) = (&result, &header.caller) {
+                    skew::check_reply(cx, reply);
+                }
+                return Ok(Some(result));
+            }
             None if is_first => {
                 cx.store
                     .set(Space::Flows.key(&[*id], &[]), layout::pack(header, &Ok(args.clone())));

@@ -28,6 +28,8 @@ pub enum Control {
     Resume,
     /// Removes its value, maps, timers and async calls.
     Delete,
+    /// Drops the message that it has put off from the sender that the argument's `from` names.
+    Discard,
 }
 
 impl Control {
@@ -37,13 +39,14 @@ impl Control {
             Control::Suspend => "$suspend",
             Control::Resume => "$resume",
             Control::Delete => "$delete",
+            Control::Discard => "$discard",
         }
     }
 
     /// What calling `method` would do, if it is built in.
     pub fn named(method: &str) -> Option<Control> {
         method.starts_with('$').then_some(())?;
-        [Control::Suspend, Control::Resume, Control::Delete]
+        [Control::Suspend, Control::Resume, Control::Delete, Control::Discard]
             .into_iter()
             .find(|control| control.method() == method)
     }
@@ -154,13 +157,14 @@ impl Context<'_> {
 
 impl Runner<'_> {
     /// `stamp` is that of the call that asks for it.
-    pub(crate) fn control(&mut self, control: Control, stamp: u64) {
+    pub(crate) fn control(&mut self, control: Control, args: &[u8], stamp: u64) -> Result {
         let before = self.cx.lifecycle.clone();
         let resumed = Lifecycle { is_suspended: false, set_aside: Vec::new(), ..before.clone() };
         self.cx.lifecycle = match control {
             Control::Suspend => Lifecycle { is_suspended: true, ..before.clone() },
             Control::Resume => resumed,
             Control::Delete => Lifecycle { deletion: Some(Deletion::Sweeping(stamp)), ..resumed },
+            Control::Discard => return self.cx.discard(args),
         };
         self.cx.save_lifecycle();
         // It may have got an owner, or a new build, meanwhile.
@@ -168,6 +172,7 @@ impl Runner<'_> {
             self.turn.mark = Some("role-resumed");
             self.start();
         }
+        Ok(())
     }
 
     pub(crate) fn set_aside(&mut self, runaway: &Runaway) {

@@ -7,10 +7,11 @@
 use super::flows::Caller;
 use super::layout::{self, Space};
 use super::lost_replies::QUESTION;
+use super::room::GROWTH_UNDER_WAY;
 use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::json;
-use crate::{Error, Reply, Result};
+use crate::{Context, Error, Reply, Result};
 use alloc::format;
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::Refusal;
@@ -53,10 +54,24 @@ impl Subject {
 
 /// What is remembered of a sending role, before the reply to its last message.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Sender {
-    fence: Generation,
-    seq: u64,
-    answered_in: Generation,
+pub(crate) struct Sender {
+    pub fence: Generation,
+    pub seq: u64,
+    pub answered_in: Generation,
+}
+
+impl Sender {
+    pub(crate) fn key(role: &RoleId) -> Bytes {
+        Space::Senders.key(&[], role.as_str().as_bytes())
+    }
+}
+
+impl Context<'_> {
+    /// What is remembered of `role`, and the reply to its last message.
+    pub(crate) fn sender(&self, role: &RoleId) -> (Sender, Result<Bytes>) {
+        let known = self.store.get(&Sender::key(role)).and_then(|it| self.unpack(it));
+        known.unwrap_or((Sender::default(), Ok(Bytes::new())))
+    }
 }
 
 impl Runner<'_> {
@@ -68,9 +83,7 @@ impl Runner<'_> {
         args: &Bytes,
     ) -> Result<Reply, Refusal> {
         let (probe, generation) = (self.cx.env.probe, self.cx.env.generation);
-        let key = Space::Senders.key(&[], from.role.as_str().as_bytes());
-        let known = self.cx.store.get(&key).and_then(|it| self.cx.unpack(it));
-        let (sender, last_reply) = known.unwrap_or((Sender::default(), Ok(Bytes::new())));
+        let (key, (sender, last_reply)) = (Sender::key(&from.role), self.cx.sender(&from.role));
         if from.generation < sender.fence && !probe.bug("role-skips-letter-fence") {
             self.turn.mark = Some("role-letter-fenced");
             return Err(Refusal::Fenced(sender.fence));
@@ -85,7 +98,8 @@ impl Runner<'_> {
             let reply = if seq == sender.seq { last_reply } else { Ok(Bytes::new()) };
             return Ok((sender.answered_in, reply));
         }
-        let reply = self.open(&from.role, subject, args)?;
+        let reply = self.open(&from.role, seq, subject, args)?;
+        self.cx.end_waiting(&from.role);
         // A message leaves only once the one before it was taken, so none will come to fill a gap.
         // Either an operator has accepted a loss, or this owner is deposed and commits nothing.
         if let lost @ 1.. = (seq as u32).saturating_sub(sender.seq as u32).saturating_sub(1) {
@@ -114,6 +128,7 @@ impl Runner<'_> {
     fn open(
         &mut self,
         from: &RoleId,
+        seq: u64,
         subject: &str,
         args: &Bytes,
     ) -> Result<Result<Bytes>, Refusal> {
@@ -125,11 +140,9 @@ impl Runner<'_> {
         if matches!(subject, Subject::OneWay | Subject::Request) {
             self.cx.may_take(method)?;
         }
-        // Another build may have the method, and no caller would hear that this one lacks it.
-        if subject == Subject::OneWay
-            && let Err(why) = self.kind.handler(self.cx.env.role, method, false)
-        {
-            return Err(self.put_off(from, method, &Stop::Unable(format!("{why}"))));
+        if matches!(subject, Subject::Reply | Subject::Error) {
+            // The call that waits for it may hold the memory that is short.
+            self.turn.may_add = GROWTH_UNDER_WAY;
         }
         match subject {
             Subject::Reply => self.hand_over(effect, Ok(args.clone())),
@@ -140,24 +153,33 @@ impl Runner<'_> {
                 return match self.invoke(method, args, || Caller::Role(from.clone(), effect)) {
                     Ok(reply) => Ok(Ok(reply.unwrap_or_default())),
                     Err(Stop::Failed(error) | Stop::TooLarge(error)) => Ok(Err(error)),
-                    Err(stop) => Err(self.put_off(from, method, &stop)),
+                    Err(stop) => Err(self.put_off(from, seq, method, &stop)),
                 };
             }
-            Subject::OneWay => match self.invoke(method, args, || Caller::Nobody) {
-                Ok(_) => {}
+            Subject::OneWay => match self.invoke_unheard(method, args) {
+                Ok(()) => {}
+                Err(Stop::Unable(_)) if self.cx.env.probe.bug("refusal-drops-message") => {}
                 Err(Stop::Failed(error)) => {
                     self.warn(format_args!("the message {method:?} from {from} failed"), &error);
                 }
-                Err(stop) => return Err(self.put_off(from, method, &stop)),
+                Err(stop) => return Err(self.put_off(from, seq, method, &stop)),
             },
         }
         Ok(Ok(Bytes::new()))
     }
 
     /// Leaves a message with its sender, who tries again.
-    fn put_off(&mut self, from: &RoleId, method: &str, stop: &Stop) -> Refusal {
+    fn put_off(&mut self, from: &RoleId, seq: u64, method: &str, stop: &Stop) -> Refusal {
         if let Some(error) = stop.error() {
-            self.warn(format_args!("the message {method:?} from {from} waits"), &error);
+            self.turn.mark = Some("role-letter-waits");
+            let why = format!("the message {method:?} from {from} waits: {error}");
+            if self.cx.note_waiting(from, seq, &why) {
+                self.turn.warning = Some(format!(
+                    "{}: {why}; if no build will take it, call $discard with {{\"from\": {:?}}}",
+                    self.cx.env.role,
+                    from.as_str()
+                ));
+            }
         }
         stop.refusal()
     }

@@ -20,3 +20,4 @@ pub(crate) mod timers;
 pub(crate) mod tuning;
 mod turn;
 pub(crate) mod undo;
+pub(crate) mod waiting;

@@ -89,8 +89,8 @@ pub struct Turn {
     pub resolved: Vec<(CallId, Generation, Result<Bytes, RoleError>)>,
     /// Whether the turn added to the outbox.
     pub has_effects: bool,
-    /// Where memory is short: whether the method made the state smaller, before it was remembered.
-    pub has_shrunk: bool,
+    /// How many bytes a call's turn may add to a role that must not grow.
+    pub may_add: u64,
     /// The role has no room for the chunk that it was given. Its effect is to be done again later.
     pub is_put_off: bool,
     /// When the earliest timer is due, by the wall clock.

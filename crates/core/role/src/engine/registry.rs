@@ -10,6 +10,7 @@ use crate::{
 };
 use alloc::{boxed::Box, collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use core::fmt;
+use selvedge_types::operation::Invocation;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, RoleId, SmolStr};
 
@@ -20,7 +21,7 @@ pub struct Registry {
     resources: Arc<BTreeMap<SmolStr, Arc<dyn Resource>>>,
     guard: Guard,
     sandbox: Option<Sandbox>,
-    tuning: Tuning,
+    pub(crate) tuning: Tuning,
 }
 
 /// A [`Role`] without its type.
@@ -132,6 +133,11 @@ impl Registry {
         }
     }
 
+    /// Says why this build could not take a call from a role, if it runs that kind and could not.
+    pub(crate) fn check_call(&self, Invocation { role, method, args }: &Invocation) -> Result {
+        self.kinds.get(role.kind()).map_or(Ok(()), |kind| kind.check_call(role, method, args))
+    }
+
     /// Takes one turn, with memory to spare and a wall clock that never jumps.
     pub fn turn(&self, state: &State, env: &Env, input: Input) -> Turn {
         self.turn_on(Machine::ideal(env), state, env, input)
@@ -141,7 +147,7 @@ impl Registry {
     pub fn turn_on(&self, machine: Machine, state: &State, env: &Env, input: Input) -> Turn {
         match self.kind(env.role) {
             Ok(kind) => {
-                let cx = Context::new(state, env, machine, &self.tuning);
+                let cx = Context::new(state, env, machine, self);
                 Runner::new(cx, kind, self.guard).run(input)
             }
             Err(why) => {
@@ -154,7 +160,7 @@ impl Registry {
     /// Runs a read-only method.
     pub fn query(&self, state: &State, env: &Env, method: &str, args: &Bytes) -> Result<Bytes> {
         let kind = self.kind(env.role).map_err(Error::NoSuchMethod)?;
-        let cx = Context::new(state, env, Machine::ideal(env), &self.tuning);
+        let cx = Context::new(state, env, Machine::ideal(env), self);
         cx.may_run(method)?;
         if cx.lifecycle.is_deleted() && !env.probe.bug("deletion-leaves-maps") {
             return self.query(&State::new(), env, method, args);
@@ -198,9 +204,21 @@ impl Registry {
 }
 
 impl Kind {
+    pub(crate) fn method(&self, name: &str) -> Option<&'static Method> {
+        self.methods.iter().find(|method| method.name == name)
+    }
+
+    /// Says so if this build lacks the method, or can't read the argument.
+    pub(crate) fn check_call(&self, role: &RoleId, name: &str, args: &[u8]) -> Result {
+        match self.method(name) {
+            Some(method) => (method.check_argument)(args),
+            None => self.handler(role, name, false).map(drop),
+        }
+    }
+
     pub(crate) fn handler(&self, role: &RoleId, name: &str, for_client: bool) -> Result<Handler> {
         let kind = role.kind();
-        let why = match self.methods.iter().find(|method| method.name == name) {
+        let why = match self.method(name) {
             Some(method) if method.is_public || !for_client => return Ok(method.handler),
             Some(_) => {
                 format!("the method {name:?} of {kind} is not `pub`: only roles may call it")

@@ -195,10 +195,8 @@ impl Host for Replay<'_, '_> {
         &self,
         what: &[&str],
         work: &mut dyn FnMut(&mut Context) -> Result<Bytes>,
-        note: fn(&mut Context, &[u8]),
     ) -> Result<Bytes> {
-        let mut progress = self.progress();
-        progress.take(what, work).inspect(|result| note(progress.cx, result))
+        self.progress().take(what, work)
     }
 
     fn begin(&self, what: &[&str], start: &mut dyn FnMut(&mut Context, Waiter)) -> Result<u32> {
@@ -210,6 +208,10 @@ impl Host for Replay<'_, '_> {
         })?;
         progress.open.insert(waiter.operation, None);
         Ok(waiter.operation)
+    }
+
+    fn note(&self, note: &dyn Fn(&mut Context)) {
+        note(self.progress().cx);
     }
 
     fn poll(&self, operation: u32, waker: &Waker) -> Poll<Result<Bytes>> {

@@ -11,7 +11,10 @@ use alloc::format;
 const RESERVE_PART: usize = 16;
 
 /// What a turn of an async call that is under way may add to a full role, so that it can end.
-const GROWTH_UNDER_WAY: u64 = 4096;
+pub(crate) const GROWTH_UNDER_WAY: u64 = 4096;
+
+/// What remembering a call may add to a role that can't grow, if its method has made it smaller.
+pub(crate) const GROWTH_AFTER_SHRINKING: u64 = 1024;
 
 /// A call whose journal has more than this may be what fills its role, and so wait for itself.
 const LARGE_JOURNAL: usize = 64 << 10;

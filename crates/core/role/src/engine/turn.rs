@@ -4,7 +4,9 @@ use super::flows::Caller;
 use super::layout::{self, Space};
 use super::pressure::Cause;
 use super::registry::Kind;
+use super::room::GROWTH_AFTER_SHRINKING;
 use super::undo::{Stop, guarded};
+use crate::api::call::is_typed;
 use crate::api::migration::migrate;
 use crate::api::role::Handler;
 use crate::{Context, Control, Error, Guard, Input, Result, Turn};
@@ -78,9 +80,33 @@ impl<'a> Runner<'a> {
         if !matches!(handler, Handler::Read(_)) {
             self.revive();
         }
+        if self.cx.cause != Cause::Client {
+            self.note_argument(method, args);
+        }
         let invoked = self.invoke_handler(handler, method, args, caller);
-        self.turn.has_shrunk = !self.cx.machine.has_memory && self.cx.store.has_shrunk();
+        self.cx.skew = Default::default();
+        if !self.cx.machine.has_memory && self.cx.store.has_shrunk() {
+            self.turn.may_add = GROWTH_AFTER_SHRINKING;
+        }
         invoked
+    }
+
+    /// Runs a method whose failure no caller would hear of. If this build lacks it or can't read
+    /// its argument, another build made the call, and one like it can take it.
+    pub(crate) fn invoke_unheard(&mut self, method: &str, args: &Bytes) -> Result<(), Stop> {
+        self.invoke(method, args, || Caller::Nobody).map(drop).map_err(|stop| {
+            match self.kind.check_call(self.cx.env.role, method, args) {
+                Err(why) => Stop::Unable(format!("{why}")),
+                Ok(()) => stop,
+            }
+        })
+    }
+
+    /// Notes the records in an argument that have fields which only the sender's build knows.
+    pub(crate) fn note_argument(&mut self, method: &str, args: &[u8]) {
+        if let Some(method) = is_typed(args).then(|| self.kind.method(method)).flatten() {
+            (method.note_argument)(&mut self.cx, args);
+        }
     }
 
     /// Reports a failure that no caller will hear of.

@@ -4,7 +4,7 @@ use super::layout::Ledger;
 use super::overlay::Overlay;
 use super::pressure::Cause;
 use crate::api::error::shorten;
-use crate::{Context, Env, Error, Guard, Lifecycle, Machine, Result, State, Tuning};
+use crate::{Context, Env, Error, Guard, Lifecycle, Machine, Registry, Result, State};
 use alloc::{format, string::String};
 use selvedge_types::RoleId;
 use selvedge_types::request::Refusal;
@@ -55,13 +55,14 @@ impl<'a> Context<'a> {
         state: &'a State,
         env: &Env<'a>,
         machine: Machine,
-        tuning: &'a Tuning,
+        registry: &'a Registry,
     ) -> Context<'a> {
         let ledger = Ledger::of(state);
         Context {
             env: *env,
             machine,
-            tuning,
+            registry,
+            tuning: &registry.tuning,
             store: Overlay::new(state),
             ledger,
             before: ledger,

@@ -73,27 +73,52 @@ fn keys_expire_without_calls_through_failovers_and_a_clock_that_was_ahead() {
     assert_eq!((state.len(), is_idle(state)), (8, true), "a ledger, the value and three keys");
 }
 
+fn delete(world: &mut World) {
+    let (call, method) = (world.fresh_id(), Control::Delete.method());
+    world.turn(&id("press/a"), Input::Call { id: &call, method, args: &Bytes::new() });
+}
+
 #[test]
-fn large_replies_go_after_a_day_or_a_deletion_and_no_call_runs_again() {
-    for is_deleted in [false, true] {
+fn large_replies_go_only_once_memory_is_short_and_no_call_runs_again() {
+    for (is_deleted, keys) in [(false, 300), (true, 300), (true, 10)] {
         let mut world = world(Tuning::default());
-        for key in 0..300 {
+        for key in 0..keys {
             print(&mut world, key, 10_000).unwrap();
             weigh(&mut world);
         }
-        world.run(23 * HOUR);
-        assert!(print(&mut world, 0, 10_000).is_ok());
         if is_deleted {
-            let (call, method) = (world.fresh_id(), Control::Delete.method());
-            world.turn(&id("press/a"), Input::Call { id: &call, method, args: &Bytes::new() });
+            delete(&mut world);
+        } else {
+            world.has_memory = false;
+            world.run(23 * HOUR);
+            world.has_memory = true;
         }
-        world.run(if is_deleted { 0 } else { 2 * HOUR });
-        assert!(weigh(&mut world) < 100_000);
-        assert!(matches!(print(&mut world, 299, 10_000), Err(Error::TooLarge(_))));
+        world.run(72 * HOUR);
+        assert!((0..keys).all(|key| print(&mut world, key, 10_000).is_ok()));
+        world.has_memory = false;
+        world.run(HOUR);
+        assert!(weigh(&mut world) < u64::from(keys) * 300);
+        assert!(matches!(print(&mut world, keys - 1, 10_000), Err(Error::TooLarge(_))));
         assert_eq!(world.call(Press::at("a").runs()), Ok(if is_deleted { 0 } else { 300 }));
         world.run(HOUR);
         assert!(is_idle(&world.roles[&id("press/a")].state));
     }
+}
+
+#[test]
+fn no_retry_runs_again_across_a_deletion_however_short_memory_is() {
+    let (mut world, keys) = (world(Tuning::default()), 0..8000);
+    keys.clone().for_each(|key| drop(print(&mut world, key, 200)));
+    let full = weigh(&mut world);
+    delete(&mut world);
+    world.run(48 * HOUR);
+    assert!(keys.clone().all(|key| print(&mut world, key, 200).is_ok()));
+    world.has_memory = false;
+    world.run(HOUR);
+    assert!(weigh(&mut world) < full / 10 && is_idle(&world.roles[&id("press/a")].state));
+    assert!(keys.clone().all(|key| matches!(print(&mut world, key, 200), Err(Error::TooLarge(_)))));
+    print(&mut world, keys.end, 200).unwrap();
+    assert_eq!(world.call(Press::at("a").runs()), Ok(1));
 }
 
 #[test]
@@ -142,4 +167,13 @@ fn a_role_that_has_forgotten_up_to_the_last_stamp_takes_calls_again() {
     assert!(matches!(world.send(&early, Press::at("a").print(1)), Some(Err(_))));
     world.run(180_000);
     assert!(weigh(&mut world) < 1000 && is_taken(&mut world, "$suspend"));
+}
+
+#[test]
+fn so_does_one_that_has_forgotten_up_to_just_below_the_stamps_that_are_refused() {
+    let mut world = world(Tuning::default());
+    world.fail_over(&id("press/a"));
+    let ledger = postcard::to_allocvec(&(1u8, 1u32, Some((1u64 << 62) - 1), [0u64; 6])).unwrap();
+    world.roles.get_mut(&id("press/a")).unwrap().state.insert(b"z"[..].into(), ledger.into());
+    assert!(is_taken(&mut world, "print") && is_taken(&mut world, "$suspend"));
 }

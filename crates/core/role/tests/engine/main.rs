@@ -1,5 +1,6 @@
 //! The engine, driven as a peer drives it.
 
+mod between_builds;
 mod calls;
 mod expiry;
 mod flows;
@@ -13,9 +14,11 @@ mod new_builds;
 mod newer_fields;
 mod read_back;
 mod released;
+mod replaced;
 mod shuffled;
 mod skew;
 mod timers;
 mod upgrades;
 mod values;
+mod waiting;
 mod world;

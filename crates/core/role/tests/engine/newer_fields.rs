@@ -154,10 +154,8 @@ fn a_record_that_the_new_build_took_out_waits_for_it_to_put_it_back() {
     assert_eq!(world.call(hotel.get(2)), Ok(Some(Booking { guest: "ann".into(), paid: 500 })));
 }
 
-/// The engine sees what it sees of an edit.
 #[test]
-#[should_panic(expected = "(\"bob\", 500)")]
-fn known_issue_a_record_that_replaces_one_just_read_inherits_its_fields() {
+fn a_new_record_has_no_field_of_one_that_was_just_read() {
     let call = Hotel::at("a").look_and_book(1, "bob".into());
     assert_done_or_refused(call, [Some(("bob", 0)), None]);
 }

@@ -1,7 +1,8 @@
 //! "A turn fails if a value that it stores or sends would read back differently."
 
+use crate::shuffled::HashSet;
 use crate::world::World;
-use selvedge_role::{Registry, role};
+use selvedge_role::{Context, Map, Registry, role};
 use serde::{Deserialize, Serialize};
 
 macro_rules! case {
@@ -36,7 +37,7 @@ macro_rules! case {
     };
 }
 
-// serde shows nothing that tells these two from what is read back.
+// serde shows nothing that tells these two from what is read back, and `Shelf` has no `Debug`.
 case!(
     #[should_panic(expected = "Credit(5)")]
     known_issue_an_untagged_variant_with_the_same_contents_becomes_the_first,
@@ -90,3 +91,53 @@ case! {
     #[serde(untagged)]
     enum Kept { Pump(Pump), Lamp(Lamp) }
 }
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Entry {
+    Credit(u64),
+    Debit(u64),
+}
+
+macro_rules! compared {
+    ($name:ident, $by:ident) => {
+        #[test]
+        fn $name() {
+            const ENTRIES: Map<u8, Entry> = Map::new("entries");
+
+            #[derive($by, Default, Serialize, Deserialize)]
+            struct Book {
+                entries: Vec<Entry>,
+                tags: HashSet<u64>,
+                #[serde(skip)]
+                seen: u64,
+            }
+
+            #[role(kind = "book", crate = selvedge_role)]
+            impl Book {
+                pub fn enter(&mut self, cx: &mut Context, way: u8, is_lost: bool) {
+                    let entry = if is_lost { Entry::Debit(5) } else { Entry::Credit(5) };
+                    self.tags.extend(0..20);
+                    match way {
+                        0 => self.entries.push(entry),
+                        1 => self.seen = is_lost.into(),
+                        2 => ENTRIES.insert(cx, &0, &entry),
+                        _ => cx.send(Book::at("b").hear(entry)),
+                    }
+                }
+
+                fn hear(&self, _entry: Entry) {}
+            }
+
+            let mut world = World::new(Registry::default().with_role::<Book>());
+            for way in 0..4 {
+                assert_eq!(world.call(Book::at("a").enter(way, false)), Ok(()));
+                let error = world.call(Book::at("a").enter(way, true)).unwrap_err();
+                assert!(error.to_string().contains("read back as another"), "{error}");
+            }
+        }
+    };
+}
+
+compared!(a_value_with_partial_eq_is_compared_by_it, PartialEq);
+compared!(a_value_with_debug_is_compared_by_it, Debug);

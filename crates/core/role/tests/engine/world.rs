@@ -20,6 +20,8 @@ pub struct Owned {
 
 pub struct World {
     pub registry: Registry,
+    /// The roles whose owners run another build.
+    pub builds: BTreeMap<RoleId, Registry>,
     pub roles: BTreeMap<RoleId, Owned>,
     pub now: u64,
     /// How far the wall clock is ahead of `now`.
@@ -47,6 +49,7 @@ impl World {
         let (rng, now, has_memory) = (Rng::new(0), 1_000_000, true);
         World {
             registry,
+            builds: BTreeMap::new(),
             roles,
             now,
             clock_error,
@@ -74,7 +77,8 @@ impl World {
             probe: &Probe::default(),
         };
         let machine = Machine { steady_ms: self.now, has_memory: self.has_memory };
-        let turn = self.registry.turn_on(machine, &owned.state, &env, input);
+        let registry = self.builds.get(role).unwrap_or(&self.registry);
+        let turn = registry.turn_on(machine, &owned.state, &env, input);
         for (key, value) in turn.writes.clone() {
             match value {
                 Some(value) => owned.state.insert(key[..].into(), value),

@@ -4,6 +4,7 @@
 //! Where it is unclear which record that is, the turn is refused.
 
 mod carry;
+mod identity;
 mod moves;
 mod unknown;
 mod watch;
@@ -19,10 +20,20 @@ pub(crate) use moves::Moves;
 use selvedge_types::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
-pub(crate) use watch::{Skew, carry_on, check_call};
+pub(crate) use watch::{
+    Skew, carry_on, check_call, check_reply, has_inner_records, note_argument, note_reply,
+};
 
 /// Raw text keeps numbers exactly as the other build wrote them.
 type Object = BTreeMap<String, Box<RawValue>>;
+
+/// Where a value is stored.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Place {
+    /// It is the role's own, and so the same record whatever it comes to hold.
+    Role,
+    Map,
+}
 
 /// Reads a role's value. Fields that an older build did not write take the default's values.
 pub(crate) fn decode_with_defaults<T>(stored: &[u8]) -> Result<T>
@@ -77,9 +88,11 @@ pub(crate) fn replace<T: Serialize>(
     cx: &mut Context,
     old: Option<Bytes>,
     new: Bytes,
+    place: Place,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Bytes> {
-    let merged = old.as_ref().map_or(Ok(None), |old| follow(cx, old, Some(&new), decode))?;
+    let merged =
+        old.as_ref().map_or(Ok(None), |old| follow(cx, old, Some((&new, place)), decode))?;
     let new = merged.map_or(new, Bytes::from);
     cx.fit(within("the value, with the fields of other builds,", new.len(), limits::VALUE_BYTES))?;
     if has_parts(&new) {
@@ -114,6 +127,10 @@ pub(crate) fn note_role<R: crate::Role>(moves: &mut Moves, json: &[u8]) -> Resul
     rewrite(moves, json, None, decode_with_defaults::<R>).map(drop)
 }
 
+fn is_blank(json: &str) -> bool {
+    matches!(json, "null" | "false" | "0" | "0.0" | "\"\"" | "[]" | "{}")
+}
+
 fn has_parts(json: &[u8]) -> bool {
     matches!(json.first(), Some(b'{' | b'['))
 }
@@ -121,7 +138,7 @@ fn has_parts(json: &[u8]) -> bool {
 fn follow<T: Serialize>(
     cx: &mut Context,
     old: &[u8],
-    new: Option<&[u8]>,
+    new: Option<(&[u8], Place)>,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Option<Vec<u8>>> {
     // A migration is where a field that has left the type is dropped on purpose.
@@ -135,7 +152,7 @@ fn follow<T: Serialize>(
 fn rewrite<T: Serialize>(
     moves: &mut Moves,
     old: &[u8],
-    new: Option<&[u8]>,
+    new: Option<(&[u8], Place)>,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Option<Vec<u8>>> {
     // What this build can't read at all, it can only have meant to replace.
@@ -153,7 +170,7 @@ fn merge(
     moves: &mut Moves,
     old: &[u8],
     known: &[u8],
-    new: Option<&[u8]>,
+    new: Option<(&[u8], Place)>,
     read: &Reader,
 ) -> Result<Option<Vec<u8>>> {
     let parse = |json| Node::parse(json).ok_or_else(|| refusal("some fields"));
@@ -163,11 +180,12 @@ fn merge(
         return Ok(None);
     }
     unknown::keep_only_ignored(&mut known, read);
-    let Some(new) = new else {
+    let Some((new, place)) = new else {
         moves.note_removal(&known);
         return Ok(None);
     };
     let mut new = parse(new)?;
+    identity::check(&known, &new, place, read)?;
     carry::carry(&known, &mut new, moves)?;
     // A record may have become another untagged variant, which does know some of them.
     unknown::keep_only_ignored(&mut new, read);

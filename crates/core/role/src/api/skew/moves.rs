@@ -1,7 +1,7 @@
 //! Notices a record that a method takes from one place and puts in another, where it would lack
 //! the fields that its build does not know, or get another record's.
 
-use super::refusal;
+use super::{is_blank, refusal};
 use crate::Result;
 use crate::api::fingerprint::mix;
 use crate::api::tree::{Node, hash};
@@ -19,6 +19,8 @@ pub(crate) struct Moves {
     arrived: BTreeMap<u64, Unknown>,
     /// Each value that has parts, before and after.
     writes: Vec<[Option<Bytes>; 2]>,
+    /// While this is set, an unknown field that is zero or empty does not count.
+    pub(super) ignores_blanks: bool,
 }
 
 /// The unknown fields of the records that had certain contents.
@@ -33,7 +35,8 @@ struct Unknown {
 impl Moves {
     pub(super) fn note_removal(&mut self, known: &Node) {
         known.each(&mut |record| {
-            if let Some(&(name, _)) = record.added.first() {
+            let counts = |(_, value): &&(&str, &str)| !(self.ignores_blanks && is_blank(value));
+            if let Some(&(name, _)) = record.added.iter().find(counts) {
                 self.removed.extend(traits(record).map(|it| (it, name.into())));
                 note(&mut self.departed, record, name);
             }

@@ -1,7 +1,8 @@
 //! Follows the records with unknown fields through one method, or through the steps of one call.
 
-use super::{Moves, has_parts, note_records};
-use crate::{Context, Result};
+use super::{Moves, has_parts, merge, note_records};
+use crate::api::json::{self, Writer};
+use crate::{Call, Context, Result};
 use alloc::{collections::BTreeSet, vec::Vec};
 use core::cell::RefCell;
 use selvedge_types::Bytes;
@@ -14,7 +15,7 @@ type Note = fn(&mut Moves, &[u8]) -> Result;
 #[derive(Default)]
 pub(crate) struct Skew {
     pub(super) moves: Moves,
-    /// What other builds' steps have handed to the running async method.
+    /// What other builds' steps and roles have handed to the running method.
     carried: Moves,
     /// `None` unless a method that writes is running.
     reads: RefCell<Option<Reads>>,
@@ -49,18 +50,19 @@ impl Skew {
 
     /// Notes arguments that leave the turn, in case a removed record is among them.
     pub(crate) fn note_copy(&mut self, args: &Bytes) {
-        if args.get(1..).is_some_and(has_records) {
+        if has_inner_records(args) {
             self.moves.note_write(None, Some(args.clone()));
         }
     }
 
     /// The method or step ends. A later step may store its result, so that must lack no field.
-    pub(crate) fn end(&mut self, result: &Bytes) -> Result {
+    /// So may another role, if the result `is_for_a_role`.
+    pub(crate) fn end(&mut self, result: &Bytes, is_for_a_role: bool) -> Result {
         let mut moves = core::mem::take(&mut self.moves);
         let values = self.reads.take().and_then(|reads| reads.values);
-        if let Some(values) = values.filter(|_| has_records(result)) {
+        if (values.is_some() || is_for_a_role) && has_records(result) {
             let mut copies = Moves::default();
-            values.iter().try_for_each(|(value, note)| note(&mut copies, value))?;
+            values.iter().flatten().try_for_each(|(value, note)| note(&mut copies, value))?;
             copies.note_write(None, Some(result.clone()));
             copies.check()?;
             moves.note_write(None, Some(result.clone()));
@@ -77,12 +79,50 @@ pub(crate) fn carry_on<T: Serialize + DeserializeOwned>(cx: &mut Context, result
     }
 }
 
+/// The same for an argument from another role.
+pub(crate) fn note_argument<T: Serialize + DeserializeOwned>(cx: &mut Context, args: &[u8]) {
+    note_received::<T>(cx, args, json::written);
+}
+
+/// The same for a reply. A method that can't read one is halted, or it would take a call that has
+/// run for one that has failed.
+pub(crate) fn note_reply<T: DeserializeOwned>(cx: &mut Context, reply: &[u8], write: Writer<T>) {
+    if cx.understand(Call::<T>::decode_reply(reply)).is_ok() && has_records(reply) {
+        note_received(cx, reply, write);
+    }
+}
+
+/// New builds send to old ones in every rolling upgrade, so a field that is still blank is no
+/// reason to wait.
+fn note_received<T: DeserializeOwned>(cx: &mut Context, sent: &[u8], write: Writer<T>) {
+    let (sent, reread) =
+        (sent.trim_ascii(), |json: &[u8]| write(&json::decode("a value", json).ok()?));
+    let Some((known, _)) = reread(sent).filter(|(known, _)| known != sent) else { return };
+    cx.skew.carried.ignores_blanks = true;
+    let read = |json: &str| Some(reread(json.as_bytes())?.1);
+    let noted = merge(&mut cx.skew.carried, sent, &known, None, &read);
+    cx.skew.carried.ignores_blanks = false;
+    cx.require(cx.understand(noted));
+}
+
+/// Halts an async method that passes such a result on in its reply to a role.
+pub(crate) fn check_reply(cx: &mut Context, reply: &Bytes) {
+    cx.skew.begin(false);
+    let checked = cx.skew.end(reply, true);
+    cx.require(cx.understand(checked));
+}
+
 /// Halts an async method that passes such a result on in a call.
 pub(crate) fn check_call(cx: &mut Context, args: &Bytes) {
     cx.skew.begin(false);
     cx.skew.note_copy(args);
-    let checked = cx.skew.end(&Bytes::new());
+    let checked = cx.skew.end(&Bytes::new(), false);
     cx.require(cx.understand(checked));
+}
+
+/// Whether an argument has any record besides itself.
+pub(crate) fn has_inner_records(args: &[u8]) -> bool {
+    args.get(1..).is_some_and(has_records)
 }
 
 fn has_records(json: &[u8]) -> bool {

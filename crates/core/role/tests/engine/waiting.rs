@@ -1,0 +1,63 @@
+//! No message holds up its channel unseen, or for good.
+
+use crate::world::{World, id};
+use selvedge_role::{
+    Call, Context, Control, Error, Input, Json, Map, Registry, Result, role, waiting_messages,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::value::to_raw_value;
+
+const PAGES: Map<u64, String> = Map::new("pages");
+
+#[derive(Default, Serialize, Deserialize)]
+struct Relay;
+
+#[role(kind = "relay", crate = selvedge_role)]
+impl Relay {
+    pub fn pass(&mut self, cx: &mut Context, method: String, args: Json) {
+        cx.send(Call::<()>::untyped("relay", "b", &method, &args));
+    }
+
+    fn fill(&mut self, cx: &mut Context, pages: u64) {
+        (0..pages).for_each(|page| PAGES.insert(cx, &page, &"x".repeat(1_000_000)));
+    }
+
+    pub fn pages(&self, cx: &Context) -> usize {
+        PAGES.iter(cx).count()
+    }
+}
+
+fn pass(world: &mut World, method: &str, pages: impl Serialize) -> Result {
+    let args = to_raw_value(&serde_json::json!({ "pages": pages })).unwrap();
+    world.call(Relay::at("a").pass(method.into(), args))
+}
+
+fn discard(world: &mut World) -> Result {
+    let (call, method) = (world.fresh_id(), Control::Discard.method());
+    let input = Input::Call { id: &call, method, args: &r#"{"from": "relay/a"}"#.into() };
+    world.turn(&id("relay/b"), input).reply.unwrap().unwrap().1.map(drop)
+}
+
+#[test]
+fn a_bad_request_that_a_role_would_relay_is_refused_there() {
+    let mut world = World::new(Registry::default().with_role::<Relay>());
+    assert!(matches!(pass(&mut world, "fill", "two"), Err(Error::BadArgument(_))));
+    assert!(matches!(pass(&mut world, "fil", 2), Err(Error::NoSuchMethod(_))));
+    pass(&mut world, "fill", 1).unwrap();
+    world.run(1000);
+    assert_eq!(world.call(Relay::at("b").pages()), Ok(1));
+}
+
+#[test]
+fn a_message_that_can_never_fit_is_reported_and_can_be_discarded() {
+    let mut world = World::new(Registry::default().with_role::<Relay>());
+    let waiting = |world: &World| waiting_messages(&world.roles[&id("relay/b")].state);
+    [7, 1].into_iter().for_each(|pages| pass(&mut world, "fill", pages).unwrap());
+    world.run(20_000);
+    assert!(waiting(&world)[&id("relay/a")].contains("\"fill\" from relay/a waits: what the turn"));
+    assert!(matches!(&world.warnings[..], [one] if one.contains("$discard")));
+    discard(&mut world).unwrap();
+    assert!(discard(&mut world).is_err(), "the next message has not been put off");
+    world.run(20_000);
+    assert_eq!((world.call(Relay::at("b").pages()), waiting(&world).len()), (Ok(1), 0));
+}
