@@ -31,6 +31,11 @@ impl Depot {
         cx.sleep(Duration::from_secs(1)).await.map(|()| bytes)
     }
 
+    pub async fn file(cx: Flow<'_, Self>, part: Hash) -> Result {
+        cx.get(part).await?;
+        cx.call(Depot::at("index").keep(0, 5)).await
+    }
+
     async fn nap(cx: Flow<'_, Self>) -> Result<String> {
         cx.sleep(Duration::from_secs(2)).await.map(|()| "z".repeat(500))
     }
@@ -130,6 +135,14 @@ fn a_reply_reaches_the_call_that_holds_the_memory() {
     let part = store(&mut fabric, BUDGET as usize);
     let held = call(&mut fabric, Depot::at("a").hold(part));
     assert_eq!(Call::decode_outcome(held), Ok(BUDGET));
+}
+
+#[test]
+#[should_panic(expected = "the call ends")]
+fn known_issue_a_call_that_holds_the_memory_waits_for_a_role_that_must_grow() {
+    let mut fabric = fabric();
+    let part = store(&mut fabric, BUDGET as usize);
+    call(&mut fabric, Depot::at("a").file(part)).expect("the call ends");
 }
 
 /// Makes and deletes `count` roles, and then makes one again after a restart.
