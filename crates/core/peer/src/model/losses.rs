@@ -4,6 +4,7 @@ use super::Channel::{Disk, Link};
 use super::Step::{self, *};
 use super::world::World;
 use super::{A, B, C, D, X, Y};
+use selvedge_types::Hash;
 use selvedge_types::operation::Done;
 
 /// Plays the parts in order. Operation `get` reads the chunk that the one before it stored.
@@ -117,4 +118,14 @@ fn one_doubted_record_of_catching_up_excuses_nobody() {
         world.history.succeeded(0) && world.history.check().is_ok()
     };
     assert!(is_right(None) && !is_right(Some("level-believes-one-record")));
+}
+
+#[test]
+fn a_holder_that_lost_its_segments_vouches_for_no_forgotten_takedown_until_it_has_caught_up() {
+    let mut world = World::under_rules(2);
+    world.play(&[Put(X, 1), TakeDown(1)]).play(&[Wait; 20]).play(&[ForgetAndUpgrade, Kill(A)]);
+    world.play(&[LoseBodies(A), Hold(Link(B, A)), Hold(Link(C, A)), Restart(A), Wait, Wait]);
+    assert!(world.recalls.contains_key(&B) && !world.recalls.contains_key(&A));
+    world.play(&[Heal; 6]);
+    assert_eq!(world.recalls[&A].hashes, [Hash::of(&[1])]);
 }

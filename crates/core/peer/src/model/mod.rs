@@ -85,6 +85,9 @@ enum Step {
     Refill,
     /// An operator declares the peer lost.
     Lose(usize),
+    TakeDown(u8),
+    /// Views under older rules stop listing the takedowns, and the rules then rise.
+    ForgetAndUpgrade,
     /// The peer takes the newest view whole, and never sees those that were on their way.
     Skip(usize),
     Hold(Channel),

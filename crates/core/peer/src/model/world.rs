@@ -19,7 +19,7 @@ use selvedge_types::operation::{Order, OutsideEffect};
 use selvedge_types::request::{Request, RequestKind, Response};
 use selvedge_types::*;
 use selvedge_view::{
-    Applicant, Cause, Condition, Edit, Founding, Grace, MemberRequest, RULES, View,
+    Applicant, Cause, Condition, Edit, Founding, Grace, MemberRequest, RULES, Recall, View,
 };
 
 const SLOT: SlotId = SlotId(0);
@@ -93,6 +93,8 @@ pub struct World {
     pub history: History,
     /// Effects that reached the outside, which never answers.
     pub outside: Vec<OutsideEffect>,
+    /// What each peer has last asked views to list again. They never do.
+    pub recalls: BTreeMap<usize, Recall>,
 }
 
 fn applicant(id: PeerId) -> Applicant {
@@ -102,21 +104,30 @@ fn applicant(id: PeerId) -> Applicant {
 
 impl World {
     pub fn new(bug: Option<&'static str>) -> World {
-        World::with(bug, Tuning::default(), &[])
+        World::with(bug, Tuning::default(), &[], RULES)
+    }
+
+    pub fn under_rules(rules: u16) -> World {
+        World::with(None, Tuning::default(), &[], rules)
     }
 
     /// Logs keep no records that they need not, so a replica that is behind copies the state.
     pub fn without_tails(bug: Option<&'static str>) -> World {
         let mut tuning = Tuning::default();
         tuning.data_plane.tail_bytes = 0;
-        World::with(bug, tuning, &[])
+        World::with(bug, tuning, &[], RULES)
     }
 
     pub fn with_old_builds(nodes: &[usize]) -> World {
-        World::with(None, Tuning::default(), nodes)
+        World::with(None, Tuning::default(), nodes, RULES)
     }
 
-    fn with(bug: Option<&'static str>, mut tuning: Tuning, old_builds: &[usize]) -> World {
+    fn with(
+        bug: Option<&'static str>,
+        mut tuning: Tuning,
+        old_builds: &[usize],
+        rules: u16,
+    ) -> World {
         // The model's disk takes any time over a write, so a wait before it adds no state.
         tuning.journal.ride_per_member = core::time::Duration::ZERO;
         let members = (0..3).map(|id| applicant(PeerId(id))).collect();
@@ -126,7 +137,7 @@ impl World {
         let mut world = World {
             rng: Rng::new(1),
             probe: Probe { bug, ..Probe::default() },
-            view: Arc::new(View::found(founding).unwrap()),
+            view: Arc::new(View::found(founding).unwrap().under_rules(rules)),
             ids: (0..4).map(PeerId).collect(),
             nodes: Vec::new(),
             items: Queue::new(Time(0)),
@@ -140,6 +151,7 @@ impl World {
             has_old_records: false,
             history: History::default(),
             outside: Vec::new(),
+            recalls: BTreeMap::new(),
         };
         (A..=D).for_each(|node| world.admit(node, TrustLevel::Trusted));
         let mut view = world.view.clone();
@@ -205,6 +217,7 @@ impl World {
         self.nodes[node].parked.clear();
         self.nodes[node].disk.crash();
         self.ready.remove(&node);
+        self.recalls.remove(&node);
         self.items.extract(|_, (channel, _)| *channel == Channel::Disk(node)).for_each(drop);
     }
 
@@ -310,6 +323,11 @@ impl World {
             }
             Step::Lose(node) => {
                 self.decide(Edit::Order(Order::DeclareLost(applicant(self.ids[node]).name)));
+            }
+            Step::TakeDown(chunk) => self.decide(Edit::Order(Order::TakeDown(Hash::of(&[chunk])))),
+            Step::ForgetAndUpgrade => {
+                self.decide(Edit::ForgetTakedowns(self.view.takedowns()));
+                self.decide(Edit::Rules(RULES));
             }
             Step::Skip(node) => {
                 self.drop_views(node);
@@ -459,6 +477,9 @@ impl World {
                 && let Some(edit) = self.view.edit_for(self.ids[node], &member_request)
             {
                 self.decide(edit);
+            }
+            if let MemberRequest::Recall(recall) = &member_request {
+                self.recalls.insert(node, recall.clone());
             }
             let MemberRequest::MoveReady { slot, placed } = member_request else { continue };
             self.ready.insert(node, placed);
