@@ -243,7 +243,7 @@ impl Node {
                 let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
                 probes::acknowledge(&mut wire, from, boot);
             }
-            Happening::ProbeAck { from } => process.probes.on_ack(from),
+            Happening::ProbeAck { from } => process.probes.on_ack(from, now),
             Happening::Retransmit { to } => {
                 let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
                 let end = process.links.retransmit(&mut wire, to);

@@ -23,6 +23,8 @@ struct Link {
     unacknowledged: u32,
     first_unacknowledged: Nanos,
     last_sent: Nanos,
+    /// The round trip with its queues, smoothed as TCP does.
+    timed: Option<Nanos>,
     is_heard: bool,
     is_reset: bool,
 }
@@ -75,14 +77,19 @@ impl ProbeLinks {
             send(wire, 0, Packet { to, boot: link.boot, happening: probe });
         }
         if is_seen {
-            Ack::Seen { round_trip: Duration::from_nanos(round_trip) }
+            Ack::Seen { round_trip: Duration::from_nanos(link.timed.unwrap_or(round_trip)) }
         } else {
             Ack::Missing
         }
     }
 
-    pub fn on_ack(&mut self, from: NodeId) {
+    pub fn on_ack(&mut self, from: NodeId, now: Nanos) {
         if let Some(link) = self.0.get_mut(&from) {
+            // Of several probes, it is not known which one this answers.
+            let taken = (now - link.last_sent).checked_sub(DELAYED_ACK);
+            if let Some(taken) = taken.filter(|_| link.unacknowledged == 1) {
+                link.timed = Some(link.timed.map_or(taken, |usual| (7 * usual + taken) / 8));
+            }
             (link.unacknowledged, link.is_heard) = (0, true);
         }
     }
