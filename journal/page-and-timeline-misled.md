@@ -6,9 +6,10 @@ The timeline blamed a pause of 100 ms for handoffs that a `leave` caused 11 s la
 
 **Cause.** The gateway timed only the head of a response, and only if it got that far. The timeline guessed from the faults at the two owners, though owners change only by views.
 
-**Fix.** `selvedge_http_exchange_seconds` is recorded when a request's last part is dropped, however that happens. The page starts afresh at each refused token, and takes its figures back when it has no news.
+**Fix.** `selvedge_http_exchange_seconds` is recorded when a request's last part is dropped, however that happens. That was not enough for a chunk, which is one part that the connection takes at once, or for an upload that was broken off, which gets 400. Both still counted as successes.
+So a body's last byte is handed over apart, and an unfinished request counts as abandoned. The page starts afresh at each refused token, and takes its figures back when it has no news.
 The simulator writes which change of which view gave each generation its owner, and the timeline names a fault only if it is of a kind that leads to that change, at that peer, at that time.
 
 **Tests.** `test_page.py` and `test_timeline.py` in `checks/users`.
 
-**Cost.** One more histogram, and one more line for each handoff in a trace. A trace from an older build shows no causes.
+**Cost.** One more histogram, at most one more write for each reply of over 128 KiB, and one more line for each handoff in a trace. A trace from an older build shows no causes.

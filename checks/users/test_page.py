@@ -81,6 +81,49 @@ def test_it_shows_failed_downloads_suspended_roles_and_what_it_has_missed(
     expect(page.locator("#peers tr, #changes li")).to_have_count(0)
 
 
+def test_it_counts_a_chunk_that_was_cut_short_as_failed(fabric: Fabric, page: Page) -> None:
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    failed = page.locator("#latency tr", has_text="Chunk reads").locator("td").last
+    expect(failed).to_have_text("0")
+    name = Client([fabric.url(0)], fabric.token).put(os.urandom(4 << 20))
+    host, port = fabric.peers[0]["http"].split(":")
+    with socket.socket() as link:
+        # Small segments keep the kernels from taking the whole chunk.
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1200)
+        link.connect((host, int(port)))
+        head = f"GET /v1/chunks/{name} HTTP/1.1\r\nHost: {host}\r\n"
+        link.sendall(f"{head}Authorization: Bearer {fabric.token}\r\n\r\n".encode())
+        assert link.recv(12) == b"HTTP/1.1 200"
+    expect(failed).to_have_text("1")
+
+
+def test_it_counts_requests_whose_client_gave_up_as_failed(fabric: Fabric, page: Page) -> None:
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    host, port = fabric.peers[0]["http"].split(":")
+    headers = f"Host: {host}\r\nAuthorization: Bearer {fabric.token}\r\nContent-Length: 2\r\n\r\n"
+
+    def give_up(kind: str, path: str, body: str) -> None:
+        failed = page.locator("#latency tr", has_text=kind).locator("td").last
+        expect(failed).to_have_text("0")
+        with socket.create_connection((host, int(port))) as link:
+            link.sendall(f"POST {path} HTTP/1.1\r\n{headers}{body}".encode())
+            page.wait_for_timeout(500)
+        expect(failed).to_have_text("1")
+
+    # One call is never answered, and two uploads never end.
+    for peer in range(1, 5):
+        fabric.send_signal(peer, signal.SIGSTOP)
+    try:
+        give_up("Role calls", "/v1/roles/list/0/read", "{}")
+    finally:
+        for peer in range(1, 5):
+            fabric.send_signal(peer, signal.SIGCONT)
+    give_up("Chunk writes", "/v1/chunks", "x")
+    give_up("File writes", "/v1/files", "x")
+
+
 def test_it_shows_missing_copies_and_does_not_guess_without_a_majority(
     fabric: Fabric, page: Page
 ) -> None:

@@ -3,14 +3,32 @@
 use crate::Client;
 use anyhow::Result;
 use futures_util::{TryStreamExt, stream};
-use selvedge_types::file::{self, ChunkList, FileError, PART_BYTES, Part, WINDOW};
-use selvedge_types::operation::{Operation, Outcome};
+use selvedge_types::file::{self, ChunkList, FileError, PART_BYTES, Part, WINDOW, WriteError};
+use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::{Bytes, Hash, PinId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+/// Why a file was not stored.
+enum Unstored {
+    Source(std::io::Error),
+    Fabric(Failure),
+}
+
+impl From<Failure> for Unstored {
+    fn from(failure: Failure) -> Unstored {
+        Unstored::Fabric(failure)
+    }
+}
+
+impl WriteError for Unstored {
+    fn refusal(&self) -> Option<&str> {
+        if let Unstored::Fabric(failure) = self { failure.refusal() } else { None }
+    }
+}
+
 impl Client {
     /// Stores all of `source`, and gives the file's name and size. `progress` is told of the
-    /// bytes that have been acknowledged.
+    /// bytes that have been acknowledged. [`Failure::Refused`] means that none of it was stored.
     pub async fn put_file(
         &self,
         source: impl AsyncRead + Unpin,
@@ -30,10 +48,16 @@ impl Client {
         let parts = stream::try_unfold(Some(source), |source| async {
             let Some(mut source) = source else { return Ok(None) };
             let mut part = Vec::with_capacity(PART_BYTES);
-            let bytes = (&mut source).take(PART_BYTES as u64).read_to_end(&mut part).await?;
+            let bytes = (&mut source).take(PART_BYTES as u64).read_to_end(&mut part).await;
+            let bytes = bytes.map_err(Unstored::Source)?;
             Ok((bytes > 0).then(|| (part.into(), (bytes == PART_BYTES).then_some(source))))
         });
-        file::write(parts, WINDOW, |part| self.put_part(pin, part), progress).await
+        let store = |part| self.put_part(pin, part);
+        match file::write(parts, WINDOW, store, tokio::time::sleep, progress).await {
+            Ok(file) => Ok(file),
+            Err(Unstored::Source(error)) => Err(error.into()),
+            Err(Unstored::Fabric(failure)) => Err(failure.into()),
+        }
     }
 
     /// Writes the file whose chunk list is `root` to `sink`. Every chunk is checked against its
@@ -52,7 +76,7 @@ impl Client {
         Ok(sink.flush().await?)
     }
 
-    fn put_part(&self, pin: PinId, chunk: Bytes) -> impl Future<Output = Result<Hash>> {
+    fn put_part(&self, pin: PinId, chunk: Bytes) -> impl Future<Output = Result<Hash, Unstored>> {
         let stored = self.persist(Operation::put(chunk, pin));
         async move { Ok(stored.await?.into_hash()?) }
     }

@@ -4,7 +4,7 @@ use crate::reply::{self, Reply};
 use hyper::StatusCode;
 use hyper::header::{ALLOW, HeaderName, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
 use selvedge_types::Duration;
-use selvedge_types::file::FileError;
+use selvedge_types::file::{FileError, WriteError};
 use selvedge_types::operation::{Failure, RoleError};
 use serde_json::json;
 
@@ -19,11 +19,18 @@ pub struct Error {
     /// For people.
     cause: String,
     headers: Vec<(HeaderName, HeaderValue)>,
+    pub is_unfinished: bool,
+}
+
+impl WriteError for Error {
+    fn refusal(&self) -> Option<&str> {
+        (self.status == StatusCode::SERVICE_UNAVAILABLE).then_some(&self.cause)
+    }
 }
 
 impl Error {
     pub fn new(status: StatusCode, code: &'static str, cause: impl ToString) -> Error {
-        Error { status, code, cause: cause.to_string(), headers: Vec::new() }
+        Error { status, code, cause: cause.to_string(), headers: Vec::new(), is_unfinished: false }
     }
 
     pub fn with(mut self, name: HeaderName, value: impl Into<HeaderValue>) -> Error {
@@ -55,15 +62,16 @@ impl Error {
             .with(NEEDS_OPERATOR, HeaderValue::from_static("true"))
     }
 
-    pub fn is_refusal(&self) -> bool {
-        self.status == StatusCode::SERVICE_UNAVAILABLE
+    /// The client did not send the whole of its request.
+    pub fn unfinished(status: StatusCode, code: &'static str, cause: impl ToString) -> Error {
+        Error { is_unfinished: true, ..Error::new(status, code, cause) }
     }
 
     /// Takes back a refusal's claim that nothing was done, since `done` came before it.
     pub fn after(self, done: &str) -> Error {
-        match self.is_refusal() {
-            true => Failure::Unknown(format!("{done}: {}", self.cause)).into(),
-            false => self,
+        match self.refusal() {
+            Some(cause) => Failure::Unknown(format!("{done}: {cause}")).into(),
+            None => self,
         }
     }
 

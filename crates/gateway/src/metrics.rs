@@ -1,7 +1,9 @@
 //! Prometheus metrics.
 
 use crate::reply::Reply;
-use http_body_util::{BodyExt, Either};
+use futures_util::{Stream, TryStreamExt, stream};
+use http_body_util::{BodyExt, Either, StreamBody};
+use hyper::body::{Bytes, Frame};
 use hyper::header::CONTENT_LENGTH;
 use hyper::{Method, StatusCode};
 use prometheus_client::metrics::counter::ConstCounter;
@@ -37,6 +39,8 @@ pub struct Metrics {
 /// A request and its response. It is counted when it is dropped, so also if its client has gone.
 pub struct Exchange {
     pub route: &'static str,
+    /// Whether its client stopped sending midway.
+    pub is_unfinished: bool,
     began: Instant,
     status: Option<StatusCode>,
     /// The bytes of a streamed response that have yet to be handed to the connection.
@@ -54,6 +58,7 @@ impl Drop for Exchange {
     fn drop(&mut self) {
         let outcome = match self.status {
             None => "abandoned",
+            Some(_) if self.is_unfinished => "abandoned",
             Some(status) if status.is_server_error() => "failed",
             Some(_) if self.unsent > 0 => "cut_short",
             Some(_) => "answered",
@@ -76,7 +81,14 @@ impl Default for Metrics {
 impl Metrics {
     pub fn begin(&self) -> Exchange {
         let exchanges = self.exchanges.clone();
-        Exchange { route: "other", began: Instant::now(), status: None, unsent: 0, exchanges }
+        Exchange {
+            route: "other",
+            is_unfinished: false,
+            began: Instant::now(),
+            status: None,
+            unsent: 0,
+            exchanges,
+        }
     }
 
     /// Counts the head of `reply`, and has the exchange end with its body.
@@ -89,10 +101,11 @@ impl Metrics {
         reply.map(|body| match (body, length) {
             (Either::Right(stream), Some(length)) => {
                 exchange.unsent = length;
-                let counted = stream.map_frame(move |frame| {
-                    exchange.on_sent(frame.data_ref().map_or(0, |data| data.len()));
-                    frame
-                });
+                let frames = last_byte_apart(stream.into_data_stream(), length);
+                let counted = StreamBody::new(frames.map_ok(move |data| {
+                    exchange.on_sent(data.len());
+                    Frame::data(data)
+                }));
                 Either::Right(counted.boxed_unsync())
             }
             (body, _) => body,
@@ -132,6 +145,20 @@ impl Metrics {
         encode(&mut text, &registry).expect("a string takes any text");
         text
     }
+}
+
+/// A connection takes a piece of any size at once, but takes the next only when it has sent most of
+/// that. So a body counts as sent only once its last byte has been asked for separately.
+fn last_byte_apart<E>(
+    pieces: impl Stream<Item = Result<Bytes, E>>,
+    mut length: u64,
+) -> impl Stream<Item = Result<Bytes, E>> {
+    let split = move |mut piece: Bytes| {
+        length = length.saturating_sub(piece.len() as u64);
+        let last = (length == 0 && piece.len() > 1).then(|| piece.split_off(piece.len() - 1));
+        stream::iter([Some(piece), last].into_iter().flatten().map(Ok))
+    };
+    pieces.map_ok(split).try_flatten()
 }
 
 fn add_health(registry: &mut Registry, health: &Verdict) {

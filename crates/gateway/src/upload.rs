@@ -116,10 +116,10 @@ pub fn check_codings(headers: &HeaderMap) -> Result<(), Error> {
 async fn patiently<T>(reading: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     tokio::time::timeout(TIMEOUT, reading).await.map_err(|_| {
         let cause = format!("the body took over {TIMEOUT:?}");
-        Error::new(StatusCode::REQUEST_TIMEOUT, "too_slow", cause)
+        Error::unfinished(StatusCode::REQUEST_TIMEOUT, "too_slow", cause)
     })?
 }
 
 fn unreadable(error: impl std::fmt::Display) -> Error {
-    Error::invalid(format!("can't read the body: {error}"))
+    Error::unfinished(StatusCode::BAD_REQUEST, "invalid", format!("can't read the body: {error}"))
 }

@@ -16,44 +16,21 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use selvedge_types::file::{self, ChunkList, PART_BYTES};
 use selvedge_types::net::Access;
-use selvedge_types::operation::{Failure, Operation};
+use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, Hash, PinId};
 use std::ops::Range;
-use std::time::Duration;
-use tokio::sync::mpsc;
 
 /// How many of a file's parts are under way at once.
 const WINDOW: usize = 8;
-/// How long a refused upload waits to hear whether its other parts were refused too.
-const STRAGGLERS: Duration = Duration::from_secs(1);
 
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
     granted.require(Access::Write)?;
-    // Each part has a sender until it ends, and uses it unless it was refused.
-    let (tell, mut told) = mpsc::channel(1);
-    let store = move |part| {
-        let (tell, storing) = (tell.clone(), gateway.peer.execute(Operation::put(part, pin)));
-        let watched = tokio::spawn(async move {
-            let outcome = storing.await;
-            if !matches!(outcome, Err(Failure::Refused { .. })) {
-                let _ = tell.try_send(());
-            }
-            outcome
-        });
-        async move {
-            let outcome = watched.await.map_err(|error| Failure::Unknown(error.to_string()))?;
-            Ok::<_, Error>(outcome?.into_hash()?)
-        }
+    let store = |part| {
+        let stored = gateway.peer.execute(Operation::put(part, pin));
+        async move { Ok(stored.await?.into_hash()?) }
     };
     let parts = body.parts(PART_BYTES, (WINDOW + 2) * PART_BYTES);
-    match file::write(parts, WINDOW, store, drop).await {
-        Ok(stored) => Ok(created(stored.hash)),
-        Err(error) if !error.is_refusal() => Err(error),
-        Err(refusal) => Err(match tokio::time::timeout(STRAGGLERS, told.recv()).await {
-            Ok(None) => refusal,
-            _ => refusal.after("some parts of the file may be stored"),
-        }),
-    }
+    Ok(created(file::write(parts, WINDOW, store, tokio::time::sleep, drop).await?.hash))
 }
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {

@@ -45,6 +45,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
         true => route_anonymous(gateway, &head, segments, &mut exchange.route).await,
         false => route(gateway, &head, segments, body, &mut exchange.route).await,
     };
+    exchange.is_unfinished = answer.as_ref().is_err_and(|error| error.is_unfinished);
     let asked = match head.method.is_safe() {
         _ if is_anonymous => Asked::Anonymously,
         true => Asked::ToRead,

@@ -120,7 +120,8 @@ impl User {
             let stored = self.persist(Operation::put(bytes, pin));
             async move { stored.await?.into_hash() }
         };
-        Ok(file::write(stream::iter(parts), file::WINDOW, store, drop).await?.hash)
+        let sleep = |span| self.sleep(span);
+        Ok(file::write(stream::iter(parts), file::WINDOW, store, sleep, drop).await?.hash)
     }
 
     /// Reads a whole file as a live client does. One that is absent or malformed is

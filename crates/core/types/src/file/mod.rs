@@ -8,7 +8,7 @@ mod takedown;
 mod transfer;
 
 pub use takedown::take_down;
-pub use transfer::{FIRST_WINDOW, WINDOW, persist, read, write};
+pub use transfer::{FIRST_WINDOW, WINDOW, WriteError, persist, read, write};
 
 use crate::{Bytes, Hash, operation::Failure};
 use alloc::{string::ToString, vec::Vec};

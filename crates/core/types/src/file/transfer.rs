@@ -3,9 +3,11 @@
 use super::{ChunkList, FileError, ListBuilder, Part, Walk};
 use crate::operation::{Failure, Operation, Outcome};
 use crate::{Bytes, Duration, Hash};
-use alloc::boxed::Box;
+use alloc::{boxed::Box, format};
+use core::future::ready;
 use core::ops::Range;
 use core::pin::pin;
+use core::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use core::task::{Poll, ready};
 use futures_util::future::{Either, maybe_done, select};
 use futures_util::stream::{self, FuturesOrdered, Stream, StreamExt, TryStreamExt};
@@ -19,6 +21,20 @@ pub const FIRST_WINDOW: usize = 8;
 const TRIES: usize = 3;
 /// No try begins later than this. One that fails later has been retried by the router meanwhile.
 const EARLY: Duration = Duration::from_secs(2);
+/// How long a refused write waits to hear whether its other parts were refused too.
+const STRAGGLERS: Duration = Duration::from_secs(1);
+
+/// What ends the write of a file.
+pub trait WriteError: From<Failure> {
+    /// Its cause, if it says that nothing was done.
+    fn refusal(&self) -> Option<&str>;
+}
+
+impl WriteError for Failure {
+    fn refusal(&self) -> Option<&str> {
+        if let Failure::Refused { cause, .. } = self { Some(cause) } else { None }
+    }
+}
 
 /// Starts a read or write of one chunk at once, and tries it again if it fails early, so that a
 /// moment's overload does not end a long transfer. Both can be repeated safely.
@@ -52,30 +68,53 @@ pub fn persist<Ended: Future<Output = Outcome>, Slept: Future<Output = ()>>(
 
 /// Stores a file, and gives its name and size. All of its `parts` but the last must have
 /// [`PART_BYTES`](super::PART_BYTES). At most `window` are under way, and `progress` is told the
-/// size of each that has been stored.
-pub async fn write<E, Stored: Future<Output = Result<Hash, E>>>(
+/// size of each that has been stored. It ends as refused only if none of the file was stored.
+pub async fn write<E: WriteError, Stored: Future<Output = Result<Hash, E>>, Slept: Future>(
     parts: impl Stream<Item = Result<Bytes, E>>,
     window: usize,
     store: impl Fn(Bytes) -> Stored,
+    sleep: impl Fn(Duration) -> Slept,
     mut progress: impl FnMut(u64),
 ) -> Result<Part, E> {
+    let (mut parts, has_failed) = (pin!(parts), AtomicBool::new(false));
+    let parts = stream::poll_fn(|cx| match has_failed.load(Relaxed) {
+        true => Poll::Ready(None),
+        false => parts.poll_next_unpin(cx),
+    });
     let writes = parts.map_ok(|part| {
         let (bytes, stored) = (part.len() as u64, store(part));
         async move { Ok(Part { hash: stored.await?, bytes }) }
     });
     let (mut stored, mut builder, mut bytes) = (overlap(writes, window), ListBuilder::default(), 0);
-    while let Some(part) = stored.try_next().await? {
-        bytes += part.bytes;
-        progress(part.bytes);
-        for list in builder.push(part) {
+    let whole = async {
+        while let Some(part) = stored.try_next().await? {
+            bytes += part.bytes;
+            progress(part.bytes);
+            for list in builder.push(part) {
+                store(list).await?;
+            }
+        }
+        let (lists, root) = builder.finish();
+        for list in lists {
             store(list).await?;
         }
-    }
-    let (lists, root) = builder.finish();
-    for list in lists {
-        store(list).await?;
-    }
-    Ok(Part { hash: store(root).await?, bytes })
+        Ok(Part { hash: store(root).await?, bytes })
+    };
+    let error: E = match whole.await {
+        Ok(file) => return Ok(file),
+        Err(error) => error,
+    };
+    let Some(doubt) = error
+        .refusal()
+        .map(|cause| Failure::Unknown(format!("some parts of the file may be stored: {cause}")))
+    else {
+        return Err(error);
+    };
+    has_failed.store(true, Relaxed);
+    let all_refused = stored.all(|part| ready(part.is_err_and(|it| it.refusal().is_some())));
+    let is_undone = bytes == 0
+        && matches!(select(all_refused, pin!(sleep(STRAGGLERS))).await, Either::Left((true, _)));
+    Err(if is_undone { error } else { doubt.into() })
 }
 
 /// The bytes `range` of the file whose list is `root`. At most `window` parts are under way.
@@ -131,7 +170,7 @@ fn overlap<T, E, Job: Future<Output = Result<T, E>>>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use core::{cell::RefCell, future::ready};
+    use core::cell::RefCell;
     use futures_util::FutureExt;
 
     #[test]
@@ -164,6 +203,26 @@ mod tests {
             let put = Operation::Put { bytes: Bytes::new(), fence: None };
             let outcome = persist(put, execute, |_| ready(())).now_or_never().unwrap();
             assert_eq!(matches!(outcome, Err(Failure::Unknown(_))), unsure < TRIES);
+        }
+    }
+
+    #[test]
+    fn a_file_is_refused_only_if_none_of_it_was_stored() {
+        let refused = Failure::Refused { cause: "full".into(), retry_after: Duration::ZERO };
+        // Each letter is a part that is stored, refused, unknown or never answered. Lists are refused.
+        for plan in ["", "r", "rrr", "s", "sr", "rs", "rru", "rn"] {
+            let parts = stream::iter(plan.bytes().map(|part| Ok(Bytes::from_iter([part]))));
+            let store = |part: Bytes| match &part[..] {
+                b"s" => ready(Ok(Hash::of(&part))).left_future(),
+                b"u" => ready(Err(Failure::Unknown("silence".into()))).left_future(),
+                b"n" => core::future::pending().right_future(),
+                _ => ready(Err(refused.clone())).left_future(),
+            };
+            let ended = write(parts, WINDOW, store, |_| ready(()), drop).now_or_never().unwrap();
+            match plan.bytes().all(|part| part == b'r') {
+                true => assert_eq!(ended, Err(refused.clone()), "{plan}"),
+                false => assert!(matches!(ended, Err(Failure::Unknown(_))), "{plan}"),
+            }
         }
     }
 }
