@@ -78,6 +78,14 @@ impl Restore {
     }
 }
 
+/// Whether the fabric may be a restored one that has yet to skip. A peer whose archive was lost has
+/// no mark, but it can catch up on no slot until the marked holders have taken theirs up.
+pub fn may_precede_skip(store: &LocalStore) -> bool {
+    let mut trust_levels = store.slots.iter().map(|(_, held)| held.trust_level);
+    store.me().is_none()
+        || store.slots.count() > 0 && trust_levels.all(|level| level == TrustLevel::Blank)
+}
+
 /// The version to skip to. It grows with the clock even where an earlier restore has left `version`
 /// ahead of that, since only half of such a lead is kept.
 fn target(version: u64, wall_ms: u64) -> u64 {

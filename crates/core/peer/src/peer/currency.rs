@@ -6,7 +6,7 @@
 use super::PeerState;
 use crate::orders;
 use crate::parking::Arrival;
-use crate::restore::Restoring;
+use crate::restore::may_precede_skip;
 use selvedge_types::operation::Order;
 use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{Cx, Time};
@@ -22,7 +22,7 @@ impl PeerState {
         let store = &self.data_plane.as_ref()?.store;
         // Before the skip, a pin would get the id of one that the backup has forgotten.
         if let RequestKind::Order(Order::CreatePin { .. } | Order::CreatePinSince { .. }) = kind
-            && self.restore.as_ref().is_some_and(|it| it.stage == Restoring::Skipping)
+            && may_precede_skip(store)
         {
             return Some(Refusal::CatchingUp);
         }

@@ -1,10 +1,12 @@
 //! Folders that an operator has put back from a backup.
 
-use super::fabric::{Fabric, PEERS};
+use super::fabric::{CLIENT, Fabric, PEERS, endpoint};
 use selvedge_peer::{Input, Restoring};
 use selvedge_store::testing::Disk;
+use selvedge_types::net::{Access, Frame, Sender};
 use selvedge_types::operation::{Done, Operation, Order, Outcome};
-use selvedge_types::{Bytes, Hash};
+use selvedge_types::request::{Request, RequestKind};
+use selvedge_types::{Bytes, Hash, OpId};
 
 const CHUNK: Bytes = Bytes::from_static(b"a chunk that must not be lost");
 const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
@@ -94,4 +96,30 @@ fn a_backup_under_older_rules_waits_for_no_absent_peer_and_gives_no_pin_before_i
     run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
     let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
     assert!(view.pins().len() == 1 && view.pins().all(|(id, _)| id.0 > 1 << 20));
+}
+
+#[test]
+fn a_peer_whose_archive_was_lost_gives_no_pin_before_the_skip() {
+    for lost in FOUNDERS {
+        let (mut fabric, _) = settled();
+        FOUNDERS.for_each(|node| fabric.peers[node] = None);
+        fabric.disks[lost] = Disk::new(0);
+        for node in FOUNDERS {
+            start(&mut fabric, node, (node != lost).then_some(Restoring::Skipping));
+        }
+        // A client's order arrives at every moment of the start.
+        for number in 0..100 {
+            let order = Order::CreatePin { name: format!("early-{number}").into(), fence: None };
+            let request = Request::new(OpId(1000 + number), RequestKind::Order(order));
+            let frame = Frame::new(Sender::default(), &request, Bytes::new());
+            fabric.receive(lost, endpoint(CLIENT), Access::Write, frame);
+            fabric.step(&mut |_, _| {});
+        }
+        fabric.wait(30);
+        let order = Order::CreatePin { name: "late".into(), fence: None };
+        run(&mut fabric, Operation::Order(order)).unwrap();
+        let view = fabric.peers[lost].as_ref().unwrap().view().unwrap();
+        let ids: Vec<_> = view.pins().map(|(id, _)| id.0).collect();
+        assert!(!ids.is_empty() && ids.iter().all(|&id| id > 1 << 20), "{lost}: {ids:?}");
+    }
 }
