@@ -11,8 +11,7 @@ and the smallest holder sets the limit. One threshold would let a single role st
 
 Under a limit of 1,400 MiB, appends of 500 kB to 64 lists were refused after 709, at 609 MiB resident. No peer ended.
 
-Slots are not placed by memory, and a peer takes a moved slot's roles whatever its budget. `host` does not divide a machine's memory among its peers:
-one busy role may need more than an equal part.
+Slots are not placed by memory, and a peer takes a moved slot's roles whatever its budget.
 
 ## The rules in detail
 

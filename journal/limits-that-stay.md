@@ -1,0 +1,34 @@
+# Limits that stay
+
+The manual has each of these. Most were written after a failing run, so each was looked at again for a fix.
+
+## No protocol removes these
+
+| Limit | Why |
+|---|---|
+| A frozen minority acknowledges writes for 3 s after it wakes | [Its inputs are those of a majority](a-minority-went-on-acting.md#what-no-protocol-can-do-cheaply), unless each write waits for a round of the roster. |
+| A frozen peer gives its old verdict on health | The same. A round of the roster for each question would end it, but any verdict is old by the time it is read. |
+| A peer that is cut off serves a chunk that was taken down | A minority must serve what it holds, and can't hear of the takedown. |
+| A saturated host takes over 30 s to one view | [No bound holds](lateness-feeds-itself.md#what-is-left) on an arbitrarily slow host. How slow it must be is a matter of speed. |
+| A move waits for a disk that can't be read | Beside a holder in doubt, a chunk that was never acknowledged and one whose only copy is there [look alike](../docs/safety.md#giving-a-name-up). |
+| A start waits for a file that can't be read, while another holder is down | The file may have the only copy of something. |
+| Views wait while half of the disks are dead | A vote that is not on disk can be given twice. |
+| Views wait for more votes after reboots | Counting every vote [forks the views](view-agreement.md) of three members. |
+| A stranger can't reach a fabric that is wholly behind NAT | Neither side can dial, and nobody can introduce them. |
+| A chunk's 10 s run from its last progress | 4 MiB takes 34 s at 1 Mbit/s. |
+| The first write that does not fit may end as unknown | A holder can fill between any promise of room and the body, since other programs share its disk. The answer is true, and two copies keep promise 2. |
+
+## These could be removed
+
+None gives a wrong answer. Each would change what a quorum or a move proves, or who may carry frames, to shorten a rare wait.
+
+| Limit | What it would take |
+|---|---|
+| A refilled slot's roles wait with its chunks for a disk that can't be read | Ending the refill on names and logs. The stand-in that makes way [may hold one of two copies](slow-fabrics.md), so it would have to stay for the chunks alone. |
+| A slot that misses three holders waits for a stand-in that is cut off | A list of missing holders with room for a fourth. |
+| A slot whose old holder and stand-ins are all full [stays incomplete](full-holders-never-taken-back.md) | Handing over without receiving. |
+| A role waits while one holder is down and another copies it | [Logging records](copying-roles.md#what-is-left) without the state beneath them. |
+| Views wait for disks that take well over 4 s | Timeouts that follow the voters' disks. |
+| Views wait behind a partial cut whose only bridge is not admitted | Detours through a process that no view lists. |
+| A joiner that has a view is stranded when the last open peer goes | Members that dial those who have asked to join. |
+| A peer takes a moved slot's roles whatever its memory | Placing slots by memory, as by disk. |
