@@ -9,6 +9,7 @@ The timeline blamed a pause of 100 ms for handoffs that a `leave` caused 11 s la
 **Fix.** `selvedge_http_exchange_seconds` is recorded when a request's last part is dropped, however that happens. That was not enough for a chunk, which is one part that the connection takes at once, or for an upload that was broken off, which gets 400. Both still counted as successes.
 So a body's last byte is handed over apart, and an unfinished request counts as abandoned. The page starts afresh at each refused token, and takes its figures back when it has no news.
 The simulator writes which change of which view gave each generation its owner, and the timeline names a fault only if it is of a kind that leads to that change, at that peer, at that time.
+It then still blamed a lasting loss of 0.1%, or one cut link, for what a later fault did. Now slight loss is no cause, a cut counts on both its sides, and the latest of several partial faults wins.
 
 **Tests.** `test_page.py` and `test_timeline.py` in `checks/users`.
 

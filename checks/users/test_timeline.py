@@ -4,6 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
 from playwright.sync_api import Page, expect
 
 from .conftest import PROGRAM, ROOT
@@ -99,3 +100,29 @@ def test_it_gives_the_real_cause_of_each_change_of_owner(page: Page, tmp_path: P
     causes = [text for text in page.locator("#chart title").all_text_contents() if "after" in text]
     assert causes
     assert [cause for cause in causes if "after peer-3: left at" not in cause] == []
+
+
+@pytest.mark.parametrize(
+    ("harmless", "grave", "cause"),
+    [
+        ('kind = "lossy", amount = "0.1%"', 'kind = "partition", from = "peer:1"', "cut "),
+        ('kind = "partition", from = "peer:2"', 'kind = "lossy", amount = "100%"', "loses 100%"),
+    ],
+)
+def test_it_does_not_blame_a_lasting_fault_that_the_peer_has_lived_with(
+    page: Page, tmp_path: Path, harmless: str, grave: str, cause: str
+) -> None:
+    struck = [0, 2, 3, 4] if "from" in grave else [1]
+    faults = [f'{{ at = "1s", who = "peer:1", lasts = "16s", {harmless} }}']
+    faults += [f'{{ at = "8s", who = "peer:{peer}", lasts = "8s", {grave} }}' for peer in struck]
+    (tmp_path / "lasting.toml").write_text(f"""
+        name = "lasting"
+        duration = "20s"
+        fabric = {{ peers = 5, sites = 5, roles = 20, slots = 64 }}
+        fault = [{", ".join(faults)}]
+    """)
+    assert show(page, tmp_path / "lasting.toml", tmp_path) == 0
+    titles = page.locator("#chart title").all_text_contents()
+    downs = [text for text in titles if "marked it down" in text]
+    assert downs
+    assert [text for text in downs if f"after peer-1: {cause}" not in text] == []

@@ -16,12 +16,13 @@ function impairments({ loss_ppm, disk_delay, disk_full, disk_bytes, disk_dead, f
   ].filter(Boolean);
 }
 
-const GRAVEST_FIRST = ["dead", "paused", "cut", "impaired", "instant"];
-
 /** A view may tell of a fault this long after its end. */
 const LAG = 3;
 
-const SILENCING = /^(killed|power lost|stopped|left|paused|cut)|loses/;
+/** A loss of under 10% silences nobody. */
+const SILENCING = /^(killed|power lost|stopped|left|paused|cut)|loses \d\d/;
+/** Faults that silence a peer by themselves, the quickest first. A peer may live with any other for long. */
+const DECISIVE = [/^(killed|power lost|stopped|left)/, /^cut \d+$/, /^paused/];
 const DRAINING = /^(left|drained|removed)/;
 
 /** For each change of a view: what it did to the peer, and the faults that lead to that. */
@@ -42,12 +43,13 @@ const CHANGES = {
 };
 
 /** The change of a view that gave a role its owner, and the fault behind that if there was one, in words. */
-function causeOf({ view, peer, change }, at, faults = []) {
+function causeOf({ view, peer, change }, at, faults) {
   const [what, causes] = CHANGES[change] ?? [change];
   // An order stands until it is carried out.
   const fits = ({ label, from, to }) => causes?.test(label) && from <= at && (causes === DRAINING || to >= at - LAG);
-  const rank = ({ kind, to }) => GRAVEST_FIRST.indexOf(kind) + (to < at) * GRAVEST_FIRST.length;
-  const [fault] = faults.filter(fits).sort((a, b) => (causes === DRAINING ? 0 : rank(a) - rank(b)) || b.from - a.from);
+  const rank = ({ label }) => [...DECISIVE, /^/].findIndex((pattern) => pattern.test(label));
+  const likelier = (a, b) => Math.min(b.to, at) - Math.min(a.to, at) || rank(a) - rank(b);
+  const [fault] = faults.filter(fits).sort((a, b) => (causes === DRAINING ? 0 : likelier(a, b)) || b.from - a.from);
   return `after ${peer}: ${fault ? `${fault.label} at ${fault.from.toFixed(3)} s, and ` : ""}view ${view} ${what}`;
 }
 
@@ -57,6 +59,8 @@ function readTrace({ lines, end: endNanos }) {
   /** The faults that are in force, by what will end them. */
   const open = new Map();
   const generationsAt = new Map();
+  /** Each cut, with a test for the peers on its other side. It is drawn only for its own group. */
+  const farSides = [];
 
   function close(key, at) {
     for (const fault of open.get(key) ?? []) fault.to = at;
@@ -98,8 +102,13 @@ function readTrace({ lines, end: endNanos }) {
         close(`paused ${peer}`, at);
         return `peer-${peer}: resumed`;
       case "Cut": {
-        const peers = what.group.flatMap((place) => place.Peer ?? []);
-        return begin(`cut ${what.id}`, at, peers, "cut", `cut ${what.id}${what.one_way ? ", one way" : ""}${what.from ? ", from some" : ""}`);
+        const [peers, others] = [what.group, what.from].map((places) => places?.flatMap((place) => place.Peer ?? []));
+        const key = `cut ${what.id}`;
+        const text = begin(key, at, peers, "cut", `${key}${what.one_way ? ", one way" : ""}${others ? ", from some" : ""}`);
+        const isMajority = 2 * peers.length > run.views.at(-1)?.roster;
+        const has = (other) => !peers.includes(other) && (others?.includes(other) ?? isMajority);
+        if (peers.length) farSides.push({ cut: open.get(key)[0], has });
+        return text;
       }
       case "Heal":
         close(`cut ${what}`, at);
@@ -157,7 +166,9 @@ function readTrace({ lines, end: endNanos }) {
       const at = viewTimes.get(after.handoff?.view);
       // An earlier change explains the generation before.
       if (!(at > generations[index].from)) return;
-      after.cause = causeOf(after.handoff, at, faultsAt.get(after.handoff.peer));
+      const { peer } = after.handoff;
+      const cuts = farSides.filter(({ has }) => has(Number(peer.slice("peer-".length)))).map(({ cut }) => cut);
+      after.cause = causeOf(after.handoff, at, [...(faultsAt.get(peer) ?? []), ...cuts]);
       after.event.text += `, ${after.cause}`;
     });
   }
