@@ -16,7 +16,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 from selvedge_client import Client
 
 from checks.outside.disks import make_disks
-from checks.outside.fabric import Fabric
+from checks.outside.fabric import Fabric, Founding
 from checks.outside.history import History
 from checks.outside.network import Router
 
@@ -90,7 +90,9 @@ def main(folder: Path) -> None:
     with ExitStack() as cleanup:
         router = Router(PEERS + 1, cleanup)
         disks = make_disks(folder / "disks", PEERS + 1, cleanup)
-        fabric = Fabric(Path(PROGRAM), folder, router.hosts, disks, History(), couriers=False)
+        fabric = Fabric(
+            Path(PROGRAM), folder, router.hosts, disks, History(), Founding(), couriers=False
+        )
         cleanup.callback(fabric.close)
         fabric.start(*fabric.peers)
         playwright = cleanup.enter_context(sync_playwright())
