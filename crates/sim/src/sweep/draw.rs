@@ -44,6 +44,10 @@ pub fn draw(seed: u64) -> Scenario {
     } else if takedown_rng.one_in(20) {
         return super::takedowns::long_absences(takedown_rng, seed);
     }
+    let voter_rng = &mut Rng::new(seed.rotate_left(40) ^ 0x766f_7465);
+    if voter_rng.one_in(25) {
+        return super::blank_voters::draw(voter_rng, seed);
+    }
     if let Some(scenario) = super::harsh::draw(seed) {
         return scenario;
     }
