@@ -72,3 +72,16 @@ fn after_a_loss_of_power_they_wait_and_the_report_says_why() {
         assert!(report.longest_unforced_gap_ms < 10_000.0, "{report}");
     }
 }
+
+#[test]
+fn a_partial_cut_convicts_nobody_although_another_peer_is_overloaded() {
+    let scenario = "name = 'hot'
+        duration = '16s'
+        fabric = { peers = 40, sites = 4, roles = 40, wan_rtt = ['10ms', '60ms'] }
+        load = { rate = 1500, role_skew = 4.0, mix = { role_write = 1 } }
+        fault = [{ at = '5s', kind = 'partition', who = 'peer:5', from = 'site:2', lasts = '10s' }]
+        sim = { cpu_cost_percent = 10000 }";
+    for run in passing_runs(scenario) {
+        assert_eq!((run.report.views, run.report.generation_changes), (0, 0), "{}", run.report);
+    }
+}

@@ -190,6 +190,17 @@ impl Paths {
         }
     }
 
+    /// `peer` will soon be suspected. Each peer watches only a few, so this may search under overload
+    /// too. Otherwise one hot peer anywhere would have every partial cut convict somebody.
+    pub fn on_near_suspicion(&mut self, cx: &Cx, peer: PeerId) {
+        // If a dial is under way, its failure begins the search.
+        if let Some(view) = &self.view
+            && (!self.is_strained(cx) || self.links.is_open(cx.now, peer))
+        {
+            self.detours.on_unanswered(cx, view, peer);
+        }
+    }
+
     /// Whether the fabric is large and some peer is overloaded, so that lateness is put down to that.
     pub fn is_strained(&self, cx: &Cx) -> bool {
         self.view.as_ref().is_some_and(|view| self.detours.is_thrifty(cx, view))

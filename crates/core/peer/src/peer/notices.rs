@@ -176,7 +176,7 @@ impl PeerState {
                 self.data_plane.iter_mut().for_each(|data_plane| data_plane.on_proof(cx));
                 self.unpark(cx);
             }
-            Notice::Unanswered(peer) => self.paths.on_unanswered(cx, peer),
+            Notice::Unanswered(peer) => self.paths.on_near_suspicion(cx, peer),
             Notice::MayStop if self.stage == Stage::Running => {
                 self.stage = Stage::Closing(cx.now + CLOSE_LIMIT);
                 self.data_plane.iter_mut().for_each(|data_plane| data_plane.close(cx));
