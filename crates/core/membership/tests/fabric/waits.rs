@@ -3,9 +3,9 @@
 use crate::world::World;
 use selvedge_membership::MemberRequest;
 use selvedge_store::testing::Disk;
-use selvedge_testkit::ms;
-use selvedge_types::PeerId;
+use selvedge_testkit::{address, ms};
 use selvedge_types::operation::Order;
+use selvedge_types::{PeerId, Rng};
 
 fn declare_lost(world: &mut World, host: usize, peer: usize) {
     let order = Order::DeclareLost(format!("p{peer}").into());
@@ -141,4 +141,43 @@ fn known_issue_two_lost_peers_return_in_turn_and_the_third_is_rolled_back() {
     world.restart_from(0, old);
     world.start(1);
     world.run(ms(20_000));
+}
+
+#[test]
+fn naming_those_that_views_wait_for_frees_any_majority() {
+    for seed in 0..400 {
+        let peers = 3 + seed as usize % 5;
+        let lost = seed as usize / 5 % peers.div_ceil(2);
+        let mut world = with_dead(peers, lost);
+        (peers - lost..peers).for_each(|peer| declare_lost(&mut world, 0, peer));
+        world.run(ms(2000));
+        let (mut rng, mut running) = (Rng::new(seed), Vec::from_iter(0..peers));
+        rng.shuffle(&mut running);
+        for host in running.split_off(peers - rng.below(peers.div_ceil(2) as u64) as usize) {
+            world.cut_power(host);
+        }
+        // One folder is left, and the seeds lead to it.
+        let keeper = running[0];
+        for &host in &running {
+            world.hosts[host].identity.seeds = vec![address(keeper)];
+            match rng.below(3) {
+                0 if host != keeper => world.restart_from(host, Disk::new(0)),
+                1 if world.hosts[host].machine.is_some() => {}
+                _ => reboot(&mut world, host),
+            }
+        }
+        if !world.is_converged() {
+            // What only the others had may be given up.
+            world.chain.clear();
+        }
+        for turn in 0..peers {
+            world.run(ms(12_000));
+            let machines = world.hosts.iter().filter_map(|host| host.machine.as_ref());
+            let mut told = machines.map(|machine| machine.waiting_for(world.net.now()));
+            let Some(awaited) = told.find(|peers| !peers.is_empty()) else { break };
+            let order = Order::DeclareLost(format!("p{}", awaited[turn % awaited.len()].0).into());
+            world.with(rng.pick(&running), |machine, cx| machine.take_order(cx, order));
+        }
+        world.converge(ms(12_000));
+    }
 }
