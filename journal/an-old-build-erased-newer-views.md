@@ -7,6 +7,9 @@
 **Fix.** A rise is recorded as a snapshot, and so is a view that a start finds under newer rules than its snapshot. That protects a folder from the builds that are out there.
 This build also refuses an undamaged journal with a change that it can't read or computes otherwise.
 
+After a crash, every build writes the last file's last batch again before it looks at that file's records. So a checkpoint now ends its file, and an older build stops at that one.
+Only a crash between those two writes still lets it add its harmless copy.
+
 **Tests.** `the_first_release_refuses_a_folder_whose_rules_have_risen` and `a_folder_with_a_change_of_a_later_release_is_refused_and_left_alone`.
 
-**Cost.** One snapshot for each rise.
+**Cost.** One snapshot for each rise, and one more small file and sync for each checkpoint.

@@ -371,6 +371,9 @@ impl ViewLog {
         self.checkpoint_end = self.journal.last();
         self.snapshot_bytes = view.map_or(0, |view| view.snapshot().len() as u64);
         self.journal.end_checkpoint();
+        // After a crash, any build writes the last file's last batch again before it looks at that
+        // file's records. So the snapshot, by which it would refuse the folder, is not in the last.
+        self.journal.begin_checkpoint();
         (self.has_gap, self.snapshot_rules) = (false, view.map(View::rules));
     }
 

@@ -212,9 +212,12 @@ fn the_first_release_refuses_a_folder_whose_rules_have_risen() {
     world.until(ms(10_000), |world| world.view(0).rules() == RULES);
     let assert_safe = |world: &mut World| {
         world.run(ms(100));
+        let crashed = world.hosts[0].bench.disk.clone();
         world.with(0, Membership::stop);
         world.until(ms(5000), |world| world.hosts[0].machine.is_none());
         world.views = Arc::new(FirstRelease);
+        assert_refused(world, 0, "follows rules");
+        world.hosts[0].bench.disk = crashed;
         assert_refused(world, 0, "follows rules");
         world.views = Arc::new(Unshared);
     };
