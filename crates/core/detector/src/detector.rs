@@ -474,6 +474,11 @@ impl Listed {
                     check.prover.on_counted(cx, dcx, &mut check.proof_cache, peer, timing, votes());
                 }
             }
+            // These were sent before this peer last went down or came back, and may have waited for it.
+            DetectorMessage::Suspect(_)
+            | DetectorMessage::SuspectSite { .. }
+            | DetectorMessage::SuspectMachine { .. }
+                if dcx.view.member(dcx.me).is_some_and(|me| view < me.since) => {}
             DetectorMessage::Suspect(suspected) => {
                 let is_last = self.observer.is_last(dcx);
                 for case in suspected {

@@ -16,7 +16,7 @@ const ORDINARY_BURST: Duration = Duration::from_millis(100);
 pub struct Convictions {
     /// The machines that have had reason to look dead.
     excused: BTreeSet<NodeId>,
-    /// Whether any has lost packets at random.
+    /// Whether any has lost more packets at random than is ordinary.
     is_lossy: bool,
     last_fault: Nanos,
 }
@@ -35,8 +35,9 @@ impl Convictions {
         self.excused.insert(node);
     }
 
-    pub fn on_loss(&mut self) {
-        self.is_lossy = true;
+    /// Call it when a machine's loss has changed. A packet meets the loss of both its ends.
+    pub fn on_loss(&mut self, net: &Conditions) {
+        self.is_lossy |= net.hosts.iter().any(|host| 2 * host.loss > ORDINARY_LOSS_PPM.into());
     }
 
     /// Call it when a cut has begun.
@@ -61,10 +62,9 @@ impl Convictions {
         if !self.is_lossy && network.is_none_or(is_ordinary) && host.queue_ms.is_none() {
             self.judge(before, view)?;
         }
-        // A paused process has yet to read the reports that were sent to it then.
-        let is_paused = |node| world.node(node).process.as_ref().is_some_and(|it| it.paused);
-        if world.now > self.last_fault + nanos(SETTLE) && !(0..net.peers).any(is_paused) {
-            self.is_lossy = net.hosts.iter().any(|host| host.loss > 0);
+        if world.now > self.last_fault + nanos(SETTLE) {
+            self.is_lossy = false;
+            self.on_loss(net);
             self.excused.retain(|&node| !net.cuts.is_empty() || net.host(node).life == Life::Dark);
         }
         Ok(())

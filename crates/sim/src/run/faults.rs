@@ -241,7 +241,7 @@ impl Runner<'_> {
     fn impair(&mut self, id: NodeId, impairment: Impairment) {
         self.world.shared.net.hosts[id as usize].loss = impairment.loss_ppm.into();
         if impairment.loss_ppm > 0 {
-            self.checkers.convictions.on_loss();
+            self.checkers.convictions.on_loss(&self.world.shared.net);
         }
         self.world.with(id, |node, local, shared| {
             for (done, op) in node.disk.set_slowness(local.now, nanos(impairment.disk_delay)) {

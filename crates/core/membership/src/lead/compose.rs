@@ -55,6 +55,7 @@ pub(super) fn compose(
             || dated.request.declared_loss().is_some();
         let is_ready = match &dated.request {
             request if !request.claim(view).is_none_or(&mut is_free) => false,
+            _ if dated.is_stale_from(view, *me) => false,
             ChangeRequest::Down { peer, .. } => is_plausible && Some(*peer) != *me,
             ChangeRequest::Admit { applicant, predecessor: Some(listed), .. } => view
                 .find(&applicant.name)

@@ -158,7 +158,8 @@ impl Membership {
         // Otherwise it would pass others' requests on to itself without end.
         let is_echo = from == self.presence.identity.address;
         let (Some(view), false) = (&self.view, is_leaving || is_echo) else { return };
-        for dated in requests {
+        let carrier = view.peer_at(Endpoint::Peer(from));
+        for dated in requests.into_iter().filter(|dated| !dated.is_stale_from(view, carrier)) {
             // The proposer needs a new address at once, to call for that member's vote.
             let own = dated.request.claim(view).filter(|&(_, address)| address == from);
             if let Some(peer) = own.and_then(|(name, _)| view.find(name)) {

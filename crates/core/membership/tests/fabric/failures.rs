@@ -1,11 +1,13 @@
 //! Peers and proposers that die, pause or are cut off.
 
 use crate::world::World;
-use selvedge_membership::MemberRequest;
-use selvedge_testkit::{address, ms};
-use selvedge_types::PeerId;
-use selvedge_types::net::{Endpoint, LinkEvent};
+use selvedge_detector::DetectorMessage;
+use selvedge_membership::{ChangeRequest, DatedRequest, MemberRequest, MembershipMessage};
+use selvedge_testkit::{Packet, address, ms};
+use selvedge_types::net::{Endpoint, Frame, LinkEvent, Sender};
 use selvedge_types::operation::Order;
+use selvedge_types::{Bytes, PeerId};
+use selvedge_view::Cause;
 
 #[test]
 fn a_killed_peer_is_down_everywhere_at_once_even_if_it_proposed() {
@@ -63,6 +65,39 @@ fn a_peer_that_was_wrongly_marked_down_comes_back_up() {
     world.until(ms(7000), |world| world.is_known_down(4));
     world.converge(ms(8000));
     assert!(world.hosts[4].fatal.is_none());
+}
+
+#[test]
+fn a_conviction_that_waited_in_a_paused_peer_takes_nobody_down() {
+    for cause in [None, Some(Cause::Unacknowledged)] {
+        for rank in [0, 1] {
+            let mut world = World::running(3, 5, 5);
+            let view = world.view(0);
+            let (paused, sound) = (view.succession()[rank].0 as usize, view.succession()[3]);
+            let member = view.member(sound).unwrap();
+            let from = view.succession()[4];
+            let sender = Sender { peer: Some(from), view: view.version(), ..Sender::default() };
+            let frame = match cause {
+                Some(cause) => {
+                    let incarnation = member.incarnation.unwrap();
+                    let request = ChangeRequest::Down { peer: sound, incarnation, cause };
+                    let requests = vec![DatedRequest { view: view.version(), request }];
+                    let submit = MembershipMessage::Submit { id: 1, help: false, requests };
+                    Frame::new(sender, &submit, Bytes::new())
+                }
+                None => {
+                    let case = DetectorMessage::SuspectMachine { peer: sound, since: member.since };
+                    Frame::new(sender, &case, Bytes::new())
+                }
+            };
+            world.net.pause(paused, ms(20_000));
+            world.net.send(Packet { from: from.0 as usize, to: paused, frame }, ms(1));
+            world.run(ms(25_000));
+            world.converge(ms(8000));
+            let since = world.view(0).member(sound).unwrap().since;
+            assert_eq!(since, member.since, "{cause:?} at rank {rank}");
+        }
+    }
 }
 
 #[test]
