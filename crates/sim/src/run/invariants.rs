@@ -9,7 +9,11 @@ use selvedge_scenario::{Director, Excuse, SETTLE};
 /// Longer than a role waits before it tries failed work again.
 const LONGEST_RETRY: Nanos = 400 * SECOND;
 
-const PARKED: &str = "role-flow-parked";
+/// The marks of work that waits for another build, and what to say if none comes.
+const WAITS: [(&str, &str); 2] = [
+    ("role-flow-parked", "an async call is parked; `--log events` shows why"),
+    ("outbox-awaits-kind", "a message waits for a kind of role that the program does not register"),
+];
 
 /// The panics in role code, which the engine catches.
 #[derive(Default)]
@@ -60,15 +64,16 @@ impl Runner<'_> {
     /// With no user left, what still panics or is parked is work that the fabric has accepted and
     /// will never finish.
     pub(super) fn check_nothing_is_stuck(&mut self) -> Result<(), Halted> {
-        let (panics, parked) = (self.role_panics.count, self.parkings());
-        if panics + parked == 0 {
+        let (panics, waits) = (self.role_panics.count, WAITS.map(|(mark, _)| self.waits(mark)));
+        if panics + waits.iter().sum::<u64>() == 0 {
             return Ok(());
         }
         self.begin("stuck work");
         let stuck = |run: &Self| match run.role_panics.count > panics {
             true => Some(format!("a call, message or timer is stuck: {}", run.role_panics.last)),
-            false => (run.parkings() > parked)
-                .then(|| "an async call is parked; `--log events` shows why".to_owned()),
+            false => (WAITS.into_iter().zip(waits))
+                .find(|&((mark, _), before)| run.waits(mark) > before)
+                .map(|((_, detail), _)| detail.to_owned()),
         };
         let end = self.world.now + LONGEST_RETRY;
         while stuck(self).is_none() && self.world.now < end {
@@ -78,15 +83,15 @@ impl Runner<'_> {
         Ok(())
     }
 
-    /// A call rightly waits for a newer build for as long as an older one runs. And the simulator's
-    /// own upgrade parks one on purpose.
-    fn parkings(&self) -> u64 {
+    /// Work rightly waits for a newer build for as long as an older one runs. And the simulator's
+    /// own upgrade parks a call on purpose.
+    fn waits(&self, mark: &'static str) -> u64 {
         let founders = 0..self.fleet.founding.roster_len() as NodeId;
         let mut running = founders.map(|id| self.world.node(id)).filter(|it| it.process.is_some());
         let is_mixed = self.is_upgrade && running.any(|node| node.boot == 1);
         if is_mixed || self.world.shared.settings.upgrade {
             return 0;
         }
-        self.world.sites.iter().filter_map(|site| site.local.marks.get(PARKED)).sum()
+        self.world.sites.iter().filter_map(|site| site.local.marks.get(mark)).sum()
     }
 }

@@ -162,6 +162,9 @@ impl Activation {
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect {
                 Effect::Message { invocation, seq } => {
+                    if !ocx.store.view.runs_kind(invocation.role.kind()) {
+                        cx.mark("outbox-awaits-kind");
+                    }
                     let backlog = outbox.backlog;
                     ocx.upcalls.submit(Operation::Deliver { invocation, from: fence, seq, backlog })
                 }
