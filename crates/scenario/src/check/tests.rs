@@ -442,9 +442,9 @@ fn only_a_fault_that_can_stop_reads_excuses_an_unreadable_chunk() {
     };
     let none = Impairment::default();
     for slight in [
-        Impairment { loss_ppm: 1000, ..none },
-        Impairment { disk_delay: Duration::from_millis(300), ..none },
-        Impairment { failing_read_ppm: 1, ..none },
+        Impairment { loss_ppm: 290_000, ..none },
+        Impairment { disk_delay: Duration::from_millis(1900), ..none },
+        Impairment { failing_read_ppm: 290_000, ..none },
         Impairment { failing_sync_ppm: 1_000_000, ..none },
         Impairment { disk_bytes: Some(1), ..none },
         Impairment { disk_full: true, ..none },

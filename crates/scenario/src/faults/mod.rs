@@ -140,6 +140,10 @@ const HEAVY_LOSS_PPM: u32 = 100_000;
 const STALLING_DELAY: Duration = Duration::from_secs(1);
 const FAILING_DISK_PPM: u32 = 10_000;
 
+/// A read is tried again, and at every holder, so it takes more to stop one.
+const UNREADABLE_PPM: u32 = 300_000;
+const UNREADABLE_DELAY: Duration = Duration::from_secs(2);
+
 /// A disk of this size has room for all that a simulation stores.
 const ROOMY_DISK_BYTES: u64 = 1 << 30;
 
@@ -151,18 +155,19 @@ impl Impairment {
 
     /// Whether it can keep the peer from doing its work.
     pub fn hinders(&self) -> bool {
-        self.stops_reads()
+        self.loss_ppm >= HEAVY_LOSS_PPM
+            || self.disk_delay >= STALLING_DELAY
+            || self.disk_dead
             || self.disk_full
             || self.disk_bytes.is_some_and(|bytes| bytes < ROOMY_DISK_BYTES)
-            || self.failing_sync_ppm >= FAILING_DISK_PPM
+            || self.failing_sync_ppm.max(self.failing_read_ppm) >= FAILING_DISK_PPM
     }
 
     /// Whether it can keep the peer from serving the chunks that it has.
     pub fn stops_reads(&self) -> bool {
-        self.loss_ppm >= HEAVY_LOSS_PPM
-            || self.disk_delay >= STALLING_DELAY
+        self.loss_ppm.max(self.failing_read_ppm) >= UNREADABLE_PPM
+            || self.disk_delay >= UNREADABLE_DELAY
             || self.disk_dead
-            || self.failing_read_ppm >= FAILING_DISK_PPM
     }
 
     fn and(self, other: Impairment) -> Impairment {

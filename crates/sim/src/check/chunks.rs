@@ -129,13 +129,15 @@ impl Chunks {
             };
             let chunks = self.acknowledged.get(&slot).into_iter().flatten();
             for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
-                // One that stays with a bad disk, or comes back with one to hand its data over, is
-                // not waited for, if two others have the chunk.
+                // One that stays with a bad disk, or comes back with a full one to hand its data
+                // over, is not waited for, if two others have the chunk.
                 let lacking = || new.holders.iter().filter(|peer| has(peer, body) == Some(false));
                 let is_excused = |peer: &PeerId| {
                     (new.holders.is_full() && lacking().count() == 1)
-                        && (old.holders.contains(peer) || old.missing.contains(peer))
-                        && before.member(*peer).is_some_and(|it| it.has_bad_disk())
+                        && before.member(*peer).is_some_and(|it| {
+                            let hands_over = old.missing.contains(peer) && !it.is_out_of_reach();
+                            it.has_bad_disk() && (old.holders.contains(peer) || hands_over)
+                        })
                 };
                 if let Some(peer) = lacking().find(|peer| !is_excused(peer))
                     && old.up.iter().any(|peer| is_source(peer, hash, body))
