@@ -20,7 +20,7 @@ const POWERING_OFF: Duration = Duration::from_secs(5);
 /// Reading more peers' news in one tick would make the faults late, and so the pauses longer.
 const HEARD_AT_ONCE: usize = 64;
 
-/// The exit code of a peer that the fabric has removed, as it does one that leaves.
+/// The exit code of a peer that the fabric has removed, which may happen while it stops.
 const REMOVED: i32 = 3;
 
 #[derive(Default)]

@@ -1,0 +1,86 @@
+//! `run` and `sim` fail a program whose faults show only from outside its process.
+
+use selvedge::sim::{User, Verdict, Workload};
+use selvedge::{Program, role};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::process::{Command, ExitCode};
+use std::time::SystemTime;
+
+/// Makes this the program under test, and names its fault.
+const FAULT: &str = "PROGRAM_FAULT";
+
+fn has_fault(name: &str) -> bool {
+    std::env::var(FAULT).is_ok_and(|fault| fault == name)
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Diary {
+    seconds: u64,
+}
+
+#[role(kind = "diary")]
+impl Diary {
+    pub fn note(&mut self) {
+        if has_fault("clock") {
+            self.seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        }
+    }
+}
+
+struct Diarist;
+
+impl Workload for Diarist {
+    type Record = ();
+
+    async fn run(&self, user: User) -> Verdict {
+        user.call(Diary::at("a").note()).await.map_err(|error| error.to_string())
+    }
+
+    async fn check(&self, _: User, _: Vec<()>) -> Verdict {
+        Ok(())
+    }
+}
+
+fn main() -> ExitCode {
+    if std::env::var_os(FAULT).is_some() {
+        let code = Program::new().role::<Diary>().workload(Diarist).main();
+        let is_peer = std::env::args().nth(1).as_deref() == Some("peer");
+        return if is_peer && has_fault("exit") { ExitCode::from(7) } else { code };
+    }
+    std::thread::scope(|threads| {
+        threads.spawn(a_clock_that_is_read_in_seconds_breaks_determinism);
+        threads.spawn(a_peer_that_fails_as_it_stops_has_crashed);
+    });
+    ExitCode::SUCCESS
+}
+
+/// What the command finds in a program with this fault, on three peers with these faults.
+fn violations(fault: &str, command: &[&str], faults: &str) -> Vec<Value> {
+    let scratch = tempfile::tempdir().unwrap();
+    let text = format!(
+        "name = 'x'\nduration = '1s'\nfabric = {{ peers = 3, sites = 1, roles = 1, slots = 4 }}\n\
+        load = {{ rate = 5 }}\nfault = [{faults}]"
+    );
+    std::fs::write(scratch.path().join("x.toml"), text).unwrap();
+    let mut program = Command::new(std::env::current_exe().unwrap());
+    program.args(command).args(["x.toml", "--json"]).current_dir(scratch.path());
+    let output = program.env(FAULT, fault).env("TMPDIR", scratch.path()).output().unwrap();
+    let mut report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let found: Vec<Value> = serde_json::from_value(report["violations"].take()).unwrap();
+    assert_eq!(output.status.code(), Some(i32::from(!found.is_empty())), "{found:?}");
+    found
+}
+
+fn a_clock_that_is_read_in_seconds_breaks_determinism() {
+    let check = |fault| violations(fault, &["sim", "--check-determinism"], "");
+    assert_eq!(check("none"), [Value::Null; 0]);
+    let found = check("clock");
+    assert!(found.iter().any(|it| it["promise"] == "determinism"), "{found:?}");
+}
+
+fn a_peer_that_fails_as_it_stops_has_crashed() {
+    let found = violations("exit", &["run"], "{ at = '200ms', kind = 'stop', who = 'peer:2' }");
+    let is_crash = |it: &Value| it["promise"] == "no_crash" && it.to_string().contains("status: 7");
+    assert!(found.iter().any(is_crash), "{found:?}");
+}
