@@ -4,7 +4,8 @@
 
 **Cause.** It could not read the view, and only logged that.
 
-**Fix.** The one thing that such a client does report is a refused link. The last number of a link's hello was 2 and unused, so it now names the view rules that its sender knows. A peer refuses a client that knows too few, and says which.
+**Fix.** The one thing that such a client does report is a refused link. The last number of a link's hello was 2 and unused, so it now names the view rules that its sender knows. A peer refuses a client that knows too few when it asks for a view, and says which.
+Refusing it at the hello was too wide: a client that follows no views needs no rules.
 
 **Test.** `a_client_that_could_not_read_the_views_is_told_why`.
 

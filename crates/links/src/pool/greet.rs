@@ -110,10 +110,6 @@ impl Links {
                     )))
                 }),
             },
-            _ if hello.rules < self.rules => Err(reject(&format!(
-                "the fabric follows view rules {}, and this client knows only up to {}: upgrade it",
-                self.rules, hello.rules
-            ))),
             Who::Client { token } => {
                 listening.and_then(|it| it.tokens.access(token.as_bytes())).ok_or_else(bad_token)
             }

@@ -140,8 +140,7 @@ impl Links {
             let Some(remote) = link.remote.as_ref().filter(|_| link.deadline.is_none()) else {
                 continue;
             };
-            let is_outdated = remote.rules < self.rules;
-            if remote.name.as_ref().map_or(is_outdated, |name| (self.is_removed)(name)) {
+            if remote.name.as_ref().is_some_and(|name| (self.is_removed)(name)) {
                 removed.push(key);
             } else if now - link.used >= RECENT.min(self.limits.idle) && link.outbox.bytes() == 0 {
                 link.outbox.shrink();

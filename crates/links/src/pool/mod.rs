@@ -163,7 +163,7 @@ pub struct Links {
     quic: Quic,
     limits: Limits,
     is_removed: IsRemoved,
-    /// The view rules that a client must know.
+    /// The view rules that a client must know to be sent a view.
     rules: u16,
     rival: Rival,
     links: SlotMap<Key, Box<Link>>,
@@ -383,8 +383,8 @@ impl Links {
         self.is_removed = Box::new(is_removed);
     }
 
-    /// Says which rules the fabric's views follow. A client that could not read them is told so
-    /// from now on, and its open link is closed within seconds.
+    /// Says which rules the fabric's views follow. A client that asks for one that it could not
+    /// read is told so, and its link is closed.
     pub fn demand_rules(&mut self, rules: u16) {
         self.rules = rules;
     }
