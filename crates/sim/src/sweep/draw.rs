@@ -47,6 +47,8 @@ pub fn draw(seed: u64) -> Scenario {
     let voter_rng = &mut Rng::new(seed.rotate_left(40) ^ 0x766f_7465);
     if voter_rng.one_in(25) {
         return super::blank_voters::draw(voter_rng, seed);
+    } else if voter_rng.one_in(100) {
+        return super::doubted_readers::draw(voter_rng, seed);
     }
     if let Some(scenario) = super::harsh::draw(seed) {
         return scenario;

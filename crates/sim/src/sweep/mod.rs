@@ -4,6 +4,7 @@ mod addresses;
 mod blank_voters;
 mod coincidences;
 mod courier;
+mod doubted_readers;
 mod draw;
 mod fault_generator;
 mod harsh;
