@@ -303,9 +303,9 @@ A chunk that its holders withheld for a missed takedown was excused by the last 
 The planted bug `record-trusts-all` had drifted to seed 1,070, past the thousand that are tried. A quarter of one set piece's runs now aim at it, with no further faults.
 It is still caught by only two seeds of the thousand, and several others need over 500. So a change of draws can make the planted sweep fail.
 
-## Still open
+## Open at `020da4d`
 
-None of these gave a wrong answer or lost anything. Seeds 7091575 and 8074024 were [false alarms](false-alarms.md).
+All have been settled since, each in a file of its own. None gave a wrong answer or lost anything. Seeds 7091575 and 8074024 were [false alarms](false-alarms.md).
 
 - **6015199: the last peer waits for one that has left.** Of two peers, one leaves and restarts meanwhile. It votes for the view that removes it before it is admitted again,
   and so ends at once. Only an admitted process stays until a member has that view on disk. The other peer loses power before its write is synced,
