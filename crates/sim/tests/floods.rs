@@ -166,7 +166,10 @@ fn messages_to_many_roles_cost_work_in_proportion_through_a_failover() {
     let run =
         simulator.workload(Town(was_checked.clone())).run(&Scenario::parse(scenario).unwrap(), 1);
     let run = run.unwrap();
-    assert!(run.report.ok && was_checked.load(Relaxed), "{}", run.report);
+    // The messages for the kind that nobody runs are reported, and nothing else is.
+    let violations = Vec::from_iter(run.report.violations.iter().map(ToString::to_string));
+    let waits = "liveness: a message waits for a kind of role that the program does not register";
+    assert!(violations == [waits] && was_checked.load(Relaxed), "{}", run.report);
     // Without a growing rest, each lost message would be tried about a hundred times.
     let tries = run.marks["outbox-sends-again"] / u64::from(2 * SHOUTS);
     assert!((5..40).contains(&tries), "{tries} tries each");

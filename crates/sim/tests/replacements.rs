@@ -135,3 +135,25 @@ fn disks_too_small_for_their_share_lose_their_slots_once() {
         assert_eq!(marks["planner-evict"], 2, "{report}");
     }
 }
+
+/// The other holders are back after 21 s, and all but the full one have room.
+#[test]
+#[should_panic(expected = "its roles waited")]
+fn known_issue_a_missing_holder_that_can_write_nothing_hands_nothing_over() {
+    let scenario = r#"
+        name = "full-holder-restarts-beside-two-away"
+        duration = "120s"
+        fabric = { peers = 7, sites = 7, roles = 48, slots = 128, grace = "3s" }
+        load = { rate = 60, preload_chunks = 100, mix = { chunk_put = 1, role_write = 1 } }
+        fault = [
+            { at = "5s", kind = "full_disk", who = "peer:1", lasts = "105s" },
+            { at = "6s", kind = "stop", who = "peer:2", lasts = "21s" },
+            { at = "6500ms", kind = "power_loss", who = "peer:5", lasts = "21s" },
+            { at = "9s", kind = "stop", who = "peer:1", lasts = "7s" },
+        ]
+        sim.operator = false
+    "#;
+    let run = Simulator::new(Registry::stock()).run(&Scenario::parse(scenario).unwrap(), 1);
+    let gap = run.unwrap().report.longest_role_gap_ms;
+    assert!(gap < 60_000.0, "its roles waited for {gap} ms");
+}
