@@ -1,6 +1,6 @@
 # Each promise, checked from outside
 
-The numbers are those of [the list](../checks/promises.md). All runs were live, on four cores, with optimised dev builds.
+The numbers are those of [the list](../checks/promises.md). All runs were live. [The last check](#the-last-check) used release builds on 16 cores, and the earlier ones optimised dev builds on four.
 
 ## Aimed episodes
 
@@ -35,33 +35,72 @@ at 0a03e0e, which held later with spare CPU. The fabric that drains took as long
 
 The second checker is written apart from `checks/outside`, and is not in this repository. Its restore was given the `restore` step.
 
-## Verdicts at a2ae407
+## The last check
 
-*Held* means that no run showed it broken, and that the runs named here tried to.
+| Run | Commit | Seed | Result |
+|---|---|---|---|
+| `everything` | 1563c98 | 7101 | 15 of 21 fabrics held. Four broke `recovery`, and two `answers` |
+| `aimed`, with both older releases | ad271f9 | 7303 | 34 of 34 held |
+| The second checker's 32 runs, a million requests | ad271f9 | 7202 | 31 held. `full-survivor` broke `recovery` |
+| The changelog's upgrade steps 2 to 5 from 020da4d, under load | ad271f9 | 7404 | Held |
+| A paused backup of 020da4d, restored after the upgrade without one archive | ad271f9 | 7405 | Held |
+
+No run lost anything that was acknowledged, forked a view or gave a wrong answer.
+In the upgrade, the new command line worked with old, mixed and new peers. The old one was refused after the last peer, and told why.
+No request failed at a gateway that stayed up, in the roll or in the rotation. The last two runs are scripts on top of `checks/outside`, and are not in this repository.
+
+`everything` saturated its 16 cores: it took nearly nine minutes, and each fabric noted 10 to 24 stalls. To tell starvation from bugs, each fabric that broke was run once more at ad271f9, on cores of its own.
+
+| Fabric's seed | In `everything` | On its own cores |
+|---|---|---|
+| 710101, 710110, 710115 | `recovery`: slots were still moving steadily after 60 s | Held |
+| 710107 | `answers`: the starved checker left six peers paused for 61 s, where it means 15 | Held |
+| 710119 | `answers`: a 3 MB upload had no answer in 30 s, in `hot-role` | **Broke `answers` again.** A download from a gateway that `hot-role` starves timed out 0.18 s after the starving ended, which the check does not excuse |
+| 710103 | `recovery`, in `wipe` | **Broke again** |
+
+Two faults of the fabric are open:
+
+- **A refill can crawl.** In 710103, a wiped peer behind lossy distant links copied about half of its slots in 15 to 35 s, and then about one a second. The cause was not found. The pace fits repair's floor of 100 kB/s.
+  The same fabric held at 020da4d, in one run. A plain refill over such links does not show it: 160 MiB took 13 s on both builds, and 400 MiB took 37 s, against 29 s at 020da4d.
+  To repeat it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=5 --seed=710103 --rate=60 --calm=5 --faults rot flapping wipe runaway full-disk`.
+- **[A full holder hands nothing over](full-holder-hands-nothing-over.md).** In `full-survivor`, 31 of 160 roles waited for 78 s, until that disk was freed, though all seven peers were up and six had room.
+  One shorter run on each of ad271f9 and 020da4d did not hit it.
+
+## Verdicts
+
+They are for ad271f9, or for 1563c98 where only `everything` is behind them. The two differ in when an outdated client is refused, and in the sweep's draws.
+
+*Held* means that no run showed it broken, and that the runs named here tried to. The README's known issues are shown by tests of their own, which these runs do not repeat.
 
 | Promises | Verdict | Behind it |
 |---|---|---|
 | P1, P8, P10 to P20, P22, P27 to P30, P33, P38 | Held | The load and checks of every run; `large-reply`, `passed-call`, `role-pins`. Not the 24 hours of P13, or a wrong clock against them |
-| P2, P3, P82 | Held | The episodes of `losses`, `many-takedowns`, and random faults |
-| P4, P83 | Held | The episodes of `forks`, and every peer's digest in every run |
-| P5 | Held | Every calm in the runs that were not starved, of 3 to 25 peers |
+| P2, P3 | Held | The episodes of `losses`, `many-takedowns`, and random faults |
+| P82 | Held in these runs | The episodes of `losses`. A known issue breaks it |
+| P4 | Held | Every peer's digest in every run |
+| P83 | Held in these runs | The episodes of `forks`. The README's known issues have a schedule that breaks it |
+| P5 | Held | Every calm, in fabrics of 3 to 25 peers. A known issue breaks it on a saturated host |
 | P6, P7, P55 | Held | `order-behind-a-cut`, `refusals`, `unopened`, `minority-reads`, and random cuts |
-| P9, P76 | Held, lightly | `--check-determinism` on three drawn seeds |
+| P9, P76 | Held lightly at a2ae407, and not checked since | `--check-determinism` on three drawn seeds |
 | P21 | Held | `uncommitted-suspension`, and the second checker's `refusals` |
 | P24, P25, P31, P60, P62, P63, P73 | Held | The episodes of `interface` |
 | P26 | Held | `runaway` |
-| P32, P68, P70 | Held | `missing-file`, `unreadable-start`, `wrong-folder`, and random wipes and rot. Not a folder of an unknown format |
+| P32, P68 | Held | `missing-file`, `unreadable-start`, `wrong-folder`, and random rot. Not a folder of an unknown format |
+| P70 | **Not shown in time** | Random wipes lost nothing, but the refill in 710103 had not ended after 60 s |
 | P34 to P37 | Held | `dropped-pin`, `file-takedowns`, `halted-takedown`, `read-by-a-role`, `many-takedowns`, `undead` |
-| P39 to P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `cut-files`, `upgrade` |
+| P39 | **Broken** | `full-survivor`, and `wipe` in 710103 |
+| P41 | Held, but for saturated hosts | `deadline` in every run. `answers` broke in 710107 and 710119 |
+| P40, P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `cut-files`, `upgrade` |
 | P43, P44 | Held | `dead-machine`, `site-loss`, `hiccups` |
-| P45, P46, P58, P84 | Held | `repair-in-a-roll`, `repair-amid-pins`, `drain`, `full-disk`, `slow-joiners` |
-| P48 | Held | `holes`; and `partial` and `bridge` at 0a03e0e |
+| P45, P58 | **Broken** | `full-survivor`. They held in `repair-in-a-roll`, `repair-amid-pins` and `full-disk` |
+| P46, P84 | Held | `drain`, `leave`, `slow-joiners`. Moves took over 60 s on saturated cores |
+| P48 | Held | `holes`, `partial`, `bridge` |
 | P53, P54 | Held | The second checker's searches of the disks; `commands`. Not the web page |
 | P56, P57 | Held | The second checker's `full-fabric` |
 | P61, P64 | Held | `tokens`, `requests`, `strangers`. Not the need for HTTPS |
-| P66 | Held at 0a03e0e | `rotation` |
-| P67, P69 | Held | `first-release`, `upgrade`, and random faults after an upgrade from 19a02d8. Not a role's newer fields |
-| P71, P90 | Held | `snapshot`, `restores`, `restored` |
-| P72 | Held | The Python client's own tests in `checks/users` |
-| P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`. Not overload |
+| P66 | Held | `rotation`, and the changelog's steps |
+| P67, P69 | Held | `first-release`, `upgrade`, the changelog's steps, and random faults after an upgrade from 19a02d8. Not a role's newer fields, which have a known issue |
+| P71, P90 | Held in these runs | `snapshot`, `restores`, `restored`, and the backup of 020da4d. A known issue breaks P90 at a third restore |
+| P72 | Held at a2ae407, and not checked since | The Python client's own tests in `checks/users` |
+| P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`, `overload`. See 710119 for `hot-role` |
 | P74, P75, P77 to P81, P85 to P89, P91 to P93 | Not checked | No outside episode aims at them |
