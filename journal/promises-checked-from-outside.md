@@ -61,8 +61,9 @@ No request failed at a gateway that stayed up, in the roll or in the rotation. T
 Two faults of the fabric are open:
 
 - **A refill can crawl.** In 710103, a wiped peer behind lossy distant links copied about half of its slots in 15 to 35 s, and then about one a second. The cause was not found. The pace fits repair's floor of 100 kB/s.
-  The same fabric held at 020da4d, in one run. A plain refill over such links does not show it: 160 MiB took 13 s on both builds, and 400 MiB took 37 s, against 29 s at 020da4d.
-  To repeat it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=5 --seed=710103 --rate=60 --calm=5 --faults rot flapping wipe runaway full-disk`.
+  Four more runs at ad271f9 held, where `wipe` took 24 to 36 s. So it broke in two runs of six, and at 020da4d in none of five (21 to 25 s), which is too few to show or rule out a regression.
+  A plain refill over such links does not show it: 160 MiB took 13 s on both builds, and 400 MiB took 37 s, against 29 s at 020da4d.
+  To try for it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=5 --seed=710103 --rate=60 --calm=5 --faults rot flapping wipe runaway full-disk`.
 - **[A full holder hands nothing over](full-holder-hands-nothing-over.md).** In `full-survivor`, 31 of 160 roles waited for 78 s, until that disk was freed, though all seven peers were up and six had room.
   One shorter run on each of ad271f9 and 020da4d did not hit it.
 
