@@ -157,3 +157,13 @@ fn known_issue_a_missing_holder_that_can_write_nothing_hands_nothing_over() {
     let gap = run.unwrap().report.longest_role_gap_ms;
     assert!(gap < 60_000.0, "its roles waited for {gap} ms");
 }
+
+#[test]
+#[should_panic(expected = "no acting owner")]
+fn known_issue_a_rollback_just_as_a_file_is_skipped_needs_an_operator() {
+    let scenario =
+        Scenario::parse(include_str!("known/rollback-as-a-file-is-skipped.toml")).unwrap();
+    let seed = selvedge_sim::Settings::of(&scenario).unwrap().seed();
+    let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+    assert!(report.ok, "{report}");
+}
