@@ -1,0 +1,21 @@
+# What the fixes since `020da4d` cost the main job
+
+`selvedge run scenarios/ordinary-internet.toml` ran once for each seed and build, alternately, on 16 cores of a machine whose other 16 were busy. That is less room than [the manual's figures](../docs/performance.md#the-main-job) had, so compare only within the table.
+
+| Seed | Storm p99 at `ad271f9` | At `020da4d` | Calm p99s | Longest without an owner | Failed requests |
+|---|---|---|---|---|---|
+| 1 | 232 ms | 188 ms | 135 and 149 ms | 1.09 and 0.91 s | 0 and 0 |
+| 2 | 153 ms | 154 ms | 130 and 129 ms | 0.97 and 0.93 s | 0 and 0 |
+| 3 | 173 ms | 155 ms | 130 and 129 ms | 0.87 and 0.89 s | 0 and 0 |
+
+Three pairs can't tell a small cost from noise. In the simulator, `lanternway.toml` at full size failed no request and had a storm p99 of 154 ms. `pause-storm.toml` and `minority.toml` also kept every promise.
+
+## Sweeps of that build
+
+| Generator | Fresh seeds | Failed |
+|---|---|---|
+| `sweep`, from 5,000,000 | 11,000 | 0 |
+| Overlapping faults aimed at one slot's holders | 2,000 | 0 |
+| Faults around `declare-lost` | 600 | 0 |
+
+That is too few to give a rate as low as the one in 30,000 that was quoted before, which came from a checker that excused losses.
