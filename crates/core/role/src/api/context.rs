@@ -2,7 +2,7 @@
 
 use super::error::within;
 use super::json;
-use super::skew::Skew;
+use super::skew::{Edits, Skew};
 use crate::engine::layout::Ledger;
 use crate::engine::messages::Subject;
 use crate::engine::overlay::Overlay;
@@ -35,6 +35,7 @@ pub struct Context<'a> {
     pub(crate) allowance: Allowance,
     pub(crate) rng: Option<Rng>,
     pub(crate) skew: Skew,
+    pub(crate) edits: &'a Edits,
     /// The first invariant that the turn found broken.
     pub(crate) broken: Cell<Option<&'static str>>,
 }

@@ -37,9 +37,9 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
         cx.store.get(&self.locate(key)).is_some()
     }
 
-    /// Sets the value under `key`. If the method has read the value that is there, this is an edit,
-    /// which keeps the fields that only other builds know. Otherwise it is a new record. A build
-    /// that lacks such fields refuses what could be either.
+    /// Sets the value under `key`. If it was made from the value that is there, this is an edit,
+    /// which keeps the fields that only other builds know. A build that lacks such fields refuses
+    /// what may be a new record.
     pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
         let key = self.locate(key);
         let fits = within("the key", key.len() - self.prefix_len(), limits::KEY_BYTES);
@@ -50,7 +50,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
             if let Some(other) = old.take_if(|_| !cx.skew.has_read(&key)) {
                 skew::remove(cx, other, Self::decode)?;
             }
-            skew::replace(cx, old, new, skew::Place::Map, Self::decode)
+            skew::replace(cx, &key, old, new, skew::Place::Map, Self::decode)
         });
         if let Some(new) = cx.require(new) {
             cx.store.set(key.into_boxed_slice().into(), new);
@@ -151,6 +151,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     }
 
     fn read(cx: &Context, key: &[u8], value: &Bytes) -> Result<V> {
+        cx.edits.count_read()?;
         cx.skew.note_read(key, value, skew::note_records::<V>);
         cx.understand(Self::decode(value))
     }

@@ -139,7 +139,8 @@ fn save<R: Role>(cx: &mut Context, role: &R) -> Result {
     }
     let old = cx.store.get(Space::Value.prefix()).cloned();
     if old.as_ref() != Some(&new) {
-        let new = skew::replace(cx, old, new, skew::Place::Role, skew::decode_with_defaults::<R>)?;
+        let (key, decode) = (Space::Value.prefix(), skew::decode_with_defaults::<R>);
+        let new = skew::replace(cx, key, old, new, skew::Place::Role, decode)?;
         cx.store.set(Bytes::from_static(Space::Value.prefix()), new);
     }
     Ok(())

@@ -4,6 +4,7 @@ use super::turn::Runner;
 use super::undo::{Stop, guarded};
 use crate::api::error::shorten;
 use crate::api::role::{Handler, Method, Migrate, check_value};
+use crate::api::skew::Edits;
 use crate::{
     Context, Control, Env, Error, Guard, Input, List, Machine, Resource, Result, Role, Sandbox,
     State, Tuning, Turn,
@@ -147,8 +148,15 @@ impl Registry {
     pub fn turn_on(&self, machine: Machine, state: &State, env: &Env, input: Input) -> Turn {
         match self.kind(env.role) {
             Ok(kind) => {
-                let cx = Context::new(state, env, machine, self);
-                Runner::new(cx, kind, self.guard).run(input)
+                let run = |edits: &Edits, altered: Vec<(Bytes, Bytes)>| {
+                    let mut cx = Context::new(state, env, machine, self, edits);
+                    altered.into_iter().for_each(|(key, value)| cx.store.set(key, value));
+                    Runner::new(cx, kind, self.guard).run(input.clone())
+                };
+                let edits = Edits::default();
+                let turn = run(&edits, Vec::new());
+                let refusals = edits.judge(state, |trial, altered| drop(run(trial, altered)));
+                refusals.map_or(turn, |refusals| run(&refusals, Vec::new()))
             }
             Err(why) => {
                 let is_call = matches!(input, Input::Call { .. });
@@ -160,7 +168,8 @@ impl Registry {
     /// Runs a read-only method.
     pub fn query(&self, state: &State, env: &Env, method: &str, args: &Bytes) -> Result<Bytes> {
         let kind = self.kind(env.role).map_err(Error::NoSuchMethod)?;
-        let cx = Context::new(state, env, Machine::ideal(env), self);
+        let edits = Edits::default();
+        let cx = Context::new(state, env, Machine::ideal(env), self, &edits);
         cx.may_run(method)?;
         if cx.lifecycle.is_deleted() && !env.probe.bug("deletion-leaves-maps") {
             return self.query(&State::new(), env, method, args);

@@ -4,6 +4,7 @@ use super::layout::Ledger;
 use super::overlay::Overlay;
 use super::pressure::Cause;
 use crate::api::error::shorten;
+use crate::api::skew::Edits;
 use crate::{Context, Env, Error, Guard, Lifecycle, Machine, Registry, Result, State};
 use alloc::{format, string::String};
 use selvedge_types::RoleId;
@@ -56,6 +57,7 @@ impl<'a> Context<'a> {
         env: &Env<'a>,
         machine: Machine,
         registry: &'a Registry,
+        edits: &'a Edits,
     ) -> Context<'a> {
         let ledger = Ledger::of(state);
         Context {
@@ -72,6 +74,7 @@ impl<'a> Context<'a> {
             allowance: Default::default(),
             rng: None,
             skew: Default::default(),
+            edits,
             broken: Default::default(),
         }
     }

@@ -1,12 +1,14 @@
 //! An old build edits a record that has newer fields, or puts another in its place.
 
 use crate::world::World;
-use selvedge_role::{Call, Context, Map, Registry, Result, Value, role};
+use selvedge_role::{Call, Context, Flow, Map, Registry, Result, Value, reject, role};
+use selvedge_types::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 macro_rules! build {
     ($module:ident $(, $paid:ident)?) => {
+        #[allow(clippy::needless_update)]
         mod $module {
             use super::*;
 
@@ -24,20 +26,36 @@ macro_rules! build {
                 $($paid: u64,)?
             }
 
+            #[derive(Clone, Default, Serialize, Deserialize)]
+            #[serde(default)]
+            pub struct Seat {
+                holder: u8,
+                $($paid: u64,)?
+            }
+
             const ORDERS: Map<u8, Order> = Map::new("orders");
+            const SEATS: Map<u8, Seat> = Map::new("seats");
 
             #[derive(Default, Serialize, Deserialize)]
             pub struct Desk {
                 clerk: String,
                 order: Order,
+                seat: Seat,
+                queue: Vec<Seat>,
                 $($paid: u64,)?
             }
 
             #[role(kind = "desk", crate = selvedge_role)]
             impl Desk {
-                pub fn set(&mut self, cx: &mut Context, order: Order, in_map: bool) -> Result {
+                /// Sets these fields in the order that is there, or in a new one.
+                pub fn set(&mut self, cx: &mut Context, fields: Value, in_map: bool, is_new: bool) -> Result {
                     self.clerk = cx.rng().u64().to_string();
-                    ORDERS.get(cx, &0)?;
+                    let mut order = json!(self.get(cx)?);
+                    if is_new {
+                        order = json!({});
+                    }
+                    fields.as_object().unwrap().iter().for_each(|(name, it)| order[name] = it.clone());
+                    let order = serde_json::from_value(order).map_err(reject)?;
                     if in_map { ORDERS.insert(cx, &0, &order) } else { self.order = order }
                     Ok(())
                 }
@@ -45,6 +63,54 @@ macro_rules! build {
                 pub fn get(&self, cx: &Context) -> Result<Order> {
                     Ok(ORDERS.get(cx, &0)?.unwrap_or(self.order.clone()))
                 }
+
+                pub fn seat(&mut self, cx: &mut Context, seat: Seat) {
+                    SEATS.insert(cx, &0, &seat);
+                    (self.queue, self.seat) = (vec![seat.clone(), Seat::default()], seat);
+                }
+
+                pub fn pass_on(&mut self, from: u8, holder: u8) {
+                    if self.seat.holder == from {
+                        self.seat = Seat { holder, ..Seat::default() };
+                    }
+                }
+
+                pub async fn pass_on_later(cx: Flow<'_, Self>, holder: u8) -> Result {
+                    cx.sleep(Duration::from_secs(1)).await?;
+                    cx.step("pass on", |_, cx| {
+                        let mut seat = SEATS.get(cx, &0)?.ok_or(reject("empty"))?;
+                        seat.holder += 1;
+                        SEATS.insert(cx, &0, &seat);
+                        SEATS.insert(cx, &0, &Seat { holder, ..Seat::default() });
+                        Ok(())
+                    })
+                }
+
+                pub fn queue_up(&mut self, holder: u8) {
+                    self.queue.remove(0);
+                    self.queue.push(Seat { holder, ..Seat::default() });
+                }
+
+                /// Each seat's holder is the key of the next, and seat 2 leads to itself.
+                pub fn follow(&mut self, cx: &mut Context) -> Result {
+                    SEATS.insert(cx, &2, &Seat { holder: 2, ..Seat::default() });
+                    let mut first = SEATS.get(cx, &0)?.ok_or(reject("empty"))?;
+                    let mut key = first.holder;
+                    while let Some(next) = SEATS.get(cx, &key)? {
+                        key = next.holder;
+                    }
+                    first.holder += 5;
+                    SEATS.insert(cx, &0, &first);
+                    Ok(())
+                }
+
+                pub fn seats(&self, cx: &Context) -> Result<Value> {
+                    Ok(json!({ "map": SEATS.get(cx, &0)?, "seat": self.seat, "queue": self.queue }))
+                }
+            }
+
+            pub fn registry() -> Registry {
+                Registry::default().with_role::<Desk>()
             }
         }
     };
@@ -52,20 +118,18 @@ macro_rules! build {
 
 build!(old);
 build!(new, paid);
+use new::Desk;
 
-/// Whether the old build writes `after` over `before`, which then still has its newer field.
-fn is_an_edit(mut before: Value, after: Value) -> bool {
+/// Whether the old build writes `after` to `before`, which then still has its newer field.
+fn is_taken(mut before: Value, after: Value, is_new: bool) -> bool {
     before["paid"] = 500.into();
     let [in_value, in_map] = [false, true].map(|in_map| {
-        let set = |order| {
-            Call::<()>::untyped("desk", 0, "set", &json!({ "order": order, "in_map": in_map }))
-        };
-        let mut world = World::new(Registry::default().with_role::<new::Desk>());
-        world.call(set(&before)).unwrap();
-        world.deploy(Registry::default().with_role::<old::Desk>());
-        let is_taken = world.call(set(&after)).is_ok();
-        world.deploy(Registry::default().with_role::<new::Desk>());
-        assert_eq!(json!(world.call(new::Desk::at(0).get()).unwrap())["paid"], 500);
+        let mut world = World::new(new::registry());
+        world.call(Desk::at(0).set(before.clone(), in_map, true)).unwrap();
+        world.deploy(old::registry());
+        let is_taken = world.call(Desk::at(0).set(after.clone(), in_map, is_new)).is_ok();
+        world.deploy(new::registry());
+        assert_eq!(json!(world.call(Desk::at(0).get()).unwrap())["paid"], 500);
         is_taken
     });
     assert_eq!(in_value, in_map);
@@ -73,33 +137,54 @@ fn is_an_edit(mut before: Value, after: Value) -> bool {
 }
 
 #[test]
-fn edits_go_on() {
+fn an_edit_goes_on_and_a_new_record_with_the_same_bytes_is_refused() {
     for (before, after) in [
         (json!({ "nights": 1 }), json!({ "nights": 2 })),
         (json!({ "status": "Open" }), json!({ "status": "Done" })),
         (json!({}), json!({ "guest": "ann" })),
+        (json!({ "guest": "ann" }), json!({ "guest": "ann" })),
         (json!({ "guest": "ann", "note": "a" }), json!({ "guest": "ann", "note": "b" })),
+        (json!({ "guest": "ann", "note": "late" }), json!({ "guest": "bob", "note": "late" })),
         (json!({ "id": 7, "guest": "ann" }), json!({ "id": 7, "guest": "Ann" })),
     ] {
-        assert!(is_an_edit(before, after.clone()), "{after}");
+        assert!(is_taken(before.clone(), after.clone(), false), "{after}");
+        assert!(!is_taken(before, after.clone(), true), "{after}");
     }
 }
 
 #[test]
-fn a_record_that_keeps_none_of_its_names_is_refused() {
+fn a_record_that_changes_its_id_or_keeps_none_of_its_names_is_refused() {
     for (before, after) in [
         (json!({ "guest": "ann", "nights": 2 }), json!({ "guest": "bob", "nights": 2 })),
-        (json!({ "guest": "a\"é", "note": "é" }), json!({})),
+        (json!({ "guest": "a\"é", "note": "é" }), json!({ "guest": "", "note": "" })),
         (json!({ "id": 7 }), json!({ "id": 8 })),
+        (json!({ "id": 7, "guest": "ann" }), json!({ "id": 8 })),
     ] {
-        assert!(!is_an_edit(before, after.clone()), "{after}");
+        assert!(!is_taken(before, after.clone(), false), "{after}");
     }
 }
 
-/// The engine sees what it sees when a booking's guest is corrected.
+/// The seats after `call`, which begins on `build`. Their holder, number 1, has paid.
+fn seats_after(call: Call<()>, build: Registry) -> Value {
+    let mut world = World::new(new::registry());
+    let seat = serde_json::from_value(json!({ "holder": 1, "paid": 500 })).unwrap();
+    world.call(Desk::at(0).seat(seat)).unwrap();
+    world.deploy(build);
+    let key = selvedge_types::request::CallId::Key("key".into());
+    for _ in 0..2 {
+        world.send(&key, call.clone());
+        world.run(600_000);
+        world.deploy(new::registry());
+    }
+    world.call(Desk::at(0).seats()).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "Bob has paid")]
-fn known_issue_another_record_with_some_of_the_same_text_inherits_the_fields() {
-    let [ann, bob] = ["ann", "bob"].map(|guest| json!({ "guest": guest, "note": "late" }));
-    assert!(!is_an_edit(ann, bob), "Bob has paid");
+fn a_record_without_text_ends_up_as_the_new_build_would_leave_it() {
+    let desk = Desk::at(0);
+    let calls = [desk.pass_on(1, 5), desk.pass_on_later(5), desk.queue_up(1)];
+    for (case, call) in calls.into_iter().chain([desk.follow()]).enumerate() {
+        let [mixed, alone] = [old::registry(), new::registry()].map(|it| seats_after(call.clone(), it));
+        assert_eq!(mixed, alone, "case {case}");
+    }
 }

@@ -1,8 +1,8 @@
-//! Tells a record that was edited from one that may have been replaced by another.
+//! Notices a record that may be another, even if it was made from the one that it overwrites.
 //!
-//! A method's code does not show which it meant, so this goes by what names a record: its ids and
-//! its free text. Counts, flags and variants are its state. A record that had names and keeps none
-//! may be another, which must not get the fields of the first, or the same, which must not lose them.
+//! This goes by what names a record: its ids and its free text. Counts, flags and variants are its
+//! state. One that changes its `id`, or had names and keeps none, may be another, which must not get
+//! the fields of the first, or the same, which must not lose them.
 
 use super::unknown::first_name;
 use super::{Place, Reader, is_blank, refusal};
@@ -41,15 +41,20 @@ impl Judge<'_> {
             return Ok(Names::None);
         }
         let (written, shape, mut names) = (new.by_name(), known.shape(), Names::None);
+        let mut has_other_id = false;
         for part in &known.parts {
             let Some(new) = written.get(part.name) else { continue };
+            if part.name == "\"id\"" && !is_blank(part.text) && part.text != new.text {
+                has_other_id = true;
+            }
             names = names.max(match self.is_name(shape, part) {
                 true if part.text == new.text => Names::SomeKept,
                 true => Names::AllChanged,
                 false => self.names(part, new, true)?,
             });
         }
-        match (may_be_replaced && names == Names::AllChanged).then(|| first_name(known)).flatten() {
+        let is_other = has_other_id || names == Names::AllChanged;
+        match (may_be_replaced && is_other).then(|| first_name(known)).flatten() {
             Some(field) => Err(refusal(field)),
             None => Ok(names),
         }

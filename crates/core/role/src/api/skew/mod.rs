@@ -4,8 +4,10 @@
 //! Where it is unclear which record that is, the turn is refused.
 
 mod carry;
+mod edits;
 mod identity;
 mod moves;
+mod trial;
 mod unknown;
 mod watch;
 
@@ -16,6 +18,7 @@ use super::tree::Node;
 use crate::engine::pressure::Cause;
 use crate::{Context, Error, Result, limits};
 use alloc::{boxed::Box, collections::BTreeMap, format, string::String, vec::Vec};
+pub(crate) use edits::Edits;
 pub(crate) use moves::Moves;
 use selvedge_types::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -33,6 +36,15 @@ pub(crate) enum Place {
     /// It is the role's own, and so the same record whatever it comes to hold.
     Role,
     Map,
+}
+
+/// A value that is written over another.
+#[derive(Clone, Copy)]
+struct Successor<'s> {
+    json: &'s [u8],
+    key: &'s [u8],
+    place: Place,
+    edits: &'s Edits,
 }
 
 /// Reads a role's value. Fields that an older build did not write take the default's values.
@@ -86,13 +98,14 @@ where
 /// The text that replaces `old`: `new`, with the fields of `old` that `T` does not know.
 pub(crate) fn replace<T: Serialize>(
     cx: &mut Context,
+    key: &[u8],
     old: Option<Bytes>,
     new: Bytes,
     place: Place,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Bytes> {
-    let merged =
-        old.as_ref().map_or(Ok(None), |old| follow(cx, old, Some((&new, place)), decode))?;
+    let successor = Successor { json: &new, key, place, edits: cx.edits };
+    let merged = old.as_ref().map_or(Ok(None), |old| follow(cx, old, Some(successor), decode))?;
     let new = merged.map_or(new, Bytes::from);
     cx.fit(within("the value, with the fields of other builds,", new.len(), limits::VALUE_BYTES))?;
     if has_parts(&new) {
@@ -138,7 +151,7 @@ fn has_parts(json: &[u8]) -> bool {
 fn follow<T: Serialize>(
     cx: &mut Context,
     old: &[u8],
-    new: Option<(&[u8], Place)>,
+    new: Option<Successor>,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Option<Vec<u8>>> {
     // A migration is where a field that has left the type is dropped on purpose.
@@ -152,7 +165,7 @@ fn follow<T: Serialize>(
 fn rewrite<T: Serialize>(
     moves: &mut Moves,
     old: &[u8],
-    new: Option<(&[u8], Place)>,
+    new: Option<Successor>,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Option<Vec<u8>>> {
     // What this build can't read at all, it can only have meant to replace.
@@ -170,7 +183,7 @@ fn merge(
     moves: &mut Moves,
     old: &[u8],
     known: &[u8],
-    new: Option<(&[u8], Place)>,
+    new: Option<Successor>,
     read: &Reader,
 ) -> Result<Option<Vec<u8>>> {
     let parse = |json| Node::parse(json).ok_or_else(|| refusal("some fields"));
@@ -180,15 +193,17 @@ fn merge(
         return Ok(None);
     }
     unknown::keep_only_ignored(&mut known, read);
-    let Some((new, place)) = new else {
+    let Some(Successor { json, key, place, edits }) = new else {
         moves.note_removal(&known);
         return Ok(None);
     };
-    let mut new = parse(new)?;
+    let mut new = parse(json)?;
+    let write = edits.note_write(key, &known, &new)?;
     identity::check(&known, &new, place, read)?;
     carry::carry(&known, &mut new, moves)?;
     // A record may have become another untagged variant, which does know some of them.
     unknown::keep_only_ignored(&mut new, read);
+    edits.note_heirs(&write, &known, &new, place);
     let merged = new.render();
     if read(&merged) != read(new.text) {
         return Err(refusal(unknown::first_name(&known).unwrap_or("some fields")));
@@ -199,7 +214,7 @@ fn merge(
 fn refusal(field: &str) -> Error {
     Error::Crashed(format!(
         "this turn could lose {field}, which another build stored and this one does not know, \
-         because it moves or overwrites the record, or changes it within a list; run it on a \
+         because it moves or may replace the record, or changes it within a list; run it on a \
          build that has the field, or drop the field in a migration"
     ))
 }

@@ -1,0 +1,120 @@
+//! Alters one field of a stored record a little, for a trial of a turn.
+//!
+//! The field's type is not known. A guess that does not fit it only wastes the trial.
+
+use crate::Value;
+use crate::api::fingerprint::mix;
+use crate::api::tree::{Node, hash};
+use alloc::{collections::BTreeMap, format, string::String, string::ToString, vec::Vec};
+use core::slice;
+
+/// What is added to a number. The first fits any type, and may be just what the method adds too.
+const STEPS: [u8; 2] = [1, 37];
+
+/// The most fields of one record that are tried.
+const FIELDS: usize = 16;
+
+/// One way to alter a field.
+pub(super) struct Trial {
+    /// It is the same for all the records of one type, which are tried together.
+    pub id: u64,
+    pub field: String,
+    step: u8,
+    /// What the field gets if it is empty.
+    filling: String,
+}
+
+impl Trial {
+    /// The trials of a record that the turn has changed from `old` to `new`.
+    pub(super) fn all_of(old: &Node, new: &Node) -> Vec<Trial> {
+        let (shape, written) = (old.shape(), new.by_name());
+        let mut fields: Vec<_> = old.parts.iter().filter(|_| old.is_object()).collect();
+        fields.sort_by_key(|field| pick(field).is_none());
+        fields.truncate(FIELDS);
+        let trial = |step: u8, field: &Node| {
+            let example = written.get(field.name).filter(|_| pick(field).is_none());
+            let filling = example.and_then(|it| other_than(it, step));
+            Trial {
+                id: mix(mix(shape, hash(field.name)), step.into()),
+                field: field.name.into(),
+                step,
+                filling: filling.unwrap_or_else(|| guess(field.text, step)),
+            }
+        };
+        STEPS.iter().flat_map(|&step| fields.iter().map(move |it| trial(step, it))).collect()
+    }
+}
+
+/// The objects and lists that names lead to, by their paths.
+pub(super) fn places<'n, 'a>(value: &'n Node<'a>) -> BTreeMap<u64, &'n Node<'a>> {
+    let (mut found, mut left) = (BTreeMap::new(), alloc::vec![(0, value)]);
+    while let Some((path, node)) = left.pop() {
+        if node.is_object() {
+            left.extend(node.parts.iter().map(|part| (part.path(path), part)));
+        }
+        found.extend((node.is_object() || node.is_array()).then_some((path, node)));
+    }
+    found
+}
+
+/// Applies each trial to the record at its path in `stored`, or to all of the list there.
+pub(super) fn alter(stored: &[u8], trials: &[(u64, &Trial)]) -> Option<String> {
+    let mut value = Node::parse(stored)?;
+    let (places, mut texts) = (places(&value), BTreeMap::new());
+    for (path, trial) in trials {
+        let Some(&place) = places.get(path) else { continue };
+        let records = if place.is_array() { &place.parts[..] } else { slice::from_ref(place) };
+        for field in records.iter().flat_map(|it| &it.parts).filter(|it| it.name == trial.field) {
+            match pick(field) {
+                Some(leaf) => texts.insert(leaf.text.as_ptr(), nudge(leaf.text, trial.step)),
+                None => texts.insert(field.text.as_ptr(), Some(trial.filling.clone())),
+            };
+        }
+    }
+    value.each_mut(&mut |it| it.replacement = texts.remove(&it.text.as_ptr()).flatten().map(Into::into));
+    Some(value.render())
+}
+
+/// The part of a field to alter. A string may be a variant, so anything else comes first.
+fn pick<'n, 'a>(field: &'n Node<'a>) -> Option<&'n Node<'a>> {
+    match field.is_object() || field.is_array() {
+        true => field.parts.iter().filter_map(pick).min_by_key(|it| it.text.starts_with('"')),
+        false => (field.text != "null").then_some(field),
+    }
+}
+
+/// A value of the same type as `example`. An object is taken for a map, and gets another key.
+fn other_than(example: &Node, step: u8) -> Option<String> {
+    let old = match example.parts.first().filter(|_| example.is_object() && step == STEPS[0]) {
+        Some(entry) => entry.name,
+        None => pick(example)?.text,
+    };
+    let (text, start) = (example.text, old.as_ptr().addr() - example.text.as_ptr().addr());
+    Some([&text[..start], &nudge(old, step)?, &text[start + old.len()..]].concat())
+}
+
+fn guess(empty: &str, step: u8) -> String {
+    let leaf = if step == STEPS[0] { "1" } else { "\"1\"" };
+    match empty.as_bytes().first() {
+        Some(b'[') => format!("[{leaf}]"),
+        Some(b'{') => format!("{{\"1\":{leaf}}}"),
+        _ => leaf.into(),
+    }
+}
+
+/// A value near `leaf`, and of the same form, so that it passes for a hash or an address too.
+fn nudge(leaf: &str, step: u8) -> Option<String> {
+    if let Some(text) = leaf.strip_suffix('"') {
+        let stem = text.strip_suffix(char::is_alphanumeric).filter(|_| !text.contains('\\'));
+        let digit = step % 10 + u8::from(text.ends_with(char::from(b'0' + step % 10)));
+        return Some(format!("{}{digit}\"", stem.unwrap_or(text)));
+    }
+    if let Ok(flag) = leaf.parse::<bool>() {
+        return Some((!flag).to_string());
+    }
+    let Ok(number) = leaf.parse::<i128>() else {
+        return Some(Value::from(leaf.parse::<f64>().ok()? * 1.01 + f64::from(step)).to_string());
+    };
+    let may_be_largest = number >= 127 && number & number.wrapping_add(1) == 0;
+    Some(number.saturating_add(i128::from(step) * if may_be_largest { -1 } else { 1 }).to_string())
+}
