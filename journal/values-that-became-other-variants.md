@@ -4,8 +4,9 @@ An untagged `Ranking([3, 1, 2])` came back as `Tags({1, 2, 3})`, and a `Refund` 
 It now includes the kind of collection, each field that `skip_serializing_if` leaves out, and a variant's enum and index. Comparing order instead would refuse every `HashSet`.
 
 serde shows nothing of skipped fields, or of untagged variants with the same contents. `#[role]` knows the role's type, so it compares by `PartialEq` or `Debug` if there is one. Such a turn waits,
-since earlier releases took it and a failure would drop its message. Whole map values, step results and parameters are compared by their discriminant.
+since earlier releases took it and a failure would drop its message. If the type has neither, the macro compares each field that the methods name, and it does the same for parameters.
+A map's values are compared too. Generic code can't ask whether a type has a trait, but `insert` is found through `Deref`: first for `PartialEq`, then for `Debug`, then for any type.
 
-The rest still pass. Generic code can't ask whether a type has a trait, and a serializer sees nested values as `?Sized`, which have no discriminant. A struct's size betrays a skipped field, but not its value.
+Step results, and types with neither trait, are compared only by their discriminant. A serializer sees nested values as `?Sized`, which have no discriminant. A struct's size betrays a skipped field, but not its value, and reading its bytes would also read padding and pointers.
 
-Tests: `read_back.rs` in the engine's tests, which expects two such cases to fail. Fingerprints are not stored, so no format changes.
+Tests: `read_back.rs` in the engine's tests, which expects a type with neither trait to fail. Cost: a comparison for each `insert` and typed call. No format changes.

@@ -1,5 +1,6 @@
 //! The attribute that turns an `impl` block into a Selvedge role. Use it as `selvedge::role`.
 
+mod likeness;
 mod method;
 
 use method::Method;
@@ -83,6 +84,7 @@ fn expand(Options { kind, version, root }: &Options, block: &ItemImpl) -> Result
     let arguments = methods.iter().map(|method| method.arguments(root));
     let entries = methods.iter().map(|method| method.entry(root));
     let builders = methods.iter().map(|method| method.builder(root));
+    let is_alike = likeness::of_role(root, block);
     let reference = format_ident!("{name}Ref");
     let reference_doc = format!("Builds typed calls to one `{}` role.", kind.value());
     Ok(quote! {
@@ -107,9 +109,8 @@ fn expand(Options { kind, version, root }: &Options, block: &ItemImpl) -> Result
                 #(#hooks)*
 
                 fn is_alike(&self, other: &Self) -> bool {
-                    #[allow(unused_imports)]
-                    use #root::__private::{ByDebug as _, ByEq as _, ByNothing as _};
-                    (&&&#root::__private::Pair(self, other)).is_alike()
+                    let (__a, __b) = (self, other);
+                    #is_alike
                 }
             }
 

@@ -128,6 +128,7 @@ impl<'a> Method<'a> {
             (&sig.ident, self.arguments_name(), &self.names, &self.types);
         let docs = attrs.iter().filter(|attribute| attribute.path().is_ident("doc"));
         let (text, is_query) = (name.unraw().to_string(), self.shape == Shape::Read);
+        let is_alike = crate::likeness::of_fields(root, names);
         let reply = match &sig.output {
             ReturnType::Default => quote!(()),
             ReturnType::Type(_, ty) if self.is_fallible() => {
@@ -138,9 +139,7 @@ impl<'a> Method<'a> {
         quote! {
             #(#docs)*
             #vis fn #name(&self, #(#names: #types),*) -> #root::Call<#reply> {
-                self.0.call(#text, #is_query, &#arguments { #(#names),* }, |__a, __b| {
-                    true #(&& #root::__private::is_same_variant(&__a.#names, &__b.#names))*
-                })
+                self.0.call(#text, #is_query, &#arguments { #(#names),* }, |__a, __b| #is_alike)
             }
         }
     }

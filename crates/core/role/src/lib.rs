@@ -52,7 +52,7 @@ pub mod __private {
     pub use crate::api::call::Address;
     pub use crate::api::flow::flow;
     pub use crate::api::json::{decode_arguments, encode_reply};
-    pub use crate::api::likeness::{ByDebug, ByEq, ByNothing, Pair, is_same_variant};
+    pub use crate::api::likeness::{ByDebug, ByEq, ByNothing, Pair};
     pub use crate::api::role::{Fallible, Handler, Method, Migrate, read, write};
     pub use alloc::{boxed::Box, format};
     pub use serde;

@@ -1,7 +1,7 @@
 //! A typed call, ready to be sent by a role, a timer, a client or a test.
 
 use super::{json, skew};
-use crate::{Error, Result, limits};
+use crate::{Context, Error, Result, limits};
 use alloc::string::{String, ToString};
 use core::{fmt::Display, marker::PhantomData};
 use selvedge_types::operation::{Failure, Invocation, Operation, Outcome};
@@ -19,6 +19,8 @@ const TYPED: u8 = b'\r';
 pub struct Call<T> {
     invocation: Result<Invocation>,
     is_query: bool,
+    /// Whether its argument's type has hidden something from serde.
+    is_unlike: bool,
     /// How its reply is written, if it was built from the method's own signature.
     pub(crate) writer: Option<json::Writer<T>>,
     reply: PhantomData<fn() -> T>,
@@ -35,7 +37,14 @@ impl<T> Call<T> {
         self.invocation
     }
 
-    /// The same for a call that a role makes.
+    /// Has the turn wait for a mended build, if that is what the call lacks.
+    pub(crate) fn check_likeness(&self, cx: &Context) {
+        if self.is_unlike {
+            _ = cx.understand(self.invocation.clone());
+        }
+    }
+
+    /// What a role sends to make this call.
     pub(crate) fn between_roles(self) -> Result<Invocation> {
         let mut to = self.invocation?;
         if self.writer.is_some()
@@ -118,8 +127,10 @@ impl Address {
         T: Serialize,
         A: Serialize + DeserializeOwned,
     {
-        let args = json::encode_if("the argument", args, limits::MESSAGE_BYTES, is_alike);
-        Call { writer: Some(json::written), ..self.encoded(method, is_query, args) }
+        let args = json::encode_compared("the argument", args, limits::MESSAGE_BYTES, is_alike);
+        let is_unlike = matches!(args, Ok(Err(_)));
+        let call = self.encoded(method, is_query, args.and_then(|args| args));
+        Call { writer: Some(json::written), is_unlike, ..call }
     }
 
     fn encoded<T>(&self, method: &str, is_query: bool, args: Result<Bytes>) -> Call<T> {
@@ -132,7 +143,7 @@ impl Address {
             }
             Ok(Invocation { role, method: SmolStr::new(method), args: args? })
         });
-        Call { invocation, is_query, writer: None, reply: PhantomData }
+        Call { invocation, is_query, is_unlike: false, writer: None, reply: PhantomData }
     }
 }
 

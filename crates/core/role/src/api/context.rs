@@ -117,6 +117,7 @@ impl Context<'_> {
 
     /// A message waits until a build takes it, so this one sends none that it could not take itself.
     fn check<T>(&self, call: Call<T>) -> Result<Invocation> {
+        call.check_likeness(self);
         let (is_typed, to) = (call.writer.is_some(), call.between_roles()?);
         if !is_typed {
             self.registry.check_call(&to)?;

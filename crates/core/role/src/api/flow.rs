@@ -89,8 +89,11 @@ impl<'a, R: Role> Flow<'a, R> {
     /// Calls a role, which may be this one, and gives its reply. The call runs once.
     pub fn call<T: DeserializeOwned>(&self, call: Call<T>) -> Pending<'a, T> {
         let note = call.writer.map(|writer| (skew::note_reply as Note<T>, writer));
+        self.host.note(&|cx| call.check_likeness(cx));
         let operation = call.between_roles().and_then(|to| {
             self.host.begin(&["call", to.role.as_str(), &to.method], &mut |cx, waiter| {
+                // The call waits until a build takes it, so this one makes none that it could not.
+                cx.require(note.map_or_else(|| cx.registry.check_call(&to), |_| Ok(())));
                 skew::check_call(cx, &to.args);
                 let effect = cx.post_message(to.clone(), Subject::Request);
                 cx.wait_for(effect, waiter);

@@ -7,13 +7,14 @@ use crate::{Error, Result, limits};
 use alloc::{format, vec::Vec};
 use core::fmt::Display;
 use selvedge_types::Bytes;
+use selvedge_types::request::UNFIT_ARGUMENT;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Reads a method's arguments. An empty body and `null` both mean that there are none.
 pub fn decode_arguments<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
     within("the argument", json.len(), limits::MESSAGE_BYTES)?;
     serde_json::from_slice(usual_spelling(json))
-        .map_err(|error| Error::BadArgument(format!("the argument does not fit: {error}")))
+        .map_err(|error| Error::BadArgument(format!("{UNFIT_ARGUMENT}: {error}")))
 }
 
 /// Gives `{}` for each way to say that there are no arguments.
@@ -36,24 +37,31 @@ pub(crate) fn encode_exactly<T>(what: &str, value: &T, limit: usize) -> Result<B
 where
     T: Serialize + DeserializeOwned,
 {
-    encode_if(what, value, limit, is_same_variant)
+    encode_compared(what, value, limit, is_same_variant)?
 }
 
 /// The same, where `is_alike` sees more of the value and of what is read back than serde shows.
-pub(crate) fn encode_if<T: Serialize + DeserializeOwned>(
+/// The inner error is its verdict. No input is at fault then, and a mended build can take the turn.
+pub(crate) fn encode_compared<T: Serialize + DeserializeOwned>(
     what: &str,
     value: &T,
     limit: usize,
-    is_alike: impl FnOnce(&T, &T) -> bool,
-) -> Result<Bytes> {
+    is_alike: fn(&T, &T) -> bool,
+) -> Result<Result<Bytes>> {
     let (json, written) = encode(what, value, limit)?;
     let read = decode::<T>(what, &json)?;
-    if fingerprint(&read).ok() != Some(written) || !is_alike(value, &read) {
+    if fingerprint(&read).ok() != Some(written) {
         let why = "it would be read back as another value, such as an earlier untagged variant";
         return Err(unwritable(what, why));
     }
+    if !is_alike(value, &read) {
+        return Ok(Err(Error::Crashed(format!(
+            "{what} would be read back as another, since it has a field that serde skips, or an \
+             untagged variant with the same contents as an earlier one"
+        ))));
+    }
     // Values stay in memory, so they get no spare capacity.
-    Ok(json.into_boxed_slice().into())
+    Ok(Ok(json.into_boxed_slice().into()))
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(what: &str, json: &[u8]) -> Result<T> {

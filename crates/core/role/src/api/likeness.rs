@@ -1,14 +1,18 @@
 //! Compares a value with what is read back, by whatever its type offers besides `Serialize`.
 //!
 //! Generic code can't ask whether a type has a trait. The code that `#[role]` generates can: for
-//! `(&&&Pair(a, b)).is_alike()` the compiler takes the first of these traits that applies.
+//! `(&&&Pair(a, b)).compare()` the compiler takes the first of these traits that applies.
 
 use core::fmt::{self, Debug, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Whether two values are the same variant, if they are of an enum.
-pub fn is_same_variant<T>(one: &T, other: &T) -> bool {
+pub(crate) fn is_same_variant<T>(one: &T, other: &T) -> bool {
     core::mem::discriminant(one) == core::mem::discriminant(other)
+}
+
+pub(crate) fn prints_alike<T: Debug>(one: &T, other: &T) -> bool {
+    Pieces::of(one) == Pieces::of(other)
 }
 
 /// Two values to compare.
@@ -16,37 +20,37 @@ pub struct Pair<'v, T>(pub &'v T, pub &'v T);
 
 /// Compares with `==`.
 pub trait ByEq {
-    /// Whether no difference shows.
-    fn is_alike(&self) -> bool;
+    /// Whether the two are alike, if that can be told.
+    fn compare(&self) -> Option<bool>;
 }
 
 impl<T: PartialEq> ByEq for &&Pair<'_, T> {
-    fn is_alike(&self) -> bool {
-        self.0 == self.1
+    fn compare(&self) -> Option<bool> {
+        Some(self.0 == self.1)
     }
 }
 
 /// Compares what `Debug` prints.
 pub trait ByDebug {
-    /// Whether no difference shows.
-    fn is_alike(&self) -> bool;
+    /// Whether the two are alike, if that can be told.
+    fn compare(&self) -> Option<bool>;
 }
 
 impl<T: Debug> ByDebug for &Pair<'_, T> {
-    fn is_alike(&self) -> bool {
-        Pieces::of(self.0) == Pieces::of(self.1)
+    fn compare(&self) -> Option<bool> {
+        Some(prints_alike(self.0, self.1))
     }
 }
 
 /// Is for a type that has neither.
 pub trait ByNothing {
-    /// Whether no difference shows.
-    fn is_alike(&self) -> bool;
+    /// Whether the two are alike, if that can be told.
+    fn compare(&self) -> Option<bool>;
 }
 
 impl<T> ByNothing for Pair<'_, T> {
-    fn is_alike(&self) -> bool {
-        is_same_variant(self.0, self.1)
+    fn compare(&self) -> Option<bool> {
+        (!is_same_variant(self.0, self.1)).then_some(false)
     }
 }
 

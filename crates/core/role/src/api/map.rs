@@ -1,13 +1,14 @@
 //! Durable ordered maps.
 
 use super::error::within;
+use super::likeness::{is_same_variant, prints_alike};
 use super::{json, key, skew};
 use crate::engine::layout::Space;
 use crate::engine::overlay::{Direction, Span};
 use crate::{Context, Error, Key, Result, limits};
 use alloc::{format, vec::Vec};
-use core::marker::PhantomData;
-use core::ops::{Bound, RangeBounds};
+use core::ops::{Bound, Deref, RangeBounds};
+use core::{fmt::Debug, marker::PhantomData};
 use selvedge_types::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -15,15 +16,40 @@ use serde::{Serialize, de::DeserializeOwned};
 ///
 /// A `Map` is just a name with types, so declare it as a constant. Every role has its own entries.
 #[derive(Debug)]
-pub struct Map<K, V> {
+pub struct Map<K, V>(DebugMap<K, V>);
+
+/// What a [`Map`] is if its values have no `PartialEq`. Generic code can't ask whether a type has
+/// a trait, but a method call goes on through `Deref` until it finds an `insert` that applies.
+#[derive(Debug)]
+pub struct DebugMap<K, V>(OpaqueMap<K, V>);
+
+/// The same if they have no `Debug` either.
+#[derive(Debug)]
+pub struct OpaqueMap<K, V> {
     name: &'static str,
     types: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K, V> Deref for Map<K, V> {
+    type Target = DebugMap<K, V>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl<K, V> Deref for DebugMap<K, V> {
+    type Target = OpaqueMap<K, V>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     /// The map called `name`. The name is stored with every entry, so keep it short.
     pub const fn new(name: &'static str) -> Self {
-        Map { name, types: PhantomData }
+        Map(DebugMap(OpaqueMap { name, types: PhantomData }))
     }
 
     /// The value under `key`.
@@ -37,30 +63,10 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
         cx.store.get(&self.locate(key)).is_some()
     }
 
-    /// Sets the value under `key`. If it was made from the value that is there, this is an edit,
-    /// which keeps the fields that only other builds know. A build that lacks such fields refuses
-    /// what may be a new record.
-    pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
-        let key = self.locate(key);
-        let fits = within("the key", key.len() - self.prefix_len(), limits::KEY_BYTES);
-        let new = fits.and_then(|()| {
-            let new =
-                cx.fit(json::encode_exactly("a map's new value", value, limits::VALUE_BYTES))?;
-            let mut old = cx.store.get(&key).cloned();
-            if let Some(other) = old.take_if(|_| !cx.skew.has_read(&key)) {
-                skew::remove(cx, other, Self::decode)?;
-            }
-            skew::replace(cx, &key, old, new, skew::Place::Map, Self::decode)
-        });
-        if let Some(new) = cx.require(new) {
-            cx.store.set(key.into_boxed_slice().into(), new);
-        }
-    }
-
     /// Removes the value under `key`, and says whether there was one.
     pub fn remove(&self, cx: &mut Context, key: &K) -> bool {
         let Some(old) = cx.store.take(&self.locate(key)) else { return false };
-        let noted = skew::remove(cx, old, Self::decode);
+        let noted = skew::remove(cx, old, OpaqueMap::<K, V>::decode);
         cx.require(noted);
         true
     }
@@ -133,6 +139,55 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
         Span { start, end }
     }
 
+    fn read(cx: &Context, key: &[u8], value: &Bytes) -> Result<V> {
+        cx.edits.count_read()?;
+        cx.skew.note_read(key, value, skew::note_records::<V>);
+        cx.understand(OpaqueMap::<K, V>::decode(value))
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned + PartialEq> Map<K, V> {
+    /// Sets the value under `key`. If it was made from the value that is there, this is an edit,
+    /// which keeps the fields that only other builds know. A build that lacks such fields refuses
+    /// what may be a new record.
+    ///
+    /// A value of any type can be inserted. With `PartialEq` or `Debug`, more is checked of it.
+    pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
+        self.store(cx, key, value, V::eq);
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned + Debug> DebugMap<K, V> {
+    /// See [`Map::insert`].
+    pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
+        self.store(cx, key, value, prints_alike);
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> OpaqueMap<K, V> {
+    /// See [`Map::insert`].
+    pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
+        self.store(cx, key, value, is_same_variant);
+    }
+
+    fn store(&self, cx: &mut Context, key: &K, value: &V, is_alike: fn(&V, &V) -> bool) {
+        let key = self.locate(key);
+        let fits = within("the key", key.len() - self.prefix_len(), limits::KEY_BYTES);
+        let new = fits.and_then(|()| {
+            let new =
+                json::encode_compared("a map's new value", value, limits::VALUE_BYTES, is_alike);
+            let new = cx.understand(cx.fit(new)?)?;
+            let mut old = cx.store.get(&key).cloned();
+            if let Some(other) = old.take_if(|_| !cx.skew.has_read(&key)) {
+                skew::remove(cx, other, Self::decode)?;
+            }
+            skew::replace(cx, &key, old, new, skew::Place::Map, Self::decode)
+        });
+        if let Some(new) = cx.require(new) {
+            cx.store.set(key.into_boxed_slice().into(), new);
+        }
+    }
+
     fn prefix_len(&self) -> usize {
         self.name.len() + 2
     }
@@ -148,12 +203,6 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
         let mut bytes = self.prefix();
         key.encode(&mut bytes);
         bytes
-    }
-
-    fn read(cx: &Context, key: &[u8], value: &Bytes) -> Result<V> {
-        cx.edits.count_read()?;
-        cx.skew.note_read(key, value, skew::note_records::<V>);
-        cx.understand(Self::decode(value))
     }
 
     fn decode(value: &[u8]) -> Result<V> {

@@ -4,7 +4,7 @@ use super::flow::Host;
 use super::{json, skew};
 use crate::engine::layout::Space;
 use crate::engine::pressure::Cause;
-use crate::{Context, Error, Result, Value, limits};
+use crate::{Context, Result, Value, limits};
 use alloc::boxed::Box;
 use core::pin::Pin;
 use selvedge_types::Bytes;
@@ -24,7 +24,7 @@ pub trait Role: Default + Serialize + DeserializeOwned + 'static {
     const ON_START: Option<Handler> = None;
     #[doc(hidden)]
     const ON_MIGRATE: Option<Migrate> = None;
-    /// Whether the type's `PartialEq` or `Debug`, if it has one, shows no difference.
+    /// Whether the type's `PartialEq` or `Debug` shows no difference, or else those of its fields.
     #[doc(hidden)]
     fn is_alike(&self, other: &Self) -> bool;
 }
@@ -125,18 +125,8 @@ fn load<R: Role>(cx: &Context) -> Result<R> {
 }
 
 fn save<R: Role>(cx: &mut Context, role: &R) -> Result {
-    let mut is_alike = true;
-    let new =
-        cx.fit(json::encode_if("the role's new value", role, limits::VALUE_BYTES, |a, b| {
-            is_alike = a.is_alike(b);
-            true
-        }))?;
-    if !is_alike {
-        // No input is at fault, and a mended build can take the turn.
-        let why = "the role's new value would be read back as another, since it has a field that \
-                   serde skips, or an untagged variant with the same contents as an earlier one";
-        return cx.understand(Err(Error::Crashed(why.into())));
-    }
+    let new = json::encode_compared("the role's new value", role, limits::VALUE_BYTES, R::is_alike);
+    let new = cx.understand(cx.fit(new)?)?;
     let old = cx.store.get(Space::Value.prefix()).cloned();
     if old.as_ref() != Some(&new) {
         let (key, decode) = (Space::Value.prefix(), skew::decode_with_defaults::<R>);

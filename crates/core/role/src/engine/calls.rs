@@ -10,7 +10,7 @@ use crate::api::json::usual_spelling;
 use crate::api::role::Handler;
 use crate::{Context, Control, Error, Reply, Result, State, StateKey, limits};
 use core::cmp::Ordering;
-use selvedge_types::request::{CallId, Refusal, check_key, series_of};
+use selvedge_types::request::{CallId, Refusal, UNFIT_ARGUMENT, check_key, series_of};
 use selvedge_types::{Bytes, Generation};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -89,7 +89,7 @@ impl Runner<'_> {
         if control.is_none() {
             self.cx.may_take(method)?;
             // A retry with the key may meet a build that has the method.
-            if let (CallId::Key(_), Err(why)) = (id, handler) {
+            if let (CallId::Key(_), Err(why)) = (id, &handler) {
                 return Err(Refusal::NoSuchMethod(alloc::format!("{why}")));
             }
         }
@@ -104,6 +104,12 @@ impl Runner<'_> {
             }
             None => self.invoke(method, args, || Caller::Client(id.clone())),
         };
+        if let (CallId::Key(_), Err(Stop::Failed(error))) = (id, &invoked) {
+            // The steps of an async method stand though it fails, but it reads its argument first.
+            let is_undone = matches!(handler, Ok(Handler::Write(_)))
+                || control.is_none() && self.kind.check_call(role, method, args).is_err();
+            refusal_of_this_build(error).filter(|_| is_undone).map_or(Ok(()), Err)?;
+        }
         let result = match invoked {
             Ok(reply) => reply.map(Ok),
             // An error is remembered too, or a delayed copy of the call could still succeed.
@@ -238,6 +244,18 @@ impl Context<'_> {
             self.ledger.forgotten = Some(now.min(NO_TIME / 2));
             self.expire_later();
         }
+    }
+}
+
+/// Another build may have the method or read the argument, be it of the call or of a message that
+/// the call relays. So no key remembers that this one does not.
+fn refusal_of_this_build(error: &Error) -> Option<Refusal> {
+    match error {
+        Error::NoSuchMethod(why) => Some(Refusal::NoSuchMethod(why.clone())),
+        Error::BadArgument(why) if why.starts_with(UNFIT_ARGUMENT) => {
+            Some(Refusal::Invalid(why.clone()))
+        }
+        _ => None,
     }
 }
 

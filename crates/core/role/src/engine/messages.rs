@@ -150,14 +150,15 @@ impl Runner<'_> {
                 self.hand_over(effect, json::decode::<Error>("the error", args).and_then(Err));
             }
             Subject::Request => {
-                return match self.invoke(method, args, || Caller::Role(from.clone(), effect)) {
+                return match self.invoke_for_role(method, args, Caller::Role(from.clone(), effect))
+                {
                     Ok(reply) => Ok(Ok(reply.unwrap_or_default())),
                     Err(Stop::Failed(error) | Stop::TooLarge(error)) => Ok(Err(error)),
                     Err(stop) => Err(self.put_off(from, seq, method, &stop)),
                 };
             }
-            Subject::OneWay => match self.invoke_unheard(method, args) {
-                Ok(()) => {}
+            Subject::OneWay => match self.invoke_for_role(method, args, Caller::Nobody) {
+                Ok(_) => {}
                 Err(Stop::Unable(_)) if self.cx.env.probe.bug("refusal-drops-message") => {}
                 Err(Stop::Failed(error)) => {
                     self.warn(format_args!("the message {method:?} from {from} failed"), &error);

@@ -1,5 +1,6 @@
 //! Durable timers, ordered by when they are due and found by name.
 
+use super::flows::Caller;
 use super::layout::{self, Space};
 use super::messages::Subject;
 use super::overlay::{Direction, Span};
@@ -174,7 +175,7 @@ impl Runner<'_> {
     fn ring(&mut self, name: &[u8], call: &Invocation) -> Result<(), Stop> {
         let writes = self.cx.store.len();
         let result = if call.role == *self.cx.env.role {
-            self.invoke_unheard(&call.method, &call.args)
+            self.invoke_for_role(&call.method, &call.args, Caller::Nobody).map(drop)
         } else {
             self.cx.atomically(|cx| Ok(cx.post_message(call.clone(), Subject::OneWay))).map(drop)
         };

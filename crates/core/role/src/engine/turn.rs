@@ -91,10 +91,15 @@ impl<'a> Runner<'a> {
         invoked
     }
 
-    /// Runs a method whose failure no caller would hear of. If this build lacks it or can't read
-    /// its argument, another build made the call, and one like it can take it.
-    pub(crate) fn invoke_unheard(&mut self, method: &str, args: &Bytes) -> Result<(), Stop> {
-        self.invoke(method, args, || Caller::Nobody).map(drop).map_err(|stop| {
+    /// Runs a method for a role or a timer. If this build lacks it or can't read its argument,
+    /// another build made the call, and one like it can take it.
+    pub(crate) fn invoke_for_role(
+        &mut self,
+        method: &str,
+        args: &Bytes,
+        caller: Caller,
+    ) -> Result<Option<Bytes>, Stop> {
+        self.invoke(method, args, || caller).map_err(|stop| {
             match self.kind.check_call(self.cx.env.role, method, args) {
                 Err(why) => Stop::Unable(format!("{why}")),
                 Ok(()) => stop,

@@ -1,8 +1,9 @@
 //! What a role on one build sends, or answers, to a role on another.
 
 use crate::world::{World, id};
-use selvedge_role::{Context, Flow, Registry, Result, reject, role};
+use selvedge_role::{Call, Context, Error, Flow, Registry, Result, reject, role};
 use selvedge_types::Duration;
+use selvedge_types::request::CallId;
 use serde::{Deserialize, Serialize};
 
 macro_rules! build {
@@ -43,6 +44,20 @@ macro_rules! build {
                         cx.step("refund", |me, _| Ok(me.coins += 1))?;
                     }
                     Ok(())
+                }
+
+                pub async fn pay_and_wait(cx: Flow<'_, Self>, coin: Coin) -> Result {
+                    cx.step("pay", |me, _| Ok(me.coins -= 1))?;
+                    cx.call(Depot::at("b").take_coin(coin)).await
+                }
+
+                pub fn relay(&mut self, cx: &mut Context, coin: String) {
+                    let args = serde_json::json!({ "_coin": coin });
+                    cx.send(Call::<()>::untyped("depot", "b", "take_coin", &args));
+                }
+
+                pub async fn ask(cx: Flow<'_, Self>, method: String) -> Result {
+                    cx.call(Call::untyped("depot", "b", &method, &())).await
                 }
 
                 fn take_coin(&mut self, _coin: Coin) {
@@ -102,7 +117,7 @@ fn with_an_old_owner(world: &mut World, role: &str) -> [(i64, Option<Parcel>); 2
     ["a", "b"].map(|name| world.call(Depot::at(name).stock()).unwrap())
 }
 
-fn begin(call: selvedge_role::Call<()>, paid: u64) -> World {
+fn begin(call: Call<()>, paid: u64) -> World {
     let mut world = World::new(new::registry());
     world.call(Depot::at("a").put(Parcel { to: "ann".into(), paid })).unwrap();
     let id = world.fresh_id();
@@ -117,6 +132,29 @@ fn coins(world: &mut World, old: &str) -> [i64; 2] {
 #[test]
 fn a_message_whose_argument_the_old_build_cannot_read_waits() {
     assert_eq!(coins(&mut begin(Depot::at("a").pay(Coin::Gold), 0), "depot/b"), [-1, 1]);
+}
+
+#[test]
+fn so_does_an_async_methods_call_unless_its_own_build_could_not_take_it() {
+    let mut world = begin(Depot::at("a").pay_and_wait(Coin::Gold), 0);
+    assert_eq!(coins(&mut world, "depot/b"), [-1, 1]);
+    assert!(matches!(world.call(Depot::at("a").ask("pya".into())), Err(Error::NoSuchMethod(_))));
+    assert!(matches!(world.call(Depot::at("a").ask("pay".into())), Err(Error::BadArgument(_))));
+}
+
+#[test]
+fn no_key_remembers_that_the_old_build_could_not_read_an_argument() {
+    let a = Depot::at("a");
+    for call in [a.pay(Coin::Gold), a.pay_and_wait(Coin::Gold), a.relay("Gold".into())] {
+        for key in ["key", "selvedge-series:s:1"].map(|key| CallId::Key(key.into())) {
+            let mut world = World::new(old::registry());
+            let answer = world.send(&key, call.clone());
+            world.deploy(new::registry());
+            world.send(&key, call.clone());
+            assert_eq!(coins(&mut world, "depot/c")[1], 1, "{answer:?}");
+            assert!(matches!(answer, Some(Err(_))), "only a refusal may be taken back");
+        }
+    }
 }
 
 #[test]

@@ -2,13 +2,12 @@
 
 use crate::shuffled::HashSet;
 use crate::world::World;
-use selvedge_role::{Context, Map, Registry, role};
+use selvedge_role::{Context, Flow, Map, Registry, Result, role};
 use serde::{Deserialize, Serialize};
 
 macro_rules! case {
-    ($(#[$attribute:meta])* $name:ident, $value:expr, $($item:item)*) => {
+    ($name:ident, $value:expr, $($item:item)*) => {
         #[test]
-        $(#[$attribute])*
         fn $name() {
             $(#[allow(dead_code)] #[derive(Debug, Serialize, Deserialize)] $item)*
 
@@ -39,8 +38,7 @@ macro_rules! case {
 
 // serde shows nothing that tells these two from what is read back, and `Shelf` has no `Debug`.
 case!(
-    #[should_panic(expected = "Credit(5)")]
-    known_issue_an_untagged_variant_with_the_same_contents_becomes_the_first,
+    an_untagged_variant_with_the_same_contents_becomes_the_first,
     Kept::Debit(5),
     #[serde(untagged)]
     enum Kept {
@@ -49,8 +47,7 @@ case!(
     }
 );
 case!(
-    #[should_panic(expected = "seen: 0")]
-    known_issue_a_skipped_field_becomes_its_default,
+    a_skipped_field_becomes_its_default,
     Kept { n: 1, seen: 7 },
     struct Kept {
         n: u64,
@@ -141,3 +138,66 @@ macro_rules! compared {
 
 compared!(a_value_with_partial_eq_is_compared_by_it, PartialEq);
 compared!(a_value_with_debug_is_compared_by_it, Debug);
+
+macro_rules! nested {
+    ($(#[$attribute:meta])* $name:ident $(, $by:ident)?) => {
+        #[test]
+        $(#[$attribute])*
+        fn $name() {
+            #[derive($($by,)? Default, Serialize, Deserialize)]
+            struct Page {
+                entries: Vec<Entry>,
+                #[serde(skip)]
+                #[allow(dead_code)]
+                seen: u64,
+            }
+
+            const PAGES: Map<u8, Page> = Map::new("pages");
+
+            #[derive(Default, Serialize, Deserialize)]
+            struct Book {
+                first: Page,
+                last: (Page,),
+            }
+
+            fn page(flaw: u8) -> Page {
+                let entry = if flaw == 1 { Entry::Debit(5) } else { Entry::Credit(5) };
+                Page { entries: vec![entry], seen: (flaw == 2).into() }
+            }
+
+            #[role(kind = "book", crate = selvedge_role)]
+            impl Book {
+                pub fn write(&mut self, cx: &mut Context, way: u8, flaw: u8) {
+                    match way {
+                        0 => self.first = page(flaw),
+                        1 => PAGES.insert(cx, &0, &page(flaw)),
+                        _ => cx.send(Book::at("b").hear(page(flaw))),
+                    }
+                }
+
+                pub async fn end(cx: Flow<'_, Self>, flaw: u8) -> Result {
+                    cx.step("end", |me, _| {
+                        me.last.0 = page(flaw);
+                        Ok(())
+                    })
+                }
+
+                fn hear(&self, _page: Page) {}
+            }
+
+            let (mut world, book) = (World::new(Registry::default().with_role::<Book>()), Book::at(0));
+            for flaw in 0..3 {
+                for call in (0..3).map(|way| book.write(way, flaw)).chain([book.end(flaw)]) {
+                    assert_eq!(world.call(call).is_ok(), flaw == 0, "a flawed page is refused");
+                }
+            }
+        }
+    };
+}
+
+nested!(fields_map_values_and_arguments_are_compared_by_partial_eq, PartialEq);
+nested!(fields_map_values_and_arguments_are_compared_by_debug, Debug);
+nested! {
+    #[should_panic(expected = "a flawed page is refused")]
+    known_issue_a_type_with_neither_hides_a_skipped_field_or_a_variant
+}

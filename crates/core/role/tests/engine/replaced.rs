@@ -184,7 +184,8 @@ fn a_record_without_text_ends_up_as_the_new_build_would_leave_it() {
     let desk = Desk::at(0);
     let calls = [desk.pass_on(1, 5), desk.pass_on_later(5), desk.queue_up(1)];
     for (case, call) in calls.into_iter().chain([desk.follow()]).enumerate() {
-        let [mixed, alone] = [old::registry(), new::registry()].map(|it| seats_after(call.clone(), it));
+        let [mixed, alone] =
+            [old::registry(), new::registry()].map(|it| seats_after(call.clone(), it));
         assert_eq!(mixed, alone, "case {case}");
     }
 }

@@ -159,7 +159,9 @@ impl Doubt {
             self.is_suspect = elements.any(|it| made.get(&it).is_some_and(|n| *n > known(it)));
             return self.trials.clear();
         }
-        let Some(Trial { field, .. }) = self.trials.iter().find(|it| it.id == trial) else { return };
+        let Some(Trial { field, .. }) = self.trials.iter().find(|it| it.id == trial) else {
+            return;
+        };
         let versions = [old, new, other_old, other_new].map(Node::by_name);
         let digests = |name: &str| versions.each_ref().map(|it| it.get(name).map(|it| it.digest()));
         // A trial that trials out a change has taken another branch.

@@ -71,7 +71,9 @@ pub(super) fn alter(stored: &[u8], trials: &[(u64, &Trial)]) -> Option<String> {
             };
         }
     }
-    value.each_mut(&mut |it| it.replacement = texts.remove(&it.text.as_ptr()).flatten().map(Into::into));
+    value.each_mut(&mut |it| {
+        it.replacement = texts.remove(&it.text.as_ptr()).flatten().map(Into::into)
+    });
     Some(value.render())
 }
 
