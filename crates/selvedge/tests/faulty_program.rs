@@ -1,6 +1,6 @@
 //! `run` and `sim` fail a program whose faults show only from outside its process.
 
-use selvedge::sim::{User, Verdict, Workload};
+use selvedge::sim::{Excuse, User, Verdict, Workload};
 use selvedge::{Program, role};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -46,11 +46,16 @@ fn main() -> ExitCode {
     if std::env::var_os(FAULT).is_some() {
         let code = Program::new().role::<Diary>().workload(Diarist).main();
         let is_peer = std::env::args().nth(1).as_deref() == Some("peer");
+        while is_peer && has_fault("hang") {
+            std::thread::park();
+        }
         return if is_peer && has_fault("exit") { ExitCode::from(7) } else { code };
     }
     std::thread::scope(|threads| {
         threads.spawn(a_clock_that_is_read_in_seconds_breaks_determinism);
         threads.spawn(a_peer_that_fails_as_it_stops_has_crashed);
+        threads.spawn(a_peer_that_hangs_as_it_stops_fails_the_run);
+        threads.spawn(a_sweep_that_never_checked_the_workload_fails);
     });
     ExitCode::SUCCESS
 }
@@ -83,4 +88,25 @@ fn a_peer_that_fails_as_it_stops_has_crashed() {
     let found = violations("exit", &["run"], "{ at = '200ms', kind = 'stop', who = 'peer:2' }");
     let is_crash = |it: &Value| it["promise"] == "no_crash" && it.to_string().contains("status: 7");
     assert!(found.iter().any(is_crash), "{found:?}");
+}
+
+fn a_peer_that_hangs_as_it_stops_fails_the_run() {
+    let found = violations("hang", &["run"], "{ at = '200ms', kind = 'stop', who = 'peer:2' }");
+    assert!(found.iter().any(|it| it.to_string().contains("peer-2 had not ended")), "{found:?}");
+}
+
+fn a_sweep_that_never_checked_the_workload_fails() {
+    let simulator = Program::new().role::<Diary>().workload(Diarist).simulator();
+    for is_skipped in [true, false] {
+        let fits = |&seed: &u64| {
+            let report = simulator.run(&selvedge::sim::draw(seed), seed).unwrap().report;
+            report.ok && report.excused.contains_key(&Excuse::WorkloadChecks) == is_skipped
+        };
+        let seed = (0..1000).find(fits).unwrap();
+        let mut program = Command::new(std::env::current_exe().unwrap());
+        program.args(["sweep", "--json", "--seeds", &format!("{seed}..{}", seed + 1)]);
+        let output = program.env(FAULT, "none").output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(output.status.success() != is_skipped && report["ok"] != is_skipped, "{report}");
+    }
 }

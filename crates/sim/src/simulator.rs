@@ -81,6 +81,11 @@ impl Simulator {
         Ok(Simulator { bug: Some(bug.ok_or_else(|| Error::NoSuchBug(name.into()))?), ..self })
     }
 
+    /// Whether it was given a workload.
+    pub fn has_workloads(&self) -> bool {
+        !self.workloads.is_empty()
+    }
+
     pub(crate) fn with_couriers(&self, count: u32) -> Simulator {
         if count == 0 {
             return self.clone();

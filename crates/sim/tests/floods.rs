@@ -170,6 +170,7 @@ fn messages_to_many_roles_cost_work_in_proportion_through_a_failover() {
     let violations = Vec::from_iter(run.report.violations.iter().map(ToString::to_string));
     let waits = "liveness: a message waits for a kind of role that the program does not register";
     assert!(violations == [waits] && was_checked.load(Relaxed), "{}", run.report);
+    assert_eq!(run.report.role_panics, Some(0), "only one kind of stuck work is reported");
     // Without a growing rest, each lost message would be tried about a hundred times.
     let tries = run.marks["outbox-sends-again"] / u64::from(2 * SHOUTS);
     assert!((5..40).contains(&tries), "{tries} tries each");

@@ -47,9 +47,13 @@ pub(crate) struct Chronicle {
     ready: Vec<(Time, usize)>,
 }
 
+pub(crate) fn time_of(record: &Record) -> Time {
+    Time(record.at_us.saturating_mul(1000))
+}
+
 impl Chronicle {
     pub fn add(&mut self, peer: usize, record: &Record) -> Time {
-        let at = Time(record.at_us.saturating_mul(1000));
+        let at = time_of(record);
         match record.what {
             Happened::Started => drop(self.counters.remove(&peer)),
             Happened::Ready => self.ready.push((at, peer)),

@@ -175,7 +175,8 @@ impl Run {
             eprintln!("the longest pause lasted {:.2?}", self.stage.longest_pause);
         }
 
-        let (connected, give_up) = (director.connected_peers(), now() + SETTLE);
+        let connected = director.connected_peers();
+        let give_up = now() + SETTLE + self.evidence.fault_lag;
         while now() < give_up && !self.is_settled(&connected) {
             self.tick(Time::NEVER)?;
         }

@@ -4,7 +4,7 @@ use super::capacity::peak_rss_mb;
 use super::disks::{self, OldDisk};
 use crate::fabric::{Fleet, Folder, News};
 use crate::internet::Emulator;
-use crate::merge::Chronicle;
+use crate::merge::{Chronicle, time_of};
 use crate::now;
 use anyhow::Result;
 use rustix::process::Signal;
@@ -31,6 +31,8 @@ struct Machine {
     is_doomed: bool,
     /// Its power was cut, and it has until this time to say that it is off.
     off_by: Option<Time>,
+    /// When it said that it had stopped, which counts only once its process has ended.
+    stopped_at: Option<Time>,
     paused_at: Time,
     old_disk: Option<OldDisk>,
     /// The disk of a restart that was overtaken by another fault.
@@ -125,7 +127,7 @@ impl Stage {
             }
             Action::Join { peer, .. } => self.fleet.start(peer)?,
             // A live peer's clock counts a suspend, which is therefore the pause that came before.
-            Action::Repaired(_) | Action::Sleep { is_frozen: false, .. } => {}
+            Action::Repaired(_) | Action::Cramped(_) | Action::Sleep { is_frozen: false, .. } => {}
             Action::Sleep { .. } => {
                 anyhow::bail!("only `sim` can stop a peer's clocks for a freeze")
             }
@@ -227,6 +229,9 @@ impl Stage {
         for news in self.fleet.poll(peer)? {
             let machine = &mut self.machines[peer];
             match news {
+                News::Record(record) if record.what == Happened::Stopped => {
+                    machine.stopped_at = Some(time_of(&record));
+                }
                 News::Record(record) => {
                     self.chronicle.add(peer, &record);
                     match record.what {
@@ -235,11 +240,14 @@ impl Stage {
                         _ => {}
                     }
                 }
-                News::Exited(status, how) if !machine.expects(status) => {
-                    let sighting = Sighting { at: now(), peer, seen: Seen::Fatal(how) };
-                    self.chronicle.sightings.push(sighting);
+                News::Exited(status, how) => {
+                    let at = machine.stopped_at.take().unwrap_or_else(now);
+                    self.chronicle.sightings.push(Sighting { at, peer, seen: Seen::Stopped });
+                    if !machine.expects(status) {
+                        let sighting = Sighting { at: now(), peer, seen: Seen::Fatal(how) };
+                        self.chronicle.sightings.push(sighting);
+                    }
                 }
-                News::Exited(..) => {}
             }
         }
         Ok(())

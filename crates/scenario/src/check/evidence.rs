@@ -1,6 +1,6 @@
 //! What the checkers are given.
 
-use crate::faults::{Conditions, Impairment, Machine, Process, restarted_near_a_loss};
+use crate::faults::{Conditions, Machine, Process, restarted_near_a_loss};
 use crate::{Action, Findings, HostClock, PlacementLog, SiteRecord, Timeline, Workload};
 use selvedge_types::{Duration, Event, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ pub enum Seen {
         role: RoleId,
         generation: Generation,
     },
+    /// Where the process is watched, only once it has ended.
     Stopped,
     /// Also for a process that ended when nothing had told it to.
     Fatal(String),
@@ -225,7 +226,7 @@ impl<'a> Case<'a> {
     /// serving one takes neither a new view nor a trusted disk. But holders that were replaced
     /// while away stay gone until a view takes them back.
     pub fn has_lost_quorum(&self, slot: SlotId) -> bool {
-        let readable = self.conditions.connected_unless(Impairment::stops_reads);
+        let readable = self.conditions.connected_unless(|it| it.impairment.stops_reads());
         let (lost, fewest) = self.losses(slot, &readable);
         let is_incomplete = self.evidence.placements.incomplete.binary_search(&slot).is_ok();
         lost.len() * 2 > fewest || (is_incomplete && !self.connected.contains(&true))

@@ -1,7 +1,7 @@
 //! How long roles with a live quorum went without an acting owner.
 
 use super::{Excuse, Promise, Seen, Spans, Verdict, evidence::Case, fitness::Fitness};
-use crate::faults::{Conditions, Process};
+use crate::faults::{Conditions, Machine, Process};
 use crate::{Action, SETTLE, role_id, role_index};
 use selvedge_types::{Generation, Time};
 
@@ -30,7 +30,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let sound = track(|conditions| {
         let has_leavers = conditions.peers.iter().any(|peer| peer.process == Process::Leaving);
         let is_clear = conditions.cuts.iter().all(|cut| cut.from.is_none() && !has_leavers)
-            && !conditions.peers.iter().any(|peer| peer.impairment.hinders());
+            && !conditions.peers.iter().any(Machine::is_hindered);
         let mut sound = conditions.serving(|peer| is_clear && !peer.doubted);
         // A leaver that has crashed may still be in the roster, without a vote that counts.
         let roster =

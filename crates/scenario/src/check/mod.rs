@@ -11,6 +11,7 @@ mod lists;
 mod minority;
 mod order;
 mod spans;
+mod stops;
 #[cfg(test)]
 mod tests;
 mod views;
@@ -128,6 +129,7 @@ impl Verdict {
         views::check(&case, &mut verdict);
         minority::check(&case, &mut verdict);
         gaps::check(&case, &mut verdict);
+        stops::check(&case, &mut verdict);
         for (&promise, count) in verdict.counts.iter().filter(|(_, count)| **count > MOST_DETAILS) {
             let detail = format!("and {} more", count - MOST_DETAILS);
             verdict.violations.push(Violation { promise, detail });

@@ -79,12 +79,14 @@ pub enum Action {
     Remove(usize),
     /// Notes that the peer's damaged disk has everything again. There is nothing to do.
     Repaired(usize),
+    /// Notes that the peer's small disk has run short of room. There is nothing to do.
+    Cramped(usize),
 }
 
 impl Action {
     /// Whether it does anything to the fabric.
     pub fn is_fault(&self) -> bool {
-        !matches!(self, Action::CopyDisks | Action::Repaired(_))
+        !matches!(self, Action::CopyDisks | Action::Repaired(_) | Action::Cramped(_))
     }
 
     /// The operator's order that it is, if it is one.
@@ -136,16 +138,14 @@ pub struct Impairment {
 }
 
 /// From these on, a fault can stop a peer. Under anything less, every promise is demanded.
-const HEAVY_LOSS_PPM: u32 = 100_000;
-const STALLING_DELAY: Duration = Duration::from_secs(1);
-const FAILING_DISK_PPM: u32 = 10_000;
+const HEAVY_LOSS_PPM: u32 = 150_000;
+const STALLING_DELAY: Duration = Duration::from_millis(1500);
+const FAILING_SYNC_PPM: u32 = 100_000;
+const FAILING_READ_PPM: u32 = 600_000;
 
 /// A read is tried again, and at every holder, so it takes more to stop one.
-const UNREADABLE_PPM: u32 = 300_000;
+const UNREADABLE_LOSS_PPM: u32 = 300_000;
 const UNREADABLE_DELAY: Duration = Duration::from_secs(2);
-
-/// A disk of this size has room for all that a simulation stores.
-const ROOMY_DISK_BYTES: u64 = 1 << 30;
 
 impl Impairment {
     /// Whether it can make the peer's work late. A wrong clock can't.
@@ -153,19 +153,26 @@ impl Impairment {
         Impairment { clock_offset_ms: 0, ..*self } != Impairment::default()
     }
 
-    /// Whether it can keep the peer from doing its work.
+    /// Whether it can make a few disk operations outlast the time that a check allows.
+    pub(crate) fn stalls(&self) -> bool {
+        self.disk_delay >= STALLING_DELAY
+    }
+
+    /// Whether it can keep the peer from doing its work. A small disk can't, until it is
+    /// [cramped](Action::Cramped).
     pub fn hinders(&self) -> bool {
         self.loss_ppm >= HEAVY_LOSS_PPM
-            || self.disk_delay >= STALLING_DELAY
+            || self.stalls()
             || self.disk_dead
             || self.disk_full
-            || self.disk_bytes.is_some_and(|bytes| bytes < ROOMY_DISK_BYTES)
-            || self.failing_sync_ppm.max(self.failing_read_ppm) >= FAILING_DISK_PPM
+            || self.failing_sync_ppm >= FAILING_SYNC_PPM
+            || self.failing_read_ppm >= FAILING_READ_PPM
     }
 
     /// Whether it can keep the peer from serving the chunks that it has.
     pub fn stops_reads(&self) -> bool {
-        self.loss_ppm.max(self.failing_read_ppm) >= UNREADABLE_PPM
+        self.loss_ppm >= UNREADABLE_LOSS_PPM
+            || self.failing_read_ppm >= FAILING_READ_PPM
             || self.disk_delay >= UNREADABLE_DELAY
             || self.disk_dead
     }

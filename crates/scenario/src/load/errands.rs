@@ -31,8 +31,8 @@ enum Errand {
 pub struct Errands {
     workload: Arc<Workload>,
     waiting: VecDeque<Errand>,
-    /// With when each was first tried.
-    open: BTreeMap<OpId, (Time, Errand)>,
+    /// With when each was first tried, and whether it has failed before.
+    open: BTreeMap<OpId, (Time, bool, Errand)>,
     /// With when each may be tried again.
     resting: VecDeque<(Time, Time, Errand)>,
     /// No other is begun until then, since the line is full.
@@ -132,7 +132,7 @@ impl Errands {
     }
 
     fn abandon(&mut self, cause: &str) {
-        let open = std::mem::take(&mut self.open).into_values().map(|(_, errand)| errand);
+        let open = std::mem::take(&mut self.open).into_values().map(|(.., errand)| errand);
         let resting = std::mem::take(&mut self.resting).into_iter().map(|(.., errand)| errand);
         for errand in open.chain(resting).chain(std::mem::take(&mut self.waiting)) {
             self.give_up(errand, cause.into());
@@ -199,12 +199,18 @@ impl Source for Errands {
             }
         };
         self.next_op += 1;
-        self.open.insert(OpId(self.next_op), (since, errand));
+        self.open.insert(OpId(self.next_op), (since, since < now, errand));
         Some((OpId(self.next_op), operation))
     }
 
     fn finish(&mut self, now: Time, op: OpId, outcome: Outcome) {
-        let Some((since, mut errand)) = self.open.remove(&op) else { return };
+        let Some((since, has_failed, mut errand)) = self.open.remove(&op) else { return };
+        let is_full = matches!(&outcome,
+            Err(Failure::Refused { cause, .. }) if cause == Failure::LINE_IS_FULL);
+        if is_full {
+            self.held_until = Some(now + BACK_OFF);
+        }
+        let moved_at = self.last_success.unwrap_or(now);
         match outcome {
             Ok(done) => {
                 self.last_success = Some(now);
@@ -213,12 +219,11 @@ impl Source for Errands {
                     self.give_up(errand, "a wrong answer".into());
                 }
             }
-            // The other errands fill the line, and no holder was asked. It waits for its turn again.
-            Err(Failure::Refused { cause, .. }) if cause == Failure::LINE_IS_FULL => {
-                self.held_until = Some(now + BACK_OFF);
-                self.waiting.push_back(errand);
+            // The other errands fill the line, and no holder was asked. It keeps its turn.
+            Err(_) if is_full && !has_failed && now - moved_at < self.persistence => {
+                self.waiting.push_front(errand);
             }
-            Err(failure) if now - since >= self.persistence => {
+            Err(failure) if is_full && !has_failed || now - since >= self.persistence => {
                 self.give_up(errand, failure.to_string())
             }
             Err(_) => self.resting.push_back((now + BACK_OFF, since, errand)),
@@ -269,6 +274,8 @@ mod tests {
     #[test]
     fn errands_wait_for_a_full_line_only_while_it_moves() {
         assert_eq!(unstored(Duration::from_secs(1)), 0);
+        assert_eq!(unstored(Duration::from_secs(20)), 0);
+        assert_ne!(unstored(Duration::from_secs(26)), 0);
         assert_eq!(unstored(Duration::from_secs(100)), 199);
     }
 }

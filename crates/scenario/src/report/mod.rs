@@ -133,7 +133,7 @@ impl Report {
         };
         report.count_requests(workload, evidence);
         if let Some(expect) = &scenario.expect {
-            report.hold_to(expect);
+            report.hold_to(expect, scenario.fabric.roles > 0);
         }
         report
     }
@@ -203,32 +203,36 @@ impl Report {
         self.longest_send_lag_ms = f64::from(longest_lag_us) / 1e3;
     }
 
-    fn hold_to(&mut self, expect: &Expect) {
-        let convergence_ms = self.view_convergence_ms.unwrap_or(f64::INFINITY);
-        let most_changes = self.most_generation_changes as f64;
-        let p99 = |kind| self.requests.get(&kind).map_or(0.0, |requests| requests.p99_ms);
-        let others = self.strain.other_roles_p99_ms.unwrap_or_default();
+    /// A figure that rests on nothing meets no limit.
+    fn hold_to(&mut self, expect: &Expect, has_roles: bool) {
+        let sent = |kind| self.requests.get(&kind).filter(|requests| requests.sent > 0);
+        let p99 = |kind| sent(kind).map(|requests| requests.p99_ms);
+        let failed = Kind::ALL.into_iter().find_map(sent).map(|_| self.failed() as f64);
+        let lost = (self.acknowledged > 0).then_some(self.acknowledged_lost as f64);
+        let of_roles = |figure: f64| has_roles.then_some(figure);
+        let unforced = of_roles(self.longest_unforced_gap_ms);
+        let changes = of_roles(self.generation_changes as f64);
+        let most_changes = of_roles(self.most_generation_changes as f64);
         for (key, limit, figure) in [
-            ("failed", expect.failed, self.failed() as f64),
-            ("acknowledged_lost", expect.acknowledged_lost, self.acknowledged_lost as f64),
-            ("longest_role_gap_ms", expect.longest_role_gap_ms, self.longest_role_gap_ms),
-            (
-                "longest_unforced_gap_ms",
-                expect.longest_unforced_gap_ms,
-                self.longest_unforced_gap_ms,
-            ),
-            ("generation_changes", expect.generation_changes, self.generation_changes as f64),
+            ("failed", expect.failed, failed),
+            ("acknowledged_lost", expect.acknowledged_lost, lost),
+            ("longest_role_gap_ms", expect.longest_role_gap_ms, of_roles(self.longest_role_gap_ms)),
+            ("longest_unforced_gap_ms", expect.longest_unforced_gap_ms, unforced),
+            ("generation_changes", expect.generation_changes, changes),
             ("most_generation_changes", expect.most_generation_changes, most_changes),
-            ("slots_moved", expect.slots_moved, self.slots_moved as f64),
-            ("view_convergence_ms", expect.view_convergence_ms, convergence_ms),
+            ("slots_moved", expect.slots_moved, Some(self.slots_moved as f64)),
+            ("view_convergence_ms", expect.view_convergence_ms, self.view_convergence_ms),
             ("role_read_p99_ms", expect.role_read_p99_ms, p99(Kind::RoleRead)),
             ("role_write_p99_ms", expect.role_write_p99_ms, p99(Kind::RoleWrite)),
-            ("other_roles_p99_ms", expect.other_roles_p99_ms, others),
+            ("other_roles_p99_ms", expect.other_roles_p99_ms, self.strain.other_roles_p99_ms),
         ] {
-            if let Some(limit) = limit.filter(|&limit| figure > limit as f64) {
-                let detail = format!("{key} is {figure}, and the scenario allows {limit}");
-                self.add_violation(Violation { promise: Promise::Expectation, detail });
-            }
+            let Some(limit) = limit else { continue };
+            let detail = match figure {
+                Some(figure) if figure <= limit as f64 => continue,
+                Some(figure) => format!("{key} is {figure}, and the scenario allows {limit}"),
+                None => format!("{key} was not measured, since nothing that it counts took place"),
+            };
+            self.add_violation(Violation { promise: Promise::Expectation, detail });
         }
     }
 }

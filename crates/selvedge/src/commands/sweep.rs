@@ -54,7 +54,8 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     let most = args.most_failures as usize;
     let sweep = selvedge_sim::sweep(&simulator, args.seeds.clone(), most, &|_| progress.inc(1))?;
     progress.finish_and_clear();
-    let (ok, wall_s) = (sweep.failures.is_empty(), began.elapsed().as_secs_f64());
+    let is_unchecked = simulator.has_workloads() && !sweep.has_checked();
+    let (ok, wall_s) = (sweep.failures.is_empty() && !is_unchecked, began.elapsed().as_secs_f64());
 
     if args.json {
         let failure = |Failure { seed, violation, .. }: &Failure| json!({ "seed": seed, "violation": violation, "replay": replay(&args, *seed) });
@@ -73,6 +74,9 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
         writeln!(stdout(), "{report}")?;
     } else {
         print(&args, &sweep, wall_s)?;
+    }
+    if is_unchecked {
+        eprintln!("FAILED: every run skipped the workloads' checks, so sweep more seeds");
     }
     if let Some((path, first)) = args.shrink.as_ref().zip(sweep.failures.first()) {
         shrink(&simulator, &selvedge_sim::draw(first.seed), first.seed, path)?;

@@ -4,7 +4,7 @@ use super::Runner;
 use crate::check::Outlook;
 use crate::world::{Cut, FIRST_MISS, Files, Happening, Life, MILLISECOND, Nanos, NodeId, nanos};
 use selvedge_peer::Input;
-use selvedge_scenario::{Action, Amount, Disk, Impairment, Place};
+use selvedge_scenario::{Action, Amount, Director, Disk, Impairment, Place};
 use selvedge_types::operation::Operation;
 use selvedge_types::{Hash, OpId, Table, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +30,8 @@ pub struct Aftermath {
     /// had everything again.
     pub replaced: BTreeMap<NodeId, Option<Nanos>>,
     pub next_glance: Nanos,
+    /// Peers whose small disks have had room so far.
+    roomy: BTreeSet<NodeId>,
     pub leaving: BTreeSet<NodeId>,
     pub orders: u64,
     /// Peers whose machines have gone to sleep since they last resumed.
@@ -88,6 +90,7 @@ impl Runner<'_> {
             Action::Repaired(peer) => {
                 self.checkers.chunks.damaged.retain(|&node| node != peer as NodeId);
             }
+            Action::Cramped(_) => {}
             Action::DeclareLost(peer)
             | Action::Drain(peer)
             | Action::Undrain(peer)
@@ -110,10 +113,12 @@ impl Runner<'_> {
             every.map(|every| self.world.now + Nanos::from(every.max(1)) * MILLISECOND);
     }
 
-    /// Names a peer whose restart waits for its last process to end.
+    /// Names a peer that was told to stop, and whose process has yet to end.
     pub(super) fn still_stopping(&self, outlook: &Outlook) -> Option<String> {
-        let node =
-            self.aftermath.restarts.keys().filter(|&&node| outlook.is_connected(node)).min()?;
+        let restarting = self.aftermath.restarts.keys().filter(|&&node| outlook.is_connected(node));
+        let stopping = self.director.iter().flat_map(Director::stopping_peers);
+        let stopping = stopping.map(|peer| peer as NodeId).chain(restarting.copied());
+        let node = stopping.filter(|&node| self.world.node(node).process.is_some()).min()?;
         Some(format!("peer-{node} is still stopping"))
     }
 
@@ -238,7 +243,25 @@ impl Runner<'_> {
         self.checkers.convictions.on_cut(net);
     }
 
+    /// Notes each small disk that has little room beside its own files and a slot that it may be
+    /// given, which is at most all that the fullest peer has.
+    pub(super) fn glance_at_small_disks(&mut self) {
+        let world = &mut self.world;
+        self.aftermath.roomy.retain(|&id| {
+            let Some(size) = world.node(id).disk.size else { return false };
+            let bytes = |id| world.node(id).disk.files.bytes();
+            let fullest = (0..world.shared.net.peers).map(bytes).max().unwrap_or(0);
+            let has_room = bytes(id) + fullest + (8 << 20) < size / 4 * 3;
+            if let Some(director) = self.director.as_mut().filter(|_| !has_room) {
+                director.cramped(Time(world.now), id as usize);
+                world.with(id, |node, _, _| node.disk.is_cramped = true);
+            }
+            has_room
+        });
+    }
+
     fn impair(&mut self, id: NodeId, impairment: Impairment) {
+        self.aftermath.roomy.extend(impairment.disk_bytes.map(|_| id));
         self.world.shared.net.hosts[id as usize].loss = impairment.loss_ppm.into();
         if impairment.loss_ppm > 0 {
             self.checkers.convictions.on_loss(&self.world.shared.net);
@@ -249,6 +272,7 @@ impl Runner<'_> {
             }
             node.disk.full = impairment.disk_full;
             node.disk.size = impairment.disk_bytes;
+            node.disk.is_cramped &= impairment.disk_bytes.is_some();
             node.disk.dead = impairment.disk_dead;
             node.disk.failing_reads = impairment.failing_read_ppm.into();
             node.disk.failing = impairment.failing_sync_ppm.into();

@@ -10,9 +10,11 @@ use selvedge_scenario::{Director, Excuse, SETTLE};
 const LONGEST_RETRY: Nanos = 400 * SECOND;
 
 /// The marks of work that waits for another build, and what to say if none comes.
-const WAITS: [(&str, &str); 2] = [
+const WAITS: [(&str, &str); 4] = [
     ("role-flow-parked", "an async call is parked; `--log events` shows why"),
     ("outbox-awaits-kind", "a message waits for a kind of role that the program does not register"),
+    ("role-letter-waits", "a message is put off again and again; `--log events` shows why"),
+    ("role-timer-waits", "a timer is put off again and again; `--log events` shows why"),
 ];
 
 /// The panics in role code, which the engine catches.
@@ -59,6 +61,17 @@ impl Runner<'_> {
         let Outlook { mut lost, leaving, .. } = self.outlook();
         lost.retain(|node| !connected.contains(node));
         Outlook { connected, leaving, lost, ..Outlook::default() }
+    }
+
+    /// A resource may refuse an effect for a while, but must take it in the end.
+    pub(super) fn check_effects_are_taken(&mut self) -> Result<(), Halted> {
+        let start = self.world.now;
+        self.wait(LONGEST_RETRY, |run| run.outside.refused(0))?;
+        // One that nobody sends again waits for an owner, which other checks judge.
+        if let Some(detail) = self.outside.refused(start) {
+            self.violate(Promise::Liveness, detail);
+        }
+        Ok(())
     }
 
     /// With no user left, what still panics or is parked is work that the fabric has accepted and

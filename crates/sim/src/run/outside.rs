@@ -2,10 +2,10 @@
 
 use crate::check::{Promise, Resources};
 use crate::sweep::Courier;
-use crate::world::panics;
+use crate::world::{Nanos, panics};
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_types::operation::OutsideEffect;
-use selvedge_types::{Bytes, SmolStr};
+use selvedge_types::{Bytes, RoleId, SmolStr};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -17,17 +17,26 @@ pub struct Outside {
     stand_ins: BTreeMap<SmolStr, Box<dyn Resource>>,
     /// Names the real ones, which are never called.
     registry: Registry,
+    /// By resource and role: when and why its present owner's last effect was refused, if it was.
+    refused: BTreeMap<(SmolStr, RoleId), (Nanos, String)>,
 }
 
 impl Outside {
     pub fn new(makers: &[(SmolStr, MakeResource)], registry: &Registry) -> Outside {
         let stand_ins = makers.iter().map(|(name, make)| (name.clone(), make())).collect();
-        Outside { stand_ins, registry: registry.clone() }
+        Outside { stand_ins, registry: registry.clone(), refused: BTreeMap::new() }
+    }
+
+    /// Names an effect that was refused at `since` or later, and has not been taken.
+    pub fn refused(&self, since: Nanos) -> Option<String> {
+        let ((name, role), (_, cause)) = self.refused.iter().find(|(_, (at, _))| *at >= since)?;
+        Some(format!("the resource {name:?} goes on refusing an effect of {role}: {cause}"))
     }
 
     /// The outer error is a violation, and the inner one tells the role to try again.
     pub fn answer(
-        &self,
+        &mut self,
+        now: Nanos,
         checker: &mut Resources,
         effect: &OutsideEffect,
     ) -> Result<Result<Bytes, String>, (Promise, String)> {
@@ -46,6 +55,13 @@ impl Outside {
         };
         if answer.is_ok() {
             checker.accepted(effect).map_err(|detail| (Promise::Fencing, detail))?;
+        }
+        if is_current {
+            let key = (name.clone(), role.clone());
+            match &answer {
+                Ok(_) => self.refused.remove(&key),
+                Err(cause) => self.refused.insert(key, (now, cause.clone())),
+            };
         }
         Ok(answer)
     }

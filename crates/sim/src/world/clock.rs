@@ -75,6 +75,11 @@ impl Clock {
         self.monotonic.since.is_some()
     }
 
+    /// The true time by `at`, less that for which both clocks stood still.
+    pub fn knowable(&self, at: Nanos) -> Nanos {
+        self.wall.counted(at)
+    }
+
     /// Lets both clocks go on from where they stood.
     pub fn restart(&mut self, at: Nanos) {
         self.monotonic.end(at);

@@ -29,6 +29,8 @@ pub struct Disk {
     pub full: bool,
     /// How many bytes its files may take.
     pub size: Option<u64>,
+    /// They have come near to that.
+    pub is_cramped: bool,
     /// The size that its peer was given. Nothing here enforces it.
     pub allowed: Option<u64>,
     /// Every operation fails.
@@ -151,7 +153,7 @@ impl Disk {
 
     /// Whether its peer may be short of space with no fault but a small disk or size.
     pub fn is_tight(&self) -> bool {
-        self.size.is_some() || self.has_reached_size()
+        self.is_cramped || self.has_reached_size()
     }
 
     /// Whether its peer's size has no more left than the reserve that `docs/formats.md` states. It is

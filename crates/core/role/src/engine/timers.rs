@@ -157,17 +157,27 @@ impl Runner<'_> {
                 // The method's own failure is this period's outcome. No other cause skips one.
                 if let Err(stop) = self.ring(name, call)
                     && !matches!(stop, Stop::Failed(_))
-                    && self.cx.after(timer.backoff(&stop)) < next
                 {
-                    self.cx.retry(name, timer, &stop);
+                    self.mark_waiting(&stop);
+                    if self.cx.after(timer.backoff(&stop)) < next {
+                        self.cx.retry(name, timer, &stop);
+                    }
                 }
             }
             Action::Once(call) => {
                 if let Err(stop) = self.ring(name, call) {
                     self.turn.mark = Some("role-timer-retried");
+                    self.mark_waiting(&stop);
                     self.cx.retry(name, timer, &stop);
                 }
             }
+        }
+    }
+
+    /// Tells a simulation of a timer that waits for room or for another build.
+    fn mark_waiting(&mut self, stop: &Stop) {
+        if !matches!(stop, Stop::Failed(_) | Stop::Busy) {
+            self.turn.mark = Some("role-timer-waits");
         }
     }
 

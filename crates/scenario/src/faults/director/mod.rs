@@ -134,6 +134,17 @@ impl Director {
         self.order(Action::Repaired(peer));
     }
 
+    /// Notes that `peer`'s small disk has run short of room.
+    pub fn cramped(&mut self, now: Time, peer: usize) {
+        self.conditions.apply(&Action::Cramped(peer));
+        self.timeline.push((now, Action::Cramped(peer)));
+    }
+
+    /// The peers that were told to stop, and must end.
+    pub fn stopping_peers(&self) -> Vec<usize> {
+        those(self.conditions.stopping())
+    }
+
     /// The peers that run unhindered on the majority's side, and so must come to hold one view.
     pub fn connected_peers(&self) -> Vec<usize> {
         those(self.conditions.connected())
