@@ -11,8 +11,8 @@ and the smallest holder sets the limit. One threshold would let a single role st
 
 Under a limit of 1,400 MiB, appends of 500 kB to 64 lists were refused after 709, at 609 MiB resident. No peer ended.
 
-Slots are not placed by memory, and a peer takes a moved slot's roles whatever its budget.
+Slots are not placed by memory, so a peer [stops copying roles](moved-roles-outgrew-the-memory.md) at twice its budget.
 
 ## The rules in detail
 
-- A peer's copies of roles may take two fifths of [its memory](../docs/deploy.md#one-peer-at-a-time-under-systemd). At seven eighths of that on any of its holders, a role that is new or has over a thousandth of the budget can't grow, and at the whole budget no role can. Such calls get 503, which names the holder, and such messages and timers wait. Reads, shrinking and deletion go on. Copies that a peer takes over with a slot are not refused, so leave room for a failed peer's share.
+- A peer's copies of roles may take two fifths of [its memory](../docs/deploy.md#one-peer-at-a-time-under-systemd). At seven eighths of that on any of its holders, a role that is new or has over a thousandth of the budget can't grow, and at the whole budget no role can. Such calls get 503, which names the holder, and such messages and timers wait. Reads, shrinking and deletion go on. Copies that a peer takes over with a slot are refused only at twice the budget, so leave room for a failed peer's share.

@@ -13,6 +13,9 @@
 We first dropped replies whether memory was short or not, and forgot a deleted role's keys after 24 hours. That let a retry run again across a deletion. The price of keeping them is a timer,
 and so an owner, for each role that has such replies to give up.
 
+A reply can't always last as long as its key. 313 replies filled the budget, and keys that are not outnumbered never expire, so no wait would end. Refusing large replies
+earlier only moves the stall to the calls that have keys. Storing them as chunks would keep them for good, readable by anyone with the hash, and beyond a deletion's reach.
+
 Enough deleted roles still fill the budget: about 1.5 million for each GiB of a peer's memory. Leaving them out of it altogether would end in a crash instead of a refusal.
 Freeing them needs [a floor on generations](idle-and-deleted-roles.md#deletion).
 

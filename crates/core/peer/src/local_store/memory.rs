@@ -15,6 +15,8 @@ const DELETED_ROLE_BYTES: u64 = 384;
 const DELETED_PART: u64 = 2;
 /// A role is large once it has more than this part of the budget.
 const LARGE_PART: u64 = 1024;
+/// Copies that come with a slot may take this many budgets, which is four fifths of the memory.
+const COPIED_BUDGETS: u64 = 2;
 
 impl LocalStore {
     /// About what the peer's copies of roles take of the budget.
@@ -25,6 +27,13 @@ impl LocalStore {
         let beside =
             (replicas.packed * DELETED_ROLE_BYTES).min(self.tuning.memory_bytes / DELETED_PART);
         (replicas.state_bytes + replicas.tail_bytes + roles).saturating_sub(beside)
+    }
+
+    /// Whether this peer may go on copying `role`, while unfinished copies take `pending` bytes.
+    /// A role that it has is always kept up to date, or it could not be shrunk or deleted.
+    pub fn has_memory_to_copy(&self, role: &RoleId, pending: impl FnOnce() -> u64) -> bool {
+        self.replicas.last_of(role).index > 0
+            || self.role_memory() + pending() < self.tuning.memory_bytes * COPIED_BUDGETS
     }
 
     /// Whether this peer's copy of `role` may grow, or be made.

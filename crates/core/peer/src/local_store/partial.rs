@@ -4,7 +4,7 @@
 //! keys so far to the source's present place, and adds the next ones. So the source keeps no
 //! snapshot, and any holder whose log has that place can carry on.
 
-use super::log::{Log, Pair, extend, page_of};
+use super::log::{Log, Pair, entry_size, extend, page_of};
 use super::record::Pos;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -68,6 +68,7 @@ impl Page {
 pub struct Partial {
     cursor: Option<Cursor>,
     state: State,
+    bytes: u64,
 }
 
 /// What a page did to a partial copy.
@@ -84,14 +85,20 @@ impl Partial {
         self.cursor.as_ref()
     }
 
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn add(&mut self, page: Page) -> Added {
         let cursor = page.cursor();
         if cursor.is_none() != page.is_last || page.from.is_some() && page.from != self.cursor {
             return Added::Nothing;
         }
         if page.from.is_none() {
-            self.state.clear();
+            *self = Partial::default();
         }
+        self.bytes += page.pairs.iter().map(|(key, it)| entry_size(key, it.len())).sum::<u64>();
         for (key, value) in page.changes {
             match value {
                 Some(value) => self.state.insert(StateKey::from_slice(&key), value),
@@ -101,7 +108,7 @@ impl Partial {
         extend(&mut self.state, page.pairs);
         self.cursor = cursor;
         match page.is_last {
-            true => Added::All(core::mem::take(&mut self.state)),
+            true => Added::All(core::mem::take(self).state),
             false => Added::More,
         }
     }

@@ -12,12 +12,13 @@ use super::window::{Flight, Window};
 use super::{ReplicationMessage, SILENCES_TO_GIVE_UP, Step};
 use crate::local_store::{Added, LocalStore, Log, Partial, Pos};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::vec::Vec;
+use alloc::{format, vec::Vec};
 use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, RoleId, Time, ViewVersion};
 
 /// Anti-entropy starts no pull while this many are being answered.
 const BUSY: usize = 64;
+const WARN_EVERY: Duration = Duration::from_secs(60);
 
 struct Pull {
     source: PeerId,
@@ -105,14 +106,26 @@ pub struct Pulls {
     newly_queued: Vec<(RoleId, PeerId, Pos)>,
     news: VecDeque<(RoleId, PeerId)>,
     lags: Lags,
+    warn_at: Time,
     deadline: Time,
 }
 
 impl Pulls {
     pub fn new() -> Pulls {
         let (running, sources, orphans, queued, newly_queued, news, lags) = Default::default();
-        let (silent, deadline) = (0, Time::NEVER);
-        Pulls { running, silent, sources, orphans, queued, newly_queued, news, lags, deadline }
+        let (silent, warn_at, deadline) = (0, Time(0), Time::NEVER);
+        Pulls {
+            running,
+            silent,
+            sources,
+            orphans,
+            queued,
+            newly_queued,
+            news,
+            lags,
+            warn_at,
+            deadline,
+        }
     }
 
     /// The roles whose copies here are behind another holder's.
@@ -159,7 +172,7 @@ impl Pulls {
         goal: Pos,
     ) {
         // A garbled frame can name this peer as its sender, and it would ask itself for ever.
-        if store.me() == Some(source) {
+        if store.me() == Some(source) || !self.has_memory(cx, store, role) {
             return;
         }
         let is_heard =
@@ -184,6 +197,21 @@ impl Pulls {
             },
         };
         self.open(cx, store, role, pull);
+    }
+
+    /// Without memory, the role's slot waits as it would for a holder that is away.
+    fn has_memory(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId) -> bool {
+        let running = self.running.values().map(|pull| &pull.partial);
+        let partials = running.chain(self.orphans.values().map(|(partial, _)| partial));
+        let has_memory = store.has_memory_to_copy(role, || partials.map(Partial::bytes).sum());
+        if !has_memory && cx.now >= self.warn_at {
+            self.warn_at = cx.now + WARN_EVERY;
+            cx.warn(format!(
+                "this peer has no memory to copy {role}, so its slot waits; shrink or delete some \
+                 roles, add peers, or raise its --memory-mib"
+            ));
+        }
+        has_memory
     }
 
     /// Like `start`, but waits its turn.
@@ -222,6 +250,9 @@ impl Pulls {
         role: &RoleId,
         slice: Slice,
     ) {
+        if self.running.contains_key(role) && !self.has_memory(cx, store, role) {
+            return drop(self.stop(role));
+        }
         let is_awaited = |pull: &&mut Pull| {
             let Stream { id, answered, flights, .. } = &pull.stream;
             let unanswered = *answered..answered + flights.len() as u64;

@@ -166,3 +166,31 @@ fn deleted_roles_give_their_memory_back() {
 fn known_issue_enough_deleted_roles_still_fill_the_budget() {
     make_and_delete(2000);
 }
+
+#[test]
+fn a_peer_copies_no_more_roles_than_its_memory_holds_until_it_has_more() {
+    const ROLES: u64 = 40;
+    let mut fabric = fabric();
+    fabric.tuning.data_plane.memory_bytes = 64 * BUDGET;
+    restart(&mut fabric);
+    for (name, key) in (100..100 + ROLES).flat_map(|name| (0..4).map(move |key| (name, key))) {
+        call(&mut fabric, Depot::at(name).keep(key, 20_000)).unwrap();
+    }
+    let used = |fabric: &Fabric| {
+        fabric.peers[PEERS - 1].as_ref().unwrap().status(fabric.now()).role_memory_bytes
+    };
+    fabric.tuning.data_plane.memory_bytes = BUDGET;
+    fabric.start(PEERS - 1);
+    for _ in 0..40 {
+        fabric.wait(1);
+        // The budget is two fifths of the memory.
+        assert!(used(&fabric) < BUDGET / 2 * 5, "it has run out, with {}", used(&fabric));
+    }
+    for name in 100..100 + ROLES {
+        assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at(name).evict(0))), Ok(true));
+    }
+    fabric.tuning.data_plane.memory_bytes = 64 * BUDGET;
+    fabric.start(PEERS - 1);
+    fabric.wait(20);
+    assert!(used(&fabric) > 3 * BUDGET, "{}", used(&fabric));
+}

@@ -23,7 +23,7 @@ const MAX_TAIL_BYTES: u64 = 32 << 20;
 /// A key and its value.
 pub type Pair = (Bytes, Bytes);
 
-fn entry_size(key: &[u8], value_len: usize) -> u64 {
+pub fn entry_size(key: &[u8], value_len: usize) -> u64 {
     (key.len() + value_len) as u64 + OVERHEAD
 }
 
