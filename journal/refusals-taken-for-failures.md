@@ -15,7 +15,7 @@ A periodic timer had the same fault: it lost a whole period, also while its meth
 | Carry a step that does not fit over to a new turn | An older build would read the journal as a divergence. |
 | Drop a message whose argument can't be read, lest one bad relayed request stop a channel | It loses a new build's variants. The sender checks an untyped message against its own build instead. |
 
-A reply that the caller's build could not read was the same fault: the method refunded a deposit that had been made. That call is parked now.
+A reply that the caller's build could not read was the same fault: the method refunded a deposit that had been made. That call is parked now, as it is for a step's result, an untyped call's reply or a resource's answer.
 A key also remembered that a build could not read its argument, and an async method's call failed on a build that lacked the method. The first is now a refusal, which the router turns back into `bad_argument`. The second waits.
 A message that no build takes would stop its channel for good, so the receiver notes it, `roles --stored` shows it, and `$discard` drops it.
 

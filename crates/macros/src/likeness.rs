@@ -63,6 +63,10 @@ fn find_fields(code: TokenStream, role: &str, found: &mut BTreeMap<String, Token
                 is_plain &= is_sign(tokens.get(place + 1), '.');
                 found.extend(field_at(&tokens[place + 1..]));
             }
+            // A macro may make anything of its arguments.
+            TokenTree::Group(group) if place > 0 && is_sign(tokens.get(place - 1), '!') => {
+                is_plain &= find_fields(group.stream(), role, &mut BTreeMap::new());
+            }
             TokenTree::Group(group) => is_plain &= find_fields(group.stream(), role, found),
             _ => {}
         }

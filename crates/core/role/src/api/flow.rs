@@ -83,22 +83,25 @@ impl<'a, R: Role> Flow<'a, R> {
         let result = self.host.step(&["step", name], &mut once)?;
         self.host.note(&|cx| skew::carry_on::<T>(cx, &result));
         // The first run reads the result back too, so that it sees what every replay will see.
-        json::decode("the step's result", &result)
+        let result = json::decode("the step's result", &result);
+        result
+            .inspect_err(|error| self.host.note(&|cx| _ = cx.understand::<()>(Err(error.clone()))))
     }
 
     /// Calls a role, which may be this one, and gives its reply. The call runs once.
     pub fn call<T: DeserializeOwned>(&self, call: Call<T>) -> Pending<'a, T> {
-        let note = call.writer.map(|writer| (skew::note_reply as Note<T>, writer));
+        let writer = call.writer;
         self.host.note(&|cx| call.check_likeness(cx));
         let operation = call.between_roles().and_then(|to| {
             self.host.begin(&["call", to.role.as_str(), &to.method], &mut |cx, waiter| {
                 // The call waits until a build takes it, so this one makes none that it could not.
-                cx.require(note.map_or_else(|| cx.registry.check_call(&to), |_| Ok(())));
+                cx.require(writer.map_or_else(|| cx.registry.check_call(&to), |_| Ok(())));
                 skew::check_call(cx, &to.args);
                 let effect = cx.post_message(to.clone(), Subject::Request);
                 cx.wait_for(effect, waiter);
             })
         });
+        let note = Some((skew::note_reply as Note<T>, writer));
         Pending { note, ..self.pending(operation, |reply| Call::decode_reply(&reply?)) }
     }
 
@@ -159,7 +162,15 @@ impl<'a, R: Role> Flow<'a, R> {
                 cx.wait_for(effect, waiter);
             })
         });
-        self.pending(operation, |answer| json::decode("the resource's answer", &answer?))
+        // `null` is no other build's answer, but the simulator's.
+        let note: Note<T> = |cx, answer, _| {
+            if answer != b"null" {
+                skew::note_reply::<T>(cx, answer, None);
+            }
+        };
+        let pending =
+            self.pending(operation, |answer| json::decode("the resource's answer", &answer?));
+        Pending { note: Some((note, None)), ..pending }
     }
 
     /// Waits for `delay`, on a durable timer.
@@ -194,7 +205,7 @@ impl<'a, R: Role> Flow<'a, R> {
     }
 }
 
-type Note<T> = fn(&mut Context, &[u8], json::Writer<T>);
+type Note<T> = fn(&mut Context, &[u8], Option<json::Writer<T>>);
 type Finish<T> = fn(Result<Bytes>) -> Result<T>;
 
 /// An operation that has begun. Awaiting it gives a `Result<T>`.
@@ -203,7 +214,7 @@ pub struct Pending<'a, T> {
     host: &'a dyn Host,
     operation: Result<u32>,
     /// Sees the result first.
-    note: Option<(Note<T>, json::Writer<T>)>,
+    note: Option<(Note<T>, Option<json::Writer<T>>)>,
     finish: Finish<T>,
 }
 

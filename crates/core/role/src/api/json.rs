@@ -56,7 +56,7 @@ pub(crate) fn encode_compared<T: Serialize + DeserializeOwned>(
     }
     if !is_alike(value, &read) {
         return Ok(Err(Error::Crashed(format!(
-            "{what} would be read back as another, since it has a field that serde skips, or an \
+            "{what} would be read back as another, since it has a field that serde skips or rounds, or an \
              untagged variant with the same contents as an earlier one"
         ))));
     }

@@ -15,6 +15,11 @@ macro_rules! build {
             #[derive(Clone, Copy, Serialize, Deserialize)]
             pub enum Coin { $($coin),* }
 
+            #[derive(Deserialize)]
+            #[serde(untagged)]
+            #[allow(non_camel_case_types, dead_code)]
+            enum Receipt { Text(String) $(, $paid(u64))? }
+
             #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
             pub struct Parcel {
                 pub to: String,
@@ -58,6 +63,23 @@ macro_rules! build {
 
                 pub async fn ask(cx: Flow<'_, Self>, method: String) -> Result {
                     cx.call(Call::untyped("depot", "b", &method, &())).await
+                }
+
+                pub async fn find(cx: Flow<'_, Self>) -> Result {
+                    let found = cx.step("find", |me, _| Ok(me.take_any()));
+                    cx.sleep(Duration::from_secs(1)).await?;
+                    cx.step("count", |me, _| Ok(me.coins += i64::from(found.is_ok())))
+                }
+
+                pub async fn pay_untyped(cx: Flow<'_, Self>) -> Result {
+                    let coin = cx.call(Call::<Coin>::untyped("depot", "b", "take_any", &())).await;
+                    cx.step("pay", |me, _| Ok(me.coins -= i64::from(coin.is_ok())))
+                }
+
+                /// The test's resource answers with a number, which only the new build can read.
+                pub async fn pay_outside(cx: Flow<'_, Self>) -> Result {
+                    let receipt = cx.outside::<Receipt>("bank", &()).await;
+                    cx.step("pay", |me, _| Ok(me.coins -= i64::from(receipt.is_ok())))
                 }
 
                 fn take_coin(&mut self, _coin: Coin) {
@@ -167,6 +189,13 @@ fn so_does_a_timers_period() {
 #[test]
 fn a_reply_that_the_old_build_cannot_read_is_not_taken_for_a_failure() {
     assert_eq!(coins(&mut begin(Depot::at("a").pay_or_refund(), 0), "depot/a"), [-1, 1]);
+}
+
+#[test]
+fn nor_is_a_steps_result_an_untyped_reply_or_a_resources_answer() {
+    assert_eq!(coins(&mut begin(Depot::at("a").pay_untyped(), 0), "depot/a"), [-1, 1]);
+    assert_eq!(coins(&mut begin(Depot::at("a").pay_outside(), 0), "depot/a"), [-1, 0]);
+    assert_eq!(coins(&mut begin(Depot::at("a").find(), 0), "depot/a"), [2, 0]);
 }
 
 #[test]

@@ -201,3 +201,42 @@ nested! {
     #[should_panic(expected = "a flawed page is refused")]
     known_issue_a_type_with_neither_hides_a_skipped_field_or_a_variant
 }
+
+/// Much here looks like a field of the role, and is none.
+#[test]
+fn only_real_fields_are_compared() {
+    macro_rules! call {
+        ($role:ident.$method:ident) => {
+            $role.$method::<u8>()
+        };
+    }
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Odd(Vec<std::ops::Range<u8>>, (u8, u8));
+
+    impl Odd {
+        fn size<T>(&self) -> usize {
+            size_of::<T>()
+        }
+    }
+
+    #[role(kind = "odd", crate = selvedge_role)]
+    impl Odd {
+        pub fn span(&mut self) -> usize {
+            self.0.push(self.1.0..self.1.1);
+            self.size::<u8>() + call!(self.size)
+        }
+
+        pub fn absent(&mut self) {
+            #[cfg(any())]
+            drop(self.absent);
+        }
+
+        pub async fn sum(cx: Flow<'_, Self>) -> Result<u8> {
+            cx.step("sum", move |me, _| Ok(me.0.iter().map(|me| me.end).sum()))
+        }
+    }
+
+    let mut world = World::new(Registry::default().with_role::<Odd>());
+    assert_eq!((world.call(Odd::at(0).span()), world.call(Odd::at(0).sum())), (Ok(2), Ok(0)));
+}

@@ -86,8 +86,15 @@ pub(crate) fn note_argument<T: Serialize + DeserializeOwned>(cx: &mut Context, a
 
 /// The same for a reply. A method that can't read one is halted, or it would take a call that has
 /// run for one that has failed.
-pub(crate) fn note_reply<T: DeserializeOwned>(cx: &mut Context, reply: &[u8], write: Writer<T>) {
-    if cx.understand(Call::<T>::decode_reply(reply)).is_ok() && has_records(reply) {
+pub(crate) fn note_reply<T: DeserializeOwned>(
+    cx: &mut Context,
+    reply: &[u8],
+    write: Option<Writer<T>>,
+) {
+    if cx.understand(Call::<T>::decode_reply(reply)).is_ok()
+        && has_records(reply)
+        && let Some(write) = write
+    {
         note_received(cx, reply, write);
     }
 }
