@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from selvedge_client import Client, RefusedError, RequestError, SelvedgeError
+from selvedge_client import Client, RefusedError, RequestError, SelvedgeError, UnknownOutcomeError
 
 from .conftest import Fabric
 
@@ -134,3 +134,16 @@ def test_a_refusal_that_needs_an_operator_is_final_if_nothing_may_have_run() -> 
         with pytest.raises(RefusedError, match="suspended"):
             client.status()
         assert client.status() == {}
+
+
+@pytest.mark.parametrize(("generation", "is_final"), [("0", False), ("7", True)])
+def test_a_missing_method_settles_a_call_only_if_the_role_said_so(
+    generation: str, *, is_final: bool
+) -> None:
+    body = b'{"error": "no_such_method", "cause": ""}'
+    answers: Iterator[Answer] = iter(
+        [(504, {}, b""), (404, {"Selvedge-Generation": generation}, body)]
+    )
+    expected = RequestError if is_final else UnknownOutcomeError
+    with proxy(lambda _: next(answers)) as client, pytest.raises(expected):
+        client.call("list/0", "pop")

@@ -112,8 +112,7 @@ class Transport:
                 error = _error_of(response)
                 cause = f"{peer}: {error}"
                 if response.status not in TRANSIENT:
-                    # Only the role's own answer speaks for a call's earlier attempts too.
-                    if key and may_have_run and "Selvedge-Generation" not in response.headers:
+                    if key and may_have_run and not _speaks_for_the_key(response, error):
                         raise UnknownOutcomeError(cause, key) from error
                     raise error
                 may_have_run |= error.code != "refused"
@@ -157,6 +156,15 @@ def _retry_after(response: urllib3.BaseHTTPResponse) -> float:
     with suppress(HTTPError):
         return urllib3.Retry().get_retry_after(response) or 0
     return 0
+
+
+def _speaks_for_the_key(response: urllib3.BaseHTTPResponse, error: RequestError) -> bool:
+    """Only the role's own answer holds for a call's earlier attempts too.
+
+    An owner whose build lacks the method says so under generation 0, and the role keeps no trace.
+    """
+    generation = response.headers.get("Selvedge-Generation")
+    return generation is not None and (generation, error.code) != ("0", "no_such_method")
 
 
 def _was_never_sent(error: HTTPError) -> bool:

@@ -4,11 +4,13 @@
 //! was away. So these answers need word from a majority that was given after the request arrived.
 
 use super::PeerState;
+use crate::data_plane::DataPlane;
 use crate::orders;
 use crate::parking::Arrival;
 use crate::restore::may_precede_skip;
-use selvedge_types::operation::Order;
-use selvedge_types::request::{Refusal, RequestKind};
+use selvedge_role::Control;
+use selvedge_types::operation::{Invocation, Order};
+use selvedge_types::request::{CallId, Refusal, RequestKind};
 use selvedge_types::{Cx, Time};
 
 impl PeerState {
@@ -19,7 +21,7 @@ impl PeerState {
         arrival: &Arrival,
         kind: &RequestKind,
     ) -> Option<Refusal> {
-        let store = &self.data_plane.as_ref()?.store;
+        let DataPlane { store, owners, .. } = self.data_plane.as_ref()?;
         // Before the skip, a pin would get the id of one that the backup has forgotten.
         if let RequestKind::Order(Order::CreatePin { .. } | Order::CreatePinSince { .. }) = kind
             && may_precede_skip(store)
@@ -35,6 +37,13 @@ impl PeerState {
                 !store.view.knows_pin(*pin) || is_back && self.heard_of > store.view.version()
             }
             RequestKind::Order(order) => orders::rests_on_view(&store.view, order),
+            RequestKind::Call { id: CallId::Message { .. }, .. } => false,
+            // These are denied with no turn, whose commit would show that the owner is current.
+            RequestKind::Call { invocation: Invocation { role, method, .. }, .. } => {
+                Control::named(method) == Some(Control::Delete) && store.view.is_declared(role)
+                    || owners.registry().check_method(role, method).is_err()
+                        && store.replicas.get(role).is_none()
+            }
             RequestKind::ConfirmView => true,
             _ => false,
         };
