@@ -168,11 +168,12 @@ impl Client {
         Call::decode_outcome(self.execute(control.operation(role)).await)
     }
 
-    /// The roles that have state, in order of address. It asks every peer that is up.
+    /// The roles that have state, in order of address. It asks every peer that is up, and is
+    /// refused while some slot waits for one that is not.
     pub async fn roles(&self, selection: Selection) -> Result<Vec<Listed>, Failure> {
         let unknown = || Failure::Unknown("no peer of the fabric has been reached".into());
         let view = self.view().ok_or_else(unknown)?;
-        listing::list(view.succession(), selection, |operation| self.execute(operation)).await
+        listing::list(view.informants()?, selection, |operation| self.execute(operation)).await
     }
 
     /// The newest view that the client has. It is `Some` after [`Client::connect`].

@@ -5,8 +5,16 @@ use alloc::vec::Vec;
 use core::ops::Bound;
 use selvedge_role::Lifecycle;
 use selvedge_role::listing::{Copy, Listed};
-use selvedge_types::RoleId;
 use selvedge_types::operation::Topic;
+use selvedge_types::{RoleId, TrustLevel};
+
+/// A list does without a holder that is down, so the slot's others must have kept what they had.
+pub fn may_answer(store: &LocalStore) -> bool {
+    !store.slots.iter().any(|(_, slot)| {
+        let is_holder = || store.me().is_some_and(|me| slot.config.holders.contains(&me));
+        slot.trust_level == TrustLevel::Blank && slot.has_loss() && is_holder()
+    })
+}
 
 /// Its first copies of `kind` after the role `after`.
 pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> Vec<Copy> {

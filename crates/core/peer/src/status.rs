@@ -273,7 +273,7 @@ impl PeerState {
             Topic::Replicas { kind, after } => {
                 let store =
                     self.data_plane.as_ref().map(|it| &it.store).filter(|it| it.me().is_some());
-                let Some(store) = store else {
+                let Some(store) = store.filter(|it| crate::listing::may_answer(it)) else {
                     return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
                 };
                 serde_json::to_vec(&crate::listing::page(store, kind.as_deref(), after.as_ref()))

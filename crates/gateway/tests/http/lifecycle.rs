@@ -58,3 +58,19 @@ async fn a_list_of_many_pages_has_every_role_but_the_deleted() {
         serde_json::json!([])
     );
 }
+
+#[tokio::test]
+async fn roles_are_listed_while_a_peer_is_down() {
+    let mut fabric = Fabric::start().await;
+    assert_eq!(fabric.ask("POST /v1/roles/list/a/append", ONE).await.status, 200);
+    let last = fabric.peers.pop().unwrap();
+    last.handle.visit(selvedge_live::Host::stop).await;
+    last.task.await.unwrap().unwrap();
+    fabric.until("GET /v1/status", |answer| answer.json()["peers_up"] == 2).await;
+    let page = fabric.ask("GET /v1/stored-roles?after=list%2F9", "").await;
+    assert_eq!(page.json()["roles"][0]["role"], "list/a", "{page:?}");
+    let options =
+        Options::new(fabric.authority.client(Access::Read), vec![fabric.settings[0].advertise]);
+    let selection = Selection { kind: None, after: "list/9".parse().ok(), limit: 10 };
+    assert_eq!(Client::connect(options).await.unwrap().roles(selection).await.unwrap().len(), 1);
+}

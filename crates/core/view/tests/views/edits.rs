@@ -163,3 +163,15 @@ fn a_removed_peer_keeps_no_list_of_kinds() {
     assert_eq!((fabric.view.roster_len(), fabric.view.id_limit()), (4, 5));
     assert!(fabric.view.snapshot().len() < before + 100);
 }
+
+#[test]
+fn the_peers_that_are_up_speak_for_the_fabric_only_while_every_slot_has_a_quorum() {
+    let mut fabric = Fabric::new(7, 7, 16);
+    let holders = fabric.view.slot(SlotId(0)).holders;
+    let informants = [holders[0], holders[1]].map(|peer| {
+        let incarnation = fabric.view.member(peer).unwrap().incarnation.unwrap();
+        fabric.decide(vec![Edit::Down { peer, incarnation, cause: Cause::Silent }]);
+        fabric.view.informants().map(|up| (up.len(), up.contains(&peer))).ok()
+    });
+    assert_eq!(informants, [Some((6, false)), None]);
+}
