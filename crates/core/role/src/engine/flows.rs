@@ -214,6 +214,8 @@ impl Stored {
             Some(Err(error @ Error::TooLarge(_))) if is_first && cx.allowance.has_passed => {
                 return Err(Stop::TooLarge(error));
             }
+            // Callers take that error to mean that nothing ran, but the method's steps stand.
+            Some(Err(Error::Suspended(why))) => return Ok(Some(Err(Error::Rejected(why)))),
             Some(result) => {
                 if let (Ok(reply), Caller::Role(..)) = (&result, &header.caller) {
                     skew::check_reply(cx, reply);

@@ -50,6 +50,14 @@ impl Account {
         Ok(())
     }
 
+    pub async fn freeze(cx: Flow<'_, Self>, waits: bool) -> Result {
+        cx.step("fine", |me, _| me.deposit(1))?;
+        if waits {
+            cx.sleep(Duration::from_secs(1)).await?;
+        }
+        Err(Error::Suspended("the account is frozen".into()))
+    }
+
     pub async fn bounce(cx: Flow<'_, Self>, to: String, left: u64, fails: bool) -> Result<u64> {
         if left == 0 {
             ensure!(!fails, "the end");
@@ -286,4 +294,14 @@ fn a_role_full_of_sleeping_calls_puts_off_messages_until_they_wake() {
     assert!(matches!(world.send(&call, Crowd::at("a").doze()), Some(Err(Refusal::Busy { .. }))));
     world.run(1000);
     assert_eq!(deliver(&mut world, 9), Ok(()));
+}
+
+#[test]
+fn a_call_whose_steps_stand_cannot_say_that_it_was_not_run() {
+    let mut world = World::new(Registry::default().with_role::<Account>());
+    for waits in [false, true] {
+        let frozen = world.call(Account::at("a").freeze(waits));
+        assert_eq!(frozen, Err(reject("the account is frozen")));
+    }
+    assert_eq!(world.call(Account::at("a").balance()), Ok(102));
 }
