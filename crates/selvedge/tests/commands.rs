@@ -68,6 +68,8 @@ fn mistakes_exit_with_2_and_refusals_with_1() {
     fails(&fabric, &["call", "list/0", "append"], 2, "missing field `value`");
     fails(&fabric, &["call", "list/0", "pop"], 2, "append, read");
     fails(&fabric, &["call", "tree/0", "grow"], 2, "no peer runs");
+    fabric.json(&["suspend", "list/a"]);
+    fails(&fabric, &["call", "list/a", "read"], 1, "is suspended");
     fails(&fabric, &["declare", "tree", "3"], 2, "no peer runs");
     fails(&fabric, &["drain", "nobody"], 2, "nobody");
     fails(&fabric, &["declare-lost", "nobody"], 2, "--accept-data-loss");

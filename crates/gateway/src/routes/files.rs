@@ -7,7 +7,7 @@ use crate::auth::Granted;
 use crate::error::Error;
 use crate::upload::Upload;
 use crate::{Gateway, reply};
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Either, StreamBody};
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
 use hyper::body::Frame;
@@ -51,15 +51,18 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
     reply.headers_mut().insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     reply.headers_mut().insert(CONTENT_LENGTH, (range.end - range.start).into());
     let peer = gateway.peer.clone();
-    let parts = file::read(&root, range, WINDOW, move |hash| {
+    let mut parts = file::read(&root, range, WINDOW, move |hash| {
         let peer = peer.clone();
         found(hash, file::persist(read(hash), move |it| peer.execute(it), tokio::time::sleep))
     });
-    // Once the head has gone, an error can only cut the body short of its stated length.
-    let frames = parts.map_ok(Frame::data).map_err(move |error| {
-        tracing::warn!(file = %hash, ?error, "a download failed");
-        std::io::Error::other("a part of the file can't be read")
-    });
+    // Once the head has gone, an error can only cut the body short of its stated length. So the head
+    // waits for the first part, and a client that resumes at a bad one is told the cause.
+    let first = if head.method == Method::GET { parts.try_next().await? } else { None };
+    let frames =
+        stream::iter(first.map(Ok)).chain(parts).map_ok(Frame::data).map_err(move |error| {
+            tracing::warn!(file = %hash, ?error, "a download failed");
+            std::io::Error::other("a part of the file can't be read")
+        });
     *reply.body_mut() = Either::Right(StreamBody::new(frames).boxed_unsync());
     Ok(immutable(reply, hash))
 }

@@ -1,6 +1,9 @@
 //! Pins, takedowns and space.
 
 use crate::Fabric;
+use selvedge_types::Hash;
+use selvedge_types::file::{ListBuilder, Part};
+use selvedge_types::net::Access;
 use serde_json::json;
 use std::time::Duration;
 
@@ -77,5 +80,22 @@ async fn a_wrong_pin_is_refused_with_its_cause() {
         let answer = fabric.ask(request, "x").await;
         assert_eq!(answer.status, 400, "{request}");
         assert!(answer.json()["cause"].as_str().unwrap().contains(cause), "{request}");
+    }
+}
+
+#[tokio::test]
+async fn a_download_that_begins_at_a_part_that_is_gone_says_so() {
+    let (fabric, mut builder) = (Fabric::start().await, ListBuilder::default());
+    let hashes = [fabric.put("0123").await, fabric.put("4567").await, Hash::of(b"89ab")];
+    hashes.iter().for_each(|&hash| _ = builder.push(Part { hash, bytes: 4 }));
+    let get = format!("GET /v1/files/{}", fabric.put(builder.finish().1).await);
+    assert_eq!(
+        fabric.ask(&format!("PUT /v1/takedowns/chunks/{}", hashes[1]), "").await.status,
+        200
+    );
+    let token = fabric.bearer(Access::Read);
+    for (range, status) in [("0-3", 206), ("4-", 410), ("9-", 404)] {
+        let answer = fabric.send(&get, &[&token, &format!("range: bytes={range}")], "").await;
+        assert_eq!(answer.status, status, "{range}");
     }
 }

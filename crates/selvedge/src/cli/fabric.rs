@@ -123,7 +123,15 @@ fn is_mistake(error: &anyhow::Error) -> bool {
             failure,
             Some(Failure::Refused { .. } | Failure::Unknown(_) | Failure::Gone(_))
         )
-        || matches!(role_error, Some(RoleError::Rejected(_) | RoleError::Crashed(_))))
+        || matches!(
+            role_error,
+            Some(
+                RoleError::Rejected(_)
+                    | RoleError::Crashed(_)
+                    | RoleError::Suspended(_)
+                    | RoleError::TooLarge(_)
+            )
+        ))
 }
 
 fn read_local(path: &Path) -> Result<(ClientCredentials, Vec<SocketAddr>)> {

@@ -20,6 +20,9 @@ const FULL: &str = "the fabric is full: the peers that would hold this chunk hav
 const MOVING: &str = "the peers that would hold this chunk are full, and have yet to hand it over \
                       to others that have room";
 
+/// A handover needs no operator, but it takes seconds.
+const HANDOVER_WAIT: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Plan {
     Undecided,
@@ -158,10 +161,12 @@ impl Put {
             return None;
         }
         let is_passing = !run.view.is_full() && run.view.has_room_beside(&config.holders);
-        let cause = if is_passing { MOVING } else { FULL };
+        let (cause, retry_after) = match is_passing {
+            true => (MOVING, HANDOVER_WAIT),
+            false => (FULL, Failure::OPERATOR_WAIT),
+        };
         if run.contacts.nothing_can_have_run() {
             run.cx.mark("router-fabric-full");
-            let retry_after = Duration::from_secs(10);
             return Some(Err(Failure::Refused { cause: cause.into(), retry_after }));
         }
         let is_open = config.up.iter().any(|&peer| run.is_awaited(peer));

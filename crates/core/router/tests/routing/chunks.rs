@@ -3,7 +3,7 @@ use selvedge_types::net::LinkEvent;
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{Refusal, RequestKind, Response};
 use selvedge_types::*;
-use selvedge_view::Edit;
+use selvedge_view::{Condition, Disk, Edit};
 use std::collections::BTreeSet;
 
 const BODY: Bytes = Bytes::from_static(b"a chunk");
@@ -219,4 +219,22 @@ fn a_missing_holder_that_is_up_is_read_once_the_members_have_failed() {
     assert_eq!(missing.to, old[0]);
     caller.answer_with(&missing, Response::Chunk, BODY);
     assert_eq!(caller.outcome(), Some(Ok(Done::Chunk(BODY))));
+}
+
+#[test]
+fn full_holders_need_an_operator_only_if_no_other_peer_has_room() {
+    for peers in [3, 9] {
+        let mut caller = Caller::new(peers, 3, 1);
+        let disk = Disk { condition: Condition::Full, ..Disk::default() };
+        let fill = |&peer| Edit::Disk { peer, incarnation: Incarnation(1), disk };
+        caller.edit(caller.view.slot(SlotId(0)).holders.iter().map(fill).collect());
+        caller.submit(Operation::Put { bytes: "new".into(), fence: None });
+        for sent in caller.drain() {
+            caller.answer(&sent, Response::Refused(Refusal::Disk));
+        }
+        let Some(Err(Failure::Refused { cause, retry_after })) = caller.outcome() else {
+            panic!("the write was not refused");
+        };
+        assert_eq!(retry_after == Failure::OPERATOR_WAIT, peers == 3, "{cause}");
+    }
 }
