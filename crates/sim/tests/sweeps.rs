@@ -44,28 +44,6 @@ fn every_regression_passes() {
     });
 }
 
-/// The order waits for a majority. Its view can't tell that peer 0 was wiped after it was given.
-#[test]
-#[should_panic(expected = "was called absent")]
-fn known_issue_an_order_that_waits_covers_a_loss_in_the_meantime() {
-    let text = r#"
-        name = "order-waits"
-        duration = "20s"
-        fabric = { peers = 3, sites = 1, roles = 1, slots = 1 }
-        load = { rate = 10, preload_chunks = 0, read_recent = 0.9, mix = { chunk_put = 1, chunk_get = 1 } }
-        phase = [{ at = "3s", rate = 0 }, { at = "15s", rate = 10 }]
-        fault = [
-          { at = "0s", kind = "pause", who = "peer:2", lasts = "10s" },
-          { at = "4s", kind = "kill", who = "peer:1", lasts = "30s" },
-          { at = "5s", kind = "declare_lost", who = "peer:1" },
-          { at = "8s", kind = "wipe", who = "peer:0", lasts = "1s" },
-        ]
-        sim.operator = false
-    "#;
-    let violations = stock().run(&Scenario::parse(text).unwrap(), 1).unwrap().report.violations;
-    assert!(violations.is_empty(), "{violations:?}");
-}
-
 #[derive(Default, Serialize, Deserialize)]
 struct Till {
     total: u64,

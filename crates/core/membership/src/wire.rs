@@ -40,7 +40,8 @@ pub enum MembershipMessage {
     Hello,
     /// It is. A newcomer should fetch its first view from `source`, to spare the seed.
     Welcome { fabric: FabricId, source: SocketAddr },
-    /// What the next view should do. With `help`, the receiver is to propose it itself.
+    /// What the next view should do. With `help`, the receiver is to propose it itself. The
+    /// frame's body has the [`selvedge_types::ages`] of declared losses and doubtful restarts.
     Submit { id: u64, help: bool, requests: Vec<DatedRequest> },
     /// The receiver of a submission will propose it or pass it on. If the view has long had no
     /// quorum, `missing` names some of the members whose votes it waits for.

@@ -9,7 +9,7 @@ use crate::voter::PaxosCall;
 use crate::wire::{Hop, MembershipMessage as Message};
 use alloc::{format, vec::Vec};
 use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, Duration, Incarnation, Time, TrustLevel, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Incarnation, Time, TrustLevel, ViewVersion, ages};
 
 /// A peer tells those who can't know that they are behind at most this often.
 const NUDGE_EVERY: Duration = Duration::from_millis(5);
@@ -89,7 +89,9 @@ impl Membership {
             Message::Welcome { fabric, source } => {
                 self.on_welcome(cx, from, sender, fabric, source)
             }
-            Message::Submit { id, help, requests } => self.on_submit(cx, from, id, help, requests),
+            Message::Submit { id, help, requests } => {
+                self.on_submit(cx, from, id, help, requests, &body)
+            }
             Message::Taken { id, missing } => {
                 self.proposer_client.on_answer(from);
                 self.proposer_client.on_taken(cx.now, id, missing);
@@ -152,6 +154,7 @@ impl Membership {
         id: u64,
         help: bool,
         requests: Vec<DatedRequest>,
+        ages: &[u8],
     ) {
         let is_leaving = !matches!(self.presence.ending, Ending::No | Ending::Asked(_));
         // This process has the address of a member that is gone, and must find that rank silent.
@@ -159,14 +162,20 @@ impl Membership {
         let is_echo = from == self.presence.identity.address;
         let (Some(view), false) = (&self.view, is_leaving || is_echo) else { return };
         let carrier = view.peer_at(Endpoint::Peer(from));
+        let mut next_moment = ages::decode(cx.now, ages);
         for dated in requests.into_iter().filter(|dated| !dated.is_stale_from(view, carrier)) {
+            let began = if dated.request.has_age() { next_moment() } else { cx.now };
+            // Its sender repeats it, with its true age.
+            if dated.request.declared_loss().is_some() && self.waking.has_just_woken(cx.now) {
+                continue;
+            }
             // The proposer needs a new address at once, to call for that member's vote.
             let own = dated.request.claim(view).filter(|&(_, address)| address == from);
             if let Some(peer) = own.and_then(|(name, _)| view.find(name)) {
                 self.addresses.merge(cx.now, view, &[Sighting { peer, address: from, age_ms: 0 }]);
             }
             let origin = if help { Origin::Proposer } else { Origin::Passing };
-            self.pending.add(cx.now, view, dated, origin, &self.tuning);
+            self.pending.add(cx.now, view, dated, began, origin, &self.tuning);
         }
         if help {
             cx.mark("member-helping");

@@ -9,6 +9,7 @@ mod moving;
 mod proposing;
 mod removal;
 mod stopping;
+mod waking;
 mod work;
 
 use crate::addresses::Addresses;
@@ -31,6 +32,7 @@ use selvedge_types::net::{Ack, Endpoint, LinkEvent, Sender, SocketAddr};
 use selvedge_types::operation::Order;
 use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, TrustLevel, ViewVersion};
 use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
+use waking::Waking;
 
 /// One peer's part in keeping the chain of views.
 pub struct Membership {
@@ -64,6 +66,7 @@ pub struct Membership {
     clocks: Clocks,
     save_clocks_at: Option<Time>,
     booted_at: Time,
+    waking: Waking,
     /// Decisions of this peer that some groups have not acknowledged.
     spreads: Vec<Fanout>,
     /// The delegates that have answered this peer since its last decision but one.
@@ -126,6 +129,7 @@ impl Membership {
             clocks: Clocks::default(),
             save_clocks_at: None,
             booted_at: cx.now,
+            waking: Waking::default(),
             spreads: Vec::new(),
             proven: PeerSet::default(),
             help_until: Time(0),
@@ -197,9 +201,15 @@ impl Membership {
 
     /// Voids the proof of majority contact if the machine has slept. Call it before each input.
     pub fn check_clocks(&mut self, cx: &mut Cx) {
+        self.waking.on_input(cx.now);
         if !self.is_halted {
             self.detector.check_clocks(cx);
         }
+    }
+
+    /// Whether an input may have waited through a pause, so that a declared loss must not be taken.
+    pub fn has_just_woken(&self, now: Time) -> bool {
+        self.waking.has_just_woken(now)
     }
 
     /// What this machine's overload may add to an exchange with another peer.
@@ -274,14 +284,14 @@ impl Membership {
         }
     }
 
-    /// Asks for a caller's order, for as long as a caller waits.
-    pub fn take_order(&mut self, cx: &mut Cx, order: Order) {
+    /// Asks for an order that a caller gave at `given`, for as long as a caller waits.
+    pub fn take_order(&mut self, cx: &mut Cx, order: Order, given: Time) {
         let Some((view, peer)) = self.view.as_ref().zip(self.presence.id) else { return };
         let (incarnation, member_request) =
             (self.presence.incarnation, MemberRequest::Order(order));
         let request = ChangeRequest::Member { peer, incarnation, member_request };
         let dated = DatedRequest { view: view.version(), request };
-        self.pending.add_for_caller(cx.now, view, dated, &self.tuning);
+        self.pending.add_for_caller(cx.now, view, dated, given, &self.tuning);
         self.work_at = Time(0);
     }
 
@@ -361,6 +371,7 @@ impl Membership {
             self.work(cx);
         }
         self.view_log.journal.flush(cx);
+        self.waking.on_sleep(self.deadline().max(cx.now));
     }
 
     /// When [`Membership::tick`] is due.

@@ -49,13 +49,9 @@ impl Membership {
 
     pub(super) fn request(&mut self, cx: &mut Cx, request: ChangeRequest, origin: Origin) {
         if let Some(view) = &self.view {
-            self.pending.add(
-                cx.now,
-                view,
-                DatedRequest { view: view.version(), request },
-                origin,
-                &self.tuning,
-            );
+            let began = if request.is_doubtful_restart() { self.booted_at } else { cx.now };
+            let dated = DatedRequest { view: view.version(), request };
+            self.pending.add(cx.now, view, dated, began, origin, &self.tuning);
             self.work_at = Time(0);
         }
     }

@@ -8,7 +8,7 @@ use selvedge_types::PeerId;
 use selvedge_types::operation::Order;
 
 fn take(world: &mut World, host: usize, order: Order) {
-    world.with(host, |machine, cx| machine.take_order(cx, order));
+    world.with(host, |machine, cx| machine.take_order(cx, order, cx.now));
 }
 
 fn pin(number: usize) -> Order {
@@ -23,7 +23,7 @@ fn pins_after_cut(count: usize, millis: u64) -> usize {
     let host = world.proposer(0);
     // The votes on a value may outlast any caller, so the first order is not counted.
     take(&mut world, host, Order::DeclareRoles { kind: "k".into(), count: 1 });
-    world.with(host, |machine, cx| (0..count).for_each(|n| machine.take_order(cx, pin(n))));
+    world.with(host, |machine, cx| (0..count).for_each(|n| machine.take_order(cx, pin(n), cx.now)));
     world.run(ms(millis));
     world.net.heal();
     world.run(ms(20_000));
@@ -64,19 +64,80 @@ fn a_loss_that_was_declared_behind_a_cut_does_not_strike_a_later_absence() {
     }
 }
 
+fn is_lost(world: &World, host: usize, peer: u32) -> bool {
+    world.view(host).member(PeerId(peer)).unwrap().lost
+}
+
 #[test]
-fn a_loss_waits_for_stuck_views_longer_than_its_caller_but_not_for_ever() {
-    for (millis, is_taken) in [(30_000, true), (70_000, false)] {
+fn a_loss_that_finds_no_majority_ends_with_its_caller() {
+    for (millis, is_taken) in [(5000, true), (30_000, false)] {
         let mut world = World::running(1, 5, 1);
         world.cut_power(4);
         world.converge(ms(20_000));
-        (2..4).for_each(|host| world.cut_power(host));
+        world.net.partition(&[0, 1]);
         world.run(ms(5000));
         take(&mut world, 0, Order::DeclareLost("p4".into()));
         world.run(ms(millis));
-        (2..4).for_each(|host| world.start(host));
+        world.net.heal();
         world.run(ms(20_000));
-        assert_eq!(world.view(0).member(PeerId(4)).unwrap().lost, is_taken);
+        assert_eq!(is_lost(&world, 0, 4), is_taken, "healed after {millis} ms");
+    }
+}
+
+/// Views wait for two orders here, since two of five are dead and a third has an empty folder.
+#[test]
+fn a_loss_waits_for_a_stuck_majority_but_not_for_ever_and_not_past_a_restart() {
+    let cases = [(30_000, false, true), (70_000, false, false), (30_000, true, false)];
+    for ((millis, wipes, is_taken), host) in cases.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut world = World::running(1, 5, 1);
+        (3..5).for_each(|host| world.cut_power(host));
+        world.restart_from(2, Disk::new(0));
+        world.run(ms(5000));
+        take(&mut world, host, Order::DeclareLost("p4".into()));
+        world.run(ms(millis));
+        if wipes {
+            world.restart_from(2, Disk::new(0));
+        }
+        world.run(ms(2000));
+        take(&mut world, host, Order::DeclareLost("p3".into()));
+        world.run(ms(8000));
+        assert_eq!(is_lost(&world, 0, 4), is_taken, "{millis} ms, wiped: {wipes}, at {host}");
+    }
+}
+
+#[test]
+fn a_loss_is_taken_only_if_every_doubtful_restart_came_before_it() {
+    for peers in [3, 4, 5, 7] {
+        let dead = peers - 1;
+        let pairs = (0..dead).flat_map(|taker| (0..dead).map(move |it| (taker, it)));
+        for (taker, victim) in pairs.filter(|(taker, victim)| taker != victim) {
+            for (is_first, wipes) in [(true, true), (true, false), (false, true), (false, false)] {
+                let mut world = World::running(1, peers, 1);
+                world.cut_power(dead);
+                world.converge(ms(20_000));
+                world.run(ms(2000));
+                world.net.partition(&[taker]);
+                world.cut_power(victim);
+                for orders in [is_first, !is_first] {
+                    match (orders, wipes) {
+                        (true, _) => {
+                            take(&mut world, taker, Order::DeclareLost(format!("p{dead}").into()))
+                        }
+                        (_, true) => world.restart_from(victim, Disk::new(0)),
+                        (_, false) => world.start(victim),
+                    }
+                    world.run(ms(1000));
+                }
+                let admitted_meanwhile = world.newest() > world.view(taker).version().0;
+                world.net.heal();
+                world.run(ms(20_000));
+                let case = format!("{peers} peers, {taker} {victim}, {is_first} {wipes}");
+                // A taker that has missed views can't tell when the restarts in them began.
+                if is_first || !admitted_meanwhile {
+                    assert_eq!(is_lost(&world, taker, dead as u32), !is_first, "{case}");
+                }
+            }
+        }
     }
 }
 

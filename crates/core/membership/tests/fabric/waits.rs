@@ -176,7 +176,7 @@ fn naming_those_that_views_wait_for_frees_any_majority() {
             let mut told = machines.map(|machine| machine.waiting_for(world.net.now()));
             let Some(awaited) = told.find(|peers| !peers.is_empty()) else { break };
             let order = Order::DeclareLost(format!("p{}", awaited[turn % awaited.len()].0).into());
-            world.with(rng.pick(&running), |machine, cx| machine.take_order(cx, order));
+            world.with(rng.pick(&running), |machine, cx| machine.take_order(cx, order, cx.now));
         }
         world.converge(ms(12_000));
     }

@@ -9,9 +9,9 @@ use crate::orders;
 use crate::parking::Arrival;
 use crate::restore::may_precede_skip;
 use selvedge_role::Control;
+use selvedge_types::Cx;
 use selvedge_types::operation::{Invocation, Order};
 use selvedge_types::request::{CallId, Refusal, RequestKind};
-use selvedge_types::{Cx, Time};
 
 impl PeerState {
     /// Says why `kind` must wait, if it must, and then asks for the confirmation.
@@ -50,7 +50,7 @@ impl PeerState {
         if !rests_on_view {
             return None;
         }
-        let arrived = Time(arrival.until.0 - self.tuning.data_plane.timeout.as_nanos() as u64);
+        let arrived = self.arrived(arrival);
         // Membership may have views that the local store has yet to be told of.
         let is_told = self.membership.view().is_some_and(|it| it.version() == store.view.version());
         if is_told && self.membership.current_at() >= Some(arrived) {

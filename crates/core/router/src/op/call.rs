@@ -75,7 +75,7 @@ fn confirm_view(run: &mut Run) -> bool {
         Some(current) => current <= run.view.version() || run.blocked(Refusal::CatchingUp),
         None => {
             let (me, version) = (run.cx.sender.peer, run.view.version());
-            ask_anyone(run, me, run.id, version, RequestKind::ConfirmView);
+            ask_anyone(run, me, run.id, version, RequestKind::ConfirmView, Bytes::new());
             false
         }
     }

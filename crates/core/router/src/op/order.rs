@@ -3,16 +3,19 @@
 use super::Run;
 use selvedge_types::operation::{Order, Outcome};
 use selvedge_types::request::RequestKind;
-use selvedge_types::{Bytes, PeerId, ViewVersion};
+use selvedge_types::{Bytes, PeerId, ViewVersion, ages};
 
 /// So many operations in a row choose the same peers. Scattered over the roster, a run of orders
 /// would open a link for each, and another from each of those peers to the proposer.
 const SHARING: u64 = 1024;
 
 pub(super) fn drive(order: &Order, run: &mut Run) -> Option<Outcome> {
-    let draw = if matches!(order, Order::DeclareLost(_)) { run.id } else { run.id / SHARING };
+    let is_loss = matches!(order, Order::DeclareLost(_));
+    let draw = if is_loss { run.id } else { run.id / SHARING };
     let epoch = run.view.version().max(*run.ordered);
-    ask_anyone(run, None, draw, epoch, RequestKind::Order(order.clone()));
+    // A loss covers only what had happened when it was given, however often it is sent.
+    let age = ages::encode(run.cx.now, is_loss.then_some(run.contacts.moved));
+    ask_anyone(run, None, draw, epoch, RequestKind::Order(order.clone()), age);
     None
 }
 
@@ -23,6 +26,7 @@ pub(super) fn ask_anyone(
     draw: u64,
     epoch: ViewVersion,
     kind: RequestKind,
+    body: Bytes,
 ) {
     // A stuck fabric is when orders matter most, and then its view may be wrong about who is up.
     // The choice of peers depends on the operation alone, so that each pass finds the same ones.
@@ -37,6 +41,6 @@ pub(super) fn ask_anyone(
     ranked.sort_by_key(|&(_, peer)| (run.contacts.heard(peer).is_some(), Some(peer) != known));
     let version = run.view.version();
     if let Some((_, peer)) = ranked.into_iter().find(|&(_, peer)| run.may_ask(peer, version)) {
-        run.ask(peer, epoch, kind, Bytes::new());
+        run.ask(peer, epoch, kind, body);
     }
 }
