@@ -2,7 +2,7 @@
 //!
 //! Any call may reach any acceptor late, twice or never, and any vote may be lost. Any member may
 //! restart with its disk intact. One member may also be started from an old copy of its disk,
-//! while its first process goes on voting, and one may be wiped. One may have been declared lost.
+//! while its first process goes on voting, and one may be wiped. An order may name one.
 
 use selvedge_membership::paxos::{Acceptor, Ballot, Call, Phase, Progress, Proposer, Quorum};
 use selvedge_types::{Bytes, Incarnation, PeerId, TrustLevel};
@@ -228,17 +228,8 @@ fn a_wiped_voter_never_forks_the_chain() {
 }
 
 #[test]
-fn a_lost_member_that_votes_never_forks_the_chain() {
-    for lost in [&[PeerId(0)], &[PeerId(2)]] {
-        assert!(!forks(3, &[0, 1], None, Quorum::of(3).with_lost(lost)));
-        assert!(!can_fork(with_wipe(Quorum::of(3).with_lost(lost))));
-    }
-}
-
-#[test]
-fn a_view_that_a_lost_member_helped_to_decide_outlasts_a_wipe() {
-    let quorum = Quorum::of(3).with_lost(&[PeerId(2)]);
-    assert!(!can_fork(Decision { named: &[PeerId(1)], ..with_wipe(quorum) }));
+fn a_view_that_was_decided_under_an_order_outlasts_a_wipe() {
+    assert!(!can_fork(Decision { named: &[PeerId(1)], ..with_wipe(Quorum::of(3)) }));
 }
 
 #[test]

@@ -71,7 +71,8 @@ impl Membership {
             return self.halt(cx, cause);
         }
         self.addresses.on_view(self.view.as_deref(), &view);
-        self.pending.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view);
+        let was_stuck = self.missing_voters(cx.now).next().is_some();
+        self.pending.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view, was_stuck);
         let me = self.me();
         cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });

@@ -191,9 +191,23 @@ fn wait_for_operator(direct_roster: usize) {
     });
     world.converge(ms(4000));
 
-    // The two that are left need no second order.
+    // The two that are left need no second order after a crash that leaves a boot record.
+    let bookmark = world.hosts[1].machine.as_ref().unwrap().bookmark().unwrap();
     world.kill(1);
     world.start(1);
+    world.with(1, |machine, _| machine.resume(bookmark));
+    world.converge(ms(2000));
+
+    // Without one, the disk may be from before a vote that it cast beside the lost peer.
+    let before = world.newest();
+    world.kill(1);
+    world.start(1);
+    world.run(ms(10_000));
+    assert_eq!(world.newest(), before);
+    assert_eq!(world.hosts[2].machine.as_ref().unwrap().waiting_for(world.net.now()), [PeerId(0)]);
+    world.with(2, |machine, cx| {
+        machine.request_edit(cx, MemberRequest::Order(Order::DeclareLost("p0".into())))
+    });
     world.converge(ms(2000));
 }
 

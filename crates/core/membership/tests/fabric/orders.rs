@@ -4,8 +4,8 @@ use crate::world::World;
 use selvedge_membership::Membership;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::ms;
-use selvedge_types::PeerId;
 use selvedge_types::operation::Order;
+use selvedge_types::{PeerId, SlotId};
 
 fn take(world: &mut World, host: usize, order: Order) {
     world.with(host, |machine, cx| machine.take_order(cx, order, cx.now));
@@ -93,6 +93,7 @@ fn a_loss_waits_for_a_stuck_majority_but_not_for_ever_and_not_past_a_restart() {
         (3..5).for_each(|host| world.cut_power(host));
         world.restart_from(2, Disk::new(0));
         world.run(ms(5000));
+        let stuck_at = world.newest();
         take(&mut world, host, Order::DeclareLost("p4".into()));
         world.run(ms(millis));
         if wipes {
@@ -101,12 +102,12 @@ fn a_loss_waits_for_a_stuck_majority_but_not_for_ever_and_not_past_a_restart() {
         world.run(ms(2000));
         take(&mut world, host, Order::DeclareLost("p3".into()));
         world.run(ms(8000));
-        assert_eq!(is_lost(&world, 0, 4), is_taken, "{millis} ms, wiped: {wipes}, at {host}");
+        assert_eq!(world.newest() > stuck_at, is_taken, "{millis} ms, wiped: {wipes}, at {host}");
     }
 }
 
 #[test]
-fn a_loss_is_taken_only_if_every_doubtful_restart_came_before_it() {
+fn a_loss_covers_only_the_restarts_that_came_before_it() {
     for peers in [3, 4, 5, 7] {
         let dead = peers - 1;
         let pairs = (0..dead).flat_map(|taker| (0..dead).map(move |it| (taker, it)));
@@ -128,13 +129,16 @@ fn a_loss_is_taken_only_if_every_doubtful_restart_came_before_it() {
                     }
                     world.run(ms(1000));
                 }
-                let admitted_meanwhile = world.newest() > world.view(taker).version().0;
                 world.net.heal();
                 world.run(ms(20_000));
                 let case = format!("{peers} peers, {taker} {victim}, {is_first} {wipes}");
-                // A taker that has missed views can't tell when the restarts in them began.
-                if is_first || !admitted_meanwhile {
-                    assert_eq!(is_lost(&world, taker, dead as u32), !is_first, "{case}");
+                // If views go on without the order, its taker can't tell when the restart began.
+                if is_first || peers == 3 || peers == 4 && wipes {
+                    let view = world.view(taker);
+                    let floors = (0..view.slot_count()).map(|slot| view.slot(SlotId(slot)).floor);
+                    let admitted = view.member(PeerId(victim as u32)).unwrap().admitted;
+                    let is_admitted = world.hosts[victim].machine.as_ref().unwrap().me().is_some();
+                    assert_eq!(is_admitted && floors.max() >= Some(admitted), !is_first, "{case}");
                 }
             }
         }

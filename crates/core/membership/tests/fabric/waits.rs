@@ -55,11 +55,13 @@ fn reboots_beside_dead_peers_stop_views_only_in_a_bare_majority_of_an_odd_roster
 }
 
 #[test]
-fn a_lost_member_is_waited_for_again_only_beside_a_blank_one() {
+fn a_lost_member_is_waited_for_again_beside_a_rebooted_or_blank_one() {
     let mut world = with_dead(3, 1);
     declare_lost(&mut world, 0, 2);
     world.run(ms(2000));
     reboot(&mut world, 1);
+    assert_waits_for(&mut world, &[2]);
+    declare_lost(&mut world, 0, 2);
     world.converge(ms(10_000));
     world.restart_from(1, Disk::new(0));
     assert_waits_for(&mut world, &[2]);
@@ -125,22 +127,24 @@ fn a_start_gives_up_on_unreadable_votes_only_if_views_can_do_without_them() {
     world.converge(ms(60_000));
 }
 
-/// The last step looks just like a reboot beside a lost peer, which views must not wait for.
+/// To the two that run at the end, this looks just like a reboot beside a lost peer.
 #[test]
-#[should_panic(expected = "the chain forks")]
-fn known_issue_two_lost_peers_return_in_turn_and_the_third_is_rolled_back() {
+fn two_lost_peers_that_return_in_turn_do_not_fork_the_chain_beside_an_old_disk() {
     let mut world = with_dead(3, 1);
     declare_lost(&mut world, 0, 2);
     world.run(ms(2000));
     world.cut_power(1);
     let old = world.hosts[0].bench.disk.clone();
     world.start(2);
+    assert_waits_for(&mut world, &[1]);
     declare_lost(&mut world, 0, 1);
     world.converge(ms(10_000));
     world.cut_power(2);
     world.restart_from(0, old);
     world.start(1);
-    world.run(ms(20_000));
+    assert_waits_for(&mut world, &[2]);
+    world.start(2);
+    world.converge(ms(20_000));
 }
 
 #[test]
