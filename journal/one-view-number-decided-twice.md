@@ -17,12 +17,9 @@ each wait from both sides. The regressions are `lost-voter-and-a-wiped-disk-fork
 **Cost.** A majority of blank folders waits for an order, and so does a sole peer whose journal of views is damaged. Three peers with one lost for good need the order again
 after a wipe. Each repeat of an order makes that peer's slots activate their roles again. While builds are mixed, an old proposer counts in the old way.
 
-**What is left.** The second kind of quorum leaves out lost members, and the fourth may count one that has come back. They can share a single voter, so a rollback of that one forks the views,
-even after the order, if the peers that were silent then return while the others are away. To those peers this looks just like a reboot beside a lost member. Only the second option below ends it.
-`known_issue_two_lost_peers_return_in_turn_and_the_third_is_rolled_back` shows it.
+A quorum was still lowered for lost members then, which [forked the views in one more way](lowered-quorum-met-a-returned-peer.md).
 
 | Option that lost | Why |
 |---|---|
 | For even rosters: discard the doubted votes, and ask only for half of the roster | Wrong from 20 members on. Two bare majorities, each with one doubted voter, may share just those two. |
-| Never lower a quorum for lost members | Three peers with one gone would need an order after every reboot. |
 | Count members that were lost earlier as named | An order for the wiped peer would then give up a view that only a lost one has. |

@@ -84,6 +84,19 @@ fn the_order_does_not_give_up_what_another_holder_loses_later() {
 }
 
 #[test]
+fn the_order_does_not_give_up_what_rots_while_it_waits_for_a_view() {
+    for bug in [None, Some("order-covers-rot-while-it-waits")] {
+        let mut world = World::new(bug);
+        world.play(&[Kill(B), Down(B), Put(X, 1), Cut(A), Down(A)]);
+        // The order is given here.
+        world.play(&[LoseBodies(C), Restart(B), Wait, Wait, Lose(A), Wait, Wait, Get(Y, 1)]);
+        assert_eq!(world.play(&[Wait; 24]).history.check().is_err(), bug.is_some());
+        world.play(&[Lose(A), Wait, Wait, Get(Y, 1), Wait]);
+        assert_eq!(world.history.outcome(2), Some(&Ok(Done::Absent)));
+    }
+}
+
+#[test]
 fn the_order_does_not_give_up_what_another_holder_is_later_rolled_back_from() {
     let later = [RollBack(C)];
     assert!(!loses_the_chunk(&later, None));
