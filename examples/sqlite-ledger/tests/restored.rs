@@ -34,11 +34,15 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-/// Puts the backup in place of the fabric's folder. A peer's data may be left out.
-fn restore(fabric: &mut Fabric, lost: Option<usize>) {
+fn put_back(fabric: &mut Fabric) {
     fabric.end();
     std::fs::remove_dir_all(fabric.path("fabric")).unwrap();
     copy(&fabric.path("backup"), &fabric.path("fabric"));
+}
+
+/// Puts the backup in place of the fabric's folder, and marks it. A peer's data may be left out.
+fn restore(fabric: &mut Fabric, lost: Option<usize>) {
+    put_back(fabric);
     if let Some(peer) = lost {
         std::fs::remove_dir_all(fabric.peer(peer)["dir"].as_str().unwrap()).unwrap();
     }
@@ -66,6 +70,12 @@ fn a_restored_fabric_uses_no_effect_number_or_pin_again() {
     assert!(pin(&fabric, "new") > forgotten);
     let mark = Path::new(fabric.peer(0)["dir"].as_str().unwrap()).join("RESTORED");
     eventually("the mark's end", || !mark.exists());
+
+    // Without the mark, the database is far ahead of the fabric.
+    put_back(&mut fabric);
+    fabric.start(FLAGS, ENVIRONMENT);
+    book(&fabric, &[50, 60]);
+    assert_eq!(booked(&fabric), [1, 2, 3, 4, 10, 20, 30, 40, 50, 60]);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use selvedge_role::Registry;
 
 use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
 use selvedge_types::request::{Refusal, RequestKind, Response, WritePart};
-use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Finding, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{Member, MemberRequest, View};
 
 pub struct DataPlane {
@@ -342,12 +342,18 @@ impl DataPlane {
             // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
             Ok(Done::Report(_)) | Err(_) => None,
         };
-        self.on_effect(cx, op, result);
+        self.on_effect(cx, op, result, Finding::Nothing);
     }
 
-    pub fn on_effect(&mut self, cx: &mut Cx, op: OpId, result: Option<Result<Bytes, RoleError>>) {
+    pub fn on_effect(
+        &mut self,
+        cx: &mut Cx,
+        op: OpId,
+        result: Option<Result<Bytes, RoleError>>,
+        finding: Finding,
+    ) {
         let (owners, mut ocx) = self.owners();
-        owners.on_effect(cx, &mut ocx, op, result);
+        owners.on_effect(cx, &mut ocx, op, result, finding);
     }
 
     /// Passes notices between the machines, and says whether there were any.

@@ -3,11 +3,14 @@
 //! The fabric ran on after the backup, and outside resources and clients remember its generations,
 //! effect numbers and pins. All of those grow with the view's version. So the peer takes up no slot
 //! until the fabric has skipped the versions that may have been used.
+//!
+//! No folder knows how many those are, so the clock gives a guess. Where that is too low, pins keep
+//! apart by chance, and roles learn of it from their resources (`owner/forgotten.rs`).
 
 use crate::anti_entropy::CopyState;
 use crate::local_store::LocalStore;
 use alloc::vec::Vec;
-use selvedge_types::{PeerId, SlotConfig, SlotId, TrustLevel, ViewVersion};
+use selvedge_types::{Cx, PeerId, SlotConfig, SlotId, TrustLevel, ViewVersion};
 use selvedge_view::View;
 
 /// A restore skips to a count of the time, so that each of several uses other versions.
@@ -19,7 +22,7 @@ const LAST_COUNT: u64 = (1 << 31) - BLIND_SKIP;
 const LEAD: u64 = 1 << 20;
 /// A clock that would skip fewer versions than this is taken for wrong.
 const LEAST_SKIP: u64 = 1 << 12;
-/// So many are skipped then.
+/// So many are skipped then, and by chance up to as many again.
 const BLIND_SKIP: u64 = 1 << 24;
 
 /// What is left of a restore.
@@ -55,14 +58,14 @@ impl Restore {
 
     /// The version to ask for, once every peer that is up knows the request. Under older rules the
     /// request raises those first, and is then made again.
-    pub fn request(&mut self, view: &View, wall_ms: u64) -> Option<ViewVersion> {
+    pub fn request(&mut self, cx: &mut Cx, view: &View) -> Option<ViewVersion> {
         if self.asked_under == Some(view.rules())
             || view.members().any(|(_, member)| member.is_up() && member.rules < 3)
         {
             return None;
         }
         self.asked_under = Some(view.rules());
-        Some(ViewVersion(target(view.version().0, wall_ms)))
+        Some(ViewVersion(target(view.version().0, cx.wall_ms, cx.rng.u64())))
     }
 
     /// Whether the operator's word is needed no longer. It covers the backup, and no later fault.
@@ -78,21 +81,25 @@ impl Restore {
     }
 }
 
-/// Whether the fabric may be a restored one that has yet to skip. A peer whose archive was lost has
-/// no mark, but it can catch up on no slot until the marked holders have taken theirs up.
+/// Whether the fabric may be a restored one that has yet to skip. A new peer has no mark, nor has
+/// one whose archive was lost. But neither can be handed a slot, or catch up on one, until the marked
+/// holders have taken theirs up.
 pub fn may_precede_skip(store: &LocalStore) -> bool {
-    let mut trust_levels = store.slots.iter().map(|(_, held)| held.trust_level);
-    store.me().is_none()
-        || store.slots.count() > 0 && trust_levels.all(|level| level == TrustLevel::Blank)
+    let Some(me) = store.me() else { return true };
+    !store.slots.iter().any(|(_, held)| {
+        held.trust_level != TrustLevel::Blank
+            && held.config.holders.contains(&me)
+            && held.config.missing.is_empty()
+    })
 }
 
 /// The version to skip to. It grows with the clock even where an earlier restore has left `version`
 /// ahead of that, since only half of such a lead is kept.
-fn target(version: u64, wall_ms: u64) -> u64 {
+fn target(version: u64, wall_ms: u64, chance: u64) -> u64 {
     let count = wall_ms.saturating_sub(FIRST_MS) / MS_PER_VERSION;
     let target = count + LEAD + version.saturating_sub(count) / 2;
     let is_credible = (1..=LAST_COUNT).contains(&count) && target >= version + LEAST_SKIP;
-    if is_credible { target } else { version + BLIND_SKIP }
+    if is_credible { target } else { version + BLIND_SKIP + chance % BLIND_SKIP }
 }
 
 /// Whether a restored holder that has taken these `copies` has everything. A restored folder is in
@@ -120,8 +127,8 @@ mod tests {
         for _ in 0..8 {
             for _ in 0..2 {
                 now += MINUTE;
-                assert!(target(backup, now) > used, "{backup} at {now}");
-                used = target(backup, now) + 100;
+                assert!(target(backup, now, 0) > used, "{backup} at {now}");
+                used = target(backup, now, 0) + 100;
             }
             backup = used - 50;
         }
@@ -129,16 +136,9 @@ mod tests {
 
     #[test]
     fn a_wrong_clock_still_skips() {
-        let backup = target(50, NOW);
+        let backup = target(50, NOW, 0);
         for wall_ms in [0, FIRST_MS + MINUTE, NOW - 30 * 86_400_000, u64::MAX] {
-            assert_eq!(target(backup, wall_ms), backup + BLIND_SKIP);
+            assert_eq!(target(backup, wall_ms, 7), backup + BLIND_SKIP + 7);
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "the older backup lands too low")]
-    fn known_issue_a_third_restore_within_days_can_go_back_to_an_older_backup() {
-        let second = target(target(50, NOW), NOW + MINUTE);
-        assert!(target(50, NOW + 2 * MINUTE) > second, "the older backup lands too low");
     }
 }

@@ -23,7 +23,8 @@ pub use api::resource::{Admission, FenceRecord, Resource};
 pub use api::role::Role;
 pub use engine::bodies;
 pub use engine::lifecycle::{Control, Lifecycle, is_idle};
-pub use engine::outbox::outbox;
+pub use engine::lift::Lift;
+pub use engine::outbox::{last_effect, outbox};
 pub use engine::port::{
     Effect, Env, Guard, Input, Machine, Read, Reply, Sandbox, State, StateKey, Turn, Write,
 };

@@ -1,6 +1,6 @@
 //! What a user asks of a fabric, and how it can end.
 
-use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId, ViewVersion};
+use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId, ViewVersion, Witness};
 use alloc::{string::String, vec::Vec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -312,4 +312,13 @@ pub struct OutsideEffect {
     pub seq: u64,
     /// JSON.
     pub payload: Bytes,
+    /// `FenceRecord::admit` notes its verdict here, for the role's owner.
+    pub witness: Witness,
+}
+
+impl OutsideEffect {
+    /// An effect that no resource has seen yet.
+    pub fn new(resource: SmolStr, fence: Fence, seq: u64, payload: Bytes) -> OutsideEffect {
+        OutsideEffect { resource, fence, seq, payload, witness: Witness::default() }
+    }
 }

@@ -78,7 +78,8 @@ impl Resources {
     /// Returns whether the resource accepts the effect. Only committed effects may arrive, so even
     /// a stale owner's must be the ones that every other owner sends, with none left out.
     pub fn receive(&mut self, effect: &OutsideEffect) -> Result<bool, String> {
-        let OutsideEffect { resource, fence: Fence { role, generation }, seq, payload } = effect;
+        let OutsideEffect { resource, fence: Fence { role, generation }, seq, payload, .. } =
+            effect;
         let ledger = self.0.entry((resource.clone(), role.clone())).or_default();
         let (known, count) = (ledger.effects.len(), *seq as u32 as usize);
         let rises = ledger.effects.last().is_none_or(|(last, _)| last < seq);
@@ -118,7 +119,7 @@ mod tests {
         let mut resources = Resources::default();
         let effect = |generation| {
             let fence = Fence { role: "a/b".parse().unwrap(), generation: Generation(generation) };
-            OutsideEffect { resource: "db".into(), fence, seq: 1, payload: Bytes::new() }
+            OutsideEffect::new("db".into(), fence, 1, Bytes::new())
         };
         assert_eq!(resources.receive(&effect(2)), Ok(true));
         assert!(resources.accepted(&effect(1)).is_ok() && resources.accepted(&effect(2)).is_ok());

@@ -3,7 +3,7 @@
 use crate::check::{Promise, Resources};
 use crate::sweep::Courier;
 use crate::world::{Nanos, panics};
-use selvedge_role::{Registry, Resource, Role};
+use selvedge_role::{Admission, FenceRecord, Registry, Resource, Role};
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Bytes, RoleId, SmolStr};
 use std::collections::BTreeMap;
@@ -19,12 +19,15 @@ pub struct Outside {
     registry: Registry,
     /// By resource and role: when and why its present owner's last effect was refused, if it was.
     refused: BTreeMap<(SmolStr, RoleId), (Nanos, String)>,
+    /// The fences of those that have no stand-in.
+    records: BTreeMap<(SmolStr, RoleId), FenceRecord>,
 }
 
 impl Outside {
     pub fn new(makers: &[(SmolStr, MakeResource)], registry: &Registry) -> Outside {
         let stand_ins = makers.iter().map(|(name, make)| (name.clone(), make())).collect();
-        Outside { stand_ins, registry: registry.clone(), refused: BTreeMap::new() }
+        let (refused, records) = Default::default();
+        Outside { stand_ins, registry: registry.clone(), refused, records }
     }
 
     /// Names an effect that was refused at `since` or later, and has not been taken.
@@ -50,8 +53,14 @@ impl Outside {
                 let detail = format!("{role} sent an effect to {name:?}, which is no resource");
                 return Err((Promise::Liveness, detail));
             }
-            None if is_current => Ok(Bytes::from_static(b"null")),
-            None => Err("a later generation has reached the resource".to_owned()),
+            None => {
+                match self.records.entry((name.clone(), role.clone())).or_default().admit(effect) {
+                    Admission::Fenced(_) => {
+                        Err("a later generation has reached the resource".to_owned())
+                    }
+                    Admission::Apply | Admission::Repeat => Ok(Bytes::from_static(b"null")),
+                }
+            }
         };
         if answer.is_ok() {
             checker.accepted(effect).map_err(|detail| (Promise::Fencing, detail))?;

@@ -1,6 +1,7 @@
 //! The roles that the peer owns: activating them, running their turns and gating their outputs.
 
 mod activation;
+mod forgotten;
 mod gate;
 mod outbox;
 mod residency;
@@ -25,7 +26,8 @@ use selvedge_store::Lsn;
 use selvedge_types::operation::RoleError;
 use selvedge_types::request::Refusal;
 use selvedge_types::{
-    Bytes, Cx, Duration, Generation, OpId, PeerId, RoleId, SlotId, Table, Time, ViewVersion,
+    Bytes, Cx, Duration, Finding, Generation, OpId, PeerId, RoleId, SlotId, Table, Time,
+    ViewVersion,
 };
 pub use turns::Work;
 
@@ -223,11 +225,12 @@ impl Owners {
         ocx: &mut OwnerCx,
         op: OpId,
         result: Option<Result<Bytes, RoleError>>,
+        finding: Finding,
     ) {
         if let Some((role, generation, target)) = self.shared.effects.remove(&op) {
             self.with(cx, ocx, &role, |it, cx, ocx, shared| {
                 if it.generation == generation {
-                    it.finish_effect(cx, ocx, shared, &target, result);
+                    it.finish_effect(cx, ocx, shared, &target, result, finding);
                 }
             });
         }

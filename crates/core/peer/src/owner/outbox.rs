@@ -4,12 +4,13 @@
 //! under its own generation, so one that a stale owner committed but could not deliver isn't lost.
 
 use super::activation::Activation;
+use super::forgotten::{Verdict, lift};
 use super::{OwnerCx, Shared};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
 use selvedge_role::{Effect, Input, State};
 use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
-use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, RoleId, SmolStr, Time};
+use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, Finding, RoleId, SmolStr, Time};
 
 /// How many of a role's chunk operations may run at once.
 const CHUNK_QUEUES: u64 = 16;
@@ -41,6 +42,10 @@ struct Queue {
     failures: u32,
     /// When the first effect was sent, while it is under way.
     sent: Option<Time>,
+    /// Whether an outside resource's fence may have let the first effect pass.
+    may_be_applied: bool,
+    /// Whether the first effect waits for a lift to commit.
+    is_lifting: bool,
 }
 
 /// Each queue is under way, or in one of the three lists. So no input visits a queue that it does
@@ -49,6 +54,8 @@ struct Queue {
 pub struct Outbox {
     /// The number of the last effect collected.
     collected: u64,
+    /// The number of the last effect that earlier owners left.
+    inherited: u64,
     queues: BTreeMap<Target, Queue>,
     /// Queues that wait for an index to commit.
     committing: BTreeSet<(u64, Target)>,
@@ -74,6 +81,11 @@ impl Queue {
 }
 
 impl Outbox {
+    /// Notes the effects that earlier owners may have sent, before this one's first turn.
+    pub fn inherit(&mut self, state: &State) {
+        self.inherited = selvedge_role::last_effect(state);
+    }
+
     /// Picks up the effects that the record at `index` added. With `skip`, it only notes them.
     pub fn collect(&mut self, state: &State, index: u64, skip: bool) {
         for (number, effect) in selvedge_role::outbox(state, self.collected) {
@@ -138,6 +150,14 @@ impl Outbox {
         Some((target, queue.effects[0].2.clone()))
     }
 
+    /// Has the target's queue wait until the record at `index` has committed.
+    fn hold(&mut self, target: &Target, index: u64) -> &mut Queue {
+        self.committing.insert((index, target.clone()));
+        let queue = self.queues.get_mut(target).expect("a turn drops no queue");
+        queue.after = index;
+        queue
+    }
+
     /// Notes that the target's effect is no longer under way.
     fn end(&mut self, target: &Target) -> &mut Queue {
         let queue = self.queues.get_mut(target).expect("a queue outlives its effects");
@@ -182,8 +202,18 @@ impl Activation {
                 }
                 Effect::Get(hash) => ocx.upcalls.submit(Operation::Get(hash)),
                 Effect::Outside { resource, seq, payload } => {
-                    let op = ocx.upcalls.new_op();
-                    cx.out.outside.push((op, OutsideEffect { resource, fence, seq, payload }));
+                    let queue = outbox.queues.get_mut(&target).expect("a listed queue exists");
+                    if core::mem::take(&mut queue.is_lifting) {
+                        cx.warn(format!(
+                            "role {}: the resource {resource:?} has seen higher numbers than the \
+                             role remembers, as after a restore; its effects go on above them",
+                            self.role
+                        ));
+                    }
+                    let (op, lift) = (ocx.upcalls.new_op(), lift(ocx.store, &self.role, &resource));
+                    let fence = Fence { generation: lift.generation(fence.generation), ..fence };
+                    let effect = OutsideEffect::new(resource, fence, lift.seq(seq), payload);
+                    cx.out.outside.push((op, effect));
                     op
                 }
             };
@@ -205,11 +235,40 @@ impl Activation {
         ocx: &mut OwnerCx,
         shared: &mut Shared,
         target: &Target,
-        result: Option<Result<Bytes, RoleError>>,
+        mut result: Option<Result<Bytes, RoleError>>,
+        finding: Finding,
     ) {
         let may_write = ocx.quorum_check.majority && !self.is_backlogged(ocx.store);
+        let inherited = self.outbox.inherited;
         let queue = self.outbox.end(target);
-        let (effect, is_answered) = (queue.effects[0].1, result.is_some());
+        queue.may_be_applied |= finding == Finding::MaybeApplied;
+        let effect = queue.effects[0].1;
+        if let Effect::Outside { resource, seq, .. } = &queue.effects[0].2 {
+            let is_unapplied = effect > inherited && !queue.may_be_applied;
+            let (resource, seq) = (resource.clone(), *seq);
+            match self.judge(ocx.store, &resource, seq, is_unapplied, finding) {
+                Verdict::Believe => {}
+                Verdict::Doubt => cx.warn(format!(
+                    "role {}: its effect {} on {resource:?} counts as a repeat, since the resource \
+                     has later ones from before a restore or a loss; check that it has this one",
+                    self.role, seq as u32
+                )),
+                Verdict::Lift(lift) if may_write => {
+                    let input = Input::Lift { resource: &resource, lift };
+                    let turn = self.compute(cx, ocx.store, shared, input);
+                    if !turn.writes.is_empty() {
+                        cx.mark("outbox-lifts");
+                        self.apply(cx, ocx.store, shared, turn, false);
+                        let after = ocx.store.replicas.last_of(&self.role).index;
+                        self.outbox.hold(target, after).is_lifting = true;
+                        return;
+                    }
+                    result = None;
+                }
+                Verdict::Lift(_) | Verdict::Wait => result = None,
+            }
+        }
+        let is_answered = result.is_some();
         let turn = (result.filter(|_| may_write))
             .map(|result| self.compute(cx, ocx.store, shared, Input::Finished { effect, result }));
         let queue = self.outbox.queues.get_mut(target).expect("a turn drops no queue");
@@ -223,11 +282,10 @@ impl Activation {
         }
         if let Some(turn) = turn.filter(|_| !is_put_off) {
             queue.effects.pop_front();
+            queue.may_be_applied = false;
             self.outbox.backlog -= 1;
             self.apply(cx, ocx.store, shared, turn, false);
-            let after = ocx.store.replicas.last_of(&self.role).index;
-            self.outbox.queues.get_mut(target).expect("a turn drops no queue").after = after;
-            self.outbox.committing.insert((after, target.clone()));
+            self.outbox.hold(target, ocx.store.replicas.last_of(&self.role).index);
         } else {
             cx.mark("outbox-sends-again");
             let rest =

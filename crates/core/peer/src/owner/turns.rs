@@ -89,6 +89,9 @@ impl Activation {
     /// Writes the generation's first record, then serves those who waited for it.
     pub fn start(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         self.gate.sent = ocx.store.replicas.last_of(&self.role).index;
+        if let Some(replica) = ocx.store.replicas.get(&self.role) {
+            self.outbox.inherit(&replica.log.state());
+        }
         for runaway in shared.runaways.of(&self.role).cloned().collect::<vec::Vec<_>>() {
             self.turn(cx, ocx.store, shared, Input::SetAside(&runaway));
         }

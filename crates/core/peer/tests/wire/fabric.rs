@@ -7,7 +7,7 @@ use selvedge_store::testing::Disk;
 use selvedge_testkit::{self as testkit, Network, Packet, address};
 use selvedge_types::disk::{Area, DiskRequest};
 use selvedge_types::net::{Access, Endpoint, Frame};
-use selvedge_types::operation::{Invocation, Operation, Order, Outcome, Topic};
+use selvedge_types::operation::{Invocation, Operation, Order, Outcome, OutsideEffect, Topic};
 use selvedge_types::*;
 use selvedge_view::{Founding, Grace, RULES, Unshared, View};
 use std::{collections::VecDeque, sync::Arc};
@@ -24,10 +24,15 @@ const MOST_DELIVERIES: usize = 40_000;
 pub struct Fabric {
     pub net: Network<()>,
     pub rng: Rng,
+    /// What the wall clocks showed at the start.
+    pub first_wall_ms: u64,
     pub peers: Vec<Option<Peer>>,
     pub outcomes: Vec<(OpId, Outcome)>,
     /// Why processes gave up.
     pub fatal: Vec<String>,
+    /// Effects that wait for a test to answer them, with their senders.
+    pub outside: Vec<(usize, OpId, OutsideEffect)>,
+    pub warnings: Vec<String>,
     pub disks: Vec<Disk>,
     /// The machine whose role logs and chunks take for ever to read.
     pub loading: Option<usize>,
@@ -39,6 +44,8 @@ pub struct Fabric {
     renamed: Option<usize>,
     client: Option<Client>,
     deadlines: [Time; PEERS + 1],
+    /// How long each machine has stood still with all its clocks.
+    frozen_for: [Duration; PEERS + 1],
     requests: VecDeque<(usize, DiskRequest)>,
     pub tuning: Tuning,
     pub registry: Registry,
@@ -87,9 +94,12 @@ impl Fabric {
             tuning: Tuning::draw(&mut rng),
             registry: Registry::stock(),
             rng,
+            first_wall_ms: 1_900_000_000_000,
             peers: (0..PEERS).map(|_| None).collect(),
             outcomes: Vec::new(),
             fatal: Vec::new(),
+            outside: Vec::new(),
+            warnings: Vec::new(),
             net: Network::new(CLIENT + 1, Time(1)),
             client: None,
             disks: vec![Disk::new(seed); PEERS],
@@ -97,6 +107,7 @@ impl Fabric {
             unreadable: None,
             unreadable_at: None,
             deadlines: [Time::NEVER; PEERS + 1],
+            frozen_for: [Duration::ZERO; PEERS + 1],
             requests: VecDeque::new(),
             ops: 0,
             deliveries: 0,
@@ -114,12 +125,28 @@ impl Fabric {
     }
 
     pub fn now(&self) -> Now {
-        Now { time: self.net.now(), wall_ms: 1_900_000_000_000 + self.net.now().0 / 1_000_000 }
+        Now { time: self.net.now(), wall_ms: self.first_wall_ms + self.net.now().0 / 1_000_000 }
+    }
+
+    fn now_at(&self, node: usize) -> Now {
+        let (now, lag) = (self.now(), self.frozen_for[node]);
+        let time = Time(now.time.0 - lag.as_nanos() as u64);
+        Now { time, wall_ms: now.wall_ms - lag.as_millis() as u64 }
+    }
+
+    /// Stops these machines with all their clocks, while the others go on.
+    pub fn freeze(&mut self, nodes: &[usize], seconds: usize) {
+        let frozen = Vec::from_iter(nodes.iter().map(|&node| self.peers[node].take()));
+        self.wait(seconds);
+        for (&node, peer) in nodes.iter().zip(frozen) {
+            self.peers[node] = peer;
+            self.frozen_for[node] += Duration::from_secs(seconds as u64);
+        }
     }
 
     /// Starts a process, in place of any that runs there.
     pub fn start(&mut self, node: usize) {
-        let (now, seed, mut out) = (self.now(), self.rng.u64(), Outputs::default());
+        let (now, seed, mut out) = (self.now_at(node), self.rng.u64(), Outputs::default());
         let (views, probe, tuning) = (Arc::new(Unshared), Probe::default(), self.tuning.clone());
         self.requests.retain(|(owner, _)| *owner != node);
         if node == CLIENT {
@@ -154,7 +181,7 @@ impl Fabric {
 
     /// Gives a process one input, and returns what it asked for.
     pub fn give(&mut self, node: usize, input: Input) -> Outputs {
-        let (now, mut out) = (self.now(), Outputs::default());
+        let (now, mut out) = (self.now_at(node), Outputs::default());
         if let Some(Some(peer)) = self.peers.get_mut(node) {
             peer.handle(now, input, &mut out);
             self.deadlines[node] = peer.flush(now, &mut out);
@@ -182,7 +209,11 @@ impl Fabric {
         let ends = |it: &DiskRequest| it.tag.area == Area::Views || self.loading != Some(from);
         self.requests.extend(out.disk.into_iter().filter(ends).map(|request| (from, request)));
         self.outcomes.extend(out.outcomes);
+        self.outside.extend(out.outside.into_iter().map(|(op, effect)| (from, op, effect)));
         for event in out.events {
+            if let Event::Note(Severity::Warning, text) = &event {
+                self.warnings.push(text.clone());
+            }
             if let Event::Fatal(cause) = event {
                 self.fatal.push(cause);
                 // A peer that was removed gives up at every start.
@@ -204,7 +235,8 @@ impl Fabric {
         access: Access,
         frame: Frame,
     ) -> Outputs {
-        let pressure = Pressure { arrived: self.net.now(), unsent: 0, quality: Default::default() };
+        let arrived = self.now_at(node).time;
+        let pressure = Pressure { arrived, unsent: 0, quality: Default::default() };
         self.give(node, Input::Frame { from, access, frame, pressure })
     }
 
@@ -218,7 +250,7 @@ impl Fabric {
     pub fn step(&mut self, tamper: &mut dyn FnMut(&mut Fabric, &Packet)) {
         self.net.advance(STEP);
         for node in 0..=CLIENT {
-            if self.deadlines[node] <= self.net.now() {
+            if self.deadlines[node] <= self.now_at(node).time {
                 self.give(node, Input::Tick);
             }
         }

@@ -2,6 +2,7 @@
 
 mod disks;
 mod fabric;
+mod forgotten_effects;
 mod full_slots;
 mod healing;
 mod health;

@@ -1,7 +1,7 @@
 //! Folders that an operator has put back from a backup.
 
 use super::fabric::{CLIENT, Fabric, PEERS, endpoint};
-use selvedge_peer::{Input, Restoring};
+use selvedge_peer::{Input, Restoring, describe};
 use selvedge_store::testing::Disk;
 use selvedge_types::net::{Access, Frame, Sender};
 use selvedge_types::operation::{Done, Operation, Order, Outcome};
@@ -122,4 +122,38 @@ fn a_peer_whose_archive_was_lost_gives_no_pin_before_the_skip() {
         let ids: Vec<_> = view.pins().map(|(id, _)| id.0).collect();
         assert!(!ids.is_empty() && ids.iter().all(|&id| id > 1 << 20), "{lost}: {ids:?}");
     }
+}
+
+#[test]
+fn a_peer_that_joins_during_a_restore_gives_no_pin_before_the_skip() {
+    let (joiner, mut has_joined_first) = (PEERS - 1, false);
+    for lost in FOUNDERS {
+        let (mut fabric, _) = settled();
+        FOUNDERS.for_each(|node| fabric.peers[node] = None);
+        fabric.disks[lost] = Disk::new(0);
+        for node in FOUNDERS {
+            start(&mut fabric, node, (node != lost).then_some(Restoring::Skipping));
+        }
+        fabric.start(joiner);
+        // The requests for the skip are late.
+        fabric.net.loses = Box::new(|packet| describe(&packet.frame).unwrap().contains("Skip("));
+        for number in 0..500 {
+            let order = Order::CreatePin { name: format!("early-{number}").into(), fence: None };
+            let request = Request::new(OpId(1000 + number), RequestKind::Order(order));
+            let frame = Frame::new(Sender::default(), &request, Bytes::new());
+            fabric.receive(joiner, endpoint(CLIENT), Access::Write, frame);
+            fabric.step(&mut |_, _| {});
+            let view = fabric.peers[joiner].as_ref().unwrap().view();
+            has_joined_first |=
+                view.is_some_and(|it| it.roster_len() == PEERS && it.version().0 < 1 << 20);
+        }
+        fabric.net.loses = Box::new(|_| false);
+        fabric.wait(30);
+        let order = Order::CreatePin { name: "late".into(), fence: None };
+        run(&mut fabric, Operation::Order(order)).unwrap();
+        let view = fabric.peers[joiner].as_ref().unwrap().view().unwrap();
+        let ids: Vec<_> = view.pins().map(|(id, _)| id.0).collect();
+        assert!(!ids.is_empty() && ids.iter().all(|&id| id > 1 << 20), "{lost}: {ids:?}");
+    }
+    assert!(has_joined_first);
 }

@@ -2,7 +2,7 @@
 
 use alloc::string::String;
 use selvedge_types::operation::OutsideEffect;
-use selvedge_types::{Bytes, Generation};
+use selvedge_types::{Bytes, Finding, Generation};
 
 /// Something outside the fabric, such as a database. Every peer that runs the role has one.
 pub trait Resource: Send + Sync {
@@ -41,15 +41,19 @@ pub enum Admission {
 }
 
 impl FenceRecord {
-    /// Decides about `effect`, and updates the record.
+    /// Decides about `effect`, and updates the record. The role's owner hears of the verdict, and
+    /// so learns if the record is from a history that a restore has undone.
     pub fn admit(&mut self, effect: &OutsideEffect) -> Admission {
         if effect.fence.generation.0 < self.generation {
+            effect.witness.note(Finding::Fenced(Generation(self.generation)));
             return Admission::Fenced(Generation(self.generation));
         }
         self.generation = effect.fence.generation.0;
         if effect.seq <= self.seq {
+            effect.witness.note(Finding::Repeat(self.seq));
             return Admission::Repeat;
         }
+        effect.witness.note(Finding::MaybeApplied);
         self.seq = effect.seq;
         Admission::Apply
     }

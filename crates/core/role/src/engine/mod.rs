@@ -7,6 +7,7 @@ mod flows;
 mod invariants;
 pub(crate) mod layout;
 pub(crate) mod lifecycle;
+pub(crate) mod lift;
 mod lost_replies;
 pub(crate) mod messages;
 pub(crate) mod outbox;

@@ -22,6 +22,11 @@ pub fn outbox(state: &State, after: u64) -> impl Iterator<Item = (u64, Effect)> 
         .map_while(|(number, effect)| Some((number, layout::decode(effect)?)))
 }
 
+/// The number of the last effect that the role has made.
+pub fn last_effect(state: &State) -> u64 {
+    layout::Ledger::of(state).effects_posted
+}
+
 impl Context<'_> {
     /// Adds an effect, and gives its number. A role that is far behind has its turn put off.
     pub(crate) fn post(&mut self, effect: &Effect) -> u64 {

@@ -1,5 +1,6 @@
 //! What a peer gives the engine, and what it gets back.
 
+use crate::Lift;
 use alloc::{boxed::Box, collections::BTreeMap, string::String, vec::Vec};
 use selvedge_types::operation::{Invocation, RoleError, Runaway};
 use selvedge_types::request::{CallId, Refusal};
@@ -72,6 +73,8 @@ pub enum Input<'a> {
     Revive,
     /// An effect in the outbox has its result. Repeats are ignored.
     Finished { effect: u64, result: Result<Bytes, RoleError> },
+    /// An outside resource has seen higher numbers than the role has sent it.
+    Lift { resource: &'a str, lift: Lift },
 }
 
 /// The generation that ran a method, and what the method gave.

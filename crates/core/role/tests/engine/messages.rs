@@ -62,7 +62,7 @@ fn a_resource_refuses_old_generations_and_drops_repeats() {
     let mut record = FenceRecord::default();
     let mut admit = |generation, seq| {
         let (resource, payload) = ("db".into(), Bytes::new());
-        record.admit(&OutsideEffect { resource, fence: fence(generation), seq, payload })
+        record.admit(&OutsideEffect::new(resource, fence(generation), seq, payload))
     };
     assert_eq!([admit(5, 1), admit(6, 1)], [Admission::Apply, Admission::Repeat]);
     assert_eq!([admit(5, 2), admit(6, 2)], [Admission::Fenced(Generation(6)), Admission::Apply]);

@@ -15,6 +15,9 @@ use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{Fence, Generation, Hash, PinId, RoleId, SlotId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
 
+/// A skip leaves room for so many ids. Up to view 2^31 they stay exact as JSON's doubles.
+const PINS_PER_VERSION: u64 = 1 << 22;
+
 /// A live pin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
@@ -130,6 +133,12 @@ impl View {
     /// Whether `pin` has been handed out by this view. It may have been dropped since.
     pub fn knows_pin(&self, pin: PinId) -> bool {
         pin <= self.body.deletions.last_pin
+    }
+
+    /// The version of the last skip, if there was one. Millions of pins make it err on the late side.
+    pub fn skipped_to(&self) -> Option<ViewVersion> {
+        let version = self.body.deletions.last_pin.0 / PINS_PER_VERSION;
+        (version > 0).then_some(ViewVersion(version))
     }
 
     /// How many pins have been dropped.
@@ -257,11 +266,15 @@ impl Draft<'_> {
     }
 
     /// Counts the ids that may have been used before `version` as those of pins that were dropped.
-    /// A view may make many pins.
+    ///
+    /// Two restores may skip to one version, so the count goes on by chance too. That comes from the
+    /// link, which covers the random incarnations of this restore's processes.
     pub fn skip_pins(&mut self, version: ViewVersion) {
         let skipped = version.0 - self.base.version().0;
+        let chance = self.body.header.link.0.first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
         let last = &mut self.deletions().last_pin.0;
-        *last = (*last + skipped).max(version.0 << 10);
+        *last =
+            (*last + skipped).max(version.0 * PINS_PER_VERSION) + chance % (PINS_PER_VERSION / 2);
     }
 
     /// Carries out an order for which [`Body::has_deletion`] is false.

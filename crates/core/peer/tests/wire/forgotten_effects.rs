@@ -1,0 +1,286 @@
+//! An outside resource remembers what a restored fabric has forgotten.
+
+use super::fabric::{CLIENT, Fabric, PEERS, list};
+use selvedge_peer::{Input, Restoring};
+use selvedge_role::{Admission, Context, FenceRecord, Registry, role};
+use selvedge_store::testing::Disk;
+use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::{Bytes, OpId};
+use serde::{Deserialize, Serialize};
+
+const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
+const MINUTE: u64 = 60_000;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Books;
+
+/// The fabric's peers announce this kind.
+#[role(kind = "list", crate = selvedge_role)]
+impl Books {
+    pub fn book(&mut self, cx: &mut Context, amount: u32) {
+        cx.send_outside("database", &amount);
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Line {
+    #[default]
+    Sound,
+    Down,
+    /// Transactions commit, and their answers are lost.
+    Deaf,
+}
+
+#[derive(Default)]
+struct Database {
+    line: Line,
+    fence: FenceRecord,
+    rows: Vec<u32>,
+}
+
+struct World {
+    fabric: Fabric,
+    database: Database,
+    seed: u64,
+}
+
+impl World {
+    fn new() -> World {
+        let fabric = Fabric::new(0);
+        let disks = fabric.disks.clone();
+        let mut world = World { fabric, database: Database::default(), seed: 0 };
+        world.restore(&disks, None);
+        world
+    }
+
+    /// Starts a fabric from these disks, with clocks that go on from the last one's.
+    fn restore(&mut self, disks: &[Disk], mark: Option<Restoring>) {
+        self.seed += 1;
+        let mut fabric = Fabric::new(self.seed);
+        FOUNDERS.for_each(|node| fabric.peers[node] = None);
+        fabric.step(&mut |_, _| {});
+        (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+        fabric.registry = Registry::default().with_role::<Books>();
+        (fabric.disks, fabric.first_wall_ms) = (disks.into(), self.fabric.now().wall_ms);
+        for node in FOUNDERS {
+            fabric.start(node);
+            mark.into_iter().for_each(|stage| _ = fabric.give(node, Input::Restored(stage)));
+        }
+        fabric.start(CLIENT);
+        self.fabric = fabric;
+        self.wait(10);
+    }
+
+    fn wait(&mut self, seconds: usize) {
+        for _ in 0..seconds * 50 {
+            self.fabric.step(&mut |_, _| {});
+            for (node, op, effect) in std::mem::take(&mut self.fabric.outside) {
+                let Database { line, fence, rows } = &mut self.database;
+                let admission = (*line != Line::Down).then(|| fence.admit(&effect));
+                if admission == Some(Admission::Apply) {
+                    rows.push(serde_json::from_slice(&effect.payload).unwrap());
+                }
+                let result = match (admission, *line) {
+                    (Some(Admission::Apply | Admission::Repeat), Line::Sound) => Ok("null".into()),
+                    _ => Err::<Bytes, _>("refused".into()),
+                };
+                let finding = effect.witness.finding();
+                self.fabric.give(node, Input::Outside { op, result, finding });
+            }
+        }
+    }
+
+    fn run(&mut self, operation: Operation) -> Done {
+        let op: OpId = self.fabric.submit(operation);
+        while self.fabric.outcome(op).is_none() {
+            self.wait(1);
+        }
+        self.fabric.outcome(op).unwrap().clone().unwrap()
+    }
+
+    fn book(&mut self, amounts: &[u32]) {
+        for amount in amounts {
+            let invocation = list("book", &format!(r#"{{"amount":{amount}}}"#));
+            let done = self.run(Operation::Call { invocation, key: None });
+            assert!(matches!(done, Done::Reply { result: Ok(_), .. }), "{done:?}");
+        }
+        self.wait(1);
+    }
+
+    fn owner(&self) -> usize {
+        let view = self.fabric.peers.iter().flatten().next().unwrap().view().unwrap();
+        view.owner(&list("", "").role).unwrap().0 as usize
+    }
+
+    fn fail_over(&mut self) {
+        let owner = self.owner();
+        self.fabric.peers[owner] = None;
+        self.wait(15);
+        assert_ne!(self.owner(), owner);
+    }
+
+    fn mend_line(&mut self) {
+        self.database.line = Line::Sound;
+        self.wait(30);
+    }
+
+    fn has_warned(&self, words: &str) -> bool {
+        self.fabric.warnings.iter().any(|warning| warning.contains(words))
+    }
+
+    fn pin(&mut self) -> u64 {
+        let order = Order::CreatePin { name: format!("pin-{}", self.seed).into(), fence: None };
+        let Done::Pinned(pin) = self.run(Operation::Order(order)) else { panic!("no pin") };
+        pin.0
+    }
+}
+
+/// Booking 1 is in the backup, and the restore without a mark has forgotten the `later` ones.
+fn restored_without_a_mark(later: &[u32]) -> World {
+    let mut world = World::new();
+    world.book(&[1]);
+    let backup = world.fabric.disks.clone();
+    world.restore(&backup, None);
+    world.book(later);
+    world.restore(&backup, None);
+    world
+}
+
+#[test]
+fn new_effects_arrive_after_a_restore_without_a_mark() {
+    for later in [&[2][..], &[2, 3, 4]] {
+        let mut world = restored_without_a_mark(later);
+        world.book(&[10, 20]);
+        assert!(world.has_warned("as after a restore"));
+        world.fail_over();
+        world.book(&[30]);
+        assert_eq!(world.database.rows, [&[1], later, &[10, 20, 30]].concat());
+    }
+}
+
+#[test]
+fn no_order_of_restores_or_clocks_loses_an_effect_or_reuses_a_pin() {
+    // Each restore's backup, and how far the clocks go back first.
+    let (day, never) = (1440 * MINUTE, u64::MAX);
+    let third = [(0, 0), (1, 0), (0, 0)];
+    let behind = [(0, 0), (0, day), (0, 10 * day), (2, 0)];
+    let wrong = [(0, never), (0, never), (1, never), (0, never)];
+    let stuck = [(0, 0), (0, MINUTE / 4), (0, MINUTE / 4)];
+    for restores in [&third[..], &behind, &wrong, &stuck] {
+        let mut world = World::new();
+        world.book(&[0]);
+        let (mut backups, mut pins) = (vec![world.fabric.disks.clone()], Vec::new());
+        for (round, &(backup, back)) in (1..).zip(restores) {
+            world.fabric.first_wall_ms = world.fabric.first_wall_ms.saturating_sub(back);
+            world.restore(&backups[backup], Some(Restoring::Skipping));
+            world.book(&[2 * round - 1, 2 * round]);
+            assert_eq!(world.database.rows, Vec::from_iter(0..=2 * round), "{restores:?}");
+            let pin = world.pin();
+            assert!(pins.iter().all(|used| pin.abs_diff(*used) > 1000), "{pin} and {pins:?}");
+            pins.push(pin);
+            backups.push(world.fabric.disks.clone());
+        }
+    }
+}
+
+#[test]
+fn a_new_effect_arrives_though_its_owner_fails_before_the_resource_is_back() {
+    let mut world = restored_without_a_mark(&[2, 3, 4]);
+    world.database.line = Line::Down;
+    world.book(&[10, 20]);
+    world.fail_over();
+    world.mend_line();
+    assert_eq!(world.database.rows, [1, 2, 3, 4, 10, 20]);
+}
+
+#[test]
+fn with_marks_a_new_effect_arrives_though_the_whole_fabric_restarts_first() {
+    let mut world = World::new();
+    let backup = world.fabric.disks.clone();
+    world.restore(&backup, Some(Restoring::Skipping));
+    world.book(&[1, 2]);
+    world.fabric.first_wall_ms -= 60 * MINUTE;
+    world.restore(&backup, Some(Restoring::Skipping));
+    world.database.line = Line::Down;
+    world.book(&[10]);
+    world.restore(&world.fabric.disks.clone(), None);
+    world.mend_line();
+    assert_eq!(world.database.rows, [1, 2, 10]);
+}
+
+#[test]
+fn an_effect_whose_answer_was_lost_is_applied_once_with_a_lift_or_without() {
+    for (later, fails_over) in [(&[][..], false), (&[], true), (&[2, 3], false), (&[2, 3], true)] {
+        let mut world = restored_without_a_mark(later);
+        world.database.line = Line::Deaf;
+        world.book(&[10, 20]);
+        world.wait(10);
+        if fails_over {
+            world.fail_over();
+        }
+        world.mend_line();
+        assert_eq!(world.database.rows, [&[1], later, &[10, 20]].concat());
+        assert_eq!(world.has_warned("after a restore"), !later.is_empty());
+    }
+}
+
+#[test]
+fn effects_that_waited_in_the_backup_are_not_applied_again() {
+    for mark in [None, Some(Restoring::Skipping)] {
+        let mut world = World::new();
+        world.database.line = Line::Down;
+        world.book(&[1, 2]);
+        let backup = world.fabric.disks.clone();
+        world.mend_line();
+        world.fail_over();
+        world.book(&[3]);
+        world.restore(&backup, mark);
+        world.book(&[10]);
+        assert_eq!(world.database.rows, [1, 2, 3, 10]);
+    }
+}
+
+/// The role's holders all restart between a new effect and its first delivery.
+fn restarted_before_the_first_delivery() -> World {
+    let mut world = restored_without_a_mark(&[2, 3, 4]);
+    world.database.line = Line::Down;
+    world.book(&[10]);
+    world.restore(&world.fabric.disks.clone(), None);
+    world.mend_line();
+    world
+}
+
+#[test]
+fn an_effect_that_may_be_new_or_from_the_backup_is_reported() {
+    assert!(restarted_before_the_first_delivery().has_warned("its effect 2 on \"database\""));
+}
+
+#[test]
+#[should_panic(expected = "the booking is lost")]
+fn known_issue_a_new_effect_passes_for_one_from_the_backup_once_all_holders_have_restarted() {
+    assert!(
+        restarted_before_the_first_delivery().database.rows.contains(&10),
+        "the booking is lost"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the booking is lost")]
+fn known_issue_a_new_owner_takes_the_last_forgotten_effect_for_its_own() {
+    let mut world = restored_without_a_mark(&[2]);
+    world.database.line = Line::Down;
+    world.book(&[10]);
+    world.fail_over();
+    world.mend_line();
+    assert!(world.database.rows.contains(&10), "the booking is lost");
+}
+
+#[test]
+#[should_panic(expected = "the id is used again")]
+fn known_issue_a_restore_without_a_mark_gives_a_pin_a_forgotten_id() {
+    let mut world = World::new();
+    let backup = world.fabric.disks.clone();
+    let forgotten = world.pin();
+    world.restore(&backup, None);
+    assert_ne!(world.pin(), forgotten, "the id is used again");
+}
