@@ -35,3 +35,7 @@ A frozen minority still acknowledges writes for up to 3 s after it wakes. Take t
 is cut off, and gets the same write when it wakes. Its clocks and its messages are the same in both, so it acts alike. To refuse in the second run, it must in the first hear from a majority
 after the write has arrived. That is a round of the whole roster for every batch of writes, 160 to 390 ms at full size, in place of one round trip to a holder.
 The same argument shows why the window can't be zero for any cut. Such a write is as safe as any other inside the window.
+
+Nothing cheaper sees such a freeze. A stopped process and a suspended machine already show in the boot clock or the wall clock. A clock outside the machine is a message, and takes the same round.
+A faster heartbeat shortens the window and doesn't close it, and the two holders can't vouch for each other, since both stood still.
+`freezes.rs` in the peer's `wire` shows the write, that it is kept, and that the window closes.

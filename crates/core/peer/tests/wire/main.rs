@@ -3,6 +3,7 @@
 mod disks;
 mod fabric;
 mod forgotten_effects;
+mod freezes;
 mod full_slots;
 mod healing;
 mod health;

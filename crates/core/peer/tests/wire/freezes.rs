@@ -1,0 +1,59 @@
+//! Two holders of a slot stand still with all their clocks, and wake behind a cut.
+
+use super::fabric::{Fabric, PEERS};
+use selvedge_peer::Input;
+use selvedge_types::operation::{Done, Operation};
+use selvedge_types::{Bytes, Hash, OpId};
+
+const CHUNK: Bytes = Bytes::from_static(b"written long after the cut");
+
+/// The fabric as the two wake, and one of them.
+fn woken() -> (Fabric, usize) {
+    let mut fabric = Fabric::new(1);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    (0..PEERS).for_each(|node| fabric.start(node));
+    fabric.wait(60);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    assert_eq!(view.roster_len(), PEERS);
+    let holders = view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders;
+    let side = [0, 1].map(|place| holders[place].0 as usize);
+    fabric.net.partition(&side);
+    fabric.freeze(&side, 30);
+    (fabric, side[0])
+}
+
+fn is_write_acknowledged(fabric: &mut Fabric, node: usize) -> bool {
+    let operation = Operation::Put { bytes: CHUNK, fence: None };
+    fabric.give(node, Input::Submit { op: OpId(1), operation });
+    fabric.wait(12);
+    fabric.outcome(OpId(1)).expect("a request ends within its time").is_ok()
+}
+
+#[test]
+#[should_panic(expected = "a minority has acknowledged a write")]
+fn known_issue_a_frozen_minority_acknowledges_writes_as_it_wakes() {
+    let (mut fabric, node) = woken();
+    assert!(!is_write_acknowledged(&mut fabric, node), "a minority has acknowledged a write");
+}
+
+#[test]
+fn a_frozen_minority_refuses_writes_three_seconds_after_it_wakes() {
+    let (mut fabric, node) = woken();
+    fabric.wait(3);
+    assert!(!is_write_acknowledged(&mut fabric, node));
+}
+
+#[test]
+fn what_a_frozen_minority_acknowledges_is_never_denied_or_lost() {
+    let (mut fabric, node) = woken();
+    assert!(is_write_acknowledged(&mut fabric, node));
+    let get = |fabric: &mut Fabric| {
+        let op = fabric.submit(Operation::Get(Hash::of(&CHUNK)));
+        fabric.wait(12);
+        fabric.outcome(op).unwrap().clone()
+    };
+    assert_ne!(get(&mut fabric), Ok(Done::Absent));
+    fabric.net.heal();
+    fabric.wait(30);
+    assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));
+}
