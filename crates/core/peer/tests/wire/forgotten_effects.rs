@@ -36,6 +36,8 @@ struct Database {
     line: Line,
     fence: FenceRecord,
     rows: Vec<u32>,
+    /// How many effects its fence has refused.
+    refused: usize,
 }
 
 struct World {
@@ -75,11 +77,12 @@ impl World {
         for _ in 0..seconds * 50 {
             self.fabric.step(&mut |_, _| {});
             for (node, op, effect) in std::mem::take(&mut self.fabric.outside) {
-                let Database { line, fence, rows } = &mut self.database;
+                let Database { line, fence, rows, refused } = &mut self.database;
                 let admission = (*line != Line::Down).then(|| fence.admit(&effect));
                 if admission == Some(Admission::Apply) {
                     rows.push(serde_json::from_slice(&effect.payload).unwrap());
                 }
+                *refused += usize::from(matches!(admission, Some(Admission::Fenced(_))));
                 let result = match (admission, *line) {
                     (Some(Admission::Apply | Admission::Repeat), Line::Sound) => Ok("null".into()),
                     _ => Err::<Bytes, _>("refused".into()),
@@ -222,6 +225,32 @@ fn an_effect_whose_answer_was_lost_is_applied_once_with_a_lift_or_without() {
         assert_eq!(world.database.rows, [&[1], later, &[10, 20]].concat());
         assert_eq!(world.has_warned("after a restore"), !later.is_empty());
     }
+}
+
+#[test]
+fn a_deposed_owner_lifts_itself_over_no_fence() {
+    let mut world = World::new();
+    world.database.line = Line::Down;
+    world.book(&[1]);
+    let deposed = world.owner();
+    world.fabric.net.partition(&[deposed]);
+    // It wakes with its proof of a majority still good, and with its effect under way.
+    while world.fabric.outside.is_empty() {
+        world.fabric.step(&mut |_, _| {});
+    }
+    let (_, op, late) = world.fabric.outside.remove(0);
+    world.fabric.freeze(&[deposed], 15);
+    world.database.line = Line::Sound;
+    world.fabric.outside.push((deposed, op, late));
+    world.wait(1);
+    let fence = world.database.fence;
+    world.wait(10);
+    world.fabric.net.heal();
+    world.wait(5);
+    assert_eq!(world.database.fence, fence);
+    world.book(&[2]);
+    assert_eq!(world.database.rows, [1, 2]);
+    assert!(world.database.refused > 0 && !world.has_warned("after a restore"));
 }
 
 #[test]
