@@ -334,7 +334,7 @@ impl Membership {
         if self.is_halted {
             return;
         }
-        self.view_log.journal.on_disk(cx, done);
+        self.view_log.on_disk(cx, done);
         match self.view_log.poll(cx, &*self.views) {
             Ok(Some(recovered)) => self.on_recovered(cx, recovered),
             Ok(None) => {}

@@ -1,6 +1,7 @@
 //! What a peer keeps on disk about its identity, its view and its votes.
 
 mod record;
+mod start_marks;
 
 pub(crate) use record::Token;
 pub use record::founding_files;
@@ -10,10 +11,11 @@ use crate::{Identity, Tuning};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
-use selvedge_types::disk::Area;
+use selvedge_types::disk::{Area, DiskDone, DiskError};
 use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, TrustLevel, ViewVersion};
 use selvedge_view::{ApplyError, Clocks, Member, View, Views};
 use serde::{Deserialize, Serialize};
+use start_marks::StartMarks;
 
 /// A process that fails this often without being admitted finds its disk taken for an old one.
 const STARTS_KEPT: usize = 1024;
@@ -49,6 +51,7 @@ pub(crate) struct ViewLog {
     /// The record replayed last, if it announced a change.
     announced: Option<Record>,
     starts: Vec<Incarnation>,
+    start_marks: StartMarks,
     closed: Option<(Incarnation, Token)>,
     /// What the machine remembers of the last process. Once the folder is open, only if it is
     /// just as that process left it.
@@ -83,6 +86,7 @@ impl ViewLog {
             recovered: Some(Recovered::default()),
             announced: None,
             starts: Vec::new(),
+            start_marks: StartMarks::default(),
             closed: None,
             bookmark: None,
             is_blank: false,
@@ -101,6 +105,18 @@ impl ViewLog {
 
     pub fn is_open(&self) -> bool {
         self.recovered.is_none()
+    }
+
+    pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        if self.start_marks.on_disk(&done) {
+            return;
+        }
+        self.journal.on_disk(cx, done);
+        if self.has_journaled_start() {
+            self.start_marks.remove(cx);
+        } else if self.journal.failure() == Some(&DiskError::Full) {
+            self.start_marks.write(cx);
+        }
     }
 
     /// Takes the journal's notices, and gives what was recovered once replay ends. An error
@@ -212,12 +228,13 @@ impl ViewLog {
             cx.mark(if empty { "member-empty-folder" } else { "member-damaged-folder" });
             self.starts.clear();
         }
+        let unrecorded = self.start_marks.begin(self.starts.last().copied(), self.incarnation);
+        self.starts.extend(&unrecorded);
         self.bookmark = self.bookmark.filter(|bookmark| {
             let is_whole =
                 self.journal.was_found_at(bookmark.end) || cx.bug("record-ignores-files");
-            is_whole && self.starts.last() == Some(&bookmark.by)
+            is_whole && self.starts.iter().nth_back(1) == Some(&bookmark.by)
         });
-        self.starts.push(self.incarnation);
         self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
         let recovered = self.recovered.take().expect("a folder opens once");
         self.has_view = recovered.view.is_some();
@@ -226,7 +243,9 @@ impl ViewLog {
             let vote = recovered.vote.as_ref().map(|(version, acceptor)| (*version, acceptor));
             self.checkpoint(recovered.view.as_deref(), vote);
         } else {
-            self.journal.append(Record::Started(self.incarnation).encode());
+            for start in unrecorded {
+                self.journal.append(Record::Started(start).encode());
+            }
         }
         self.started_at = Some(self.journal.last());
         recovered
@@ -234,6 +253,10 @@ impl ViewLog {
 
     /// Whether this process's start is on disk, so that it may ask to be admitted.
     pub fn has_start(&self) -> bool {
+        self.has_journaled_start() || self.start_marks.is_written()
+    }
+
+    fn has_journaled_start(&self) -> bool {
         self.started_at.is_some_and(|lsn| lsn <= self.journal.durable())
     }
 
