@@ -142,3 +142,41 @@ fn a_holder_that_lost_its_segments_vouches_for_no_forgotten_takedown_until_it_ha
     world.play(&[Heal; 6]);
     assert_eq!(world.recalls[&A].hashes, [Hash::of(&[1])]);
 }
+
+#[test]
+fn a_holder_that_has_caught_up_makes_good_an_earlier_loss_of_another() {
+    let mut world = World::new(None);
+    // `A` catches up after the start of `C`, which has yet to hear from anyone when `B` is wiped.
+    world.play(&[Put(X, 1), Append(X, 1), Hold(Link(A, C)), Hold(Link(B, C)), Wipe(C), Wait, Wait]);
+    world.play(&[Wipe(B), Heal, Wait, Wait, Wait, Wait, Read(Y), Wait]);
+    assert_eq!(world.history.values(2), Some([1].into()));
+}
+
+#[test]
+fn a_holder_that_has_caught_up_makes_good_no_later_loss() {
+    let is_right = |bug| {
+        let mut world = World::new(bug);
+        world.play(&[Restart(A), Wait, Wait, Hold(Link(X, A)), Hold(Link(B, A)), Hold(Link(C, A))]);
+        world.play(&[Put(X, 1), Cut(B), Wipe(C), Release(Link(C, A)), Wait, Wait, Get(Y, 1), Wait]);
+        world.history.succeeded(0) && world.history.check().is_ok()
+    };
+    assert!(is_right(None) && !is_right(Some("level-forgives-later-loss")));
+}
+
+#[test]
+fn a_refilled_slot_runs_no_role_while_a_body_may_be_only_on_a_disk_that_cannot_be_read() {
+    let mut world = World::new(None);
+    world.play(&[Append(X, 1), Kill(B), Down(B), Out(B), Up(B), Kill(C), Down(C), Out(C), Down(B)]);
+    // Only `A` gets this write.
+    world.play(&[Refill, Hold(Link(X, D)), Hold(Link(A, D)), Put(X, 1), FailReads(A)]);
+    world.play(&[Cut(X), Release(Link(A, D)), Restart(B), Restart(C)]);
+    world.play(&[TakeBack]).play(&[Wait; 24]).play(&[Read(Y), Wait, Wait]);
+    assert!(world.is_moving() && !world.history.succeeded(2));
+    world
+        .play(&[Mend(A)])
+        .play(&[Heal; 40])
+        .play(&[TakeBack])
+        .play(&[Wait; 8])
+        .play(&[Read(Y), Wait]);
+    assert_eq!(world.history.values(3), Some([1].into()));
+}
