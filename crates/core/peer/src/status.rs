@@ -252,7 +252,7 @@ impl Peer {
         self.state.holds(hash)
     }
 
-    /// Whether its replica of some role has the chunk in a call that has yet to end.
+    /// Whether it has warned that a call keeps this taken-down chunk, and that call has yet to end.
     pub fn lends(&self, hash: &Hash) -> bool {
         self.state.data_plane.as_ref().is_some_and(|it| it.store.replicas.lends(hash))
     }

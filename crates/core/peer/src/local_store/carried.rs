@@ -5,7 +5,7 @@
 use super::entry::Entry;
 use super::replicas::Replicas;
 use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::vec::Vec;
+use alloc::{format, vec::Vec};
 use selvedge_role::bodies::{chunk_in, chunks_in, may_bring_chunk, may_have_chunk};
 use selvedge_types::{Bytes, Cx, Duration, Hash, PinId, RoleId, Time};
 use selvedge_view::View;
@@ -21,6 +21,8 @@ pub struct Carried {
     /// Those that have yet to be looked up in a view, and those that are taken down.
     unchecked: Vec<Hash>,
     doomed: BTreeSet<Hash>,
+    /// Those that are taken down, each with a role whose call has it, once the log has said so.
+    lent: BTreeSet<(Hash, RoleId)>,
     /// How many takedowns it has been told of.
     takedowns: u64,
     look_at: Time,
@@ -85,13 +87,14 @@ impl Replicas {
         for (role, replica) in roles.into_iter().filter_map(|it| Some((it, self.get(it)?))) {
             chunks_in(&replica.log.state()).for_each(|hash| carried.add_chunk(role, hash));
         }
+        carried.lent = core::mem::take(&mut self.carried.lent);
+        carried.lent.retain(|(hash, _)| carried.chunks.contains_key(hash));
         self.carried = carried;
     }
 
-    /// Whether a call that is under way in a replica has the chunk.
+    /// Whether the log has said that a call keeps this taken-down chunk, and the call still does.
     pub fn lends(&self, hash: &Hash) -> bool {
-        let mut roles = self.carried.chunks.get(hash).into_iter().flatten();
-        roles.any(|role| self.is_in_use(hash, role))
+        self.carried.lent.iter().any(|(lent, role)| lent == hash && self.is_in_use(hash, role))
     }
 
     fn is_in_use(&self, hash: &Hash, role: &RoleId) -> bool {
@@ -113,8 +116,17 @@ impl Replicas {
         if !is_due || cx.bug("takedown-skips-role-logs") {
             return;
         }
-        let is_left = |hash| chunks[hash].iter().any(|role| !self.is_in_use(hash, role));
-        if is_unknown || doomed.iter().any(is_left) {
+        let uses = doomed.iter().flat_map(|hash| chunks[hash].iter().map(|it| (*hash, it.clone())));
+        let (lent, left): (Vec<_>, Vec<_>) = uses.partition(|(hash, it)| self.is_in_use(hash, it));
+        for (hash, role) in lent {
+            if self.carried.lent.insert((hash, role.clone())) {
+                cx.warn(format!(
+                    "chunk {hash} is taken down, but its bytes stay in the log of {role} until a \
+                     call that has it ends, or the role is deleted"
+                ));
+            }
+        }
+        if is_unknown || !left.is_empty() {
             cx.mark("takedown-rewrites-role-journal");
             self.carried.wants_checkpoint = true;
         }

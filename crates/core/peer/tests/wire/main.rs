@@ -18,6 +18,7 @@ mod rot;
 mod space;
 mod starts;
 mod stops;
+mod takedowns;
 mod transfers;
 
 use fabric::{CLIENT, Fabric, PEERS, endpoint, list};

@@ -1,0 +1,83 @@
+//! A takedown beside an async call that has read the chunk, and needs it to resume.
+
+use crate::fabric::{Fabric, PEERS};
+use selvedge_role::{Call, Control, Flow, Registry, Result, reject, role};
+use selvedge_types::operation::{Operation, Order};
+use selvedge_types::{Bytes, Duration, Hash, OpId, RoleId};
+use serde::{Deserialize, Serialize};
+
+const SECRET: &[u8] = b"these bytes are about to be taken down";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Reader {
+    read: usize,
+}
+
+/// The fabric's peers announce this kind.
+#[role(kind = "list", crate = selvedge_role)]
+impl Reader {
+    pub async fn ponder(cx: Flow<'_, Self>, hash: Hash) -> Result {
+        let chunk = cx.get(hash).await?.ok_or(reject("absent"))?;
+        cx.sleep(Duration::from_secs(60)).await?;
+        cx.step("count", |me, _| {
+            me.read += chunk.len();
+            Ok(())
+        })
+    }
+
+    pub fn read(&self) -> usize {
+        self.read
+    }
+}
+
+fn restart(fabric: &mut Fabric) {
+    (0..PEERS - 1).for_each(|node| fabric.start(node));
+    fabric.wait(8);
+}
+
+fn run(fabric: &mut Fabric, operation: Operation) -> OpId {
+    let op = fabric.submit(operation);
+    fabric.wait(1);
+    op
+}
+
+/// The names of the files that have the chunk.
+fn copies(fabric: &Fabric) -> Vec<&str> {
+    let files = fabric.disks.iter().flat_map(|disk| disk.files());
+    let has_it = |bytes: &[u8]| bytes.windows(SECRET.len()).any(|it| it == SECRET);
+    files.filter(|(_, bytes)| has_it(bytes)).map(|(name, _)| name.as_str()).collect()
+}
+
+fn taken_down_beside_a_call() -> Fabric {
+    let (mut fabric, hash) = (Fabric::new(1), Hash::of(SECRET));
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    fabric.registry = Registry::default().with_role::<Reader>();
+    restart(&mut fabric);
+    run(&mut fabric, Operation::Put { bytes: Bytes::from_static(SECRET), fence: None });
+    run(&mut fabric, Reader::at("a").ponder(hash).into_operation().unwrap());
+    run(&mut fabric, Operation::Order(Order::TakeDown(hash)));
+    fabric.wait(20);
+    let left = copies(&fabric);
+    assert!(!left.is_empty() && left.iter().all(|it| it.starts_with("roles-")), "{left:?}");
+    let names_both = |it: &&String| it.contains(&hash.to_string()) && it.contains("list/a");
+    assert_eq!(fabric.warnings.iter().filter(names_both).count(), 3, "each holder says so once");
+    fabric
+}
+
+#[test]
+fn a_call_outlives_the_takedown_of_its_chunk_and_the_bytes_go_when_it_ends() {
+    let mut fabric = taken_down_beside_a_call();
+    restart(&mut fabric);
+    fabric.wait(45);
+    let op = run(&mut fabric, Reader::at("a").read().into_operation().unwrap());
+    assert_eq!(Call::decode_outcome(fabric.outcome(op).unwrap().clone()), Ok(SECRET.len()));
+    assert_eq!(copies(&fabric), [""; 0]);
+}
+
+#[test]
+fn deleting_the_role_erases_the_chunk_that_its_call_has() {
+    let mut fabric = taken_down_beside_a_call();
+    run(&mut fabric, Control::Delete.operation(RoleId::new("list", "a").unwrap()));
+    fabric.wait(8);
+    assert_eq!(copies(&fabric), [""; 0]);
+}
