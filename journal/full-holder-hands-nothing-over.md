@@ -1,7 +1,17 @@
-# A holder that can write nothing hands nothing over
+# A holder that could write nothing handed nothing over
 
-**How it showed.** On seven live peers, one disk was filled by another program and its peer restarted, while two others were away past the grace time. With all seven back and six of them roomy, 19 of 128 slots stayed incomplete and their roles waited, until that disk was freed. Nothing was lost. Shorter live runs hit it on neither this build nor `020da4d`.
+**How it showed.** On seven live peers, one disk was filled by another program and its peer restarted, while two others were away past the grace time. With all seven back and six of them roomy, 19 of 128 slots stayed incomplete and their roles waited, until that disk was freed. Nothing was lost.
 
-**Cause.** A full holder hands its data over only while its reserve lasts. After that it reports a stalled disk, the view counts it as out of reach, and the planner begins no move for it.
+**Causes.** Once its reserve was spent, a full holder reported a stalled disk. The view counted it as out of reach, and the planner began no move for it, nor for a holder whose writes fail.
+And a start with no room at all was never admitted, since it could not record itself in the journal of views.
 
-**Not fixed.** Such a peer can't record a seal, and it has not been shown that it may hand roles over without one. `known_issue_a_missing_holder_that_can_write_nothing_hands_nothing_over` shows a neighbouring case, in which the full peer is not even admitted. `020da4d` waits as long there.
+**Fix.** Handing over takes no write: the move ends when both other holders have taken everything. So a full holder is taken back however full it is. A failing or stalled one may never answer, so it comes last, and its move gives way to any better one.
+A start that finds the journal full records itself as the name of an empty file, which the next start reads.
+
+**Tests.** In `sim`'s `replacements.rs`: `a_missing_holder_that_can_write_nothing_hands_its_data_over`, `a_holder_that_starts_with_no_room_at_all_is_admitted_and_hands_its_data_over` and `a_holder_that_starts_again_and_again_with_no_room_keeps_its_data`.
+
+**Cost.** An older build ignores such a file. If it follows a start that only the file records, it takes the folder for an old one and catches up. A start with an empty or damaged folder still waits for room, as does one that can't even create a file.
+
+**Wrong guesses.** That such a holder would have to record a seal. And a holder that had only handed over stayed blank, so that one loss of power beside it made the slot wait for an operator. It is now doubted, like [any that is taken back](returned-holder-stays-blank.md).
+
+**An option that lost.** Admitting a start with no record would make the next start count as a lost disk.

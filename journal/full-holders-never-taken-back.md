@@ -8,8 +8,8 @@
 A second such holder takes the place of the first, which keeps two holders with room. Where the stand-ins are full too, they make way instead: they never become ready.
 Simulated full fabrics under restarts showed that this is not enough, since a full old holder may lack a third copy too. So no slot is refilled onto a full peer, unless a holder has been given up. A full holder also frees dropped chunks whatever state their slots are in.
 
-**Test.** `missing_holders_that_return_full_hand_their_data_to_two_others` and `in_a_full_fabric_missing_holders_take_the_places_of_the_stand_ins` in `view`'s tests. The simulator's check of moves excuses such a holder on the same terms as one that stays with a bad disk: both others must have the chunk.
+**Test.** `missing_holders_that_return_full_hand_their_data_to_two_others` and `in_a_full_fabric_missing_holders_take_the_places_of_the_stand_ins` in `view`'s tests. The simulator's check of moves excuses such a holder on the same terms as one that stays with a bad disk: both others must have the chunk, and it must have been up throughout the move.
 
 **Cost.** None.
 
-**What is left.** If the stand-ins fill up after the refill, and an old holder that is full also lacks some chunk, the slot stays incomplete until a drop or a larger size gives one of them room.
+Holders that fill up after the refill are [another case](two-full-holders-kept-a-slot-incomplete.md).

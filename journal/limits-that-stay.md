@@ -15,6 +15,8 @@ The manual has each of these. Most were written after a failing run, so each was
 | Views wait while half of the disks are dead | A vote that is not on disk can be given twice. |
 | Views wait for more votes after reboots | Counting every vote [forks the views](view-agreement.md) of three members. |
 | A stranger can't reach a fabric that is wholly behind NAT | Neither side can dial, and nobody can introduce them. |
+| A refilled slot stays incomplete while no two peers have its data or room for it | A whole slot has everything on two of its three holders (`a_slot_that_no_two_disks_can_hold_waits_until_peers_with_room_join`). |
+| An async call keeps a chunk that was taken down | It [needs the bytes to resume](takedown-left-bytes.md). |
 | A chunk's 10 s run from its last progress | 4 MiB takes 34 s at 1 Mbit/s. |
 | The first write that does not fit may end as unknown | A holder can fill between any promise of room and the body, since other programs share its disk. The answer is true, and two copies keep promise 2. |
 
@@ -24,11 +26,9 @@ None gives a wrong answer. Each would change what a quorum or a move proves, or 
 
 | Limit | What it would take |
 |---|---|
-| A refilled slot's roles wait with its chunks for a disk that can't be read | Ending the refill on names and logs. The stand-in that makes way [may hold one of two copies](slow-fabrics.md), so it would have to stay for the chunks alone. |
-| A slot that misses three holders waits for a stand-in that is cut off | A list of missing holders with room for a fourth. |
-| A slot whose old holder and stand-ins are all full [stays incomplete](full-holders-never-taken-back.md) | Handing over without receiving. |
-| A role waits while one holder is down and another copies it | [Logging records](copying-roles.md#what-is-left) without the state beneath them. |
+| A refilled slot's roles wait with its chunks for a disk that can't be read | Ending the refill on names and logs. The stand-in that makes way [may hold one of two copies](slow-fabrics.md), so it would have to stay for the chunks alone (`a_refilled_slot_runs_no_role_while_a_body_may_be_only_on_a_disk_that_cannot_be_read`). |
+| A slot that misses three holders waits for a stand-in that is cut off | A list of missing holders with room for a fourth. The slot would take chunks sooner, but its roles would wait for that fourth (`a_slot_that_misses_three_holders_waits_for_its_stand_ins`). |
+| A role waits while one holder is down and another copies it | [Logging records](copying-roles.md#what-is-left) without the state beneath them (`a_role_waits_for_a_holders_copy_only_while_another_holder_is_down`). |
 | Views wait for disks that take well over 4 s | Timeouts that follow the voters' disks. |
 | Views wait behind a partial cut whose only bridge is not admitted | Detours through a process that no view lists. |
 | A joiner that has a view is stranded when the last open peer goes | Members that dial those who have asked to join. |
-| A peer takes a moved slot's roles whatever its memory | Placing slots by memory, as by disk. |

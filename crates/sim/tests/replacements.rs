@@ -136,34 +136,78 @@ fn disks_too_small_for_their_share_lose_their_slots_once() {
     }
 }
 
-/// The other holders are back after 21 s, and all but the full one have room.
+/// Peer 1's disk takes no write from 5 s to 110 s, and the others have room. `faults` end by 40 s.
+fn assert_hands_over(disk: &str, faults: &[&str]) {
+    let faults: String = faults.iter().map(|fault| format!("{{ {fault} }},")).collect();
+    let scenario = format!(
+        "name = 'bad-disk-is-a-missing-holder'
+        duration = '120s'
+        fabric = {{ peers = 7, sites = 7, roles = 48, slots = 128, grace = '3s' }}
+        load = {{ rate = 60, preload_chunks = 100, mix = {{ chunk_put = 1, role_write = 1 }} }}
+        fault = [{{ at = '5s', {disk}, who = 'peer:1', lasts = '105s' }}, {faults}]
+        sim.operator = false"
+    );
+    let run = Simulator::new(Registry::stock()).run(&Scenario::parse(&scenario).unwrap(), 1);
+    let Run { report, marks, .. } = run.unwrap();
+    assert!(report.ok && marks.contains_key("planner-refill"), "{report}");
+    assert!(report.longest_role_gap_ms < 60_000.0, "its roles waited: {report}");
+}
+
+const FULL: &str = "kind = 'full_disk'";
+const ANOTHER_AWAY: &str = "at = '5500ms', kind = 'stop', who = 'peer:2', lasts = '21s'";
+
 #[test]
-#[should_panic(expected = "its roles waited")]
-fn known_issue_a_missing_holder_that_can_write_nothing_hands_nothing_over() {
-    let scenario = r#"
-        name = "full-holder-restarts-beside-two-away"
-        duration = "120s"
-        fabric = { peers = 7, sites = 7, roles = 48, slots = 128, grace = "3s" }
-        load = { rate = 60, preload_chunks = 100, mix = { chunk_put = 1, role_write = 1 } }
-        fault = [
-            { at = "5s", kind = "full_disk", who = "peer:1", lasts = "105s" },
-            { at = "6s", kind = "stop", who = "peer:2", lasts = "21s" },
-            { at = "6500ms", kind = "power_loss", who = "peer:5", lasts = "21s" },
-            { at = "9s", kind = "stop", who = "peer:1", lasts = "7s" },
-        ]
-        sim.operator = false
-    "#;
-    let run = Simulator::new(Registry::stock()).run(&Scenario::parse(scenario).unwrap(), 1);
-    let gap = run.unwrap().report.longest_role_gap_ms;
-    assert!(gap < 60_000.0, "its roles waited for {gap} ms");
+fn a_missing_holder_that_can_write_nothing_hands_its_data_over() {
+    for disk in [FULL, "kind = 'failing_sync', amount = '100%'"] {
+        let cut = "at = '5500ms', kind = 'partition', who = 'peer:1', lasts = '12s'";
+        assert_hands_over(disk, &[ANOTHER_AWAY, cut]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "no acting owner")]
-fn known_issue_a_rollback_just_as_a_file_is_skipped_needs_an_operator() {
-    let scenario =
-        Scenario::parse(include_str!("known/rollback-as-a-file-is-skipped.toml")).unwrap();
-    let seed = selvedge_sim::Settings::of(&scenario).unwrap().seed();
-    let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
-    assert!(report.ok, "{report}");
+fn a_holder_that_starts_with_no_room_at_all_is_admitted_and_hands_its_data_over() {
+    assert_hands_over(
+        FULL,
+        &[
+            "at = '6s', kind = 'stop', who = 'peer:2', lasts = '21s'",
+            "at = '6500ms', kind = 'power_loss', who = 'peer:5', lasts = '21s'",
+            "at = '9s', kind = 'stop', who = 'peer:1', lasts = '7s'",
+        ],
+    );
+}
+
+/// A start that did not know of the one before would count as a loss of the disk.
+#[test]
+fn a_holder_that_starts_again_and_again_with_no_room_keeps_its_data() {
+    assert_hands_over(
+        FULL,
+        &[
+            ANOTHER_AWAY,
+            "at = '5500ms', kind = 'kill', who = 'peer:1', lasts = '7s'",
+            "at = '16s', kind = 'power_loss', who = 'peer:1', lasts = '1s'",
+            "at = '21s', kind = 'kill', who = 'peer:1', lasts = '12s'",
+        ],
+    );
+}
+
+/// The survivor has missed writes, and it and both stand-ins have no room for them.
+#[test]
+fn a_refilled_slot_whose_holders_all_fill_up_runs_its_roles_on_others() {
+    let scenario = r#"
+        name = "holders-fill-as-the-missing-return"
+        duration = "60s"
+        fabric = { peers = 9, sites = 9, roles = 2, slots = 1, grace = "500ms" }
+        load = { rate = 25, preload_chunks = 20, mix = { chunk_put = 2, role_write = 1 } }
+        fault = [
+            { at = "1s", kind = "kill", who = "peer:1", lasts = "2s" },
+            { at = "3s", kind = "kill", who = "peer:2", lasts = "6s" },
+            { at = "3s", kind = "kill", who = "peer:4", lasts = "6s" },
+            { at = "8900ms", kind = "full_disk", who = "holders:3", lasts = "45s" },
+        ]
+        sim.operator = false
+    "#;
+    for Run { report, marks, .. } in passing_runs(scenario) {
+        assert!(marks.contains_key("planner-shift"), "{report}");
+        assert!(report.longest_role_gap_ms < 20_000.0, "{report}");
+    }
 }

@@ -67,6 +67,9 @@ pub enum Edit {
     Skip(ViewVersion),
     /// Lists again takedowns that were forgotten.
     Recall(Recall),
+    /// Ends an incomplete slot's move, once its incoming holder has everything, and restores no
+    /// missing holder.
+    Shift { slot: SlotId, placed: ViewVersion },
 }
 
 /// What one version changes.

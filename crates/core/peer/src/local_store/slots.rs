@@ -53,10 +53,11 @@ impl Slot {
             self.trust_level = self.trust_level.min(TrustLevel::Doubted);
             self.caught_up_in = ViewVersion(0);
         } else if has_moved
-            && self.merged >= self.config.placed
+            && (self.merged >= self.config.placed || !skipped && !self.config.missing.is_empty())
             && self.config.next.as_ref() == Some(&config.holders)
         {
-            // The move has given it all that the others had, so it is no empty disk any more.
+            // An incomplete slot's move gives everything to this holder, or else to both others. So
+            // it is no empty disk any more.
             self.trust_level = self.trust_level.max(TrustLevel::Doubted);
         }
         self.config = config;

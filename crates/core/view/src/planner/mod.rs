@@ -4,6 +4,7 @@
 //! the shorter waits again.
 
 mod clocks;
+mod gathering;
 mod moves;
 mod room;
 mod roster;

@@ -1,14 +1,16 @@
 //! When slots move towards the target.
 
+use super::gathering::{gather, is_cramped};
 use super::room::Room;
 use super::steps::{
-    down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_full, is_gone, is_repair,
-    refill, stays, step,
+    down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_repair, refill,
+    stays, step,
 };
 use super::{Roster, Round};
 use crate::view::Row;
 use crate::{Edit, Member, Tuning, View};
 use alloc::{collections::BTreeMap, vec, vec::Vec};
+use core::cell::LazyCell;
 use selvedge_types::{Backoff, Cx, Holders, PeerId, SlotId, Time, ViewVersion};
 
 /// However busy the roster is, rebalancing waits for at most this many quiet times.
@@ -57,7 +59,7 @@ impl Running {
     ///
     /// What the slot acknowledged is on two of its holders, of whom one at most leaves. So with the
     /// incoming holder it is on two of the next three. Only what a missing holder brings back must
-    /// be copied to a majority. If that holder is full, the other two must have everything instead.
+    /// be copied to a majority. If that holder can't write, the other two must have everything.
     fn may_finish(&self, view: &View, row: &Row) -> bool {
         let Some(next) = row.next() else { return false };
         let is_excused = |peer: PeerId| {
@@ -67,6 +69,16 @@ impl Running {
         };
         let late = || next.iter().copied().filter(|&peer| !self.is_ready(view, &[peer]));
         late().all(is_excused) && (row.missing().is_empty() || late().count() <= 1)
+    }
+
+    /// Whether the move of an incomplete slot may end on the word of its incoming holder alone, since
+    /// both others have bad disks. It then restores no missing holder.
+    fn may_shift(&self, view: &View, row: &Row) -> bool {
+        let (Some(next), Some(incoming)) = (row.next(), row.incoming()) else { return false };
+        view.rules() >= 3
+            && row.may_shift(|peer| view.is_up(peer))
+            && self.is_ready(view, &[incoming])
+            && next.iter().all(|&peer| peer == incoming || has_bad_disk(view, peer))
     }
 }
 
@@ -102,7 +114,7 @@ impl Moves {
         let running = self.running(now, slot, row);
         running.ready.retain(|(peer, _)| *peer != from);
         running.ready.push((from, member.admitted));
-        running.may_finish(view, row)
+        running.may_finish(view, row) || running.may_shift(view, row)
     }
 
     fn running(&mut self, now: Time, slot: SlotId, row: &Row) -> &mut Running {
@@ -123,6 +135,7 @@ impl Moves {
         let mut slow = 0;
         let timeout = Backoff::new(round.tuning.move_timeout, MAX_TIMEOUTS).wait(self.timeouts);
         let mut has_timed_out = false;
+        let room = LazyCell::new(|| Room::new(view));
         for slot in view.unusual_slots() {
             let row = view.row(slot).expect("a view indexes only its own slots");
             if !row.yielded().is_empty() {
@@ -144,10 +157,18 @@ impl Moves {
             if may_finish || cx.bug("planner-finishes-move-early") {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed() });
                 finished.insert(slot, next);
+            } else if is_slow && running.may_shift(view, row) {
+                cx.mark("planner-shift");
+                round.edits.push(Edit::Shift { slot, placed: row.placed() });
             } else if round.reached(running.started + timeout) {
                 has_timed_out = true;
                 round.edits.push(Edit::CancelMove(slot));
-            } else if is_stuck(round, roster, row) || (!is_slow && cx.rare("planner-cancel")) {
+            } else if is_stuck(round, roster, row)
+                || is_slow
+                    && waits_for_bad_disks(view, row)
+                    && gather(view, &room, slot, row, &row.holders()).as_ref() != Some(next)
+                || (!is_slow && cx.rare("planner-cancel"))
+            {
                 cx.mark("planner-cancel-move");
                 round.edits.push(Edit::CancelMove(slot));
             } else {
@@ -282,12 +303,20 @@ impl Load {
     }
 }
 
-/// Whether `peer` is a missing holder with a full disk, which joins the slot only to hand its data
+/// Whether `peer` is a missing holder with a bad disk, which joins the slot only to hand its data
 /// over. It has been up for the whole move, so no other holder is ready without having heard it.
 fn hands_over(view: &View, row: &Row, peer: PeerId) -> bool {
     row.missing().contains(&peer)
-        && is_full(view, peer)
+        && has_bad_disk(view, peer)
         && view.member(peer).is_some_and(|member| member.since < row.placed())
+}
+
+/// Whether an incomplete slot's move brings no room, and may never end. It gives way to a better one.
+fn waits_for_bad_disks(view: &View, row: &Row) -> bool {
+    !row.missing().is_empty()
+        && row
+            .incoming()
+            .map_or_else(|| is_cramped(view, &row.holders()), |it| has_bad_disk(view, it))
 }
 
 /// A move narrows the slot's quorum, so one that can't end is given up.

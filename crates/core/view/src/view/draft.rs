@@ -95,6 +95,7 @@ impl<'a> Draft<'a> {
             Edit::Unyield(slot) => self.unyield(slot),
             Edit::StartMove { slot, ref next } => self.start_move(slot, next),
             Edit::FinishMove { slot, placed } => self.finish_move(slot, placed),
+            Edit::Shift { slot, placed } => self.shift(slot, placed),
             Edit::CancelMove(slot) => self.cancel_move(slot),
             Edit::Refill { slot, ref holders } => self.refill(slot, holders),
             Edit::Order(ref order) => self.order(order),

@@ -100,6 +100,22 @@ impl Row {
         self.next()?.iter().copied().find(|peer| !self.holders().contains(peer))
     }
 
+    /// Whether the slot's move may end without restoring a missing holder, once the incoming holder
+    /// has everything. That one then stands for the outgoing holder, unless the two have the only
+    /// copies of something: a missing holder and a refill's survivor, which is the first holder.
+    /// An outgoing holder that is down goes missing itself.
+    pub fn may_shift(&self, is_up: impl Fn(PeerId) -> bool) -> bool {
+        let (Some(next), Some(incoming)) = (self.next(), self.incoming()) else { return false };
+        let (holders, missing) = (self.holders(), self.missing());
+        let may_leave = |&peer: &PeerId| match is_up(peer) {
+            true => peer != holders[0] || !missing.contains(&incoming),
+            false => missing.len() < next.capacity(),
+        };
+        !missing.is_empty()
+            && next.is_full()
+            && holders.iter().filter(|peer| !next.contains(peer)).all(may_leave)
+    }
+
     pub fn members(&self) -> impl Iterator<Item = PeerId> + '_ {
         self.holders().into_iter().chain(self.incoming())
     }

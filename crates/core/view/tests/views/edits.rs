@@ -26,7 +26,7 @@ fn any_edit(fabric: &Fabric, rng: &mut Rng) -> Edit {
         10 => Edit::Yield { slot, peer },
         11 => rng.pick(&[Edit::Unyield(slot), Edit::CancelMove(slot)]),
         12 | 13 => Edit::StartMove { slot, next: holders },
-        14 => Edit::FinishMove { slot, placed },
+        14 => rng.pick(&[Edit::FinishMove { slot, placed }, Edit::Shift { slot, placed }]),
         15 => Edit::Refill { slot, holders },
         16 => Edit::Order(rng.pick(&orders)(format!("p{number}").into())),
         _ => Edit::Order(Order::DeclareRoles { kind: "list".into(), count: number * 9 }),

@@ -231,9 +231,78 @@ fn in_a_full_fabric_missing_holders_take_the_places_of_the_stand_ins() {
 }
 
 #[test]
-#[should_panic(expected = "the slot is still incomplete")]
-fn known_issue_a_slot_stays_incomplete_if_its_full_survivor_lacks_a_chunk_too() {
+fn in_a_full_fabric_two_missing_holders_make_a_slot_whole_without_its_survivor() {
     return_to_a_full_fabric(0);
+}
+
+/// Fills the disks of `peers`, which lack some chunk of every slot.
+fn fill(fabric: &mut Fabric, peers: &[PeerId]) {
+    let disk = Disk { condition: Condition::Full, ..Disk::default() };
+    let report =
+        |&peer: &PeerId| Edit::Disk { peer, incarnation: fabric.incarnation(peer.0), disk };
+    fabric.decide(peers.iter().map(report).collect());
+    fabric.slow.extend(peers);
+}
+
+#[test]
+fn a_slot_whose_holders_are_all_full_is_made_whole_on_peers_with_room() {
+    for full in 0..=2 {
+        let (mut fabric, lost) = incomplete();
+        let holders = fabric.view.slot(SlotId(0)).holders;
+        fabric.start(lost);
+        fill(&mut fabric, &[&holders[..], &lost.map(PeerId)[..full]].concat());
+        fabric.run(30);
+        assert!(fabric.view.slot(SlotId(0)).missing.is_empty(), "with {full} full");
+    }
+}
+
+#[test]
+fn a_slot_that_no_two_disks_can_hold_waits_until_peers_with_room_join() {
+    let (mut fabric, lost) = incomplete();
+    fabric.start(lost);
+    fill(&mut fabric, &Vec::from_iter((0..12).map(PeerId)));
+    // One holder has everything, and the slot must not rest on that one alone.
+    fabric.slow.retain(|peer| peer.0 != lost[0]);
+    fabric.run(600);
+    assert_eq!(fabric.view.slot(SlotId(0)).missing.len(), 2);
+    let version = fabric.view.version();
+    fabric.run(600);
+    assert_eq!(fabric.view.version(), version, "the planner goes round in circles");
+    fabric.grow_to(14);
+    fabric.run(60);
+    assert!(fabric.view.slot(SlotId(0)).missing.is_empty());
+}
+
+#[test]
+fn a_survivor_makes_way_for_a_missing_holder_only_once_two_have_its_data() {
+    for (outgoing, applies) in [(0, 0), (2, 1)] {
+        let (mut fabric, [first, _]) = incomplete();
+        fabric.start([first]);
+        let (slot, mut next) = (SlotId(0), fabric.view.slot(SlotId(0)).holders);
+        next[outgoing] = PeerId(first);
+        assert_eq!(fabric.decide(vec![Edit::StartMove { slot, next }]), 1);
+        let placed = fabric.view.version();
+        assert_eq!(fabric.decide(vec![Edit::Shift { slot, placed }]), applies);
+        assert_eq!(fabric.view.slot(slot).missing.len(), 2);
+    }
+}
+
+#[test]
+fn a_slot_that_misses_three_holders_waits_for_its_stand_ins() {
+    let (mut fabric, lost) = incomplete();
+    let holders = |fabric: &Fabric| fabric.view.slot(SlotId(0)).holders;
+    let survivor = holders(&fabric)[0].0;
+    fabric.kill([survivor]);
+    fabric.run(700);
+    let stand_ins = [holders(&fabric)[0].0, holders(&fabric)[1].0];
+    fabric.kill(stand_ins);
+    fabric.start([lost[0], lost[1], survivor]);
+    fabric.run(4000);
+    let config = fabric.view.slot(SlotId(0));
+    assert_eq!((config.missing.len(), config.up.len()), (3, 1));
+    fabric.start(stand_ins);
+    fabric.run(100);
+    assert!(fabric.view.slot(SlotId(0)).missing.is_empty());
 }
 
 #[test]

@@ -1,0 +1,110 @@
+//! The moves that make an incomplete slot whole, by bringing all its data onto two disks.
+
+use super::room::Room;
+use super::steps::{crowding, has_bad_disk, is_full, stays};
+use crate::View;
+use crate::view::Row;
+use selvedge_types::{Holders, PeerId, SlotId};
+
+/// Whether a missing holder has the disk that it had when it was replaced.
+fn kept_data(view: &View, row: &Row, peer: PeerId) -> bool {
+    row.rare().zip(view.member(peer)).is_some_and(|(rare, member)| member.wiped < rare.refilled)
+}
+
+fn can_write(view: &View, peer: PeerId) -> bool {
+    view.member(peer).is_some_and(|member| member.can_write())
+}
+
+/// The missing holders that are back with their data and not among `holders`, those with room
+/// first. Handing data over takes no write, so a full disk will do, however full.
+pub(super) fn returned(view: &View, row: &Row, holders: &[PeerId]) -> Holders {
+    let is_back = |&peer: &PeerId| {
+        !holders.contains(&peer)
+            && kept_data(view, row, peer)
+            && (can_write(view, peer) || is_full(view, peer))
+    };
+    let mut back: Holders = row.missing().iter().copied().filter(is_back).collect();
+    back.sort_by_key(|&peer| !can_write(view, peer));
+    back
+}
+
+/// Whether every holder stays, or will once it has settled.
+pub(super) fn are_in_place(view: &View, holders: &[PeerId]) -> bool {
+    let is_returning =
+        |peer| view.member(peer).is_some_and(|m| m.is_up() && !m.has_bad_disk() && !m.draining);
+    holders.iter().all(|&peer| stays(view, peer) || is_returning(peer))
+}
+
+/// Whether replacing a holder that is away would make more of them missing than a slot can list.
+pub(super) fn misses_too_many(view: &View, row: &Row, holders: &[PeerId]) -> bool {
+    let is_away = |&peer: &PeerId| view.member(peer).is_some_and(|m| !m.is_up() && !m.lost);
+    row.missing().len() == Holders::new().capacity() && holders.iter().any(is_away)
+}
+
+/// Whether fewer than two of `holders` can take what they lack.
+pub(super) fn is_cramped(view: &View, holders: &[PeerId]) -> bool {
+    holders.iter().filter(|&&peer| view.is_up(peer) && !has_bad_disk(view, peer)).count() < 2
+}
+
+/// The holders after the next move towards a whole slot, if a missing holder is back.
+pub(super) fn gather(
+    view: &View,
+    room: &Room,
+    slot: SlotId,
+    row: &Row,
+    holders: &Holders,
+) -> Option<Holders> {
+    let has_data = |&peer: &PeerId| row.missing().contains(&peer) && kept_data(view, row, peer);
+    let next = if let Some(&back) = returned(view, row, holders).first() {
+        take_back(view, holders, back)
+    } else if holders.iter().any(has_data) {
+        holders.clone()
+    } else {
+        // A failing disk may never answer, so it gets its turn when nothing else is left to do.
+        let is_last = are_in_place(view, holders) && row.missing().iter().all(|&it| view.is_up(it));
+        let mut failing = row.missing().iter().copied().filter(has_data);
+        take_back(view, holders, failing.find(|&peer| is_last && has_bad_disk(view, peer))?)
+    };
+    let brings_room = next.iter().any(|peer| !holders.contains(peer) && can_write(view, *peer));
+    let needs_room = is_cramped(view, &next) && !brings_room;
+    let next =
+        needs_room.then(|| add_room(view, room, slot, row, holders)).flatten().unwrap_or(next);
+    next.iter().all(|&peer| view.is_up(peer)).then_some(next)
+}
+
+/// Those with the old data stay in front, so a stand-in makes way, unless the slot needs its room.
+fn take_back(view: &View, holders: &Holders, back: PeerId) -> Holders {
+    let with = |outgoing: Option<usize>| {
+        let staying = (0..holders.len()).filter(|&at| Some(at) != outgoing).map(|at| holders[at]);
+        [back].into_iter().chain(staying).collect::<Holders>()
+    };
+    let down = holders.iter().position(|&peer| !view.is_up(peer));
+    if down.is_some() || !holders.is_full() {
+        return with(down);
+    }
+    let bad = holders.iter().rposition(|&peer| has_bad_disk(view, peer));
+    with(bad.filter(|_| is_cramped(view, &with(Some(2)))).or(Some(2)))
+}
+
+/// `holders` with a peer that has room, in place of one that has none.
+fn add_room(
+    view: &View,
+    room: &Room,
+    slot: SlotId,
+    row: &Row,
+    holders: &Holders,
+) -> Option<Holders> {
+    if misses_too_many(view, row, holders) {
+        return None;
+    }
+    let down = holders.iter().position(|&peer| !view.is_up(peer));
+    let bad = holders.iter().rposition(|&peer| has_bad_disk(view, peer));
+    let outgoing = down.or(bad.filter(|_| holders.is_full()));
+    let spare = room.spare(slot, holders, true, crowding(view, holders, outgoing))?;
+    let mut next = holders.clone();
+    match outgoing {
+        Some(at) => next[at] = spare,
+        None => next.try_push(spare).ok()?,
+    }
+    Some(next)
+}
