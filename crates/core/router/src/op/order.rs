@@ -33,6 +33,11 @@ pub(super) fn ask_anyone(
     let roster = run.view.succession();
     let start = draw as usize % run.view.up_count().max(1);
     let drawn = roster.iter().cycle().skip(start).take(roster.len()).copied();
+    // A peer that holds no slot can't tell whether a restore has yet to skip the pins' ids.
+    let makes_pin =
+        matches!(kind, RequestKind::Order(Order::CreatePin { .. } | Order::CreatePinSince { .. }));
+    let view = run.view;
+    let drawn = drawn.filter(|&peer| !makes_pin || view.slots_of(peer).len() > 0);
     let peers = known.into_iter().chain(drawn.filter(|&peer| Some(peer) != known)).take(4);
     if peers.clone().any(|peer| run.is_awaited(peer)) {
         return;

@@ -42,3 +42,11 @@ fn a_search_asks_every_cache_before_it_finds_nothing() {
         assert_eq!(caller.outcome(), Some(Ok(found)));
     }
 }
+
+#[test]
+fn an_order_for_a_pin_goes_to_a_peer_that_holds_a_slot() {
+    let mut caller = Caller::new(60, 5, 1);
+    caller.submit(Operation::Order(Order::CreatePin { name: "a".into(), fence: None }));
+    let [given] = caller.sent();
+    assert_eq!(caller.view.slots_of(given.to).len(), 1);
+}
