@@ -58,9 +58,9 @@ No request failed at a gateway that stayed up, in the roll or in the rotation. T
 | 710119 | `answers`: a 3 MB upload had no answer in 30 s, in `hot-role` | **Broke `answers` again.** A download from a gateway that `hot-role` starves timed out 0.18 s after the starving ended, which the check does not excuse |
 | 710103 | `recovery`, in `wipe` | **Broke again** |
 
-Two faults of the fabric are open:
+Two faults of the fabric showed:
 
-- **A refill can crawl.** In 710103, a wiped peer behind lossy distant links copied about half of its slots in 15 to 35 s, and then about one a second. The cause was not found. The pace fits repair's floor of 100 kB/s.
+- **A refill can crawl.** In 710103, a wiped peer behind lossy distant links copied about half of its slots in 15 to 35 s, and then about one a second. [Cuts had been taken for throttled UDP](cuts-taken-for-throttled-udp.md), which is fixed.
   Four more runs at ad271f9 held, where `wipe` took 24 to 36 s. So it broke in two runs of six, and at 020da4d in none of five (21 to 25 s), which is too few to show or rule out a regression.
   A plain refill over such links does not show it: 160 MiB took 13 s on both builds, and 400 MiB took 37 s, against 29 s at 020da4d.
   To try for it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=5 --seed=710103 --rate=60 --calm=5 --faults rot flapping wipe runaway full-disk`.

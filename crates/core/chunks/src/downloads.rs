@@ -52,6 +52,8 @@ pub(crate) struct Downloads {
     by_name: BTreeMap<Hash, Download>,
     names: BTreeMap<u64, Hash>,
     issued: u64,
+    /// How many of them are from each source.
+    counts: BTreeMap<Endpoint, usize>,
     /// The downloads that ended while their source owed a part, and how far each had asked.
     abandoned: BTreeMap<(Hash, PeerId), u32>,
     asks: BTreeMap<(Endpoint, Destination), Vec<Wanted>>,
@@ -72,6 +74,7 @@ impl Downloads {
             by_name,
             names,
             issued: 0,
+            counts: BTreeMap::new(),
             abandoned: BTreeMap::new(),
             asks,
             usual_bytes: 64 << 10,
@@ -89,10 +92,16 @@ impl Downloads {
         let id = self.issued;
         self.issued += 1;
         self.names.insert(id, name);
+        *self.counts.entry(source.link).or_default() += 1;
         let asked_before = self.abandoned.remove(&(name, source.peer)).unwrap_or(0);
         self.by_name
             .insert(name, Download { id, source, parts, next: 0, owed: (0, now), asked_before });
         self.flow.enqueue(now, source.way, Stage::Bulk, id, now);
+    }
+
+    /// How many bodies are being fetched from `source`.
+    pub fn count_from(&self, source: Endpoint) -> usize {
+        self.counts.get(&source).copied().unwrap_or(0)
     }
 
     pub fn class(&self) -> Class {
@@ -123,6 +132,10 @@ impl Downloads {
             self.abandoned.insert((*name, source.peer), next.max(asked_before));
         }
         self.names.remove(&id);
+        match self.count_from(source.link) {
+            ..=1 => self.counts.remove(&source.link),
+            count => self.counts.insert(source.link, count - 1),
+        };
         self.flow.leave(id);
         self.flow.cancel(id, source.peer);
         parts

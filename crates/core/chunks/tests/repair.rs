@@ -11,7 +11,7 @@ use selvedge_types::{
     TrustLevel, ViewVersion,
 };
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
-use std::{ops::Range, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -35,6 +35,9 @@ struct Net {
     /// One frame in this many is lost.
     loss: Option<u64>,
     silent: Option<usize>,
+    /// Whose frames take a second longer, and those that are on their way.
+    slow: Option<usize>,
+    delayed: VecDeque<(Time, usize, Outgoing)>,
     /// Whose answers are those of a build that knows no `Lacking`.
     old: Option<usize>,
     /// The size of every frame's head, and of every body.
@@ -68,9 +71,21 @@ impl Net {
             Node { bench, chunks, notices: Vec::new() }
         };
         let (nodes, rng, now) = ((0..3).map(node).collect(), Rng::new(seed), Time(0));
-        let (loss, silent, old, head_bytes, body_bytes) = Default::default();
-        let mut net =
-            Net { nodes, view, tuning, rng, now, loss, silent, old, head_bytes, body_bytes };
+        let (loss, silent, slow, delayed, old, head_bytes, body_bytes) = Default::default();
+        let mut net = Net {
+            nodes,
+            view,
+            tuning,
+            rng,
+            now,
+            loss,
+            silent,
+            slow,
+            delayed,
+            old,
+            head_bytes,
+            body_bytes,
+        };
         (0..3).for_each(|at| net.adopt(at));
         net.run(SECOND);
         net
@@ -107,7 +122,13 @@ impl Net {
                 notices.extend(std::iter::from_fn(|| chunks.poll()));
                 frames.extend(bench.out.sends.drain(..).map(|send| (at, send)));
             }
+            let slow = frames.extract_if(.., |(from, _)| Some(*from) == self.slow);
+            self.delayed.extend(slow.map(|(from, send)| (self.now + SECOND, from, send)));
+            while let Some((_, from, send)) = self.delayed.pop_front_if(|it| it.0 <= self.now) {
+                frames.push((from, send));
+            }
             let next = self.nodes.iter().map(|node| node.chunks.deadline()).fold(end, Time::min);
+            let next = self.delayed.front().map_or(next, |it| next.min(it.0));
             self.now = if frames.is_empty() { next } else { self.now + SECOND / 100 };
             self.nodes.iter_mut().for_each(|node| node.bench.now = self.now);
             for (from, Outgoing { to, frame, .. }) in frames {
@@ -370,6 +391,17 @@ fn fetching_keeps_to_its_limit_and_yields_to_requests() {
     };
     let (calm, busy) = (fetched(false), fetched(true));
     assert!((2000..4300).contains(&calm) && (500..1300).contains(&busy), "{calm} and {busy}");
+}
+
+#[test]
+fn a_slow_source_does_not_set_the_pace_of_a_refill() {
+    let mut net = Net::new(1, 1, Tuning::default());
+    (0..2).for_each(|at| net.put(at, 0..5000));
+    net.slow = Some(1);
+    assert!(net.learn(2, 0));
+    net.run(10 * SECOND);
+    let left = net.count(2, 0..5000, Presence::Wanted);
+    assert!(left <= 128, "{left} are left, which is over half of a window");
 }
 
 #[test]

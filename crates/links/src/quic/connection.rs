@@ -155,7 +155,7 @@ impl Connection {
             let path = self.inner.stats().path;
             Totals { sent: path.sent_packets, lost: path.lost_packets }
         };
-        self.losses.review(now, totals) || has_failed && self.losses.led_to_failure(totals())
+        self.losses.review(now, has_failed, totals)
     }
 
     /// What has arrived of unfinished frames.
