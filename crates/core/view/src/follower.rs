@@ -4,7 +4,9 @@ use crate::snapshot_parts::{Download, Offer, Place, WHOLE_BYTES};
 use crate::{DecodeError, Tuning, View, Views};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{format, string::String, sync::Arc};
-use selvedge_types::net::{Endpoint, Envelope, Lane, Message, Protocol, Sender, WireError};
+use selvedge_types::net::{
+    Endpoint, Envelope, Lane, LinkEvent, Message, Protocol, Sender, WireError,
+};
 use selvedge_types::{Backoff, Bytes, Cx, FabricId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
 
@@ -166,7 +168,7 @@ impl Follower {
 
     /// Whether a peer has said that the first view is on its way, and it has not come.
     pub fn is_promised(&self) -> bool {
-        (self.is_promised || self.download.is_some()) && self.view.is_none()
+        self.download.as_ref().map_or(self.is_promised, |it| !it.is_late()) && self.view.is_none()
     }
 
     /// That view may have been lost.
@@ -177,8 +179,15 @@ impl Follower {
     /// Asks `peer` once for anything newer, which it sends now or as soon as it has any.
     pub fn ask(&mut self, cx: &mut Cx, peer: Endpoint) {
         let size = if self.view.is_some() { Size::Small } else { Size::Snapshot };
-        if self.download.is_none() {
+        if self.download.as_mut().is_none_or(|download| download.take_turn(peer)) {
             self.send(cx, peer, FollowKind::Ask(self.version(), size));
+        }
+    }
+
+    /// Takes news of a link. A source whose port refuses has ended, and its snapshot with it.
+    pub fn on_link(&mut self, to: Endpoint, event: LinkEvent) {
+        if self.download.take_if(|it| it.source == to && event == LinkEvent::Refused).is_some() {
+            self.is_promised = false;
         }
     }
 
@@ -265,6 +274,7 @@ impl Follower {
                 true => self.ask_part(cx, download),
                 false => self.is_promised = false,
             }
+            self.ask_another(cx);
         }
         match self.fetch.filter(|fetch| fetch.retry <= cx.now && self.download.is_none()) {
             Some(fetch) if fetch.attempts >= MAX_ATTEMPTS => self.fetch = None,
@@ -286,11 +296,26 @@ impl Follower {
 
     fn want(&mut self, cx: &mut Cx, source: Endpoint, wanted: ViewVersion) {
         match &mut self.fetch {
-            Some(fetch) => (fetch.source, fetch.wanted) = (source, wanted.max(fetch.wanted)),
+            Some(fetch) => {
+                fetch.wanted = wanted.max(fetch.wanted);
+                if self.download.as_ref().is_none_or(|download| download.source != source) {
+                    fetch.source = source;
+                }
+                self.ask_another(cx);
+            }
             None => {
                 let size = if self.view.is_some() { Size::Small } else { Size::Snapshot };
                 self.send_fetch(cx, Fetch { source, wanted, size, attempts: 0, retry: cx.now });
             }
+        }
+    }
+
+    /// Asks the last other peer that showed a newer view, if the download's source is late.
+    fn ask_another(&mut self, cx: &mut Cx) {
+        if let Some(fetch) =
+            self.fetch.filter(|_| self.download.as_ref().is_some_and(Download::is_late))
+        {
+            self.send_fetch(cx, Fetch { size: Size::Snapshot, attempts: 0, ..fetch });
         }
     }
 
@@ -312,7 +337,7 @@ impl Follower {
     fn send_fetch(&mut self, cx: &mut Cx, mut fetch: Fetch) {
         let Tuning { fetch_retry, snapshot_retry, .. } = self.tuning;
         let wait = if fetch.size == Size::Small { fetch_retry } else { snapshot_retry };
-        if self.download.is_none() {
+        if self.download.as_mut().is_none_or(|download| download.take_turn(fetch.source)) {
             self.send(cx, fetch.source, FollowKind::Ask(self.version(), fetch.size));
         }
         fetch.retry = cx.now + Backoff::new(wait, 2).wait(fetch.attempts);
@@ -360,9 +385,11 @@ impl Follower {
 
     fn take_part(&mut self, cx: &mut Cx, from: Endpoint, place: Place, total: u64, part: &[u8]) {
         // A source that has restarted, or moved on, begins again with another version.
-        let gives_way = |it: &Download| it.source == from && it.version != place.version;
+        let gives_way = |it: &Download| {
+            if it.source == from { it.version != place.version } else { it.is_late() }
+        };
         if place.offset == 0 && self.download.as_ref().is_none_or(gives_way) {
-            self.download = Some(Download::new(from, place.version));
+            self.download = Some(Download::new(from, place.version, self.download.as_ref()));
         }
         let Some(download) = self.download.take_if(|it| it.source == from && it.add(place, part))
         else {

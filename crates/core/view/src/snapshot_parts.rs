@@ -54,11 +54,26 @@ pub(crate) struct Download {
     /// How many parts have been late: in all, and since the last that came.
     late: u32,
     misses: u32,
+    /// Whether another peer may be asked. One may for each miss, since its first part is large.
+    has_turn: bool,
 }
 
 impl Download {
-    pub fn new(source: Endpoint, version: ViewVersion) -> Download {
-        Download { source, version, bytes: Vec::new(), due: Time::NEVER, late: 0, misses: 0 }
+    /// It keeps the waits of the one that it `replaces`, or on a slow line sources would take turns
+    /// for ever.
+    pub fn new(source: Endpoint, version: ViewVersion, replaces: Option<&Download>) -> Download {
+        let (bytes, late) = (Vec::new(), replaces.map_or(0, |it| it.late));
+        Download { source, version, bytes, due: Time::NEVER, late, misses: 0, has_turn: false }
+    }
+
+    /// Whether no part has come since one was late.
+    pub fn is_late(&self) -> bool {
+        self.misses > 0
+    }
+
+    /// Whether `other` may be asked for a snapshot as well. If so, that counts as done.
+    pub fn take_turn(&mut self, other: Endpoint) -> bool {
+        other != self.source && core::mem::take(&mut self.has_turn)
     }
 
     /// Takes the part if it is the next.
@@ -66,14 +81,14 @@ impl Download {
         let is_next = place == self.next() && !part.is_empty();
         if is_next {
             self.bytes.extend_from_slice(part);
-            self.misses = 0;
+            (self.misses, self.has_turn) = (0, false);
         }
         is_next
     }
 
     /// Notes that a part is late, and says whether to ask for it again.
     pub fn miss(&mut self) -> bool {
-        (self.late, self.misses) = (self.late + 1, self.misses + 1);
+        (self.late, self.misses, self.has_turn) = (self.late + 1, self.misses + 1, true);
         self.misses < MOST_MISSES
     }
 

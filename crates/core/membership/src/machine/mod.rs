@@ -307,6 +307,7 @@ impl Membership {
     pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
         let (Endpoint::Peer(address), false) = (to, self.is_halted) else { return };
         self.detector.on_link(cx, to, event);
+        self.follower.on_link(to, event);
         self.proposer_client.on_unreachable(cx.now, address, event);
         for fanout in self.lead.fanout.iter_mut().chain(&mut self.spreads) {
             fanout.on_unreachable(cx, &self.addresses, address);

@@ -14,6 +14,8 @@ struct Pair {
     carried: usize,
     /// How many more frames arrive before the rest are lost.
     lost_after: Option<usize>,
+    /// Where follower 0 is. What is sent elsewhere is lost.
+    source: Endpoint,
 }
 
 fn endpoint(index: usize) -> Endpoint {
@@ -26,8 +28,8 @@ impl Pair {
         let mut ends =
             [None, fabric].map(|fabric| Follower::new(Arc::new(Unshared), fabric, tuning));
         ends[0].start_from(Arc::new(founded(3, 3, 8)));
-        let mut pair =
-            Pair { ends, now: Time(0), out: Outputs::default(), carried: 0, lost_after: None };
+        let (now, out, source) = (Time(0), Outputs::default(), endpoint(0));
+        let mut pair = Pair { ends, now, out, carried: 0, lost_after: None, source };
         pair.act(1, |follower, cx| follower.ask(cx, endpoint(0)));
         pair
     }
@@ -45,7 +47,19 @@ impl Pair {
 
     fn show(&mut self) {
         let sender = net::Sender { peer: None, view: self.ends[0].version(), ..Default::default() };
-        self.act(1, |follower, cx| follower.heard(cx, endpoint(0), sender));
+        let source = self.source;
+        self.act(1, |follower, cx| follower.heard(cx, source, sender));
+    }
+
+    /// Gives follower 0 a view that fits no frame, and returns its size.
+    fn outgrow_a_frame(&mut self) -> usize {
+        let orders =
+            (0..500_000_u32).map(|number| Order::TakeDown(Hash::of(&number.to_le_bytes())));
+        let large = self.ends[0].view().unwrap().prepare(orders.map(Edit::Order).collect()).1;
+        let size = large.snapshot().len();
+        assert!(size > net::MAX_FRAME_BYTES);
+        self.ends[0].start_from(Arc::new(large));
+        size
     }
 
     /// Delivers everything, and returns the versions that follower 1 took, and whether by a change.
@@ -58,11 +72,12 @@ impl Pair {
                 Some(left) => *left -= 1,
                 None => {}
             }
+            let ends = [self.source, endpoint(1)];
+            let Some(to) = ends.iter().position(|&end| end == sent.to) else { continue };
             self.carried += sent.frame.body.len();
-            let to = usize::from(sent.to == endpoint(1));
             let (envelope, body) = (sent.frame.open().unwrap(), sent.frame.body.clone());
             self.act(to, |follower, cx| {
-                follower.on_frame(cx, endpoint(1 - to), envelope, body).unwrap()
+                follower.on_frame(cx, ends[1 - to], envelope, body).unwrap()
             });
         }
         let taken = |notice| match notice {
@@ -155,11 +170,7 @@ fn a_skip_raises_the_version_and_the_pins_and_reaches_a_follower() {
 fn a_view_that_fits_no_frame_is_fetched_in_parts_while_views_go_on() {
     let mut pair = Pair::new(None);
     pair.deliver();
-    let orders = (0..500_000_u32).map(|number| Order::TakeDown(Hash::of(&number.to_le_bytes())));
-    let large = pair.ends[0].view().unwrap().prepare(orders.map(Edit::Order).collect()).1;
-    let size = large.snapshot().len();
-    assert!(size > net::MAX_FRAME_BYTES);
-    pair.ends[0].start_from(Arc::new(large));
+    let size = pair.outgrow_a_frame();
     pair.show();
     pair.carried = 0;
     // Frames are lost now and then, and the source makes a view each time.
@@ -176,4 +187,32 @@ fn a_view_that_fits_no_frame_is_fetched_in_parts_while_views_go_on() {
         pair.act(1, Follower::tick);
     }
     assert!((size..size + 1000).contains(&pair.carried), "no part comes twice");
+}
+
+#[test]
+fn another_peer_is_soon_asked_if_the_source_of_a_large_view_dies() {
+    let mut first = Pair::new(None);
+    first.deliver();
+    let small = first.ends[1].clone();
+    first.outgrow_a_frame();
+    let empty = Follower::new(Arc::new(Unshared), None, Tuning::default());
+    for (follower, refuses) in [(&small, false), (&small, true), (&empty, false), (&empty, true)] {
+        let mut pair = Pair::new(None);
+        (pair.ends, pair.lost_after) = ([first.ends[0].clone(), follower.clone()], Some(7));
+        pair.out.sends.clear();
+        pair.show();
+        pair.deliver();
+        (pair.source, pair.lost_after) = (endpoint(2), None);
+        if refuses {
+            pair.ends[1].on_link(endpoint(0), net::LinkEvent::Refused);
+        }
+        while pair.ends[1].version() != pair.ends[0].version() {
+            pair.now = pair.now + Duration::from_millis(500);
+            pair.act(1, Follower::tick);
+            pair.show();
+            pair.deliver();
+        }
+        let took = pair.now - Time(0);
+        assert!(took <= Duration::from_secs(if refuses { 1 } else { 4 }), "{took:?}");
+    }
 }
