@@ -23,5 +23,4 @@ The verdicts were not what was late. A proposer had them, and was waiting for vo
 With every process runnable, the proposer and each group's delegate get a 240th of the core, and their frames waited over a second at each hop. Backing off can't give them more, and no bound holds on an arbitrarily slow host.
 In the simulator, such a host also has starved peers marked down one by one. `known_issue_a_saturated_host_takes_over_30_s_to_one_view` shows that.
 
-`one-view-takes-over-30-s.toml`, whose hosts pay 10 ms for each handshake, now takes 23 s on average, and still misses the 30 s in 2 of 36 seeds. Its slowest host spends that time on some 1,500 links, from those who ping or report to the first ranks.
-Widening the circle of aggregators more slowly, and opening no link to them ahead of need, saved 2 s on average and left 2 of 36 over the limit. It would delay ordinary failovers, so it was dropped.
+A fabric in which only some hosts are starved [no longer takes that long](a-view-for-each-starved-peer.md).

@@ -1,5 +1,6 @@
 //! Peers that share a host wait for each other, and a run on such hosts still replays.
 
+use rayon::prelude::*;
 use selvedge_role::Registry;
 use selvedge_sim::{Options, Run, Scenario, Settings, Simulator};
 
@@ -86,6 +87,21 @@ fn a_host_that_cannot_be_is_refused_by_name() {
         let error = Settings::of(&scenario("peers = 3, sites = 1", host)).unwrap_err();
         assert!(error.to_string().contains(key), "{error}");
     }
+}
+
+/// The time varies twofold from seed to seed, so a mean shows how much room the 30 s have.
+#[test]
+fn hosts_that_are_starved_by_handshakes_come_to_one_view_with_time_to_spare() {
+    let text = include_str!("../../../scenarios/one-view-takes-over-30-s.toml");
+    let scenario = Scenario::parse(text).unwrap();
+    let took = |seed| {
+        let options = Options { threads: 1, ..Options::default() };
+        let run = Simulator::new(Registry::stock()).run_with(&scenario, seed, options).unwrap();
+        assert!(run.report.ok, "seed {seed}: {:?}", run.report.violations);
+        run.report.view_convergence_ms.unwrap()
+    };
+    let mean = (1..9).into_par_iter().map(took).sum::<f64>() / 8.0;
+    assert!(mean < 22_500.0, "{mean} ms");
 }
 
 /// The calm load already takes the whole core.

@@ -10,6 +10,8 @@ use selvedge_types::{Duration, Time};
 const USUAL: Duration = Duration::from_millis(10);
 /// The most lag that is allowed for, so that failures are still found in time.
 const MOST: Duration = Duration::from_millis(400);
+/// A process that lags more should take on no more work.
+const STARVED: Duration = Duration::from_millis(50);
 /// Lag wears off over about this long.
 const RECOVERY: Duration = Duration::from_secs(4);
 
@@ -32,6 +34,10 @@ impl LocalHealth {
     /// What that adds to an exchange, which takes up to eight hops with its handshakes.
     pub fn timeout_slack(&self) -> Duration {
         self.lag * 8
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.lag > STARVED
     }
 
     /// How long a message may wait for the CPU at each hop.

@@ -1,5 +1,6 @@
 //! Turns suspicions into convictions.
 
+use super::duties::AGGREGATORS;
 use crate::context::DetectorCx;
 use crate::{Notice, Unreachable};
 use alloc::{collections::BTreeMap, vec::Vec};
@@ -16,6 +17,9 @@ const CRASH_OBSERVERS: usize = 3;
 /// A process that has outlived a conviction for refusals is behind a firewall, so all its reporters
 /// get this long to find a detour.
 const DETOUR_SEARCH: Duration = Duration::from_secs(2);
+/// In a large fabric, later ranks check on a suspect only after it has had one reporter for this
+/// long. It may merely be starved, and a link from each of them would starve it more.
+const LONE_REPORT: Duration = Duration::from_secs(2);
 const MAX_REPORTERS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,7 +81,10 @@ impl Aggregator {
         if proven {
             self.convict(cx, dcx, peer, cause);
         }
-        !proven && view.is_up(by)
+        let is_due = !dcx.is_large()
+            || view.succession().iter().take(AGGREGATORS).any(|&rank| rank == dcx.me)
+            || case.iter().any(|each| each.at - each.first >= LONE_REPORT);
+        !proven && view.is_up(by) && is_due
     }
 
     /// Hears a monitor, which speaks for its helpers too.

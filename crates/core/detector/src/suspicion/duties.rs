@@ -9,7 +9,7 @@ const SITE_MONITORS: usize = 4;
 /// How many members of a site one site monitor challenges. Its fellow site monitors challenge
 /// others.
 const SAMPLE_SIZE: usize = 16;
-const AGGREGATORS: usize = 3;
+pub(super) const AGGREGATORS: usize = 3;
 
 /// One peer's duties in one view.
 #[derive(Default)]

@@ -15,6 +15,8 @@ const SLACK: Duration = Duration::from_millis(15);
 /// Assumed until a round trip has been measured. It allows for opening the link.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_UNANSWERED: usize = 32;
+/// A new duty costs a link to each of the sample, so a strained peer puts it off for up to this long.
+const LONGEST_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -61,6 +63,8 @@ pub(crate) struct SiteMonitor {
     /// False from a suspicion until the site is heard again. If the site's peers return though this
     /// site monitor still can't reach them, suspecting them again would make them flap.
     pub armed: bool,
+    /// When it begins at the latest, unless it has.
+    begins_by: Option<Time>,
 }
 
 impl SiteMonitor {
@@ -77,6 +81,7 @@ impl SiteMonitor {
             phase: Phase::Calm,
             phase_ends: Time::NEVER,
             armed,
+            begins_by: Some(now + LONGEST_DELAY),
         }
     }
 
@@ -90,10 +95,22 @@ impl SiteMonitor {
         }
         self.sampled = sampled.iter().map(|&peer| (peer, false)).collect();
         if !matches!(self.phase, Phase::Suspecting { .. }) {
-            // The links to the new members have yet to be opened.
-            self.round_trip = None;
-            self.challenge(cx, dcx, Phase::Challenged { at: cx.now }, self.timeout());
+            self.begin(cx, dcx);
         }
+    }
+
+    /// Opens the links to the sample.
+    fn begin(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
+        // The duties of a peer that is views behind have most likely passed to another by now.
+        let is_behind = dcx.newest.0 > dcx.view.version().0.saturating_add(1);
+        if self.begins_by.is_some_and(|at| cx.now < at)
+            && (is_behind || dcx.local_health.is_starved())
+        {
+            self.next_round = cx.now + dcx.tuning.beat;
+            return;
+        }
+        (self.begins_by, self.round_trip) = (None, None);
+        self.challenge(cx, dcx, Phase::Challenged { at: cx.now }, self.timeout());
     }
 
     fn timeout(&self) -> Duration {
@@ -141,6 +158,9 @@ impl SiteMonitor {
     }
 
     pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, renewer: &mut Renewer) {
+        if self.begins_by.is_some() && self.next_round <= cx.now {
+            self.begin(cx, dcx);
+        }
         if self.phase_ends <= cx.now {
             self.advance(cx, dcx, renewer);
         }
