@@ -81,7 +81,7 @@ pub enum Notice {
     Admitted(TrustLevel),
     /// There is a newer proof of majority contact, or a newer confirmation of the view.
     Proof,
-    /// A peer will soon be suspected, unless some way to it is found.
+    /// A peer will soon be suspected, or a view waits for its vote, unless some way to it is found.
     Unanswered(PeerId),
     /// A view shows this peer's stop or removal, or the wait for one has timed out.
     MayStop,

@@ -65,10 +65,15 @@ impl Voter {
             Hop::Delegated => MembershipMessage::Vote { topic, votes },
             _ => MembershipMessage::Tally { topic, votes },
         };
+        // Repeats would push out the answers that a slow disk is about to release.
+        let answer = (self.saved_at, from, answer);
+        if self.answers.contains(&answer) {
+            return;
+        }
         if self.answers.len() == ANSWERS_HELD {
             self.answers.pop_front();
         }
-        self.answers.push_back((self.saved_at, from, answer));
+        self.answers.push_back(answer);
     }
 
     /// Sends the answers whose grounds are on disk. True if one of them accepts a value.

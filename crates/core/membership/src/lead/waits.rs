@@ -13,9 +13,6 @@ const MOST_DOUBLINGS: u32 = 2;
 /// The longest that a large roster is given for one phase before another proposer tries.
 pub(crate) const LONGEST_GRACE: Duration = Duration::from_secs(60);
 
-/// The most that a slow disk adds to the time that a rival is given.
-const LONGEST_DISK_GRACE: Duration = Duration::from_secs(16);
-
 impl Lead {
     /// When [`Lead::run`] has something to do, unless votes or requests come first.
     pub fn deadline(&self, pcx: &ProposerCx) -> Time {
@@ -69,10 +66,8 @@ impl Lead {
     /// How long one phase of a rival's ballot may take.
     pub(super) fn grace(&self, pcx: &ProposerCx) -> Duration {
         let Tuning { timeout, delegate_timeout, .. } = *pcx.tuning;
-        // A vote may wait for one write and then need its own, and the other disks may be as slow.
-        let voting = (pcx.disk_time * 4).min(LONGEST_DISK_GRACE);
         let usual = Backoff::new(timeout + delegate_timeout, MOST_DOUBLINGS).wait(self.losses / 2)
-            + voting
+            + 2 * pcx.vote_time
             + pcx.timeout_slack;
         // Thousands of overloaded voters may need any time, so it grows with the contest.
         if pcx.contested_for > usual && pcx.pending.is_patient(pcx.view) {

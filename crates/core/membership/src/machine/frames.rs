@@ -179,7 +179,7 @@ impl Membership {
         }
         if help {
             cx.mark("member-helping");
-            self.help_until = cx.now + self.tuning.stuck_after;
+            self.help_until = cx.now + self.tuning.stuck_after + 2 * self.vote_time();
         }
         let missing = self.missing_voters(cx.now).take(MISSING_NAMED).collect();
         Message::Taken { id, missing }.send(cx, from);

@@ -1,6 +1,8 @@
 //! What a peer does while it is the one to propose.
 
 use super::Membership;
+use super::frames::MISSING_NAMED;
+use crate::Notice;
 use crate::lead::{LONGEST_GRACE, ProposerCx};
 use crate::presence::Ending;
 use crate::requests::{AddressBook, ChangeRequest};
@@ -33,6 +35,7 @@ impl Membership {
             return Time::NEVER;
         };
         let mut due = if is_first { self.plan(cx, view) } else { until };
+        let vote_time = self.vote_time();
         let mut pcx = ProposerCx {
             view,
             tuning: &self.tuning,
@@ -43,7 +46,7 @@ impl Membership {
             is_helper: !is_first,
             is_first_in_rank: self.planner.is_some() || view.succession().first() == Some(&id),
             contested_for: self.voter.contested_for,
-            disk_time: self.view_log.journal.commit_time(),
+            vote_time,
             timeout_slack: self.detector.timeout_slack(),
             adopted_at: self.adopted_at,
             has_laggard: self.laggard_at.is_some_and(|at| cx.now - at < LAGGARD_LIFE),
@@ -82,7 +85,8 @@ impl Membership {
             // A large roster that is slow to vote is not helped by more proposers.
             let is_slow = self.pending.is_patient(view);
             let wait = self.tuning.stuck_after * if is_slow { 5 } else { 1 }
-                + self.detector.timeout_slack();
+                + self.detector.timeout_slack()
+                + vote_time;
             if cx.now - since.max(self.escalated_at) >= wait {
                 if self.escalated_at <= self.adopted_at.unwrap_or_default() {
                     self.warn_of_wait(cx, view);
@@ -91,6 +95,10 @@ impl Membership {
                 // No detour leads to a new address, so only a helper gets round a cut link to one.
                 let has_few_movers = (1..=FEW_MOVERS).contains(&self.pending.movers(view));
                 if !is_slow || has_few_movers || cx.now - since >= LONGEST_GRACE {
+                    // Nobody watches a member that is down, so nothing else seeks a way to it.
+                    let down = self.missing_voters(cx.now).filter(|&peer| !view.is_up(peer));
+                    let down = Vec::from_iter(down.take(MISSING_NAMED));
+                    self.notices.extend(down.into_iter().map(Notice::Unanswered));
                     self.proposer_client.call_helpers(
                         cx,
                         AddressBook { view, addresses: &self.addresses },
@@ -104,6 +112,11 @@ impl Membership {
             due = due.min(since.max(self.escalated_at) + wait);
         }
         due
+    }
+
+    /// A vote may wait for one write and then need its own, and the other disks may be as slow.
+    pub(super) fn vote_time(&self) -> Duration {
+        (2 * self.view_log.journal.commit_time()).min(LONGEST_GRACE / 2)
     }
 
     fn warn_of_wait(&self, cx: &mut Cx, view: &View) {

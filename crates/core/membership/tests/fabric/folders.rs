@@ -145,6 +145,32 @@ fn rival_proposers_agree_although_every_disk_is_slow() {
     }
 }
 
+#[test]
+fn rival_proposers_agree_on_disks_that_take_ten_seconds() {
+    for (seed, peers) in (0..12).flat_map(|seed| [(seed, 3), (seed, 5)]) {
+        let mut world = World::running(seed, peers, 3);
+        (0..peers).for_each(|host| world.hosts[host].disk_delay = ms(10_000));
+        let restarted = Vec::from_iter((1..peers).map(|step| (seed as usize + step) % peers));
+        restarted.iter().for_each(|&host| world.kill(host));
+        world.run(ms(10_000));
+        restarted.iter().for_each(|&host| world.start(host));
+        world.converge(ms(90_000));
+    }
+}
+
+#[test]
+#[should_panic(expected = "not within 300s")]
+fn known_issue_two_peers_with_fast_disks_outbid_each_other_while_the_others_are_slow() {
+    for seed in 0..12 {
+        let mut world = World::running(seed, 5, 3);
+        let ranks = world.view(0).succession().to_vec();
+        ranks[2..].iter().for_each(|peer| world.hosts[peer.0 as usize].disk_delay = ms(10_000));
+        let (before, order) = (world.newest(), Order::DeclareRoles { kind: "k".into(), count: 1 });
+        world.with(0, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
+        world.until(ms(300_000), |world| world.newest() > before);
+    }
+}
+
 /// A journal of `view`, and of `changes` after it.
 fn folder_of(view: &View, changes: &[Bytes]) -> Disk {
     let announced =

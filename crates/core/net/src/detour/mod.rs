@@ -141,7 +141,7 @@ impl Detours {
 
     /// `peer` is late with an answer that can't wait for its link to be given up.
     pub fn on_unanswered(&mut self, cx: &Cx, view: &View, peer: PeerId) {
-        if let Some(member) = view.member(peer).filter(|member| member.is_up()) {
+        if let Some(member) = view.member(peer) {
             let path = self.path(cx.now, member.address, peer);
             if path.via.is_none() && path.failures == 0 {
                 path.check_at = cx.now;

@@ -43,3 +43,24 @@ fn replaced_holders_that_have_yet_to_hear_of_it_deny_no_chunk() {
     fabric.wait(9);
     assert_eq!(fabric.outcome(get), Some(&Ok(Done::Chunk(bytes))));
 }
+
+#[test]
+fn peers_that_are_all_down_come_up_although_none_reaches_enough_voters_directly() {
+    for seed in 0..4 {
+        let mut fabric = Fabric::new(seed);
+        fabric.most_deliveries = usize::MAX;
+        fabric.wait(2);
+        fabric.start(PEERS - 1);
+        fabric.wait(5);
+        (0..PEERS).for_each(|node| _ = fabric.give(node, Input::Stop));
+        fabric.wait(3);
+        let up = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().up_count();
+        assert!(up(&fabric) <= 1, "seed {seed}: {} are still up", up(&fabric));
+
+        // Each reaches its two neighbours in a ring, and after a reboot it takes four votes.
+        fabric.net.loses = Box::new(|packet| [2, 3].contains(&packet.from.abs_diff(packet.to)));
+        (0..PEERS).for_each(|node| fabric.start(node));
+        fabric.wait(30);
+        assert_eq!(up(&fabric), PEERS, "seed {seed}");
+    }
+}
