@@ -8,6 +8,7 @@
 use super::AntiEntropyMessage;
 use crate::local_store::LocalStore;
 use alloc::collections::{BTreeMap, BTreeSet};
+use selvedge_store::Lsn;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time, ViewVersion};
@@ -70,7 +71,7 @@ impl Sparing {
 
 /// Says whether this peer has all that the slots which it holds with `from` acknowledged before that
 /// one was `admitted`.
-pub fn answer(cx: &mut Cx, store: &LocalStore, from: PeerId, admitted: ViewVersion) {
+pub fn answer(cx: &mut Cx, store: &mut LocalStore, from: PeerId, admitted: ViewVersion) {
     let has_all = |slot: SlotId| {
         let held = store.slots.get(slot);
         let held = held.filter(|it| store.me().is_some_and(|me| it.config.holders.contains(&me)));
@@ -82,6 +83,10 @@ pub fn answer(cx: &mut Cx, store: &LocalStore, from: PeerId, admitted: ViewVersi
     };
     let is_failing = matches!(store.disk_health().state, DiskState::Failing(_));
     let can = !is_failing && store.view.slots_of(from).all(has_all);
-    let view = can.then(|| store.view.version());
-    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Spares { admitted, view });
+    let answer = AntiEntropyMessage::Spares { admitted, view: can.then(|| store.view.version()) };
+    // The logs and seals that it has caught up on may be only in memory so far.
+    let lsn = if can { store.replicas.journal().last() } else { Lsn::default() };
+    if let Some(to) = store.view.endpoint(from) {
+        store.send_after(cx, lsn, to, &answer);
+    }
 }

@@ -1,6 +1,6 @@
 //! What a start makes of files that are unreadable or gone.
 
-use super::fabric::{Fabric, PEERS};
+use super::fabric::{Fabric, PEERS, list};
 use selvedge_peer::{Condition, Input, Status};
 use selvedge_store::testing::Disk;
 use selvedge_types::disk::Area;
@@ -61,6 +61,28 @@ fn a_start_goes_on_without_a_file_only_once_both_other_holders_have_all_of_it() 
     fabric.wait(30);
     let has_bytes = |file: &[u8]| file.windows(CHUNK.len()).any(|it| it == CHUNK);
     assert!(!fabric.disks[unreadable].files().any(|(_, file)| has_bytes(file)));
+}
+
+#[test]
+fn a_holder_that_has_a_role_only_in_memory_does_not_let_a_start_go_on_without_it() {
+    let (mut fabric, _) = settled();
+    let invocation = list("append", r#"{"value":1}"#);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    let owner = view.owner(&invocation.role).unwrap();
+    let mut holders = view.slot(invocation.role.slot(view.slot_count())).holders;
+    holders.retain(|peer| *peer != owner);
+    let [unreadable, hung] = [0, 1].map(|place| holders[place].0 as usize);
+    fabric.loading = Some(hung);
+    let op = fabric.submit(Operation::Call { invocation, key: None });
+    fabric.wait(2);
+    assert!(matches!(fabric.outcome(op), Some(Ok(Done::Reply { .. }))));
+    fabric.unreadable_at = Some((unreadable, Area::Roles));
+    fabric.start(unreadable);
+    fabric.wait(150);
+    assert!(!status(&fabric, unreadable).admitted, "the file has one of two copies");
+    fabric.unreadable_at = None;
+    fabric.wait(60);
+    assert!(status(&fabric, unreadable).admitted);
 }
 
 #[test]
