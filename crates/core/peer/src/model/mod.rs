@@ -74,6 +74,8 @@ enum Step {
     Shed(usize),
     /// Starts the move that a missing holder's return calls for, if there is one.
     TakeBack,
+    /// Ends the move, as the planner does when only a holder with a bad disk is late.
+    Finish,
     /// The peer's reads fail, and a view says so.
     FailReads(usize),
     Mend(usize),

@@ -61,3 +61,14 @@ fn a_holder_that_was_taken_back_is_no_empty_disk() {
     world.play(&[Restart(B), Heal, Wait, Wait, Get(Y, 1), Wait]).history.check().unwrap();
     assert!(world.history.ends_well(1));
 }
+
+#[test]
+fn a_holder_that_only_handed_its_data_over_is_no_empty_disk() {
+    let mut world = World::new(None);
+    world.play(&[Put(X, 1)]).play(TWO_ARE_OUT).play(&[Refill, Restart(B), TakeBack, Wait, Wait]);
+    // `C` can't record the name of the chunk that it has missed.
+    world.play(&[Put(X, 2), Restart(C), Hold(Disk(C)), TakeBack, Wait, Wait, Finish]);
+    world.play(&[Restart(B), Heal, Wait, Wait, Append(Y, 1), Wait]).history.check().unwrap();
+    assert_eq!(world.trust_level(C), Some(TrustLevel::Trusted));
+    assert!(world.history.succeeded(2));
+}

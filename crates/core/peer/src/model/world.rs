@@ -300,6 +300,9 @@ impl World {
                     self.start_move(from, is_new.then_some(back));
                 }
             }
+            Step::Finish => {
+                self.decide(Edit::FinishMove { slot: SLOT, placed: self.view.slot(SLOT).placed });
+            }
             Step::FailReads(node) | Step::Mend(node) => {
                 let fails = matches!(step, Step::FailReads(_));
                 self.nodes[node].disk.failing_reads = if fails { u32::MAX } else { 0 };
