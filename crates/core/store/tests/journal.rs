@@ -256,6 +256,29 @@ fn a_file_that_can_be_read_again_never_hides_what_was_written_without_it() {
 }
 
 #[test]
+fn what_is_durable_after_a_file_was_given_up_survives_its_return() {
+    for ends_checkpoint in [false, true] {
+        let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+        let (mut journal, _) = open(&mut bench, &tuning);
+        write(&mut bench, &mut journal, 0..3);
+        bench.disk.failing_reads = u32::MAX;
+        let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "test", tuning.clone());
+        journal.discard_unread();
+        journal.may_skip_unreadable(true);
+        settle(&mut bench, &mut journal);
+        bench.disk.failing_reads = 0;
+        journal.begin_checkpoint();
+        let lsn = journal.append(record(10));
+        if ends_checkpoint {
+            journal.end_checkpoint();
+        }
+        settle(&mut bench, &mut journal);
+        let is_found = open(&mut bench, &tuning).1.records.contains(&record(10));
+        assert_eq!((journal.durable() >= lsn, is_found), (ends_checkpoint, ends_checkpoint));
+    }
+}
+
+#[test]
 fn a_start_outlasts_any_run_of_failed_reads() {
     for failures in [3, 4, 50, 5000] {
         let (mut bench, tuning) = (Bench::new(1), Tuning::default());
@@ -365,6 +388,36 @@ fn the_files_that_a_checkpoint_replaces_go_though_removals_fail_for_a_while() {
     journal.end_checkpoint();
     settle(&mut bench, &mut journal);
     assert!(bench.disk.bytes() < 200, "{} bytes are left", bench.disk.bytes());
+}
+
+#[test]
+fn those_files_go_from_an_idle_journal_after_a_failed_sync_or_a_restart() {
+    for restarts in [false, true] {
+        let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+        let (mut journal, _) = open(&mut bench, &tuning);
+        write(&mut bench, &mut journal, 7..8);
+        journal.begin_checkpoint();
+        journal.append(record(40));
+        journal.end_checkpoint();
+        if restarts {
+            journal.close();
+            bench.disk.failing_removals = u32::MAX;
+        }
+        while journal.durable() < journal.last() {
+            journal.flush(&mut bench.cx());
+            let done = bench.step().unwrap();
+            journal.on_disk(&mut bench.cx(), done);
+        }
+        if restarts {
+            while bench.step().is_some() {}
+            bench.disk.failing_removals = 0;
+            open(&mut bench, &tuning);
+        } else {
+            bench.disk.failing_syncs = 1;
+            settle(&mut bench, &mut journal);
+        }
+        assert!(bench.disk.bytes() < 200, "{restarts}: {} bytes are left", bench.disk.bytes());
+    }
 }
 
 #[test]

@@ -242,11 +242,19 @@ impl Files {
         self.remove_at = self.remove_at.min(retry);
     }
 
+    /// Has the obsolete files go at `retry`, even if no batch comes to see to that.
+    pub fn tidy_by(&mut self, retry: Time) {
+        if self.untidy {
+            self.remove_at = self.remove_at.min(retry);
+        }
+    }
+
     /// Goes on with the removals that have waited, if that is due.
     pub fn remove_again(&mut self, cx: &mut Cx) {
         if self.remove_at <= cx.now {
             self.remove_at = Time::NEVER;
             core::mem::take(&mut self.unremoved).into_iter().for_each(|file| self.remove(cx, file));
+            self.tidy(cx);
         }
     }
 
@@ -298,7 +306,7 @@ impl Files {
         }
     }
 
-    /// After a failure, the next durable batch tries again.
+    /// After a failure, the next durable batch tries again, or [`tidy_by`](Files::tidy_by) does.
     pub fn on_marked(&mut self, cx: &mut Cx, ok: bool) {
         let mark = self.marking.take().expect("a mark was being written");
         match mark {

@@ -75,7 +75,7 @@ struct Commit {
     in_flight: bool,
 }
 
-/// How far a journal is with replacing files that were deleted under it.
+/// How far a journal is with replacing files that were deleted under it, or that it gave up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Loss {
     AwaitsCheckpoint,
@@ -220,8 +220,8 @@ impl Journal {
         self.push(Item::BeginCheckpoint);
     }
 
-    /// Whether files were deleted, so that nothing becomes durable until the user has written a
-    /// new checkpoint. One that had begun counts for nothing.
+    /// Whether files were deleted or given up, so that nothing becomes durable until the user has
+    /// written a new checkpoint. One that had begun counts for nothing.
     pub fn needs_checkpoint(&self) -> bool {
         self.loss == Some(Loss::AwaitsCheckpoint)
     }
@@ -372,6 +372,9 @@ impl Journal {
             (Some(Job::Write), Err(error)) => self.on_failure(cx, &error),
             (Some(Job::Mark), result) => {
                 self.files.on_marked(cx, result.is_ok());
+                if result.is_err() {
+                    self.files.tidy_by(cx.now + self.tuning.retry * 32);
+                }
                 if result.is_err() && self.loss == Some(Loss::AwaitsMark) {
                     // Everything waits for the mark, which the next batch tries again.
                     self.close();

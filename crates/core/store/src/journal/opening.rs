@@ -2,7 +2,7 @@
 
 use super::format::past;
 use super::replay::Replay;
-use super::{Journal, JournalEnd, JournalNotice};
+use super::{Journal, JournalEnd, JournalNotice, Loss};
 use alloc::format;
 use selvedge_types::disk::{DiskError, DiskReply};
 use selvedge_types::{Cx, Event};
@@ -15,7 +15,7 @@ impl Journal {
     }
 
     /// Lets the next checkpoint remove such files after all. Call it if a skip means that others are
-    /// known to have every record.
+    /// known to have every record. Nothing becomes durable until that checkpoint has ended.
     pub fn discard_unread(&mut self) {
         self.discards_unread = true;
     }
@@ -76,7 +76,10 @@ impl Journal {
             result => {
                 if result != Err(DiskError::NotFound) {
                     self.has_skipped = true;
-                    if !self.discards_unread {
+                    if self.discards_unread {
+                        // A start that can read the file again would leave out all that follows it.
+                        self.loss = Some(Loss::AwaitsCheckpoint);
+                    } else {
                         self.files.set_aside();
                     }
                 }
@@ -120,7 +123,10 @@ impl Journal {
                 self.commit = Some(self.commit_of(batch, cx.now));
                 self.flush(cx);
             }
-            None => self.notices.push_back(opened),
+            None => {
+                self.files.tidy_by(cx.now + self.tuning.retry * 32);
+                self.notices.push_back(opened);
+            }
         }
     }
 
