@@ -100,6 +100,23 @@ fn a_short_disk_compacts_only_what_fits_and_gets_its_space_back() {
 }
 
 #[test]
+fn a_full_disk_holds_its_bodies_again_once_it_can_read_them() {
+    let mut rig = filled(1, Tuning::default());
+    let full = Space { for_bodies: 0, for_copies: 0, is_short: true, ..Space::AMPLE };
+    rig.store.set_space(full);
+    rig.bench.disk.failing_reads = u32::MAX;
+    assert!((1..40).all(|number| !rig.reads_back(number)));
+    let before = rig.bench.disk.bytes();
+    rig.bench.disk.failing_reads = 0;
+    rig.wait(MINUTE);
+    assert_eq!((rig.store.stats().chunks, rig.store.stats().wanted), (39, 0));
+    assert!(rig.bench.disk.bytes() < before + 4000, "nothing is copied");
+    (0..SLOTS).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+    rig.wait(MINUTE);
+    assert_eq!(rig.bench.disk.bytes(), 0);
+}
+
+#[test]
 fn a_failure_ends_without_another_put() {
     let mut rig = filled(1, Tuning::default());
     rig.bench.disk.failing_syncs = u32::MAX;

@@ -122,6 +122,8 @@ pub(super) struct Holdings {
     /// Places that may hold a good body or a pin but can't be relied on: the last batch before a
     /// restart, and bodies whose read failed. Each is checked and written again.
     pub salvage: BTreeSet<(Hash, Place)>,
+    /// The bodies of those last batches, which may be only in the page cache.
+    pub unproven: BTreeSet<Place>,
     pub dropped: Dropped,
     /// The takedowns whose dead bytes have yet to be looked for.
     pub erasing: BTreeSet<Fingerprint>,
@@ -142,7 +144,7 @@ impl Holdings {
                 erasing.insert(fingerprint(&entry.name));
             }
         }
-        Holdings { index, counts, salvage: BTreeSet::new(), dropped, erasing }
+        Holdings { index, counts, dropped, erasing, ..Holdings::default() }
     }
 
     pub fn index(&self) -> &Index {
@@ -246,6 +248,23 @@ impl Holdings {
         let is_label = |label: &Label| place.body.is_none() && label.segment == Some(place.segment);
         self.index.find(name).is_some_and(|(own, label)| own == place || is_label(label))
             || self.salvage.contains(&(*name, place))
+    }
+
+    /// Holds a body again where it lies, if it was durable there and only a read had failed.
+    pub fn regain(&mut self, name: Hash, place: Place) -> bool {
+        let wanted = self.index.find(&name).filter(|(own, _)| own.body.is_none());
+        let label = wanted.map(|(own, label)| Label {
+            pins: label.pins.clone(),
+            segment: label.segment.or(Some(own.segment)),
+        });
+        let is_durable = place.body.is_some() && !self.unproven.contains(&place);
+        match label {
+            Some(label) if is_durable && self.salvage.remove(&(name, place)) => {
+                self.set(name, place, label);
+                true
+            }
+            _ => false,
+        }
     }
 
     /// Gives up a bad body, and keeps its name as wanted.

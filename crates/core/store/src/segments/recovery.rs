@@ -157,6 +157,7 @@ impl Recovery {
         for (name, place, _) in self.unproven.into_iter().filter(|it| it.1.body.is_some()) {
             if holdings.pins(&name).is_some_and(|pins| *pins != Pins::TakenDown) {
                 holdings.salvage.insert((name, place));
+                holdings.unproven.insert(place);
             }
         }
         holdings

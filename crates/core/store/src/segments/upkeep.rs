@@ -298,7 +298,11 @@ impl<T> Segments<T> {
         let frees = self.upkeep.compacts_until == Time::NEVER;
         let room =
             if frees || body.is_none() { self.space.for_deletion } else { self.space.for_copies };
-        if self.writer.unsynced as u64 + from.cost() <= room {
+        let needed = self.writer.unsynced as u64 + from.cost();
+        // Salvage frees no segment, so it would use up the room that compaction needs.
+        if needed > self.space.for_bodies && self.holdings.regain(name, from) {
+            self.upkeep.copy_ended(from);
+        } else if needed <= room {
             self.writer.push(Write::Copy(name, from, body));
         } else {
             cx.mark("segment-copy-waits");
