@@ -103,7 +103,8 @@ impl View {
 
     /// Covers everything that decides holders and owners.
     pub fn placement_digest(&self) -> Hash {
-        Hash::of(&self.body.sum.to_le_bytes())
+        // Rules 3 order the owners differently.
+        Hash::of(&self.body.sum.wrapping_add((self.rules() >= 3).into()).to_le_bytes())
     }
 
     /// The fabric.

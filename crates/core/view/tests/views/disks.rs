@@ -58,6 +58,15 @@ fn a_bad_disk_loses_its_roles_at_once_its_slots_soon_and_gets_both_back_when_sou
 }
 
 #[test]
+fn a_failing_disk_leaves_its_roles_to_full_ones() {
+    let mut fabric = Fabric::new(3, 3, 16);
+    (0..3).for_each(|number| fabric.report(number, Condition::Full, None));
+    assert!(fabric.owners().contains(&Some(PeerId(0))));
+    fabric.report(0, Condition::Failing, None);
+    assert!(fabric.owners().iter().all(|owner| owner.is_some_and(|it| it != PeerId(0))));
+}
+
+#[test]
 fn a_disk_that_hangs_gets_the_grace_time_of_a_peer() {
     let mut fabric = Fabric::new(6, 3, 64);
     let (peer, incarnation) = (PeerId(1), fabric.incarnation(1));
