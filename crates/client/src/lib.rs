@@ -181,6 +181,15 @@ impl Client {
         self.connecting.borrow().view.clone()
     }
 
+    /// A view that has every order which was acknowledged before this call. It needs a majority.
+    /// Until a fabric has rules 3, its peers may be unable to confirm one, so the view may be older.
+    pub async fn current_view(&self) -> Result<Arc<View>, Failure> {
+        if self.view().is_none_or(|view| view.rules() >= 3) {
+            self.execute(Operation::ConfirmView).await?;
+        }
+        Ok(self.view().expect("a view was there, or has been confirmed"))
+    }
+
     /// The links' counters.
     pub async fn traffic(&self) -> Traffic {
         self.handle.visit(|state| state.links.traffic()).await.unwrap_or_default()

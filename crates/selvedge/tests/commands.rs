@@ -213,3 +213,30 @@ fn a_terminated_get_leaves_no_draft() {
     get.wait().unwrap();
     assert!(names().iter().all(|name| name == "file"), "{:?}", names());
 }
+
+#[test]
+fn a_name_is_not_looked_up_in_the_old_view_of_a_seed() {
+    let mut fabric = Fabric::up(PROGRAM, &["--peers", "3"]);
+    eventually("every peer", || fabric.status(2).is_some_and(|it| it["peers_up"] == 3));
+    fabric.json(&["pin", "create", "release"]);
+    eventually("the pin", || fabric.get(2, "/v1/pins").is_some_and(|it| it.contains("release")));
+    fabric.stop(2);
+    for [action, name] in [["drop", "release"], ["create", "release"], ["create", "new"]] {
+        fabric.json(&["pin", action, name]);
+    }
+    (0..2).for_each(|peer| fabric.pause(peer));
+    fabric.restart(2);
+    eventually("the old view", || {
+        fabric.get(2, "/v1/pins").is_some_and(|it| it.contains("release"))
+    });
+    let seed = fabric.peer(2)["address"].as_str().unwrap();
+    let commands = [&["pin", "drop", "release"][..], &["put", "/dev/null", "--pin", "new"]];
+    let children = commands.map(|it| fabric.command(it).args(["--seed", seed]).spawn().unwrap());
+    // Without this, the seed might catch up before it is asked.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    (0..2).for_each(|peer| fabric.signal(peer, "CONT"));
+    let [dropped, put] = children.map(|mut child| child.wait().unwrap().code().unwrap());
+    // On a busy machine either may run out of time, and then says so with 1.
+    assert_ne!(put, 2);
+    assert!(dropped == 1 || fabric.json(&["pin", "create", "release"])["id"] == 4);
+}

@@ -137,6 +137,8 @@ pub enum Operation {
     Inspect { peer: PeerId, topic: Topic },
     /// Asks the cache of every peer that is up for a chunk. `Absent` means only that none has it.
     SearchCaches(Hash),
+    /// Ends once the caller has a view that was the newest at some moment of this operation.
+    ConfirmView,
 }
 
 impl Operation {
@@ -190,7 +192,7 @@ pub enum Done {
     Stored(Hash),
     /// The role's JSON reply or its error, and the generation that ran the method.
     Reply { generation: Generation, result: Result<Bytes, RoleError> },
-    /// The order is in a view.
+    /// The order is in a view, or the caller's view has been confirmed.
     Ordered,
     /// The pin is live.
     Pinned(PinId),

@@ -10,7 +10,10 @@ use std::process::ExitCode;
 
 /// Gives an order, and returns once a view has it.
 async fn give(session: &Session, order: Order) -> Result<()> {
-    session.view().has_order(&order).map_err(|why| anyhow!(why))?;
+    // A peer denies other orders only from a confirmed view, and this client's may be old.
+    if matches!(order, Order::DeclareLost(_)) {
+        session.view().has_order(&order).map_err(|why| anyhow!(why))?;
+    }
     session.client.execute(Operation::Order(order)).await?;
     Ok(())
 }
@@ -21,6 +24,7 @@ async fn watch(
     peer: &str,
     is_done: impl Fn(&View, PeerId) -> bool,
 ) -> Result<()> {
+    session.client.current_view().await?;
     let bar =
         indicatif::ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
     let mut was_draining = false;

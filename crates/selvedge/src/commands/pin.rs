@@ -54,15 +54,18 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             session.output.print(&report, || output::table(&["ID", "NAME", "ROLE"], rows))
         }),
         Action::Drop { pin, fabric } => fabric.run(async |session| {
-            let id = resolve(session, &pin)?;
+            let id = resolve(session, &pin).await?;
             session.client.drop_pin(id).await?;
             session.output.print(&json!({ "dropped": id }), || format!("pin {id}: dropped"))
         }),
     }
 }
 
-/// The id of the pin that a person means.
-pub(super) fn resolve(session: &Session, pin: &str) -> Result<PinId> {
-    let found = pin.parse().ok().map(PinId).or_else(|| session.view().find_pin(None, pin));
+/// The id of the pin that a person means. In an old view, a name may be another pin's, or none's.
+pub(super) async fn resolve(session: &Session, pin: &str) -> Result<PinId> {
+    let found = match pin.parse() {
+        Ok(id) => Some(PinId(id)),
+        Err(_) => session.client.current_view().await?.find_pin(None, pin),
+    };
     found.with_context(|| format!("no live pin is named {pin:?}; `pin list` shows them"))
 }

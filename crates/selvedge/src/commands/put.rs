@@ -3,6 +3,7 @@
 use crate::Program;
 use crate::cli::{Fabric, output};
 use anyhow::{Context, Result, ensure};
+use selvedge_types::PinId;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -22,8 +23,10 @@ pub struct Args {
 
 pub fn run(Args { file, pin, fabric }: Args, _: &Program) -> Result<ExitCode> {
     fabric.run(async |session| {
-        let pin =
-            pin.map(|pin| super::pin::resolve(session, &pin)).transpose()?.unwrap_or_default();
+        let pin = match pin {
+            Some(pin) => super::pin::resolve(session, &pin).await?,
+            None => PinId::PERMANENT,
+        };
         let (source, size) =
             open(&file).await.with_context(|| format!("can't read {}", file.display()))?;
         let bar = output::progress(size);

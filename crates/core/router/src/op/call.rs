@@ -70,7 +70,7 @@ pub(super) fn locate(
 
 /// Whether the caller's view was the newest at some moment of this operation. If that is not
 /// known, asks a peer.
-fn confirm_view(run: &mut Run) -> bool {
+pub(super) fn confirm_view(run: &mut Run) -> bool {
     match run.contacts.current {
         Some(current) => current <= run.view.version() || run.blocked(Refusal::CatchingUp),
         None => {
