@@ -246,7 +246,9 @@ impl DataPlane {
         let ReplicationMessage { role, epoch, step } = message;
         let DataPlane { store, pulls, exports, .. } = self;
         let claim = OwnerClaim { owner: from, role: &role, epoch };
-        let (stored, has_memory) = match step {
+        let has_memory = !matches!(step, Step::State { has_memory: false, .. });
+        let is_crowded = matches!(step, Step::Crowded { .. });
+        let stored = match step {
             Step::Seal(generation) => {
                 self.anti_entropy.hurry(cx, store, store.slot_of(&role));
                 return replication::on_append(cx, store, pulls, claim, generation, None);
@@ -267,14 +269,19 @@ impl DataPlane {
             }
             Step::Fetch(fetch) => return exports.on_fetch(cx, store, from, role, fetch),
             Step::Slice(slice) => return pulls.on_slice(cx, store, from, &role, slice),
-            Step::State { seal, last, has_memory } => {
+            Step::State { seal, last, .. } | Step::Crowded { seal, last } => {
                 self.health.receipts.on_state(from, &role, last);
-                (Some((seal, last)), has_memory)
+                Some((seal, last))
             }
-            Step::NotReady => (None, true),
+            Step::NotReady => None,
         };
         let (owners, mut ocx) = self.owners();
-        owners.on_state(cx, &mut ocx, &role, Report { from, epoch, stored, has_memory });
+        owners.on_state(
+            cx,
+            &mut ocx,
+            &role,
+            Report { from, epoch, stored, has_memory, is_crowded },
+        );
     }
 
     pub fn on_anti_entropy(&mut self, cx: &mut Cx, from: PeerId, message: AntiEntropyMessage) {

@@ -22,6 +22,7 @@ pub use api::map::{Entries, Map};
 pub use api::resource::{Admission, FenceRecord, Resource};
 pub use api::role::Role;
 pub use engine::bodies;
+pub use engine::flows::is_of_a_call;
 pub use engine::lifecycle::{Control, Lifecycle, is_idle};
 pub use engine::lift::Lift;
 pub use engine::outbox::{last_effect, outbox};

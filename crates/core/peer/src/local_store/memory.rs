@@ -3,7 +3,7 @@
 //! Large and new roles are refused first, so one that grows without end does not stop the others.
 
 use super::LocalStore;
-use selvedge_types::RoleId;
+use selvedge_types::{MAX_CHUNK_BYTES, RoleId};
 
 /// What a role costs besides its state and its recent records: the first node of each of its trees.
 const ROLE_BYTES: u64 = 1536;
@@ -13,6 +13,9 @@ const PACKED_ROLE_BYTES: u64 = 128;
 const DELETED_ROLE_BYTES: u64 = 384;
 /// Deleted roles may take this part of the budget beside it, since no operator can free them.
 const DELETED_PART: u64 = 2;
+/// What async calls hold may take this part of the budget beside it, and two chunks. It would
+/// otherwise stop the roles that those calls wait for.
+const HELD_PART: u64 = 4;
 /// A role is large once it has more than this part of the budget.
 const LARGE_PART: u64 = 1024;
 /// Copies that come with a slot may take this many budgets, which is four fifths of the memory.
@@ -38,7 +41,17 @@ impl LocalStore {
 
     /// Whether this peer's copy of `role` may grow, or be made.
     pub fn has_memory_for(&self, role: &RoleId) -> bool {
-        let (used, budget) = (self.role_memory(), self.tuning.memory_bytes);
+        let beside = self.tuning.memory_bytes / HELD_PART + 2 * MAX_CHUNK_BYTES as u64;
+        self.has_room(role, self.role_memory().saturating_sub(self.replicas.held_bytes.min(beside)))
+    }
+
+    /// Whether the async calls of `role` may take chunks and other results.
+    pub fn has_memory_for_results(&self, role: &RoleId) -> bool {
+        self.has_room(role, self.role_memory())
+    }
+
+    fn has_room(&self, role: &RoleId, used: u64) -> bool {
+        let budget = self.tuning.memory_bytes;
         let is_small = |bytes| (1..=budget / LARGE_PART).contains(&bytes);
         used < budget / 8 * 7
             || used < budget

@@ -65,6 +65,8 @@ pub struct Replicas {
     pub(super) state_bytes: u64,
     /// The same for their recent records.
     pub(super) tail_bytes: u64,
+    /// The same for what their async calls hold, which is part of their states.
+    pub(super) held_bytes: u64,
     /// How many roles are deleted and packed.
     pub(super) packed: u64,
     /// The slots of the roles that were last taken out of their sums, oldest first.
@@ -93,6 +95,7 @@ impl Replicas {
             carried: Carried::default(),
             state_bytes: 0,
             tail_bytes: 0,
+            held_bytes: 0,
             packed: 0,
             taken_out: VecDeque::new(),
             names: BTreeSet::new(),
@@ -169,13 +172,14 @@ impl Replicas {
     /// Changes a role's log, and keeps its seal and the total size in step.
     pub(super) fn edit(&mut self, role: &RoleId, lsn: Lsn, change: impl FnOnce(&mut Log)) {
         let replica = self.replica(role);
-        let before = (replica.log.state_bytes(), replica.log.tail_bytes());
+        let before =
+            (replica.log.state_bytes(), replica.log.tail_bytes(), replica.log.held_bytes());
         let was_packed = replica.log.is_packed();
         change(&mut replica.log);
         let is_packed = replica.log.is_packed();
         replica.seal = replica.seal.max(replica.log.last().generation);
         replica.lsn = lsn;
-        let after = (replica.log.state_bytes(), replica.log.tail_bytes());
+        let after = (replica.log.state_bytes(), replica.log.tail_bytes(), replica.log.held_bytes());
         let has_work = !selvedge_role::is_idle(&replica.log.state());
         match (core::mem::replace(&mut replica.has_work, has_work), has_work) {
             (false, true) => _ = self.working.insert(role.clone()),
@@ -184,6 +188,7 @@ impl Replicas {
         }
         self.state_bytes = self.state_bytes + after.0 - before.0;
         self.tail_bytes = self.tail_bytes + after.1 - before.1;
+        self.held_bytes = self.held_bytes + after.2 - before.2;
         self.packed = self.packed + u64::from(is_packed) - u64::from(was_packed);
     }
 
@@ -382,6 +387,7 @@ impl Replicas {
             self.tail_bytes -= replica.log.tail_bytes();
             self.packed -= u64::from(replica.log.is_packed());
             self.state_bytes -= replica.log.state_bytes();
+            self.held_bytes -= replica.log.held_bytes();
         }
         true
     }

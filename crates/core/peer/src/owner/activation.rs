@@ -53,6 +53,8 @@ pub struct Activation {
     pub unload_at: Time,
     /// The other members that have no memory for the role to grow.
     pub short_of_memory: Vec<PeerId>,
+    /// Those that only have none for more results of its async calls.
+    pub crowded: Vec<PeerId>,
     resend_at: Time,
     resends: u32,
     /// Since when no other member has answered.
@@ -81,6 +83,7 @@ impl Activation {
             declared_as_of: ViewVersion(0),
             unload_at: Time::NEVER,
             short_of_memory: Vec::new(),
+            crowded: Vec::new(),
             resend_at: Time::NEVER,
             resends: 0,
             unanswered: None,
@@ -145,6 +148,7 @@ impl Activation {
             (self.unanswered, self.resends) = (None, 0);
             self.unready.clear();
             self.short_of_memory.retain(|peer| config.up.contains(peer));
+            self.crowded.retain(|peer| config.up.contains(peer));
             self.commit(cx, ocx, shared);
             if self.phase != Phase::Running || self.gate.commit < self.gate.sent {
                 cx.mark("owner-changes-epoch-mid-write");
@@ -232,7 +236,7 @@ impl Activation {
         cx: &mut Cx,
         ocx: &mut OwnerCx,
         shared: &mut Shared,
-        Report { from, epoch, stored, has_memory }: Report,
+        Report { from, epoch, stored, has_memory, is_crowded }: Report,
     ) {
         let store = &*ocx.store;
         let is_member = config(store, self.slot).is_some_and(|config| config.has_member(from));
@@ -244,6 +248,8 @@ impl Activation {
         if stored.is_some() && is_member {
             self.short_of_memory.retain(|&peer| peer != from);
             self.short_of_memory.extend((!has_memory).then_some(from));
+            self.crowded.retain(|&peer| peer != from);
+            self.crowded.extend(is_crowded.then_some(from));
         }
         let Some((seal, last)) = stored.filter(|_| self.phase != Phase::Waiting) else { return };
         // Only this peer writes records of its generation, so it has all that there are.
@@ -360,7 +366,7 @@ impl Activation {
     /// Asks the members that were short of memory whether they still are.
     pub fn ask_about_memory(&mut self, cx: &mut Cx, store: &LocalStore) {
         let step = Step::Seal(self.generation);
-        let is_short = |peer| self.short_of_memory.contains(&peer);
+        let is_short = |peer| self.short_of_memory.contains(&peer) || self.crowded.contains(&peer);
         if cx.now >= self.hint_at && self.broadcast(cx, store, step, is_short) {
             self.hint_at = cx.now + HINT_INTERVAL;
         }

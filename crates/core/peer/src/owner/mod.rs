@@ -52,6 +52,8 @@ pub struct Report {
     pub stored: Option<(Generation, Pos)>,
     /// Whether it has memory for the role to grow.
     pub has_memory: bool,
+    /// Whether it has that, and none for more results of async calls.
+    pub is_crowded: bool,
 }
 
 /// What every activation shares.

@@ -232,7 +232,9 @@ impl Activation {
         shared: &Shared,
         input: Input,
     ) -> Turn {
-        let has_memory = self.short_holder(store).is_none();
+        let is_crowded = matches!(input, Input::Finished { .. })
+            && !(self.crowded.is_empty() && store.has_memory_for_results(&self.role));
+        let has_memory = self.short_holder(store).is_none() && !is_crowded;
         if !has_memory {
             self.ask_about_memory(cx, store);
         }

@@ -57,6 +57,8 @@ pub enum Step {
     Fetch(Fetch),
     /// Answers a fetch.
     Slice(Slice),
+    /// A `State` with memory for the role to grow, and none for more results of its async calls.
+    Crowded { seal: Generation, last: Pos },
 }
 
 /// A reply for a replica to pass on once it has `pos` on disk too, which makes the quorum.

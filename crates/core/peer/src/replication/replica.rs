@@ -68,7 +68,10 @@ pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
                 replica.seal
             };
             let has_memory = store.has_memory_for(role) && store.has_disk_for(role);
-            let state = message(Step::State { seal, last, has_memory });
+            let state = message(match has_memory && !store.has_memory_for_results(role) {
+                true if store.view.rules() >= 3 => Step::Crowded { seal, last },
+                is_crowded => Step::State { seal, last, has_memory: has_memory && !is_crowded },
+            });
             store.send_after(cx, replica.lsn, to, &state);
         }
         None => cx.send(to, Lane::Data, &message(Step::NotReady)),

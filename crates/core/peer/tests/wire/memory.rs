@@ -138,11 +138,32 @@ fn a_reply_reaches_the_call_that_holds_the_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the call ends")]
-fn known_issue_a_call_that_holds_the_memory_waits_for_a_role_that_must_grow() {
+fn a_call_that_holds_the_memory_does_not_stop_the_role_that_it_calls() {
     let mut fabric = fabric();
     let part = store(&mut fabric, BUDGET as usize);
-    call(&mut fabric, Depot::at("a").file(part)).expect("the call ends");
+    for name in ["a", "index"] {
+        assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at(name).file(part))), Ok(()));
+    }
+}
+
+#[test]
+fn chunks_keep_to_the_budget_of_each_holder_and_stop_no_call_there() {
+    for small in 0..PEERS - 1 {
+        let mut fabric = fabric();
+        fabric.tuning.data_plane.memory_bytes = 64 * BUDGET;
+        (0..PEERS - 1).filter(|&node| node != small).for_each(|node| fabric.start(node));
+        fabric.wait(8);
+        let part = store(&mut fabric, 20_000);
+        let op = fabric.submit(Depot::at("a").measure(vec![part; 64]).into_operation().unwrap());
+        while fabric.outcome(op).is_none() {
+            fabric.step(&mut |fabric, _| {
+                let status = fabric.peers[small].as_ref().unwrap().status(fabric.now());
+                assert!(status.role_memory_bytes < 2 * BUDGET, "p{small}");
+            });
+        }
+        let part = store(&mut fabric, BUDGET as usize);
+        assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("a").file(part))), Ok(()));
+    }
 }
 
 /// Makes and deletes `count` roles, and then makes one again after a restart.

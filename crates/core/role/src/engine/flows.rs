@@ -17,6 +17,11 @@ use selvedge_types::request::CallId;
 use selvedge_types::{Bytes, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 
+/// Whether the entry with this key is part of an async call, which frees it when it ends.
+pub fn is_of_a_call(key: &[u8]) -> bool {
+    key.starts_with(Space::Flows.prefix())
+}
+
 /// Who gets an async call's result.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Caller {

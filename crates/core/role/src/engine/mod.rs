@@ -3,7 +3,7 @@
 pub mod bodies;
 mod calls;
 mod expiry;
-mod flows;
+pub(crate) mod flows;
 mod invariants;
 pub(crate) mod layout;
 pub(crate) mod lifecycle;

@@ -9,7 +9,7 @@ use super::record::{Pos, Record};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::{borrow::Cow, sync::Arc, vec::Vec};
 use bytes::BytesMut;
-use selvedge_role::{State, StateKey, Write};
+use selvedge_role::{State, StateKey, Write, is_of_a_call};
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
 use stored_state::StoredState;
@@ -81,6 +81,8 @@ pub struct LogSummary {
 pub struct Log {
     state: StoredState,
     state_bytes: u64,
+    /// The part of that which async calls hold.
+    held_bytes: u64,
     /// The place just before the tail.
     base: Pos,
     tail: VecDeque<Applied>,
@@ -89,9 +91,11 @@ pub struct Log {
 
 impl Log {
     pub fn from_snapshot(pos: Pos, state: State) -> Log {
-        let state_bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
+        let size = |(key, value): (&StateKey, &Bytes)| entry_size(key, value.len());
+        let state_bytes = state.iter().map(size).sum();
+        let held_bytes = state.iter().filter(|(key, _)| is_of_a_call(key)).map(size).sum();
         let state = StoredState::Open(Arc::new(state));
-        let mut log = Log { state, state_bytes, base: pos, ..Log::default() };
+        let mut log = Log { state, state_bytes, held_bytes, base: pos, ..Log::default() };
         log.trim(0, u64::MAX);
         log
     }
@@ -112,6 +116,10 @@ impl Log {
 
     pub fn state_bytes(&self) -> u64 {
         self.state_bytes
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
     }
 
     pub fn tail_bytes(&self) -> u64 {
@@ -156,14 +164,17 @@ impl Log {
     }
 
     fn write(&mut self, key: &[u8], value: Option<Bytes>) -> Option<Bytes> {
-        let empty = entry_size(key, 0);
-        self.state_bytes += value.as_ref().map_or(0, |value| empty + value.len() as u64);
+        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, |it| entry_size(key, it.len()));
+        let added = size(&value);
         let state = self.state.open();
         let old = match value {
             Some(value) => state.insert(StateKey::from_slice(key), value),
             None => state.remove(key),
         };
-        self.state_bytes -= old.as_ref().map_or(0, |old| empty + old.len() as u64);
+        self.state_bytes = self.state_bytes + added - size(&old);
+        if is_of_a_call(key) {
+            self.held_bytes = self.held_bytes + added - size(&old);
+        }
         old
     }
 
