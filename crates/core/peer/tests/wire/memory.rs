@@ -2,7 +2,7 @@
 
 use crate::fabric::{Fabric, PEERS};
 use selvedge_role::{Call, Context, Control, Flow, Map, Registry, Result, reject, role};
-use selvedge_types::operation::{Operation, Outcome};
+use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash, RoleId};
 use serde::{Deserialize, Serialize};
 
@@ -214,4 +214,22 @@ fn a_peer_copies_no_more_roles_than_its_memory_holds_until_it_has_more() {
     fabric.start(PEERS - 1);
     fabric.wait(20);
     assert!(used(&fabric) > 3 * BUDGET, "{}", used(&fabric));
+}
+
+/// A replica tells each owner that it is short only after it has taken that role's chunk.
+#[test]
+#[should_panic(expected = "each call ends")]
+fn known_issue_many_roles_that_read_at_once_pass_a_small_replicas_budget_and_wait() {
+    let mut fabric = fabric();
+    fabric.tuning.data_plane.memory_bytes = 1024 * BUDGET;
+    (1..PEERS - 1).for_each(|node| fabric.start(node));
+    fabric.wait(8);
+    let part = store(&mut fabric, 1 << 20);
+    let file = |name| Depot::at(100 + name).file(part).into_operation().unwrap();
+    let ops: Vec<_> = (0..40).map(|name| fabric.submit(file(name))).collect();
+    fabric.wait(11);
+    for op in ops {
+        let outcome = fabric.outcome(op).unwrap();
+        assert!(!matches!(outcome, Err(Failure::Unknown(_))), "each call ends");
+    }
 }
