@@ -28,10 +28,9 @@ fn a_line_that_is_offered_twice_its_speed_stays_useful_and_refuses_the_rest_earl
     assert!(report.strain.served_p99_ms < Some(6000.0), "{:?}", report.strain);
 }
 
-/// The share of its line that a wiped site's repair takes. It varies twofold from seed to seed, so
-/// this is the mean of many.
-fn share_of_repair(network: &str) -> f64 {
-    const SEEDS: u64 = 32;
+/// The share of its line that a wiped site's repair takes, on each of many seeds.
+/// It varies twofold between them.
+fn shares_of_repair(network: &str) -> Vec<f64> {
     let text = format!(
         "name = 'x'
         duration = '2s'
@@ -49,13 +48,17 @@ fn share_of_repair(network: &str) -> f64 {
         let Run { report, load_began_s, .. } = run_seed(&text, seed);
         f64::from(80 << 23) / 20e6 / (report.simulated_s.unwrap() - load_began_s)
     };
-    (1..=SEEDS).map(share).sum::<f64>() / SEEDS as f64
+    (1..=32).map(share).collect()
 }
 
 /// The run's own reading back shares the line, and takes about a quarter of that time.
 #[test]
 fn repair_yields_to_a_download_that_came_first_and_not_to_jitter() {
-    let beside = share_of_repair("site = [{ sites = [0], download = true }]");
-    let jittery = share_of_repair("jitter = '30ms'");
-    assert!(beside < 0.25 && jittery > 0.35, "{beside} and {jittery}");
+    let beside = shares_of_repair("site = [{ sites = [0], download = true }]");
+    let jittery = shares_of_repair("jitter = '30ms'");
+    let mean = |shares: &[f64]| shares.iter().sum::<f64>() / shares.len() as f64;
+    assert!(mean(&beside) < 0.25 && mean(&jittery) > 0.35, "{beside:?} and {jittery:?}");
+    // No single run crowds the download out, or crawls.
+    assert!(beside.iter().all(|share| (0.05..0.45).contains(share)), "{beside:?}");
+    assert!(jittery.iter().all(|&share| share > 0.2), "{jittery:?}");
 }
