@@ -322,4 +322,23 @@ mod tests {
         let (fresh, again) = (round_trips(250, 8000, None), round_trips(250, 8000, Some(refuse)));
         assert!(again <= fresh + 2, "{again} round trips, and {fresh} at the first try");
     }
+
+    #[test]
+    fn a_late_answer_to_an_abandoned_request_does_not_shorten_the_path() {
+        let answer_late = |downloads: &mut Downloads, name: &Hash| {
+            let (probe, mut out, mut rng) = (Probe::default(), Outputs::default(), Rng::new(1));
+            let (now, sender, rng) = (Time(0), Sender::default(), &mut rng);
+            let cx = &mut Cx { now, wall_ms: 0, sender, rng, probe: &probe, out: &mut out };
+            downloads.end(name);
+            downloads.begin(cx.now, *name, source());
+            downloads.ask(cx);
+            cx.now = cx.now + ROUND_TRIP / 8;
+            let (held, body) = (Duration::ZERO, alloc::vec![0; UNIT_BYTES as usize].into());
+            let part = Part { name: *name, offset: 0, total: 4 << 20, held, body };
+            downloads.on_part(cx, source().link, part);
+        };
+        let (fresh, late) =
+            (round_trips(1, 4 << 20, None), round_trips(1, 4 << 20, Some(answer_late)));
+        assert!(late <= fresh + 2, "{late} round trips, and {fresh} with no late answer");
+    }
 }

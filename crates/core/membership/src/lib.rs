@@ -40,6 +40,7 @@ pub const PLANTED: &[&str] = &[
     "member-ignores-accepted",
     "member-trusts-doubted-votes",
     "member-counts-blank-votes",
+    "member-forgets-unasked",
     "member-trusts-restart",
     "member-keeps-old-addresses",
 ];

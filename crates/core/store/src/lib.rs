@@ -33,6 +33,7 @@ pub const PLANTED: &[&str] = &[
     "journal-gives-up-reading",
     "journal-ignores-full-disk",
     "segment-ignores-vanished-files",
+    "segment-skipped-unasked",
     "segment-skips-sync",
     "segment-ignores-failed-sync",
     "segment-trusts-page-cache",

@@ -47,6 +47,7 @@ impl Membership {
         let Some(view) = &self.view else { return };
         let is_in_every_quorum = self.me().is_some() && view.roster_len() <= 2;
         let views_go_on = self.has_majority(cx.now) && self.waiting_for(cx.now).is_empty();
-        Message::MayForget(is_in_every_quorum || views_go_on).send(cx, from);
+        let may = is_in_every_quorum || views_go_on || cx.bug("member-forgets-unasked");
+        Message::MayForget(may).send(cx, from);
     }
 }

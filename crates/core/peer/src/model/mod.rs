@@ -6,6 +6,7 @@
 
 extern crate std;
 
+mod bodies;
 mod crashes;
 mod explore;
 mod history;

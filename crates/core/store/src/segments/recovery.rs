@@ -220,7 +220,8 @@ impl Recovery {
                 return self.without_index(cx, jobs, scan);
             }
             Err(error @ DiskError::Failed(_))
-                if !(self.may_skip_unreadable && self.backoff.is_hopeless(cx.now)) =>
+                if !((self.may_skip_unreadable || cx.bug("segment-skipped-unasked"))
+                    && self.backoff.is_hopeless(cx.now)) =>
             {
                 self.wait(cx, &scan.file(), &error);
                 return self.stuck.push(scan);

@@ -8,8 +8,11 @@ use selvedge_scenario::Scenario;
 const SCENARIOS: &[&str] = &[
     include_str!("any-survivor-excuses.toml"),
     include_str!("health-trusts-silence.toml"),
+    include_str!("member-forgets-unasked.toml"),
+    include_str!("mending-denies-unreadable.toml"),
     include_str!("record-trusts-all.toml"),
     include_str!("role-skips-letter-fence.toml"),
+    include_str!("segment-skipped-unasked.toml"),
     include_str!("size-forgets-old-files.toml"),
 ];
 
