@@ -2,8 +2,12 @@
 
 import hashlib
 import json
+import socket
 import time
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteRead
 from typing import Any
 
@@ -13,6 +17,8 @@ from .history import BROKEN, HUNG, UNSENT, History, Request, Sighting
 
 # A gateway gives up after 10 s, and no peer is paused for longer than 15 s.
 PATIENT_S = 30.0
+# The most that a request may take once its gateway has CPU again, with the tries of a file's part.
+FED_S = 14.0
 _LARGEST_HASHED = 2048
 # A courier rejects, or panics at, a value that begins so.
 DOOMS = {"reject-": 409, "panic-": 500}
@@ -27,6 +33,34 @@ _ACTS = {
 }
 
 
+class Lenient(socket.socket):
+    """A socket whose timeout, when it comes, is put off by as long as `reprieve` says."""
+
+    reprieve: Callable[[], float]
+
+    def recv_into(self, *args: Any, **options: Any) -> int:
+        receive = super().recv_into
+        return self._persist(lambda: receive(*args, **options))
+
+    def sendall(self, data: Any, flags: int = 0, /) -> None:
+        rest, patience = memoryview(data), self.gettimeout() or 0
+        end = time.monotonic() + patience
+        while rest:
+            rest = rest[self._persist(partial(self.send, rest, flags), end) :]
+
+    def _persist(self, step: Callable[[], int], end: float = 0) -> int:
+        patience = self.gettimeout() or 0
+        end = end or time.monotonic() + patience
+        try:
+            while (left := max(end - time.monotonic(), self.reprieve())) > 0:
+                self.settimeout(left)
+                with suppress(TimeoutError):
+                    return step()
+            raise TimeoutError
+        finally:
+            self.settimeout(patience)
+
+
 class Client:
     """For one thread. It keeps a connection to each peer that it has used, and never retries."""
 
@@ -35,6 +69,8 @@ class Client:
         self._fabric, self._history = fabric, history
         # Spaces after an append's JSON make it heavy to carry, and leave the lists small.
         self.padding = 0
+        # Whether it waits for a starved gateway to be fed, and `FED_S` more.
+        self.outlasts_famine = False
         self._heard = 0.0
         self._silence = HUNG if patience >= PATIENT_S else BROKEN
 
@@ -177,7 +213,7 @@ class Client:
         link, authorization = self._links[peer], {"Authorization": f"Bearer {self._fabric.token}"}
         try:
             if link.sock is None:
-                link.connect()
+                self._connect(peer)
         except OSError:
             link.close()
             return UNSENT, {}, b""
@@ -190,6 +226,15 @@ class Client:
         except (OSError, HTTPException) as error:
             link.close()
             return self._silence if isinstance(error, TimeoutError) else BROKEN, {}, b""
+
+    def _connect(self, peer: int) -> None:
+        link = self._links[peer]
+        link.connect()
+        if self.outlasts_famine:
+            link.sock = lenient = Lenient(fileno=link.sock.detach())
+            lenient.settimeout(link.timeout)
+            fed = self._fabric.fed
+            lenient.reprieve = lambda: min(fed.get(peer, -FED_S) - time.monotonic(), 0) + FED_S
 
     def _read(self, response: HTTPResponse) -> bytes:
         """Reads a body, and notes when it last moved."""

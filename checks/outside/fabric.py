@@ -17,11 +17,12 @@ from pathlib import Path
 from .disks import Disk
 from .history import Effect, History
 from .network import Host
-from .processes import TIED, SetupError, command, confine
+from .processes import TIED, SetupError, command, confine, thread_of
 
 STOP_LIMIT_S = 30
 # Short enough for one episode to outlast, and longer than the others' faults.
 GRACE_S = 25
+WAIVER = ["--allow-plain-http"]
 _LISTS, _COURIERS = 16, 4
 # The exit code of a peer that finds that it was removed.
 _REMOVED = 3
@@ -45,12 +46,6 @@ class Founding:
     grace_s: int = GRACE_S
     # An older program that founds the fabric, and that every peer runs at first.
     program: Path | None = None
-
-
-def _hindering(calls: str, how: str, files: list[Path]) -> list[str]:
-    """Returns the words that run a program with these calls on these files failed or delayed."""
-    words = ["-D", "-f", "-qq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:{how}"]
-    return ["strace", *words, *(f"-P{file}" for file in files)]
 
 
 def _sync(folder: Path) -> None:
@@ -87,6 +82,9 @@ class Fabric:
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         # One more option for each start of these peers.
         self.options: dict[int, str] = {}
+        self.waiver = WAIVER
+        # When each gateway's last famine ended, or infinity while it lasts.
+        self.fed: dict[int, float] = {}
         self.founding = founding
         # The peers that run another program than the one under test.
         self.programs = dict.fromkeys(self.peers, founding.program) if founding.program else {}
@@ -155,7 +153,7 @@ class Fabric:
                 f"--listen={'0.0.0.0' if host.enter else host.address}:{host.port}",
                 f"--advertise={host.address}:{host.port}",
                 f"--http={host.front}:{host.http}",
-                "--allow-plain-http",
+                *self.waiver,
                 *filter(None, [self.options.get(peer)]),
                 *(f"--seed={seed.address}:{seed.port}" for seed in self.hosts[:5]),
             ]
@@ -175,17 +173,15 @@ class Fabric:
         """Has strace fail or delay these calls on the files of these kinds that it finds."""
         self.note(f"{calls} of {peer}: {how}")
         files = [file for kind in kinds for file in self._data(peer).glob(f"{kind}-*")]
-        self.start(peer, under=_hindering(calls, how, files))
+        words = ["-D", "-f", "-qq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:{how}"]
+        self.start(peer, under=["strace", *words, *(f"-P{file}" for file in files)])
 
-    def join(self, stall_s: int = 0) -> int:
-        """Starts a peer with a new name on the spare host. Its first role journal may stall."""
+    def join(self) -> int:
+        """Starts a peer with a new name on the spare host."""
         self._joiners += 1
         host = f"j{self._joiners}"
         self.authority("issue", f"--host={host}")
-        identity = self._identity(host, self.spare())
-        journal = identity.data / "roles-00000001.log"
-        stall = _hindering("fdatasync,fsync", f"delay_exit={stall_s}s:when=1", [journal])
-        return self._start_spare(identity, stall if stall_s else ())
+        return self._start_spare(self._identity(host, self.spare()))
 
     def start_twin(self, peer: int, *, empty: bool) -> int:
         """Starts a paused peer again on the spare host, with an empty folder or a copy."""
@@ -237,6 +233,15 @@ class Fabric:
         else:
             self._end((peer,), signal.SIGCONT, 0)
 
+    def send(self, peer: int, what: signal.Signals) -> None:
+        """Sends a signal that has no method of its own."""
+        self._signal((peer,), what)
+
+    def memory(self, peer: int) -> int:
+        """Returns a running peer's resident bytes."""
+        pages = Path(f"/proc/{self._running[peer].pid}/statm").read_text().split()[1]
+        return int(pages) * os.sysconf("SC_PAGE_SIZE")
+
     def pause(self, *peers: int) -> None:
         """Sends SIGSTOP."""
         self._signal(peers, signal.SIGSTOP)
@@ -271,12 +276,14 @@ class Fabric:
 
     @contextmanager
     def tampering(
-        self, peers: list[int], how: str, calls: str = "fdatasync,fsync"
+        self, peers: list[int], how: str, calls: str = "fdatasync,fsync", thread: str = ""
     ) -> Iterator[None]:
-        """Has strace fail or delay these peers' calls, as its `--inject` option says."""
+        """Has strace fail or delay these peers' calls, or one thread's, as `--inject` says."""
         self.note(f"{calls} of {peers}: {how}")
-        words = ["-f", "-qq", "-o/dev/null", f"--trace={calls}"]
-        words += [f"--inject={calls}:{how}", *(f"-p{self._running[p].pid}" for p in peers)]
+        words = ["-qq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:{how}"]
+        pids = [self._running[peer].pid for peer in peers]
+        words += [f"-p{thread_of(pid, thread) if thread else pid}" for pid in pids]
+        words += [] if thread else ["-f"]
         with subprocess.Popen([*TIED, "strace", *words], start_new_session=True) as strace:
             try:
                 yield
@@ -453,11 +460,11 @@ class Fabric:
         home.mkdir(parents=True, exist_ok=True)
         return home
 
-    def _start_spare(self, identity: _Identity, under: Sequence[str] = ()) -> int:
+    def _start_spare(self, identity: _Identity) -> int:
         spare = self.spare()
         self._identities[spare] = identity
         self.peers = [*self.peers, spare]
-        self.start(spare, under=under)
+        self.start(spare)
         return spare
 
     def _old(self, peer: int) -> Path:

@@ -126,6 +126,7 @@ class Load:
         think_s: float,
     ) -> None:
         client = Client(self._fabric, self._history, patience)
+        client.outlasts_famine = patience >= PATIENT_S
         with closing(client):
             while not self._over.wait(rng.expovariate(1 / think_s)):
                 if peer in self._fabric.peers:

@@ -96,6 +96,12 @@ class Router:
             lines += [f"route add 198.18.{m}.0/24 dev wan{n} table {n + 1}" for m in far]
             command("ip", "-batch", "-", stdin="\n".join([*lines, ""]))
 
+    def traffic(self, n: int) -> tuple[int, int]:
+        """Returns the bytes that a host has sent and received, by the kernel's count."""
+        lines = Path("/proc/self/net/dev").read_text().splitlines()
+        [counts] = [it.split(":")[1].split() for it in lines if it.strip().startswith(f"peer{n}:")]
+        return int(counts[0]), int(counts[8])
+
     def readdress(self, n: int) -> None:
         """Takes a host's address away, and gives it the next of its subnet."""
         host = self.hosts[n]

@@ -33,6 +33,15 @@ def confine(pid: int, cores: set[int], nice: int) -> None:
             os.setpriority(os.PRIO_PROCESS, int(thread.name), nice)
 
 
+def thread_of(pid: int, name: str) -> int:
+    """Returns the id of a process's thread of this name."""
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            if (thread / "comm").read_text().strip() == name:
+                return int(thread.name)
+    raise SetupError(f"process {pid} has no thread called {name}")
+
+
 def command(*words: str, stdin: str = "") -> None:
     """Runs a program to its end."""
     done = subprocess.run(words, input=stdin, text=True, capture_output=True, check=False)

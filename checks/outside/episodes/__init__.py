@@ -19,11 +19,14 @@ from . import (
     interface,
     lookalikes,
     losses,
+    operation,
     overlap,
     repair,
     roster,
     simple,
+    sites,
     storage,
+    turns,
 )
 from .stage import Aimed, Episode
 
@@ -40,7 +43,15 @@ WITH_DISKS: dict[str, Episode] = storage.EPISODES | overlap.EPISODES
 WITH_COURIERS: dict[str, Episode] = budgets.WITH_COURIERS
 EPISODES = ANYWHERE | WITH_CUTS | WITH_DISKS | WITH_COURIERS
 AIMED: dict[str, Aimed] = (
-    losses.AIMED | repair.AIMED | builds.AIMED | forks.AIMED | answers.AIMED | interface.AIMED
+    losses.AIMED
+    | repair.AIMED
+    | builds.AIMED
+    | forks.AIMED
+    | answers.AIMED
+    | interface.AIMED
+    | turns.AIMED
+    | sites.AIMED
+    | operation.AIMED
 )
 
 

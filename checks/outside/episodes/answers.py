@@ -2,6 +2,7 @@
 
 import json
 import socket
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
@@ -24,10 +25,7 @@ def _expect_erased(on: Stage, what: str, body: bytes) -> None:
 def _large_reply(on: Stage) -> None:
     """Downloads take a gateway's room for replies. A call that then gets 503 must not have run."""
     [peer] = on.some(1)
-    on.fabric.options = {peer: "--memory-mib=128"}
-    on.fabric.stop(peer)
-    on.fabric.start(peer)
-    on.probes.recover()
+    on.restart_with("--memory-mib=128", [peer])
     host, name = on.fabric.hosts[peer], on.ask("POST", "/v1/files", on.rng.randbytes(40 * _MIB))
     head = f"Host: {host.front}\r\nAuthorization: Bearer {on.fabric.token}\r\n"
     with ExitStack() as readers:
@@ -67,28 +65,50 @@ def _file_takedowns(on: Stage) -> None:
         on.expect(status == 410, f"a file's takedown succeeded, and its part reads {status}")
 
 
-def _halted_takedown(on: Stage) -> None:
-    """A file is taken down while two holders of some parts are dead. 503 means that none went."""
-    ask, bodies = on.probes.client.ask, [on.rng.randbytes(_MIB) for _ in range(24)]
-    name = on.ask("POST", "/v1/files", b"".join(bodies))["hash"]
+def _small_file(on: Stage, bodies: list[bytes]) -> list[str]:
+    """Stores a file of 128 to 16,383 parts, each under 128 bytes. Returns its list and parts."""
     parts = [on.ask("POST", "/v1/chunks", body)["hash"] for body in bodies]
-    gateway = on.probes.holders(on.peers[0], f"chunks/{name}")[0]
-    dead = [it for it in on.probes.holders(gateway, f"chunks/{parts[-1]}") if it != gateway][:2]
+    head = b"selvedge file 1\n" + bytes([0, len(parts) & 0x7F | 0x80, len(parts) >> 7])
+    rows = (bytes.fromhex(it) + bytes([len(body)]) for it, body in zip(parts, bodies, strict=True))
+    name = on.ask("POST", "/v1/chunks", head + b"".join(rows))["hash"]
+    read = on.probes.client.ask(on.peers[0], "GET", f"/v1/files/{name}")
+    on.expect(read == (200, b"".join(bodies)), f"a file of small parts reads {read[0]}")
+    return [name, *parts]
+
+
+def _halted_takedown(on: Stage) -> None:
+    """Two dead holders halt two files' takedowns halfway. One loses its list before the repeat."""
+    ask, gateway = on.probes.client.ask, on.peers[0]
+    bodies = [[on.rng.randbytes(100) for _ in range(1000)] for _ in range(2)]
+    files = [_small_file(on, it) for it in bodies]
+    dead = on.rng.sample(on.others(gateway), 2)
+
+    def take_down(chunks: list[str]) -> int:
+        with closing(Client(on.fabric, on.history)) as client:
+            status, answer = client.ask(gateway, "PUT", f"/v1/takedowns/files/{chunks[0]}")
+        on.fabric.note(f"the takedown got {status} {answer!r}")
+        return status
+
+    def expect_true(status: int, chunks: list[str], due: dict[int, set[int]]) -> None:
+        reads = Counter(ask(gateway, "GET", f"/v1/chunks/{it}")[0] for it in chunks)
+        text = f"a file's takedown got {status}, and its chunks read {dict(reads)}"
+        on.fabric.note(text)
+        on.expect(reads.keys() <= due.get(status, set()), text)
+
     on.fabric.kill(*dead)
     on.until_up(len(on.peers) - 2, gateway)
-    status, answer = ask(gateway, "PUT", f"/v1/takedowns/files/{name}")
-    on.fabric.note(f"the takedown got {status} {answer!r}")
-    on.expect(status > 0, "a file's takedown was never answered")
+    with ThreadPoolExecutor() as pool:
+        statuses = list(pool.map(take_down, files))
     on.fabric.start(*dead)
     on.probes.recover()
-    reads = {ask(gateway, "GET", f"/v1/chunks/{it}")[0] for it in (name, *parts)}
-    due = {200: {410}, 503: {200}}.get(status, {200, 410})
-    on.expect(reads <= due, f"a file's takedown got {status}, and its chunks read {reads}")
-    if ask(gateway, "PUT", f"/v1/takedowns/files/{name}")[0] == 200:
-        for body in bodies[0], bodies[-1]:
-            _expect_erased(on, "a file whose takedown was repeated", body)
-    else:
-        on.expect(False, "a file's takedown can't be finished in a whole fabric")
+    for status, chunks in zip(statuses, files, strict=True):
+        expect_true(status, chunks, {200: {410}, 503: {200}, 504: {200, 410}})
+    whole, listless = files
+    expect_true(take_down(whole), whole, {200: {410}})
+    for body in bodies[0][0], bodies[0][-1]:
+        _expect_erased(on, "a file whose takedown was repeated", body)
+    on.ask("PUT", f"/v1/takedowns/chunks/{listless[0]}")
+    expect_true(take_down(listless), listless, {200: {410}, 410: {200, 410}})
 
 
 def _read_by_a_role(on: Stage) -> None:

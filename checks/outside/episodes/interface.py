@@ -28,10 +28,7 @@ def _expect_status(on: Stage, peer: int, line: str, headers: dict[str, str], due
 def _requests(on: Stage) -> None:
     """Conditions, ranges and public reads, and queries of a role that was never called."""
     public, private = on.rng.sample(on.peers, 2)
-    on.fabric.options = {public: "--public-reads"}
-    on.fabric.stop(public)
-    on.fabric.start(public)
-    on.probes.recover()
+    on.restart_with("--public-reads", [public])
     body = on.rng.randbytes(3 << 20)
     for kind in ("chunks", "files"):
         name = on.ask("POST", f"/v1/{kind}", body)["hash"]

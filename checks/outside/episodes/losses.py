@@ -8,7 +8,7 @@ from typing import Any
 
 from ..client import Client
 from ..judge.views import RECOVERY_S
-from .stage import Aimed, Stage
+from .stage import Aimed, Stage, between
 
 # A start goes on without a file that it has been unable to read for two minutes.
 _PAST_SKIPPING_S = 135
@@ -153,28 +153,51 @@ def _absent_survivor(on: Stage) -> None:
     def slot() -> dict[str, Any]:
         return dict(on.ask("GET", "/v1/explain/roles/list/0", through=gateways[0])["slot"])
 
+    def is_moving_off() -> bool:
+        return bool(to := slot()["moving_to"]) and on.fabric.name(survivor) not in str(to)
+
+    def store_much(count: int) -> None:
+        for _ in range(count):
+            on.probes.client.put(gateways[0], on.rng.randbytes(4 << 20))
+
+    # Repair is slow, so the survivor's successors get its chunks' names and few of their bytes.
+    on.restart_with("--site-repair=16Mbit/s", gateways)
     names = on.probes.store(gateways, 200)
-    on.fabric.kill(first)
-    on.sleep(1, 1)
-    # Its successors get the chunks' names from it, and none of their bytes.
-    with on.unreadable(survivor):
-        on.fabric.kill(second)
-        on.until("the slot was refilled", lambda: len(slot()["missing"]) == 2)
-        on.sleep(0.5, 0.5)
-        on.fabric.pause(survivor)
+    store_much(4)
+    on.fabric.kill(first, second)
+    on.until("the slot was refilled", lambda: len(slot()["missing"]) == 2)
+    on.sleep(0.5, 0.5)
     on.fabric.kill(survivor)
-    on.until("the slot moved", lambda: bool(slot()["moving_to"]) or len(slot()["missing"]) == 3)
-    incoming = [it for it in gateways if on.fabric.name(it) in str(slot()["moving_to"])]
-    incoming = [it for it in incoming if it not in on.probes.holders(it, "roles/list/0")]
-    with on.fabric.tampering(incoming or gateways[-1:], "delay_enter=2500ms"):
-        on.sleep(3, 4)
-        for dead in (first, second):
-            on.order(on.others(first, second, survivor, *incoming)[0], dead, "declare-lost")
-        on.sleep(3, 3)
-    _watch(on, gateways, names[:24], 10)
+    # The move must outlast their search for those bytes.
+    store_much(8)
+    on.until("the slot began to move off the survivor", is_moving_off)
+    on.sleep(8, 8)
+    on.fabric.note(f"the slot is still moving: {is_moving_off()}")
+    for dead in (first, second):
+        on.order(gateways[0], dead, "declare-lost")
+    _watch(on, gateways, names[:24], 30)
     on.fabric.start(survivor)
     on.sleep(10, 10)
-    on.fabric.start(first, second)
+    on.fabric.options = {}
+    on.fabric.stop(*gateways)
+    on.fabric.start(first, second, *gateways)
+
+
+def _waiting_order(on: Stage) -> None:
+    """An order waits for a majority, and another holder is wiped meanwhile. It can't cover that."""
+    wiped, named, behind = on.rng.sample(on.peers, 3)
+    with on.cut_off([behind]), closing(Client(on.fabric, on.history, 2)) as operator:
+        on.until_up(2, wiped)
+        names = on.probes.store([wiped, named])
+        on.fabric.kill(named)
+        on.sleep(1, 1)
+        status = operator.order(behind, on.fabric.name(named), "declare-lost")
+        on.fabric.note(f"declare-lost {named} without a majority: {status}")
+        on.return_wiped(wiped)
+        on.sleep(1, 1)
+    _watch(on, [wiped, behind], names, 20)
+    on.fabric.start(named)
+    on.give_up_if_awaited(wiped)
 
 
 def _missing_file(on: Stage) -> None:
@@ -214,15 +237,20 @@ def _slow_joiners(on: Stage) -> None:
     on.fabric.forget(second)
     gateway, client = on.peers[0], on.probes.client
     on.until_up(len(on.peers), gateway)
-    for _ in dead:
-        on.fabric.join(stall_s=2)
-    on.until_up(len(on.peers), gateway)
-    for name in dead:
-        on.fabric.note(f"declare-lost {name}: {client.order(gateway, name, 'declare-lost')}")
-    # The joiners answer each other first, once their disks are open.
-    on.sleep(1.5, 1.5)
-    on.fabric.pause(*on.peers[:2])
-    on.sleep(1.5, 1.5)
+    # A peer opens its chunks once it has a view, so the cut leaves time to stall that.
+    on.cut(between([first, second], on.peers))
+    joiners = [on.fabric.join() for _ in dead]
+    on.sleep(1, 1)
+    with on.fabric.tampering(joiners, "delay_enter=60s", "getdents64", thread="chunks"):
+        on.sleep(0.5, 0.5)
+        on.cut([])
+        on.until_up(len(on.peers), gateway)
+        for name in dead:
+            on.fabric.note(f"declare-lost {name}: {client.order(gateway, name, 'declare-lost')}")
+        on.sleep(2.5, 2.5)
+        # The joiners answer each other first, once their disks are open.
+        on.fabric.pause(*on.peers[:2])
+    on.probes.touch(joiners, roles[:48])
     on.fabric.resume(*on.peers[:2])
     for name in dead:
         on.fabric.note(f"remove {name}: {client.order(on.peers[2], name, 'remove')}")
@@ -278,7 +306,8 @@ AIMED: dict[str, Aimed] = {
     "named-while-failing": Aimed(_named_while_failing, peers=3),
     "failing-survivor": Aimed(_failing_survivor, peers=7, grace_s=8),
     "order-behind-a-cut": Aimed(_order_behind_a_cut, peers=7, grace_s=600),
-    "absent-survivor": Aimed(_absent_survivor, peers=9, grace_s=3),
+    "absent-survivor": Aimed(_absent_survivor, peers=9, grace_s=5),
+    "waiting-order": Aimed(_waiting_order, peers=3, grace_s=600),
     "missing-file": Aimed(_missing_file, peers=3),
     "slow-joiners": Aimed(_slow_joiners, peers=7, slots=512, grace_s=600),
     "snapshot": Aimed(_snapshot, peers=5, slots=256),

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import random
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -167,6 +168,13 @@ class Stage:
         """Kills a peer or stops it in order."""
         self.rng.choice([self.fabric.kill, self.fabric.stop])(peer)
 
+    def restart_with(self, option: str, peers: list[int]) -> None:
+        """Gives these peers, and no others, one more option from now on."""
+        self.fabric.options = dict.fromkeys(peers, option)
+        self.fabric.stop(*peers)
+        self.fabric.start(*peers)
+        self.probes.recover()
+
     def copy_disk(self, peer: int) -> None:
         """A copy from an orderly stop holds that stop's token, which must not work twice."""
         self.end(peer)
@@ -242,9 +250,15 @@ class Stage:
             why, end = f"the trouble of peer {victim}", min(replaced, time.monotonic())
             self.history.ailments.append(Spell(why, self.others(victim), known, end))
 
-    def famished(self, gateways: list[int]) -> AbstractContextManager[None]:
-        """Lets these gateways leave their own clients waiting meanwhile."""
-        return _spell(self.history.famines, "a famine", gateways)
+    @contextmanager
+    def famished(self, gateways: list[int]) -> Iterator[None]:
+        """Lets these gateways leave their own clients waiting meanwhile, to be answered after."""
+        self.fabric.fed.update(dict.fromkeys(gateways, math.inf))
+        try:
+            with _spell(self.history.famines, "a famine", gateways):
+                yield
+        finally:
+            self.fabric.fed.update(dict.fromkeys(gateways, time.monotonic()))
 
     def cut(self, pairs: list[Pair], *, reset: bool = False, percent: int = 100) -> None:
         """Replaces the last cut."""
@@ -298,6 +312,10 @@ class Stage:
 
 
 Episode = Callable[[Stage], None]
+
+
+def nothing(_: Stage) -> None:
+    """The episode of a fabric whose prelude does all the work."""
 
 
 @dataclass

@@ -1,10 +1,12 @@
-//! The stock program with three more roles: a courier, whose every kind of effect the outside
-//! checker can see, one whose methods run away, and a clerk.
+//! The stock program with more roles: a courier, whose every kind of effect the outside checker
+//! can see, one whose methods run away, and those of the modules below.
 //!
 //! A courier answers as a `list` does. It also passes each value on in five ways: as a message, by
 //! a timer, in a call, as a fenced chunk, and to an outside resource.
 
 mod clerk;
+mod releases;
+mod sentry;
 
 use selvedge::{Context, Duration, Flow, Hash, Json, List, Map, OutsideEffect, Page, Program};
 use selvedge::{Result, ensure, reject, role};
@@ -102,5 +104,5 @@ fn main() -> std::process::ExitCode {
     let ledger =
         |effect: &OutsideEffect| note(effect).map(|()| "null".into()).map_err(|e| e.to_string());
     let program = Program::new().role::<Courier>().role::<Runaway>().role::<clerk::Clerk>();
-    program.resource("ledger", ledger).main()
+    releases::add_to(program.role::<sentry::Sentry>()).resource("ledger", ledger).main()
 }
