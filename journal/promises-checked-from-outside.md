@@ -1,6 +1,6 @@
 # Each promise, checked from outside
 
-The numbers are those of [the list](../checks/promises.md). All runs were live. [The last check](#the-last-check) used release builds on 16 cores, and the earlier ones optimised dev builds on four.
+The numbers are those of [the list](../checks/promises.md). All runs were live. [The check of ad271f9](#the-check-of-ad271f9) used release builds on 16 cores, [that of 0f83492](#the-check-of-0f83492) five cores, and the earlier ones optimised dev builds on four.
 
 ## Aimed episodes
 
@@ -13,12 +13,20 @@ All 34 pass at a2ae407, in one run each.
 | A view was decided twice, or a pin vanished | `forgetful-voters`, `named-voter`, `empty-folders`, `first-release` |
 | Another wrong answer | `file-takedowns`, `dropped-pin`, `passed-call`, `uncommitted-suspension`; and at 17570e8, since they need the clerk role, `large-reply` and `read-by-a-role` |
 | A stall | `repair-in-a-roll`, `repair-amid-pins`, `many-takedowns`, `stop-beside-dead`; and `snapshot`, before it had the `restore` step |
-| **Passed, though aimed at a bug that it has** | `absent-survivor`, `slow-joiners`, `halted-takedown`. The first two races were not hit live in four and five schedules |
+| The same, once they were [aimed better](#three-episodes-that-missed) | `absent-survivor` got 404s, `slow-joiners` lost calls too, and `halted-takedown` got 200 with 474 parts left |
 | Passed | `requests`, `commands`, `wrong-folder`, `strangers`, `shares`; and at 17570e8, `exact-values` and `role-pins` |
 | Can't run | `restores`; and `upgrade`, which needs two builds |
 
 `upgrade` found a new bug at 651e54e. The view that took the last old peer down for its restart also raised the rules, so that peer exited with 1 on SIGTERM, and rollback had ended.
 The rules now rise only once every member that is not out has run the new build.
+
+### Three episodes that missed
+
+Each first passed at 020da4d. Each now fails there and passes at 0f83492, in one run on either.
+
+- `slow-joiners` stalled a sync, but opening an empty folder only lists it. It now stalls that listing, in the one thread.
+- `absent-survivor` gave its orders before the stand-ins had given up the survivor's chunks, or after the move. A cap on repair now holds the move open.
+- `halted-takedown` had 24 parts, which one view took whole. It now has 1,000, and one file loses its list before the repeat. No live schedule was found for a 503 with parts gone.
 
 ## Other runs
 
@@ -35,7 +43,7 @@ at 0a03e0e, which held later with spare CPU. The fabric that drains took as long
 
 The second checker is written apart from `checks/outside`, and is not in this repository. Its restore was given the `restore` step.
 
-## The last check
+## The check of ad271f9
 
 | Run | Commit | Seed | Result |
 |---|---|---|---|
@@ -67,9 +75,38 @@ Two faults of the fabric showed:
 - **[A full holder hands nothing over](full-holder-hands-nothing-over.md).** In `full-survivor`, 31 of 160 roles waited for 78 s, until that disk was freed, though all seven peers were up and six had room.
   One shorter run on each of ad271f9 and 020da4d did not hit it.
 
+## The check of 0f83492
+
+The suites ran on the release build, two or three fabrics on three cores. The new episodes ran on an optimised dev build, once each.
+
+| Run | Seed | Result |
+|---|---|---|
+| 22 of the second checker's 32 runs, most shortened to 75 s, with `chaos` on 3, 5, 7, 9 and 15 peers | 8202 | Held |
+| 16 of the 21 fabrics of `everything` | 8101 | 13 held. Three broke checks of time, as below |
+| The 12 episodes of `turns`, `sites` and `operation` | 8301, 8302 | 11 held. `new-build` got a wrong status |
+| `waiting-order` | 8301 | **Broke:** calls and chunks were lost, and view 3 was decided twice |
+| `checks/users`; `run scenarios/laptop.toml`; the README's `up`, `put`, `call` and `status` | | Held |
+| At 11af698, which mends that order: 15 aimed episodes of losses, forks and restores, with `waiting-order` | 8303 | Nothing was lost. `order-behind-a-cut` broke `deadline` once |
+
+- **A mass move can saturate the peers.** `dither`, `absence` and `moving-house` each moved 25,000 to 49,000 slots at once, and broke `recovery` while three fabrics shared three cores.
+  Alone on two cores, 810115 held, and 810109 broke `answers` in one run of two: two uploads had no answer in 30 s.
+  Its `dither` took 88 and 38 s, against 57, 47 and 42 s at 020da4d, which held each time. The machine's other cores were busy, so that neither shows nor rules out a regression.
+  In one profile of each, `LocalStore::flush` had 15% of the peers' CPU, against 1.4% at 020da4d. By reading, it looks every trusted slot up in a map every 50 ms.
+  To try for it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=5 --seed=810109 --rate=60 --calm=5 --faults dither dead-machine all-move slow-syncs lone-owner`.
+- **An older build answers a call of a migrated role with 400,** where the manual has 503. Messages and async calls wait and arrive. `new-build` expects this as a known issue.
+- **A read of a 37-byte chunk got its 503 after 14 s,** from a gateway that answered others at once. The cause was not found. A later fetch by the chunk's home may count as movement.
+- **`lines` first had no delay between sites, and chunks of 4 MiB.** There, 32 readers made a site fetch a chunk three to five times, in four rounds of eight. The manual lets readers pass a late home by,
+  so the episode now has distant sites and 1 MiB, where each of four rounds took one fetch.
+
+### The hang in 710119 was the check's
+
+The download's gateway was starved or paused for 29.8 of its 30 silent seconds, and had answered no request for its status in the last 15. The check excused a timeout just before the starving ended, and none just after.
+The load's patient clients now wait until such a gateway has had CPU for 14 s, and must be answered by then. That allows up to 14 s that the old check did not, and no longer excuses a request that is never answered.
+The seed then held, though no request of that run waited so long. Its first failure, an upload through a gateway that was not starved, on a saturated host, would still count.
+
 ## Verdicts
 
-They are for ad271f9, or for 1563c98 where only `everything` is behind them. The two differ in when an outdated client is refused, and in the sweep's draws.
+They are for 0f83492 where the section above ran what is named. The earlier aimed episodes, `rotation` and the changelog's steps last ran in full at ad271f9 or 1563c98.
 
 *Held* means that no run showed it broken, and that the runs named here tried to. The README's known issues are shown by tests of their own, which these runs do not repeat.
 
@@ -77,31 +114,42 @@ They are for ad271f9, or for 1563c98 where only `everything` is behind them. The
 |---|---|---|
 | P1, P8, P10 to P20, P22, P27 to P30, P33, P38 | Held | The load and checks of every run; `large-reply`, `passed-call`, `role-pins`. Not the 24 hours of P13, or a wrong clock against them |
 | P2, P3 | Held | The episodes of `losses`, `many-takedowns`, and random faults |
-| P82 | Held in these runs | The episodes of `losses`. A known issue breaks it |
+| P82, P83 | **Broken** at 0f83492, and held at 11af698 | `waiting-order`, and the other episodes of `losses` and `forks` |
 | P4 | Held | Every peer's digest in every run |
-| P83 | Held in these runs | The episodes of `forks`. The README's known issues have a schedule that breaks it |
-| P5 | Held | Every calm, in fabrics of 3 to 25 peers. A known issue breaks it on a saturated host |
+| P5 | Held, but for saturated hosts | Every calm, in fabrics of 3 to 25 peers. It broke in 810109 and 810113 |
 | P6, P7, P55 | Held | `order-behind-a-cut`, `refusals`, `unopened`, `minority-reads`, and random cuts |
-| P9, P76 | Held lightly at a2ae407, and not checked since | `--check-determinism` on three drawn seeds |
+| P9, P76 | Held lightly | `tools`: one scenario, in two processes and on one and three threads |
 | P21 | Held | `uncommitted-suspension`, and the second checker's `refusals` |
-| P24, P25, P31, P60, P62, P63, P73 | Held | The episodes of `interface` |
+| P31 | **Broken** by one status | `new-build`. It held in `requests` and `limits` |
+| P24, P25, P60, P62, P63, P73 | Held | The episodes of `interface` |
 | P26 | Held | `runaway` |
 | P32, P68 | Held | `missing-file`, `unreadable-start`, `wrong-folder`, and random rot. Not a folder of an unknown format |
 | P70 | **Not shown in time** | Random wipes lost nothing, but the refill in 710103 had not ended after 60 s |
 | P34 to P37 | Held | `dropped-pin`, `file-takedowns`, `halted-takedown`, `read-by-a-role`, `many-takedowns`, `undead` |
-| P39 | **Broken** | `full-survivor`, and `wipe` in 710103 |
-| P41 | Held, but for saturated hosts | `deadline` in every run. `answers` broke in 710107 and 710119 |
+| P39 | **Broken** | Mass moves on saturated cores; at ad271f9, `full-survivor`, and `wipe` in 710103 |
+| P41 | **Broken** | Uploads during mass moves, and one read in `order-behind-a-cut` |
 | P40, P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `cut-files`, `upgrade` |
 | P43, P44 | Held | `dead-machine`, `site-loss`, `hiccups` |
 | P45, P58 | **Broken** | `full-survivor`. They held in `repair-in-a-roll`, `repair-amid-pins` and `full-disk` |
 | P46, P84 | Held | `drain`, `leave`, `slow-joiners`. Moves took over 60 s on saturated cores |
 | P48 | Held | `holes`, `partial`, `bridge` |
-| P53, P54 | Held | The second checker's searches of the disks; `commands`. Not the web page |
+| P53, P54 | Held | The second checker's searches of the disks; `commands`; the page's tests in `checks/users` |
 | P56, P57 | Held | The second checker's `full-fabric` |
-| P61, P64 | Held | `tokens`, `requests`, `strangers`. Not the need for HTTPS |
+| P61, P64 | Held | `tokens`, `requests`, `strangers`, `options` |
 | P66 | Held | `rotation`, and the changelog's steps |
-| P67, P69 | Held | `first-release`, `upgrade`, the changelog's steps, and random faults after an upgrade from 19a02d8. Not a role's newer fields, which have a known issue |
+| P67, P69 | Held | `first-release`, `upgrade`, the changelog's steps, and random faults after an upgrade from 19a02d8. `new-build` for a role's newer fields, but not those of its records |
 | P71, P90 | Held in these runs | `snapshot`, `restores`, `restored`, and the backup of 020da4d. A known issue breaks P90 at a third restore |
-| P72 | Held at a2ae407, and not checked since | The Python client's own tests in `checks/users` |
-| P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`, `overload`. See 710119 for `hot-role` |
-| P74, P75, P77 to P81, P85 to P89, P91 to P93 | Not checked | No outside episode aims at them |
+| P72 | Held | The Python client's tests in `checks/users` |
+| P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`, `overload`, `hot-role` |
+| P74, P75 | Held | `site-restart`, `short-pauses`, in fabrics of 9 and 10 peers |
+| P77, P78 | Held | `starts`, `ticks` |
+| P79 | Held | `large-turns`, `cycles`. Not a full role, or a cycle with full outboxes |
+| P80 | Held, but for the 400 | `new-build`: a field, a method, a migration and a rollback. Not nested fields, parameters or changed steps |
+| P81 | Held | `listings`, in a whole fabric |
+| P85 | Held in part | `site-restart` for the return of roles. Not the removal after 7 days |
+| P86 | Held between distant sites | `lines`. Not that repair yields to other traffic |
+| P87 | Held | `limits`, `large-reply`, `stalled-readers`. Not the 120 s of an unread reply |
+| P88 | Held | `options`, `wrong-folder` |
+| P89 | Held | The page's tests in `checks/users`, in a browser against live peers |
+| P91, P93 | Held | `tools`. Not `sweep`, `report` or the planted bugs |
+| P92 | Held in part | `tools` for a replay and `--shrink`; the timeline's tests in `checks/users`. Not a sweep's printed command |
