@@ -8,7 +8,8 @@ And a start with no room at all was never admitted, since it could not record it
 **Fix.** Handing over takes no write: the move ends when both other holders have taken everything. So a full holder is taken back however full it is. A failing or stalled one may never answer, so it comes last, and its move gives way to any better one.
 A start that finds the journal full records itself as the name of an empty file, which the next start reads.
 
-**Tests.** In `sim`'s `replacements.rs`: `a_missing_holder_that_can_write_nothing_hands_its_data_over`, `a_holder_that_starts_with_no_room_at_all_is_admitted_and_hands_its_data_over` and `a_holder_that_starts_again_and_again_with_no_room_keeps_its_data`.
+**Tests.** In `sim`'s `replacements.rs`: `a_missing_holder_that_can_write_nothing_hands_its_data_over`, `a_holder_that_starts_with_no_room_at_all_is_admitted_and_hands_its_data_over` and `a_holder_that_starts_again_and_again_with_no_room_keeps_its_data`. In `peer`'s `wire/space.rs`, `starts_with_no_room_are_marked_until_the_journal_has_them`.
+Live, the full peer was restarted until its ballast was spent. On `0f83492`, 54 of 160 roles then waited until the run gave up after 77 s, in the second round. With the fix, all had an owner within about a second in each of three rounds.
 
 **Cost.** An older build ignores such a file. If it follows a start that only the file records, it takes the folder for an old one and catches up. A start with an empty or damaged folder still waits for room, as does one that can't even create a file.
 

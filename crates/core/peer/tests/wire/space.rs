@@ -198,3 +198,21 @@ fn a_full_fabric_whose_views_list_many_takedowns_goes_on_deciding() {
     }
     full.drop_pin(pin);
 }
+
+#[test]
+fn starts_with_no_room_are_marked_until_the_journal_has_them() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    let marks = |full: &Full| full.0.disks[0].files().filter(|it| it.0.contains("-start-")).count();
+    for (is_full, expected) in [(true, 1), (true, 2), (false, 0), (true, 1)] {
+        full.0.disks[0].full = is_full;
+        full.0.start(0);
+        full.0.wait(10);
+        assert_eq!(marks(&full), expected);
+        assert!(full.0.peers[0].as_ref().unwrap().status(full.0.now()).admitted);
+        let view = full.0.peers[1].as_ref().unwrap().view().unwrap();
+        assert_eq!(view.members().next().unwrap().1.wiped.0, 0, "it counts as a lost disk");
+    }
+    full.0.disks[0].full = false;
+    full.assert_sound();
+    assert_eq!(marks(&full), 0);
+}
