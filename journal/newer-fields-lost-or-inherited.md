@@ -16,6 +16,7 @@ A method that read Ann's booking and then inserted Bob's still handed on the fie
 
 An altered link can close a loop, so a trial may read only twice as many entries as the turn did, and 1,024 more. A loop within one value has no such bound, and would be set aside like any other.
 Adding 1 proved too little: a set of the ids 1 and 2 absorbed the altered id. So each field is tried with two steps.
+An altered field can send the method down another branch, so a trial counts only if it changes the same fields, and an integer by the same amount.
 A record that looks untouched is tried too, and waits if it proves to be made afresh. That also catches a list that drops an element and gains its like.
 
 A record that copies one field of the old one, and keeps its `id` and some of its text if it has any, counts as an edit. It does just what assigning to the other fields would.

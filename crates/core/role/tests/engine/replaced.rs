@@ -86,6 +86,14 @@ macro_rules! build {
                     })
                 }
 
+                /// A trial takes the other branch.
+                pub fn count_down(&mut self) {
+                    match self.seat.holder {
+                        1 => self.seat = Seat { holder: 9, ..Seat::default() },
+                        _ => self.seat.holder -= 1,
+                    }
+                }
+
                 pub fn queue_up(&mut self, holder: u8) {
                     self.queue.remove(0);
                     self.queue.push(Seat { holder, ..Seat::default() });
@@ -183,7 +191,7 @@ fn seats_after(call: Call<()>, build: Registry) -> Value {
 fn a_record_without_text_ends_up_as_the_new_build_would_leave_it() {
     let desk = Desk::at(0);
     let calls = [desk.pass_on(1, 5), desk.pass_on_later(5), desk.queue_up(1)];
-    for (case, call) in calls.into_iter().chain([desk.follow()]).enumerate() {
+    for (case, call) in calls.into_iter().chain([desk.follow(), desk.count_down()]).enumerate() {
         let [mixed, alone] =
             [old::registry(), new::registry()].map(|it| seats_after(call.clone(), it));
         assert_eq!(mixed, alone, "case {case}");

@@ -167,9 +167,15 @@ impl Doubt {
         // A trial that trials out a change has taken another branch.
         let mut fields = new.parts.iter().chain(&old.parts).map(|it| digests(it.name));
         let is_same_branch = fields.all(|[a, b, c, d]| a == b || c != d);
-        let [_, after, _, other_after] = digests(field);
+        let [before, after, other_before, other_after] = digests(field);
+        // So may one that does something else to the field, as far as that can be seen.
+        let numbers = versions.each_ref().map(|it| it.get(&**field)?.text.parse::<i128>().ok());
+        let is_same_change = match numbers {
+            [Some(a), Some(b), Some(c), Some(d)] => b.wrapping_sub(a) == d.wrapping_sub(c),
+            _ => before != after || other_before == other_after,
+        };
         if is_same_branch {
-            self.is_suspect = after == other_after;
+            self.is_suspect = after == other_after || !is_same_change;
             self.trials.retain(|_| self.is_suspect);
         }
     }
