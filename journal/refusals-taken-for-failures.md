@@ -17,6 +17,7 @@ A periodic timer had the same fault: it lost a whole period, also while its meth
 
 A reply that the caller's build could not read was the same fault: the method refunded a deposit that had been made. That call is parked now, as it is for a step's result, an untyped call's reply or a resource's answer.
 A key also remembered that a build could not read its argument, and an async method's call failed on a build that lacked the method. The first is now a refusal, which the router turns back into `bad_argument`. The second waits.
+A build with a lower version answered 400, and a read that a build could not take 500. Clients took those for lasting errors, so both are 503 now.
 A message that no build takes would stop its channel for good, so the receiver notes it, `roles --stored` shows it, and `$discard` drops it.
 
 Tests: `mixed_builds.rs`, `between_builds.rs`, `waiting.rs` and `half_done.rs` in the engine's tests, `bank.rs` in `examples/upgrade`, and the planted bug `refusal-drops-message`.

@@ -174,13 +174,13 @@ impl Registry {
         if cx.lifecycle.is_deleted() && !env.probe.bug("deletion-leaves-maps") {
             return self.query(&State::new(), env, method, args);
         }
-        kind.check_version(&cx).map_err(Error::Crashed)?;
+        kind.check_version(&cx).map_err(Error::Suspended)?;
         let result = kind.handler(env.role, method, true).and_then(|handler| match handler {
             Handler::Read(read) => guarded(self.guard, env.role, method, || read(&cx, args))?,
             _ => Err(Error::NoSuchMethod(format!("{method:?} is not read-only"))),
         });
         match cx.stop.take() {
-            Some(Stop::Unable(why)) => Err(shorten(Error::Crashed(why))),
+            Some(Stop::Unable(why)) => Err(shorten(Error::Suspended(why))),
             _ => result.map_err(shorten),
         }
     }

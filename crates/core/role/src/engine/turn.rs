@@ -61,7 +61,7 @@ impl<'a> Runner<'a> {
             (Input::Call { method, .. }, Err(why)) => {
                 // A role that is suspended has not tried to migrate.
                 let taken = self.cx.may_take(method);
-                self.turn.reply = Some(taken.and(Err(Refusal::Invalid(why.clone()))));
+                self.turn.reply = Some(taken.and(Err(Refusal::NeedsOperator(why.clone()))));
             }
             (Input::Start, Err(why)) => drop(self.turn.warning.get_or_insert_with(|| why.clone())),
             _ => {}

@@ -1,7 +1,7 @@
 //! Builds with different types take turns with one role.
 
-use crate::world::World;
-use selvedge_role::{Context, Map, Registry, Result, Role, Value, ensure, role};
+use crate::world::{World, id};
+use selvedge_role::{Context, Env, Error, Map, Registry, Result, Role, Value, ensure, role};
 use selvedge_types::request::Refusal;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -138,10 +138,18 @@ fn a_migration_runs_once_and_shuts_out_older_builds() {
     world.deploy(build::<Second>());
     assert_eq!([0, 2].map(|shop| world.call(Second::at(shop).cents())), [Ok(100), Ok(0)]);
     let call = world.fresh_id();
-    assert!(matches!(world.send(&call, Second::at(1).cents()), Some(Err(Refusal::Invalid(_)))));
+    assert!(matches!(
+        world.send(&call, Second::at(1).cents()),
+        Some(Err(Refusal::NeedsOperator(_)))
+    ));
     assert!(world.warnings[0].contains("too rich"));
 
     world.deploy(build::<Old>());
-    assert!(matches!(world.send(&call, Old::at(0).change()), Some(Err(Refusal::Invalid(_)))));
+    assert!(matches!(world.send(&call, Old::at(0).change()), Some(Err(Refusal::NeedsOperator(_)))));
+    let (role, probe) = (id("shop/0"), Default::default());
+    let (generation, wall_ms, seed, state_bytes) = Default::default();
+    let env = Env { role: &role, generation, wall_ms, seed, state_bytes, probe: &probe };
+    let read = build::<New>().query(&world.roles[&role].state, &env, "dump", &Default::default());
+    assert!(matches!(read, Err(Error::Suspended(_))), "a read is to be tried again too");
     assert_eq!(world.call(Old::at(1).change()), Ok(()), "the failed migration changed nothing");
 }
