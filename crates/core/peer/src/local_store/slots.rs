@@ -47,17 +47,18 @@ impl Slot {
                 config.epoch;
         }
         let (seen, has_moved) = (self.config.epoch, config.placed != self.config.placed);
+        let restores = self.config.missing.iter().any(|peer| !config.missing.contains(peer));
         if !config.holders.contains(&me) && has_moved {
             (self.trust_level, self.caught_up_in) = (TrustLevel::Blank, ViewVersion(0));
         } else if skipped && seen > ViewVersion(0) && view.may_be_refilled(id, seen) {
             self.trust_level = self.trust_level.min(TrustLevel::Doubted);
             self.caught_up_in = ViewVersion(0);
         } else if has_moved
-            && (self.merged >= self.config.placed || !skipped && !self.config.missing.is_empty())
+            && (self.merged >= self.config.placed || restores && !skipped)
             && self.config.next.as_ref() == Some(&config.holders)
         {
-            // An incomplete slot's move gives everything to this holder, or else to both others. So
-            // it is no empty disk any more.
+            // The move has given everything to this holder or, if it restored a missing one, at
+            // least to both others. So it is no empty disk any more.
             self.trust_level = self.trust_level.max(TrustLevel::Doubted);
         }
         self.config = config;
