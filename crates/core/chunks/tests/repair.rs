@@ -373,6 +373,21 @@ fn rot_makes_a_holder_unsure_of_that_chunk_alone() {
 }
 
 #[test]
+fn a_full_holder_does_not_go_on_naming_a_disk_that_can_be_read_again() {
+    let mut net = Net::new(1, 1, Tuning::default());
+    net.put(2, 0..1);
+    net.nodes[2].bench.disk.failing_reads = u32::MAX;
+    assert!(net.learn(0, 2));
+    net.run(10 * SECOND);
+    assert_eq!(net.nodes[0].chunks.waits_for(SlotId(0)), [PeerId(2)]);
+    let full = selvedge_store::Space { is_short: true, ..selvedge_store::Space::AMPLE };
+    net.nodes[0].chunks.store_mut().set_space(full);
+    net.nodes[2].bench.disk.failing_reads = 0;
+    net.run(60 * SECOND);
+    assert_eq!(net.nodes[0].chunks.waits_for(SlotId(0)), []);
+}
+
+#[test]
 fn fetching_keeps_to_its_limit_and_yields_to_requests() {
     let fetched = |busy: bool| {
         let (repair_bytes_per_s, busy_repair_bytes_per_s) = (400 * 1088, 100 * 1088);

@@ -39,6 +39,11 @@ impl<T> Segments<T> {
         self.space = space;
     }
 
+    /// Whether space is so short that nothing is fetched.
+    pub fn is_short(&self) -> bool {
+        self.space.is_short
+    }
+
     /// The free space with which any one segment can be compacted.
     pub fn room_to_compact(&self) -> u64 {
         self.open_segment().map_or(0, |it| it.copy_bytes(&self.space)).max(self.upkeep.largest)
