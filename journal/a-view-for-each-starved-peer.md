@@ -13,7 +13,7 @@ And up to 15 aggregators each opened a link to a suspect, for a second opinion t
 
 In any fabric, a peer that is starved or views behind puts off a new duty as a site's monitor, for up to 30 s.
 
-**Test.** `hosts_that_are_starved_by_handshakes_come_to_one_view_with_time_to_spare`. Seeds 1 to 24 take 17 s on average, and 24 s at most.
+**Test.** `hosts_that_are_starved_by_handshakes_come_to_one_view_with_time_to_spare`. Seeds 1 to 48 take 17 s on average, and the slowest 28.7 s, so a rare seed may still miss.
 
 **Cost.** Beside a laggard, a silent peer's roles fail over up to 3 s later. A site whose new monitors are all starved is found dead by its peers' neighbours, in 5 s.
 

@@ -7,7 +7,7 @@ So [the rule for throttled UDP](link-stayed-on-throttled-udp.md) kept that path 
 
 **Fix.** Loss counts only if it is heavy in three quarter-seconds in a row. Under a policer it is, for up to 14, while a cut's losses come to light within a round trip. Repair asks the source that has the fewest of its downloads.
 
-**Tests.** `a_flapping_path_is_not_taken_for_a_throttle` and `a_slow_source_does_not_set_the_pace_of_a_refill`.
+**Tests.** `a_flapping_path_is_not_taken_for_a_throttle` and `a_slow_source_does_not_set_the_pace_of_a_refill`. Two live runs of that seed then held, with wipes of 17 and 19 s, which is too few to prove the fix alone.
 
 **Cost.** A throttle whose losses all come in bursts of under half a second is not noticed. A slow source keeps the downloads that it has, which are at most half of the window.
 

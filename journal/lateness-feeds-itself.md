@@ -18,9 +18,10 @@ A silence is excused as a pause only if the peer was keeping up before it.
 ## What is left
 
 A host that its calm load already saturates still recovers slowly. With 240 live peers on one core and a calm p99 of 1.1 s, the loss of 60 left roles without an owner for 85 s, against 99 to 114 s before. Nothing was lost.
+With [the later rules for starved peers](a-view-for-each-starved-peer.md), one run of a dev build, whose calm p99 was 1.9 s, held one view after 13 s, but roles still waited for 86 s.
 
 The verdicts were not what was late. A proposer had them, and was waiting for votes, within 14 s of the kill. Its ballot then took 12 s more.
 With every process runnable, the proposer and each group's delegate get a 240th of the core, and their frames waited over a second at each hop. Backing off can't give them more, and no bound holds on an arbitrarily slow host.
 In the simulator, such a host also has starved peers marked down one by one. `known_issue_a_saturated_host_takes_over_30_s_to_one_view` shows that.
 
-A fabric in which only some hosts are starved [no longer takes that long](a-view-for-each-starved-peer.md).
+A fabric in which only some hosts are starved [comes to one view sooner](a-view-for-each-starved-peer.md).
