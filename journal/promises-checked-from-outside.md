@@ -22,7 +22,7 @@ The rules now rise only once every member that is not out has run the new build.
 
 ### Three episodes that missed
 
-Each first passed at 020da4d. Each now fails there and passes at 0f83492, in one run on either.
+Each first passed at 020da4d. Each now fails there and passes at 0f83492, in one to three runs on either.
 
 - `slow-joiners` stalled a sync, but opening an empty folder only lists it. It now stalls that listing, in the one thread.
 - `absent-survivor` gave its orders before the stand-ins had given up the survivor's chunks, or after the move. A cap on repair now holds the move open.
@@ -86,14 +86,19 @@ The suites ran on the release build, two or three fabrics on three cores. The ne
 | The 12 episodes of `turns`, `sites` and `operation` | 8301, 8302 | 11 held. `new-build` got a wrong status |
 | `waiting-order` | 8301 | **Broke:** calls and chunks were lost, and view 3 was decided twice |
 | `checks/users`; `run scenarios/laptop.toml`; the README's `up`, `put`, `call` and `status` | | Held |
-| At 11af698, which mends that order: 15 aimed episodes of losses, forks and restores, with `waiting-order` | 8303 | Nothing was lost. `order-behind-a-cut` broke `deadline` once |
+| At 11af698, which mends that order: 15 aimed episodes, most of losses, forks and restores, with `waiting-order` | 8303 | Nothing was lost. `order-behind-a-cut` broke `deadline` once |
+| At 11af698: `chaos` on 3 and 5 peers, `lost-beside-paused`, `restored` | 8204 | Held |
+| At bb9586a: the new episodes, the three that were aimed better, and `missing-file` | 8304 | Held, but for `slow-joiners` once, as below |
+| At bb9586a: `chaos` on 3, 5 and 7 peers, `full-survivor` | 8206 | Held |
 
 - **A mass move can saturate the peers.** `dither`, `absence` and `moving-house` each moved 25,000 to 49,000 slots at once, and broke `recovery` while three fabrics shared three cores.
-  Alone on two cores, 810115 held, and 810109 broke `answers` in one run of two: two uploads had no answer in 30 s.
+  Alone on two cores, 810113 and 810115 held, and 810109 broke `answers` in one run of two: two uploads had no answer in 30 s.
   Its `dither` took 88 and 38 s, against 57, 47 and 42 s at 020da4d, which held each time. The machine's other cores were busy, so that neither shows nor rules out a regression.
   In one profile of each, `LocalStore::flush` had 15% of the peers' CPU, against 1.4% at 020da4d. By reading, it looks every trusted slot up in a map every 50 ms.
   To try for it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=5 --seed=810109 --rate=60 --calm=5 --faults dither dead-machine all-move slow-syncs lone-owner`.
-- **An older build answers a call of a migrated role with 400,** where the manual has 503. Messages and async calls wait and arrive. `new-build` expects this as a known issue.
+- **An older build answered a call of a migrated role with 400,** where the manual has 503. Messages and async calls waited and arrived. It is 503 at bb9586a.
+- **A `declare-lost` got 503 after 10 s, with a majority up,** in one of three runs of `slow-joiners` since waiting orders are dropped. Two joiners had just come up with empty folders, which may have dropped it.
+  The slots that it was for then waited, as the manual says, and the run broke `recovery`. The episode now repeats a refused order, as an operator would.
 - **A read of a 37-byte chunk got its 503 after 14 s,** from a gateway that answered others at once. The cause was not found. A later fetch by the chunk's home may count as movement.
 - **`lines` first had no delay between sites, and chunks of 4 MiB.** There, 32 readers made a site fetch a chunk three to five times, in four rounds of eight. The manual lets readers pass a late home by,
   so the episode now has distant sites and 1 MiB, where each of four rounds took one fetch.
@@ -120,7 +125,7 @@ They are for 0f83492 where the section above ran what is named. The earlier aime
 | P6, P7, P55 | Held | `order-behind-a-cut`, `refusals`, `unopened`, `minority-reads`, and random cuts |
 | P9, P76 | Held lightly | `tools`: one scenario, in two processes and on one and three threads |
 | P21 | Held | `uncommitted-suspension`, and the second checker's `refusals` |
-| P31 | **Broken** by one status | `new-build`. It held in `requests` and `limits` |
+| P31 | **Broken** by one status at 0f83492, and held at bb9586a | `new-build`, `requests` and `limits` |
 | P24, P25, P60, P62, P63, P73 | Held | The episodes of `interface` |
 | P26 | Held | `runaway` |
 | P32, P68 | Held | `missing-file`, `unreadable-start`, `wrong-folder`, and random rot. Not a folder of an unknown format |
@@ -130,7 +135,7 @@ They are for 0f83492 where the section above ran what is named. The earlier aime
 | P41 | **Broken** | Uploads during mass moves, and one read in `order-behind-a-cut` |
 | P40, P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `cut-files`, `upgrade` |
 | P43, P44 | Held | `dead-machine`, `site-loss`, `hiccups` |
-| P45, P58 | **Broken** | `full-survivor`. They held in `repair-in-a-roll`, `repair-amid-pins` and `full-disk` |
+| P45, P58 | **Broken** at ad271f9, and held since | `full-survivor`, which held in one shorter run on each of 0f83492 and bb9586a; `repair-in-a-roll`, `repair-amid-pins` and `full-disk` |
 | P46, P84 | Held | `drain`, `leave`, `slow-joiners`. Moves took over 60 s on saturated cores |
 | P48 | Held | `holes`, `partial`, `bridge` |
 | P53, P54 | Held | The second checker's searches of the disks; `commands`; the page's tests in `checks/users` |
@@ -144,7 +149,7 @@ They are for 0f83492 where the section above ran what is named. The earlier aime
 | P74, P75 | Held | `site-restart`, `short-pauses`, in fabrics of 9 and 10 peers |
 | P77, P78 | Held | `starts`, `ticks` |
 | P79 | Held | `large-turns`, `cycles`. Not a full role, or a cycle with full outboxes |
-| P80 | Held, but for the 400 | `new-build`: a field, a method, a migration and a rollback. Not nested fields, parameters or changed steps |
+| P80 | Held at bb9586a | `new-build`: a field, a method, a migration and a rollback. Not nested fields, parameters or changed steps |
 | P81 | Held | `listings`, in a whole fabric |
 | P85 | Held in part | `site-restart` for the return of roles. Not the removal after 7 days |
 | P86 | Held between distant sites | `lines`. Not that repair yields to other traffic |

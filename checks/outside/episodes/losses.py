@@ -4,6 +4,7 @@ Each loses at most one disk of a slot, and names only a peer that has no only co
 """
 
 from contextlib import closing
+from functools import partial
 from typing import Any
 
 from ..client import Client
@@ -236,6 +237,12 @@ def _slow_joiners(on: Stage) -> None:
     on.fabric.forget(first)
     on.fabric.forget(second)
     gateway, client = on.peers[0], on.probes.client
+
+    def is_declared_lost(name: str) -> bool:
+        status = client.order(gateway, name, "declare-lost")
+        on.fabric.note(f"declare-lost {name}: {status}")
+        return status == 200
+
     on.until_up(len(on.peers), gateway)
     # A peer opens its chunks once it has a view, so the cut leaves time to stall that.
     on.cut(between([first, second], on.peers))
@@ -246,7 +253,7 @@ def _slow_joiners(on: Stage) -> None:
         on.cut([])
         on.until_up(len(on.peers), gateway)
         for name in dead:
-            on.fabric.note(f"declare-lost {name}: {client.order(gateway, name, 'declare-lost')}")
+            on.until(f"{name} was declared lost", partial(is_declared_lost, name))
         on.sleep(2.5, 2.5)
         # The joiners answer each other first, once their disks are open.
         on.fabric.pause(*on.peers[:2])

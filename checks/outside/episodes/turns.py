@@ -115,12 +115,6 @@ def _cycles(on: Stage) -> None:
     on.expect(hops == [_RELAYS * (_HOPS + 1) // _RING] * _RING, f"the ring counted {hops}")
 
 
-def _known_issue_a_migrated_role_is_refused_as_malformed(on: Stage) -> None:
-    """The manual asks for 503 here. This expects the wrong 400, and fails once that is mended."""
-    got = _once(on, "purse/used/add", money=1)
-    on.expect(got[0] == 400, f"the known issue gives 400, and the manual 503, but this got {got}")
-
-
 def _new_build(on: Stage) -> None:
     """Roles gain a field, a method and a version, and the earlier build then runs them again."""
 
@@ -148,7 +142,7 @@ def _new_build(on: Stage) -> None:
     expect("till/a/sell", (200, 15), cents=5)
     expect("till/a/tip", (200, None), money=10)
     expect("till/b/pay", (504, None), money=20)
-    _known_issue_a_migrated_role_is_refused_as_malformed(on)
+    expect("purse/used/add", (503, None), money=1)
     upgrade()
     due = {"cents": 15, "sales": 1, "audits": 1}
     on.expect_within(RECOVERY_S, f"the till had {due}", lambda: _call(on, "till/a/books") == due)
