@@ -1,6 +1,6 @@
 //! Seeds that play a fixed scenario, for rules that drawn faults seldom put to the test.
 //!
-//! Each file is named for the planted bug that it catches on nearly every seed.
+//! Each file is named for the planted bug that it catches on most seeds.
 
 use crate::Settings;
 use selvedge_scenario::Scenario;
@@ -8,6 +8,7 @@ use selvedge_scenario::Scenario;
 const SCENARIOS: &[&str] = &[
     include_str!("any-survivor-excuses.toml"),
     include_str!("health-trusts-silence.toml"),
+    include_str!("longest-log-wins.toml"),
     include_str!("member-forgets-unasked.toml"),
     include_str!("mending-denies-unreadable.toml"),
     include_str!("record-trusts-all.toml"),
