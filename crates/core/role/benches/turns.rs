@@ -87,7 +87,7 @@ impl Bench {
                     None => self.state.remove(&key[..]),
                 };
             }
-            if turn.next_timer.is_none() {
+            if turn.next_timer.is_none_or(|due| due > self.env().wall_ms) {
                 return;
             }
             turn = self.registry.turn(&self.state, &self.env(), Input::Timer);
