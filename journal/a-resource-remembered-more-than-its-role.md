@@ -9,22 +9,22 @@ an older backup within days of two restores, or clocks that were wrong or behind
 
 | Verdict | Why it proves a forgotten history |
 |---|---|
-| Fenced | If the lift commits, no later owner had been sealed, so the higher generation is none of this history's. A deposed owner's lift never commits. |
-| Repeat, of an effect that this owner made and no fence has let pass | Nobody else has sent it. |
-| Repeat, with a higher number than the effect's, which was made since the last restore or loss | No later effect leaves before this one's result has committed. "Since" is known from the last skip, or from a holder whose process is older than the effect. |
+| Fenced | If the lift commits under a view that was confirmed afterwards, no later owner had been sealed, so the higher generation is none of this history's. |
+| Repeat, of an effect that this owner made and no fence has let pass | Nobody else has sent it, and the resource is known to ask before it applies. |
+| Repeat, with a higher number than the effect's, which was made since the last restore or loss | No later effect leaves before this one's result has committed. "Since" is known from a holder whose process is older than the effect. |
 
 A skip now also moves the pins' counter by chance, among 2^21 places, and a skip without a credible clock by up to 2^24 versions.
 
 **Tests.** `forgotten_effects.rs` in the peer's `wire`, and `restored.rs` of `sqlite-ledger`. The sweep's resources now keep a real `FenceRecord`, so a needless lift would show there as a second effect.
 
-**Cost.** `OutsideEffect` has a new field. After a lift, a resource sees higher generations than the role's callers do. Raising a record by hand no longer holds a role off.
+**Cost.** `OutsideEffect` has a new field. After a lift, a resource sees higher generations than the role's callers do. [Lifts have further conditions](a-lift-passed-a-rightful-fence.md).
 Lifts need view rules 3, and until then the effect waits.
 
 ## What can't be known
 
 Take a role with one unsent effect, a resource with a higher record, and peers that have all just started. Either that state is the backup, and the forgotten history delivered the effect, or it came
-after an unmarked restore, and nobody has. Disks and record are the same in both, and any note that the role might have committed could be in the backup too. The effect counts as a repeat, with a warning.
-Likewise, a new owner can't tell its predecessor's delivery from a forgotten effect with the very same number. That one has no warning, since every failover looks so.
+after an unmarked restore, and nobody has. Disks and record are the same in both, and any note that the role might have committed could be in the backup too. The effect counts as a repeat, with a warning. A skip that landed too low is no different.
+Likewise, a new owner can't tell its predecessor's delivery from a forgotten effect with the very same number. That has a warning too.
 Both need the resource to take nothing between the effect and the restart or failover. They have `known_issue_` tests, as has a pin's id after an unmarked restore: those who hold such an id never show it to the fabric first.
 
 A snapshot with a lost archive still needs the mark. Without it, the disks are those of a running fabric in which one holder was wiped and another rolled back, where going on gives a wrong 404

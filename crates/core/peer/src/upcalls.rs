@@ -11,6 +11,8 @@ pub struct QuorumCheck {
     pub majority: bool,
     /// When the newest complete proof began.
     pub proven_since: Option<Time>,
+    /// The latest moment before which no view newer than the data plane's was decided.
+    pub current_at: Option<Time>,
 }
 
 /// A chunk to store for its writer.
@@ -26,6 +28,7 @@ pub struct Spread {
 #[derive(Default)]
 pub struct Upcalls {
     pub proof: bool,
+    pub confirmation: bool,
     pub member_requests: Vec<MemberRequest>,
     /// Fellow holders whose silence blocks a role or a slot.
     pub unanswered: Vec<PeerId>,

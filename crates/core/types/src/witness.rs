@@ -14,8 +14,10 @@ pub enum Finding {
     /// No fence was asked.
     #[default]
     Nothing,
-    /// A fence let the effect pass, or may yet.
-    MaybeApplied,
+    /// None was, but the resource has kept the effect and may yet ask one.
+    Kept,
+    /// A fence let the effect pass.
+    Passed,
     /// This later generation had been there.
     Fenced(Generation),
     /// It was taken for a repeat, since the effect with this number had been applied.
@@ -37,8 +39,8 @@ impl Witness {
     /// A resource may ask more than once, as when it tries its transaction again.
     pub fn note(&self, finding: Finding) {
         match finding {
-            Finding::Nothing => {}
-            Finding::MaybeApplied => self.0.has_passed.store(true, SeqCst),
+            Finding::Nothing | Finding::Kept => {}
+            Finding::Passed => self.0.has_passed.store(true, SeqCst),
             Finding::Fenced(by) => _ = self.0.fenced_by.fetch_max(by.0, SeqCst),
             Finding::Repeat(last) => _ = self.0.last_applied.fetch_max(last, SeqCst),
         }
@@ -48,10 +50,10 @@ impl Witness {
     pub fn finding(&self) -> Finding {
         let is_kept = Arc::strong_count(&self.0) > 1;
         match (self.0.fenced_by.load(SeqCst), self.0.last_applied.load(SeqCst)) {
-            _ if self.0.has_passed.load(SeqCst) => Finding::MaybeApplied,
+            _ if self.0.has_passed.load(SeqCst) => Finding::Passed,
             (by @ 1.., _) => Finding::Fenced(Generation(by)),
             (0, last @ 1..) => Finding::Repeat(last),
-            (0, 0) if is_kept => Finding::MaybeApplied,
+            (0, 0) if is_kept => Finding::Kept,
             (0, 0) => Finding::Nothing,
         }
     }
@@ -77,11 +79,11 @@ mod tests {
     fn an_effect_that_has_passed_or_may_yet_is_never_reported_as_unapplied() {
         let witness = Witness::default();
         let kept = witness.clone();
-        assert_eq!(witness.finding(), Finding::MaybeApplied);
+        assert_eq!(witness.finding(), Finding::Kept);
         drop(kept);
         assert_eq!(witness.finding(), Finding::Nothing);
-        witness.note(Finding::MaybeApplied);
+        witness.note(Finding::Passed);
         witness.note(Finding::Repeat(7));
-        assert_eq!(witness.finding(), Finding::MaybeApplied);
+        assert_eq!(witness.finding(), Finding::Passed);
     }
 }

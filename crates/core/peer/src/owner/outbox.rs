@@ -4,7 +4,7 @@
 //! under its own generation, so one that a stale owner committed but could not deliver isn't lost.
 
 use super::activation::Activation;
-use super::forgotten::{Verdict, lift};
+use super::forgotten::{Attempt, Attempts, Verdict, lift};
 use super::{OwnerCx, Shared};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
@@ -42,10 +42,7 @@ struct Queue {
     failures: u32,
     /// When the first effect was sent, while it is under way.
     sent: Option<Time>,
-    /// Whether an outside resource's fence may have let the first effect pass.
-    may_be_applied: bool,
-    /// Whether the first effect waits for a lift to commit.
-    is_lifting: bool,
+    attempts: Attempts,
 }
 
 /// Each queue is under way, or in one of the three lists. So no input visits a queue that it does
@@ -71,6 +68,8 @@ pub struct Outbox {
     /// How many effects the queues hold.
     backlog: u64,
     has_warned: bool,
+    /// Whether a resource has shown this activation a history that the role has forgotten.
+    pub has_seen_more: bool,
 }
 
 impl Queue {
@@ -151,11 +150,9 @@ impl Outbox {
     }
 
     /// Has the target's queue wait until the record at `index` has committed.
-    fn hold(&mut self, target: &Target, index: u64) -> &mut Queue {
+    fn hold(&mut self, target: &Target, index: u64) {
         self.committing.insert((index, target.clone()));
-        let queue = self.queues.get_mut(target).expect("a turn drops no queue");
-        queue.after = index;
-        queue
+        self.queues.get_mut(target).expect("a turn drops no queue").after = index;
     }
 
     /// Notes that the target's effect is no longer under way.
@@ -202,14 +199,6 @@ impl Activation {
                 }
                 Effect::Get(hash) => ocx.upcalls.submit(Operation::Get(hash)),
                 Effect::Outside { resource, seq, payload } => {
-                    let queue = outbox.queues.get_mut(&target).expect("a listed queue exists");
-                    if core::mem::take(&mut queue.is_lifting) {
-                        cx.warn(format!(
-                            "role {}: the resource {resource:?} has seen higher numbers than the \
-                             role remembers, as after a restore; its effects go on above them",
-                            self.role
-                        ));
-                    }
                     let (op, lift) = (ocx.upcalls.new_op(), lift(ocx.store, &self.role, &resource));
                     let fence = Fence { generation: lift.generation(fence.generation), ..fence };
                     let effect = OutsideEffect::new(resource, fence, lift.seq(seq), payload);
@@ -235,39 +224,24 @@ impl Activation {
         ocx: &mut OwnerCx,
         shared: &mut Shared,
         target: &Target,
-        mut result: Option<Result<Bytes, RoleError>>,
+        result: Option<Result<Bytes, RoleError>>,
         finding: Finding,
     ) {
         let may_write = ocx.quorum_check.majority && !self.is_backlogged(ocx.store);
         let inherited = self.outbox.inherited;
         let queue = self.outbox.end(target);
-        queue.may_be_applied |= finding == Finding::MaybeApplied;
-        let effect = queue.effects[0].1;
+        let (effect, mut verdict) = (queue.effects[0].1, Verdict::Believe);
         if let Effect::Outside { resource, seq, .. } = &queue.effects[0].2 {
-            let is_unapplied = effect > inherited && !queue.may_be_applied;
-            let (resource, seq) = (resource.clone(), *seq);
-            match self.judge(ocx.store, &resource, seq, is_unapplied, finding) {
-                Verdict::Believe => {}
-                Verdict::Doubt => cx.warn(format!(
-                    "role {}: its effect {} on {resource:?} counts as a repeat, since the resource \
-                     has later ones from before a restore or a loss; check that it has this one",
-                    self.role, seq as u32
-                )),
-                Verdict::Lift(lift) if may_write => {
-                    let input = Input::Lift { resource: &resource, lift };
-                    let turn = self.compute(cx, ocx.store, shared, input);
-                    if !turn.writes.is_empty() {
-                        cx.mark("outbox-lifts");
-                        self.apply(cx, ocx.store, shared, turn, false);
-                        let after = ocx.store.replicas.last_of(&self.role).index;
-                        self.outbox.hold(target, after).is_lifting = true;
-                        return;
-                    }
-                    result = None;
-                }
-                Verdict::Lift(_) | Verdict::Wait => result = None,
-            }
+            let (resource, seq, mut attempts) = (&resource.clone(), *seq, queue.attempts);
+            let (is_inherited, is_answered) = (effect <= inherited, result.is_some());
+            let attempt = Attempt { resource, seq, is_inherited, finding, is_answered, may_write };
+            verdict = self.judge(cx, ocx, shared, &mut attempts, &attempt);
+            self.outbox.queues.get_mut(target).expect("a turn drops no queue").attempts = attempts;
         }
+        if verdict == Verdict::Lifted {
+            return self.outbox.hold(target, ocx.store.replicas.last_of(&self.role).index);
+        }
+        let result = result.filter(|_| verdict == Verdict::Believe);
         let is_answered = result.is_some();
         let turn = (result.filter(|_| may_write))
             .map(|result| self.compute(cx, ocx.store, shared, Input::Finished { effect, result }));
@@ -282,10 +256,13 @@ impl Activation {
         }
         if let Some(turn) = turn.filter(|_| !is_put_off) {
             queue.effects.pop_front();
-            queue.may_be_applied = false;
+            queue.attempts = Attempts::default();
             self.outbox.backlog -= 1;
             self.apply(cx, ocx.store, shared, turn, false);
             self.outbox.hold(target, ocx.store.replicas.last_of(&self.role).index);
+        } else if verdict == Verdict::Confirming {
+            queue.failures = 0;
+            self.outbox.resting.insert((cx.now + ocx.store.tuning.resend / 4, target.clone()));
         } else {
             cx.mark("outbox-sends-again");
             let rest =

@@ -136,11 +136,16 @@ impl Fabric {
 
     /// Stops these machines with all their clocks, while the others go on.
     pub fn freeze(&mut self, nodes: &[usize], seconds: usize) {
+        self.freeze_while(nodes, |fabric| fabric.wait(seconds));
+    }
+
+    pub fn freeze_while(&mut self, nodes: &[usize], meanwhile: impl FnOnce(&mut Fabric)) {
         let frozen = Vec::from_iter(nodes.iter().map(|&node| self.peers[node].take()));
-        self.wait(seconds);
+        let since = self.net.now();
+        meanwhile(self);
         for (&node, peer) in nodes.iter().zip(frozen) {
             self.peers[node] = peer;
-            self.frozen_for[node] += Duration::from_secs(seconds as u64);
+            self.frozen_for[node] += self.net.now() - since;
         }
     }
 

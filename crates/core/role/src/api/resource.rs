@@ -53,7 +53,7 @@ impl FenceRecord {
             effect.witness.note(Finding::Repeat(self.seq));
             return Admission::Repeat;
         }
-        effect.witness.note(Finding::MaybeApplied);
+        effect.witness.note(Finding::Passed);
         self.seq = effect.seq;
         Admission::Apply
     }

@@ -5,12 +5,17 @@ use crate::{Context, State};
 use selvedge_types::{Bytes, Generation, ViewVersion};
 use serde::{Deserialize, Serialize};
 
-/// It only grows, so later owners stay above earlier ones, and later effects too.
+/// Its numbers only grow, so later owners stay above earlier ones, and later effects too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lift {
     generations: u64,
     /// Goes into the upper half of an effect's number, so that the lower still counts.
     views: u32,
+    /// A view in which the resource was not ahead of the role, or 0.
+    pub in_step: ViewVersion,
+    /// Whether the resource was seen to ask its fence before it applied an effect. Another may have
+    /// applied the very effect that its fence then calls a repeat.
+    pub asks_first: bool,
 }
 
 /// It lies beside the counts of what the role has sent, which outlast a deletion.

@@ -73,7 +73,7 @@ pub enum Input<'a> {
     Revive,
     /// An effect in the outbox has its result. Repeats are ignored.
     Finished { effect: u64, result: Result<Bytes, RoleError> },
-    /// An outside resource has seen higher numbers than the role has sent it.
+    /// An outside resource's fence has shown how its numbers stand to the role's.
     Lift { resource: &'a str, lift: Lift },
 }
 

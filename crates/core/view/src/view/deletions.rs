@@ -135,12 +135,6 @@ impl View {
         pin <= self.body.deletions.last_pin
     }
 
-    /// The version of the last skip, if there was one. Millions of pins make it err on the late side.
-    pub fn skipped_to(&self) -> Option<ViewVersion> {
-        let version = self.body.deletions.last_pin.0 / PINS_PER_VERSION;
-        (version > 0).then_some(ViewVersion(version))
-    }
-
     /// How many pins have been dropped.
     pub fn dropped_count(&self) -> u64 {
         self.body.deletions.last_pin.0 - self.pins().len() as u64

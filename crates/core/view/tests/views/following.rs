@@ -162,7 +162,6 @@ fn a_skip_raises_the_version_and_the_pins_and_reaches_a_follower() {
     pair.deliver();
     let view = pair.ends[1].view().unwrap();
     assert_eq!(view.version(), ViewVersion(1000));
-    assert_eq!((base.skipped_to(), view.skipped_to()), (None, Some(ViewVersion(1000))));
     assert!(view.knows_pin(PinId(900_000)) && view.pins().len() == 0);
 }
 
