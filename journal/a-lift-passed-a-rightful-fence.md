@@ -10,7 +10,7 @@
 | One booking was applied without end | The resource had another process apply it, and then called `admit` on the record. That says "repeat" of an effect that no fence was seen to pass | An equal number is lifted over only once, and only if the resource was seen to ask first, or to have a forgotten history |
 | Effects that waited in a backup of a restored fabric were applied twice after an unmarked restore | Being made after the last skip counted as being new | That rule is gone |
 
-**Tests.** `forgotten_effects.rs` in the peer's `wire`.
+**Tests.** `forgotten_effects.rs` in the peer's `wire`, which also draws sequences of faults and restores.
 
 **Cost.** One more record for each role and resource after a holder has started, which older builds ignore. A lift takes a confirmation and one more attempt.
 Two cases count as repeats again, each with a warning and a `known_issue_` test: a new effect after a low skip if all holders restart before it arrives, and after an unmarked restore a role's first effect if it has the number of the only forgotten one.

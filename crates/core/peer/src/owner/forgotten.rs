@@ -77,7 +77,9 @@ impl Activation {
             Finding::Repeat(last) if last > sent => {
                 self.outbox.has_seen_more |= !is_in_step;
                 if is_in_step || !self.is_after_any_loss(ocx.store, Lift::view_of(seq)) {
-                    self.doubt(cx, attempt, "since the resource has later ones; check");
+                    if attempt.is_answered {
+                        self.doubt(cx, attempt, "since the resource has later ones; check");
+                    }
                     return Verdict::Believe;
                 }
                 lift.past_seq(seq, last)
@@ -125,12 +127,10 @@ impl Activation {
     }
 
     fn doubt(&self, cx: &mut Cx, attempt: &Attempt, why: &str) {
-        if attempt.is_answered {
-            cx.warn(format!(
-                "role {}: its effect {} on {:?} counts as a repeat, {why} that the resource has it",
-                self.role, attempt.seq as u32, attempt.resource
-            ));
-        }
+        cx.warn(format!(
+            "role {}: its effect {} on {:?} counts as a repeat, {why} that the resource has it",
+            self.role, attempt.seq as u32, attempt.resource
+        ));
     }
 
     /// The resource is not ahead. That takes a record only if a holder has started since the last.

@@ -5,8 +5,9 @@ use selvedge_peer::{Input, Restoring};
 use selvedge_role::{Admission, Context, FenceRecord, Registry, role};
 use selvedge_store::testing::Disk;
 use selvedge_types::operation::{Done, Operation, Order, OutsideEffect};
-use selvedge_types::{Bytes, OpId, net::Protocol};
+use selvedge_types::{Bytes, OpId, Rng, net::Protocol};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
 const MINUTE: u64 = 60_000;
@@ -460,4 +461,67 @@ fn known_issue_a_restore_without_a_mark_gives_a_pin_a_forgotten_id() {
     let forgotten = world.pin();
     world.restore(&backup, None);
     assert_ne!(world.pin(), forgotten, "the id is used again");
+}
+
+/// Draws bookings, faults and perhaps restores. Gives the bookings that the role remembers, and the
+/// warnings.
+fn live(world: &mut World, seed: u64, restores: bool) -> (Vec<u32>, Vec<String>) {
+    let (mut rng, mut booked, mut warnings) = (Rng::new(seed), Vec::new(), Vec::new());
+    let mut backups = vec![(world.fabric.disks.clone(), Vec::new())];
+    for amount in 0..30 {
+        match rng.below(10) {
+            0 => world.database.line = [Line::Down, Line::Deaf][rng.below(2) as usize],
+            1 => world.mend_line(),
+            2 => {
+                let owner = world.owner();
+                world.fail_over();
+                world.fabric.start(owner);
+                world.wait(10);
+            }
+            3 => {
+                warnings.append(&mut world.fabric.warnings);
+                backups.push((world.fabric.disks.clone(), booked.clone()));
+                world.restore(&world.fabric.disks.clone(), None);
+            }
+            4 if restores => {
+                warnings.append(&mut world.fabric.warnings);
+                let (disks, remembered) = &backups[rng.below(backups.len() as u64) as usize];
+                world.fabric.first_wall_ms -= rng.below(2) * 60 * MINUTE;
+                world.restore(disks, (rng.below(2) == 0).then_some(Restoring::Skipping));
+                booked.clone_from(remembered);
+            }
+            _ => {
+                world.book(&[amount]);
+                booked.push(amount);
+            }
+        }
+    }
+    world.mend_line();
+    warnings.append(&mut world.fabric.warnings);
+    (booked, warnings)
+}
+
+#[test]
+fn a_fabric_that_was_never_restored_delivers_each_effect_once_and_makes_no_lift() {
+    for seed in 0..64 {
+        let mut world = World::new();
+        world.database.is_remote = seed % 2 == 0;
+        let (booked, warnings) = live(&mut world, seed, false);
+        assert_eq!(world.database.rows, booked, "seed {seed}");
+        assert!(!warnings.iter().any(|it| it.contains("go on above")), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_restore_applies_an_effect_twice_or_loses_one_without_a_warning() {
+    for seed in 0..64 {
+        let mut world = World::new();
+        let (booked, warnings) = live(&mut world, seed, true);
+        let rows = &world.database.rows;
+        assert_eq!(BTreeSet::from_iter(rows).len(), rows.len(), "seed {seed}: {rows:?}");
+        for (count, amount) in (1..).zip(&booked) {
+            let is_named = warnings.iter().any(|it| it.contains(&format!("its effect {count} on")));
+            assert!(rows.contains(amount) || is_named, "seed {seed}: {amount} of {booked:?}");
+        }
+    }
 }
