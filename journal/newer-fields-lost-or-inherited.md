@@ -14,7 +14,7 @@ A method that read Ann's booking and then inserted Bob's still handed on the fie
 | Refuse a record that changes its `id`, or keeps none of its ids and free text | It is kept, but alone it let another record inherit if that shared some text, or had none. |
 | **Try the turn again with one field altered, and refuse it unless the difference shows in what it writes** | It was chosen, since it waits wherever it can't tell. Sound methods meet data that was never stored. |
 
-An altered link can close a loop, so a trial may read only twice as many entries as the turn did, and 1,024 more. A loop within one value has no such bound, and would be set aside like any other.
+An altered link can close a loop, so a trial may read only twice as many entries as the turn did, and 1,024 more. A loop within one value [has no such bound](trials-took-copies-for-edits.md#a-trial-that-does-not-end).
 Adding 1 proved too little: a set of the ids 1 and 2 absorbed the altered id. So each field is tried with two steps.
 An altered field can send the method down another branch, so a trial counts only if it changes the same fields, and an integer by the same amount.
 A record that looks untouched is tried too, and waits if it proves to be made afresh. That also catches a list that drops an element and gains its like.

@@ -7,6 +7,8 @@ serde shows nothing of skipped fields, or of untagged variants with the same con
 since earlier releases took it and a failure would drop its message. If the type has neither, the macro compares each field that the methods name, and it does the same for parameters.
 A map's values are compared too. Generic code can't ask whether a type has a trait, but `insert` is found through `Deref`: first for `PartialEq`, then for `Debug`, then for any type.
 
+That refused sound values for good: a NaN that is stored by its bits never equals itself, and some types print their address. So a difference counts only if two readings of the same JSON are alike.
+
 Step results, and types with neither trait, are compared only by their discriminant. A serializer sees nested values as `?Sized`, which have no discriminant. A struct's size betrays a skipped field, but not its value, and reading its bytes would also read padding and pointers.
 
 Tests: `read_back.rs` in the engine's tests, which expects a type with neither trait to fail. Cost: a comparison for each `insert` and typed call. No format changes.

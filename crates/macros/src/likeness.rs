@@ -30,10 +30,7 @@ pub(crate) fn of_role(root: &Path, block: &ItemImpl) -> TokenStream {
     quote!({
         #[allow(unused_imports)]
         use #root::__private::{ByDebug as _, ByEq as _, ByNothing as _};
-        match (&&&#root::__private::Pair(__a, __b)).compare() {
-            Some(is_alike) => is_alike,
-            None => #by_fields,
-        }
+        (&&&#root::__private::Pair(__a, __b)).compare().unwrap_or_else(|| #by_fields)
     })
 }
 

@@ -54,7 +54,8 @@ pub(crate) fn encode_compared<T: Serialize + DeserializeOwned>(
         let why = "it would be read back as another value, such as an earlier untagged variant";
         return Err(unwritable(what, why));
     }
-    if !is_alike(value, &read) {
+    // A comparison that tells even two readings apart, by a NaN or an address, shows nothing.
+    if !is_alike(value, &read) && is_alike(&read, &decode(what, &json)?) {
         return Ok(Err(Error::Crashed(format!(
             "{what} would be read back as another, since it has a field that serde skips or rounds, or an \
              untagged variant with the same contents as an earlier one"

@@ -19,6 +19,9 @@ pub type Write = (Bytes, Option<Bytes>);
 /// Runs a role's method and turns a panic into its message. Only `std` can catch one.
 pub type Guard = fn(&RoleId, &str, &mut dyn FnMut()) -> Result<(), String>;
 
+/// The method that a [`Guard`] is told of while an old build tries a turn on altered records.
+pub const TRIAL: &str = "$trial";
+
 /// Runs a read of this role where it can be given up, and gives `None` if it was.
 pub type Sandbox = fn(&RoleId, Read) -> Option<Result<Bytes, RoleError>>;
 

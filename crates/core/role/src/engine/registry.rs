@@ -1,13 +1,13 @@
 //! The kinds of role and the outside resources that a program has.
 
 use super::turn::Runner;
-use super::undo::{Stop, guarded};
+use super::undo::{Stop, guarded, unguarded};
 use crate::api::error::shorten;
 use crate::api::role::{Handler, Method, Migrate, check_value};
 use crate::api::skew::Edits;
 use crate::{
-    Context, Control, Env, Error, Guard, Input, List, Machine, Resource, Result, Role, Sandbox,
-    State, Tuning, Turn,
+    Context, Control, Env, Error, Guard, Input, Lifecycle, List, Machine, Resource, Result, Role,
+    Sandbox, State, TRIAL, Tuning, Turn,
 };
 use alloc::{boxed::Box, collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use core::fmt;
@@ -38,12 +38,8 @@ pub(crate) struct Kind {
 impl Default for Registry {
     /// No kinds, and no guard: a panic in a role goes on up.
     fn default() -> Registry {
-        let guard: Guard = |_, _, role_code| {
-            role_code();
-            Ok(())
-        };
         let (kinds, resources, tuning) = Default::default();
-        Registry { kinds, resources, guard, sandbox: None, tuning }
+        Registry { kinds, resources, guard: unguarded, sandbox: None, tuning }
     }
 }
 
@@ -148,15 +144,23 @@ impl Registry {
     pub fn turn_on(&self, machine: Machine, state: &State, env: &Env, input: Input) -> Turn {
         match self.kind(env.role) {
             Ok(kind) => {
-                let run = |edits: &Edits, altered: Vec<(Bytes, Bytes)>| {
+                let run = |edits: &Edits, altered: Vec<(Bytes, Bytes)>, guard| {
                     let mut cx = Context::new(state, env, machine, self, edits);
                     altered.into_iter().for_each(|(key, value)| cx.store.set(key, value));
-                    Runner::new(cx, kind, self.guard).run(input.clone())
+                    Runner::new(cx, kind, guard).run(input.clone())
+                };
+                // The method is not to blame for what it does with data that was never stored.
+                let trial = |edits: &Edits, altered| {
+                    _ = guarded(self.guard, env.role, TRIAL, || run(edits, altered, unguarded));
                 };
                 let edits = Edits::default();
-                let turn = run(&edits, Vec::new());
-                let refusals = edits.judge(state, |trial, altered| drop(run(trial, altered)));
-                refusals.map_or(turn, |refusals| run(&refusals, Vec::new()))
+                let turn = run(&edits, Vec::new(), self.guard);
+                if edits.is_beyond_doubt() {
+                    return turn;
+                }
+                let may_try = Lifecycle::of(state).set_aside().iter().all(|(it, _)| it != TRIAL);
+                let refusals = edits.judge(state, may_try.then_some(&trial));
+                refusals.map_or(turn, |refusals| run(&refusals, Vec::new(), self.guard))
             }
             Err(why) => {
                 let is_call = matches!(input, Input::Call { .. });

@@ -142,3 +142,9 @@ pub(crate) fn guarded<T>(
     guard(role, method, &mut || value = work.take().map(|work| work())).map_err(Error::Crashed)?;
     value.ok_or_else(|| Error::Crashed("the guard did not run the method".into()))
 }
+
+/// A [`Guard`] that lets a panic go on up.
+pub(crate) fn unguarded(_: &RoleId, _: &str, role_code: &mut dyn FnMut()) -> Result<(), String> {
+    role_code();
+    Ok(())
+}

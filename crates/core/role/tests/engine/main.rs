@@ -18,6 +18,7 @@ mod replaced;
 mod shuffled;
 mod skew;
 mod timers;
+mod trials;
 mod upgrades;
 mod values;
 mod waiting;

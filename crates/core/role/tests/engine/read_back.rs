@@ -205,6 +205,10 @@ nested! {
 /// Much here looks like a field of the role, and is none.
 #[test]
 fn only_real_fields_are_compared() {
+    /// A glob import of an enum's variants may bring such a name.
+    #[allow(dead_code)]
+    struct None;
+
     macro_rules! call {
         ($role:ident.$method:ident) => {
             $role.$method::<u8>()
@@ -239,4 +243,74 @@ fn only_real_fields_are_compared() {
 
     let mut world = World::new(Registry::default().with_role::<Odd>());
     assert_eq!((world.call(Odd::at(0).span()), world.call(Odd::at(0).sum())), (Ok(2), Ok(0)));
+}
+
+#[test]
+fn a_type_whose_values_never_compare_equal_is_stored() {
+    /// It keeps NaN as the manual advises.
+    #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+    #[serde(from = "u64", into = "u64")]
+    struct Reading(f64);
+
+    impl From<u64> for Reading {
+        fn from(bits: u64) -> Reading {
+            Reading(f64::from_bits(bits))
+        }
+    }
+
+    impl From<Reading> for u64 {
+        fn from(reading: Reading) -> u64 {
+            reading.0.to_bits()
+        }
+    }
+
+    /// It prints its address, as a `BitVec` does.
+    #[derive(Default, Serialize, Deserialize)]
+    struct Flags(Box<u64>);
+
+    impl std::fmt::Debug for Flags {
+        fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(f, "{:p}", self.0)
+        }
+    }
+
+    const READINGS: Map<u8, Reading> = Map::new("readings");
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Gauge {
+        last: Option<Reading>,
+        flags: Flags,
+    }
+
+    #[role(kind = "gauge", crate = selvedge_role)]
+    impl Gauge {
+        pub fn note(&mut self, cx: &mut Context, reading: Reading) {
+            (self.last, *self.flags.0) = (Some(reading), 1);
+            READINGS.insert(cx, &0, &reading);
+        }
+    }
+
+    let mut world = World::new(Registry::default().with_role::<Gauge>());
+    for reading in [1.5, f64::NAN] {
+        assert_eq!(world.call(Gauge::at(0).note(Reading(reading))), Ok(()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "Credit")]
+fn known_issue_a_steps_result_hides_a_nested_variant() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Book;
+
+    #[role(kind = "book", crate = selvedge_role)]
+    impl Book {
+        pub async fn debit(cx: Flow<'_, Self>) -> Result<String> {
+            Ok(format!("{:?}", cx.step("debit", |_, _| Ok(vec![Entry::Debit(5)]))?))
+        }
+    }
+
+    let mut world = World::new(Registry::default().with_role::<Book>());
+    if let Ok(entries) = world.call(Book::at(0).debit()) {
+        assert_eq!(entries, "[Debit(5)]");
+    }
 }

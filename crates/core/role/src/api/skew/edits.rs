@@ -7,14 +7,15 @@
 use super::trial::{Trial, alter, places};
 use super::unknown::first_name;
 use super::{Place, refusal};
-use crate::api::tree::Node;
+use crate::api::fingerprint::mix;
+use crate::api::tree::{Node, hash};
 use crate::{Error, Result, State};
 use alloc::collections::BTreeMap;
-use alloc::{string::String, vec::Vec};
+use alloc::{string::String, vec, vec::Vec};
 use core::cell::{Cell, RefCell};
 use selvedge_types::Bytes;
 
-/// The most trials of one turn.
+/// The most alterations that are tried for one turn.
 const TRIALS: usize = 32;
 
 /// How many more entries a trial may read than twice the turn's. An altered link may close a loop.
@@ -22,6 +23,9 @@ const SPARE_READS: u64 = 1024;
 
 /// A key, and how often the run had overwritten it before.
 type WriteId = (Bytes, usize);
+
+/// Takes the turn with these entries of the state replaced, and keeps nothing but the `Edits`.
+type Run<'r> = &'r dyn Fn(&Edits, Vec<(Bytes, Bytes)>);
 
 /// What one run of a turn has written over values that have unknown fields.
 #[derive(Default)]
@@ -51,7 +55,12 @@ struct Doubt {
     /// Whether it is refused unless a trial shows an edit. Otherwise it looks untouched.
     is_suspect: bool,
     /// For a list, how many of its elements look new, by their contents.
-    newcomers: BTreeMap<u64, usize>,
+    newcomers: Option<BTreeMap<u64, usize>>,
+    /// A hash of its known fields, and one of the others.
+    known: u64,
+    owed: u64,
+    /// It differs for two records of a trial if one must not be taken for the other.
+    rank: usize,
 }
 
 impl Edits {
@@ -89,42 +98,82 @@ impl Edits {
                 (Trial::all_of(old, new), old.digest() != new.digest())
             };
             let (write, unknown) = (write.clone(), unknown.into());
-            let doubt = Doubt { write, path, unknown, trials, is_suspect, newcomers };
+            let (newcomers, known) = (new.is_array().then_some(newcomers), new.digest());
+            let mut owed = 0;
+            new.each(&mut |record| {
+                let add =
+                    |all, &(name, value): &(&str, &str)| mix(mix(all, hash(name)), hash(value));
+                owed = record.added.iter().fold(owed, add);
+            });
+            let doubt =
+                Doubt { write, path, unknown, trials, is_suspect, newcomers, known, owed, rank: 0 };
             self.doubts.borrow_mut().push(doubt);
         }
     }
 
-    /// Gives what to take the turn again with, if a write of this run must be refused. `run` takes
-    /// the turn with some entries of `state` replaced.
-    pub(crate) fn judge(
-        &self,
-        state: &State,
-        run: impl Fn(&Edits, Vec<(Bytes, Bytes)>),
-    ) -> Option<Edits> {
+    pub(crate) fn is_beyond_doubt(&self) -> bool {
+        self.doubts.borrow().is_empty()
+    }
+
+    /// Gives what to take the turn again with, if a write of this run must be refused. Without
+    /// `run`, no record is shown to be edited.
+    pub(crate) fn judge(&self, state: &State, run: Option<Run>) -> Option<Edits> {
         let mut doubts = self.doubts.take();
-        for _ in 0..TRIALS {
-            let open = doubts.iter().filter(|it| !it.trials.is_empty());
-            let Some(first) = open.min_by_key(|it| !it.is_suspect) else { break };
-            let trial = first.trials[0].id;
-            let (mut tried, rest): (Vec<_>, _) =
-                doubts.into_iter().partition(|it| it.trials.iter().any(|it| it.id == trial));
-            let most_reads = Some(2 * self.reads.get() + SPARE_READS);
-            let other = Edits { most_reads, ..Edits::default() };
-            run(&other, altered(state, &tried, trial));
-            doubts = rest;
-            for doubts_of_write in tried.chunk_by_mut(|a, b| a.write == b.write) {
-                self.compare(&other, doubts_of_write, trial);
+        if let Some(run) = run {
+            for _ in 0..TRIALS {
+                let open = doubts.iter().filter(|it| !it.trials.is_empty());
+                let Some(first) = open.min_by_key(|it| !it.is_suspect) else { break };
+                let (trial, is_suspect) = (first.trials[0].id, first.is_suspect);
+                let is_tried = |it: &Doubt| {
+                    it.is_suspect == is_suspect && it.trials.iter().any(|it| it.id == trial)
+                };
+                let tried;
+                (tried, doubts) = doubts.into_iter().partition(is_tried);
+                doubts.extend(self.try_apart(state, run, tried, trial));
             }
-            tried.iter_mut().for_each(|doubt| doubt.trials.retain(|it| it.id != trial));
-            doubts.extend(tried);
+            doubts.retain(|it| it.is_suspect);
         }
-        let suspects = doubts.into_iter().filter(|it| it.is_suspect);
-        let refused: BTreeMap<_, _> = suspects.map(|it| (it.write, it.unknown)).collect();
+        let refused: BTreeMap<_, _> = doubts.into_iter().map(|it| (it.write, it.unknown)).collect();
         (!refused.is_empty()).then(|| Edits { refused, ..Edits::default() })
     }
 
-    /// Learns what `other`, which is a trial, shows of the records of one write.
-    fn compare(&self, other: &Edits, doubts: &mut [Doubt], trial: u64) -> Option<()> {
+    /// Gives the records that `trial` does not show to be edited.
+    ///
+    /// If all were altered together, a copy of one would pass for an edit of another. So there is a
+    /// run for each value of each bit of their ranks, and of any two, each is once altered alone.
+    fn try_apart(&self, state: &State, run: Run, mut tried: Vec<Doubt>, trial: u64) -> Vec<Doubt> {
+        let mut open = Vec::new();
+        for round in 0..2 * rank(&mut tried) {
+            let mut batch: Vec<_>;
+            (batch, tried) =
+                tried.into_iter().partition(|it| (it.rank >> (round / 2)) & 1 == round % 2);
+            if batch.is_empty() {
+                continue;
+            }
+            let most_reads = Some(2 * self.reads.get() + SPARE_READS);
+            let other = Edits { most_reads, ..Edits::default() };
+            run(&other, altered(state, &batch, trial));
+            batch.sort_by(|a, b| a.write.cmp(&b.write));
+            let verdicts = batch.chunk_by(|a, b| a.write == b.write).flat_map(|doubts| {
+                self.compare(&other, doubts, trial).unwrap_or_else(|| vec![None; doubts.len()])
+            });
+            for (is_edit, mut doubt) in verdicts.collect::<Vec<_>>().into_iter().zip(batch) {
+                if is_edit == Some(true) {
+                    tried.push(doubt);
+                    continue;
+                }
+                // Any field shows the same of a list.
+                let is_settled = is_edit.is_some() && doubt.newcomers.is_some();
+                doubt.trials.retain(|it| it.id != trial && !is_settled);
+                doubt.is_suspect |= is_edit.is_some();
+                open.push(doubt);
+            }
+        }
+        open
+    }
+
+    /// What `other`, which is a trial, shows of each record of one write.
+    fn compare(&self, other: &Edits, doubts: &[Doubt], trial: u64) -> Option<Vec<Option<bool>>> {
         let ((key, count), real, other) =
             (&doubts[0].write, self.writes.borrow(), other.writes.borrow());
         let (real, other) = (real.get(key)?.get(*count)?, other.get(key)?.get(*count)?);
@@ -132,39 +181,47 @@ impl Edits {
         let values: Vec<_> =
             texts.iter().map(|it| Node::parse(it.as_bytes())).collect::<Option<_>>()?;
         let values: Vec<_> = values.iter().map(places).collect();
-        for doubt in doubts {
+        let verdicts = doubts.iter().map(|doubt| {
             let found = values.iter().filter_map(|places| places.get(&doubt.path).copied());
-            if let Ok(versions) = found.collect::<Vec<_>>().try_into() {
-                doubt.weigh(versions, trial);
-            }
-        }
-        Some(())
+            doubt.is_edit(found.collect::<Vec<_>>().try_into().ok()?, trial)
+        });
+        Some(verdicts.collect())
     }
 }
 
+/// Ranks the records by their unknown fields, and gives how many bits that takes. One that looks
+/// untouched can only have come from one that looks the same.
+fn rank(doubts: &mut [Doubt]) -> usize {
+    let mut groups = BTreeMap::<_, BTreeMap<u64, usize>>::new();
+    for doubt in &mut *doubts {
+        let ranks = groups.entry((!doubt.is_suspect).then_some(doubt.known)).or_default();
+        let next = ranks.len();
+        doubt.rank = *ranks.entry(doubt.owed).or_insert(next);
+    }
+    doubts.iter().map(|it| it.rank.max(1).ilog2() as usize + 1).max().unwrap_or(0)
+}
+
 impl Doubt {
-    /// Takes the record before and after the turn, and before and after its trial.
-    fn weigh(&mut self, [old, new, other_old, other_new]: [&Node; 4], trial: u64) {
+    /// Takes the record before and after the turn, and before and after its trial. Gives `None` if
+    /// they show nothing.
+    fn is_edit(&self, [old, new, other_old, other_new]: [&Node; 4], trial: u64) -> Option<bool> {
         if old.digest() == other_old.digest() {
-            return;
+            return None;
         }
-        if new.is_array() {
+        if let Some(newcomers) = &self.newcomers {
             // An element that comes out unaltered was made by the method, however old it looks.
             let mut made = BTreeMap::<u64, i64>::new();
             for (list, sign) in [(other_new, 1), (other_old, -1)] {
                 list.parts.iter().for_each(|it| *made.entry(it.digest()).or_default() += sign);
             }
-            let known = |digest| self.newcomers.get(&digest).map_or(0, |it| *it as i64);
+            let known = |digest| newcomers.get(&digest).map_or(0, |it| *it as i64);
             let mut elements = new.parts.iter().map(Node::digest);
-            self.is_suspect = elements.any(|it| made.get(&it).is_some_and(|n| *n > known(it)));
-            return self.trials.clear();
+            return Some(!elements.any(|it| made.get(&it).is_some_and(|n| *n > known(it))));
         }
-        let Some(Trial { field, .. }) = self.trials.iter().find(|it| it.id == trial) else {
-            return;
-        };
+        let Trial { field, .. } = self.trials.iter().find(|it| it.id == trial)?;
         let versions = [old, new, other_old, other_new].map(Node::by_name);
         let digests = |name: &str| versions.each_ref().map(|it| it.get(name).map(|it| it.digest()));
-        // A trial that trials out a change has taken another branch.
+        // A trial that leaves out a change has taken another branch.
         let mut fields = new.parts.iter().chain(&old.parts).map(|it| digests(it.name));
         let is_same_branch = fields.all(|[a, b, c, d]| a == b || c != d);
         let [before, after, other_before, other_after] = digests(field);
@@ -174,10 +231,7 @@ impl Doubt {
             [Some(a), Some(b), Some(c), Some(d)] => b.wrapping_sub(a) == d.wrapping_sub(c),
             _ => before != after || other_before == other_after,
         };
-        if is_same_branch {
-            self.is_suspect = after == other_after || !is_same_change;
-            self.trials.retain(|_| self.is_suspect);
-        }
+        is_same_branch.then_some(after != other_after && is_same_change)
     }
 }
 

@@ -31,6 +31,8 @@ impl Trial {
         let mut fields: Vec<_> = old.parts.iter().filter(|_| old.is_object()).collect();
         fields.sort_by_key(|field| pick(field).is_none());
         fields.truncate(FIELDS);
+        // A number may be an index or a link, and so steer a loop.
+        fields.sort_by_key(|field| !field.text.starts_with('"'));
         let trial = |step: u8, field: &Node| {
             let example = written.get(field.name).filter(|_| pick(field).is_none());
             let filling = example.and_then(|it| other_than(it, step));

@@ -1,0 +1,202 @@
+//! An old build tries a turn on altered records, to see which of them it edits.
+
+use crate::world::{World, id};
+use selvedge_role::{Call, Context, Input, Map, Registry, Result, Value, reject, role};
+use selvedge_types::operation::Runaway;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::cell::RefCell;
+
+thread_local! {
+    /// What the guard was last asked to run.
+    static RUNNING: RefCell<String> = const { RefCell::new(String::new()) };
+    /// What it was running whenever a loop did not end.
+    static ENDLESS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+}
+
+macro_rules! build {
+    ($module:ident $(, $paid:ident)?) => {
+        #[allow(clippy::needless_update)]
+        mod $module {
+            use super::*;
+
+            #[derive(Clone, Default, Serialize, Deserialize)]
+            #[serde(default)]
+            pub struct Bed {
+                turn: u8,
+                room: String,
+                guest: String,
+                $($paid: u64,)?
+            }
+
+            const BEDS: Map<u8, Bed> = Map::new("beds");
+
+            #[derive(Default, Serialize, Deserialize)]
+            pub struct Inn {
+                left: Bed,
+                right: Bed,
+                row: Vec<Bed>,
+            }
+
+            #[role(kind = "inn", crate = selvedge_role)]
+            impl Inn {
+                pub fn fill(&mut self, cx: &mut Context, beds: Vec<Bed>) {
+                    (self.left, self.right) = (beds[0].clone(), beds[1].clone());
+                    self.row = beds.clone();
+                    (0..).zip(beds).for_each(|(key, bed)| BEDS.insert(cx, &key, &bed));
+                }
+
+                pub fn copy(&mut self) {
+                    self.left = self.right.clone();
+                }
+
+                pub fn swap(&mut self, turns: u8) {
+                    std::mem::swap(&mut self.left, &mut self.right);
+                    self.left.turn += turns;
+                    self.right.turn += turns;
+                }
+
+                pub fn reverse(&mut self) {
+                    self.row.reverse();
+                }
+
+                /// Each bed goes `by` keys on.
+                pub fn shift(&mut self, cx: &mut Context, by: u8) -> Result {
+                    let beds = BEDS.iter(cx).collect::<Result<Vec<_>>>()?;
+                    let count = beds.len() as u8;
+                    for (key, bed) in beds {
+                        BEDS.insert(cx, &((key + by) % count), &Bed { turn: bed.turn + 100, ..bed });
+                    }
+                    Ok(())
+                }
+
+                pub fn let_again(&mut self, guest: String) {
+                    self.left = Bed { room: self.left.room.clone(), guest, ..Bed::default() };
+                }
+
+                /// The turns go round, from 0 to 3.
+                pub fn pass_round(&mut self, wipes: bool) -> Result {
+                    if wipes {
+                        (self.left.room, self.left.guest) = Default::default();
+                    }
+                    if !(0..4).cycle().take(1000).any(|turn| turn == self.left.turn) {
+                        ENDLESS.with_borrow_mut(|all| all.push(RUNNING.with_borrow(String::clone)));
+                        return Err(reject("this stands for a loop without end"));
+                    }
+                    self.left.turn = (self.left.turn + 1) % 4;
+                    Ok(())
+                }
+
+                pub fn beds(&self, cx: &Context) -> Result<Value> {
+                    Ok(json!([self, BEDS.iter(cx).collect::<Result<Vec<_>>>()?]))
+                }
+            }
+
+            pub fn registry() -> Registry {
+                Registry::default().with_role::<Inn>()
+            }
+        }
+    };
+}
+
+build!(old);
+build!(new, paid);
+use new::Inn;
+
+/// A role with these beds, which have paid different sums, and whose owner now runs `build`.
+fn inn(beds: impl IntoIterator<Item = Value>, build: Registry) -> World {
+    let mut world = World::new(new::registry());
+    let beds = beds.into_iter().zip(500..).map(|(mut bed, paid)| {
+        bed["paid"] = paid.into();
+        serde_json::from_value(bed).unwrap()
+    });
+    world.call(Inn::at(0).fill(beds.collect())).unwrap();
+    world.deploy(build);
+    world.registry = world.registry.clone().with_guard(|_, method, code| {
+        RUNNING.set(method.into());
+        code();
+        Ok(())
+    });
+    world
+}
+
+/// Whether the old build takes `call`. If it does, it must do what the new one would.
+fn is_taken(beds: &[Value], call: Call<()>) -> bool {
+    let [mut mixed, mut alone] =
+        [old::registry(), new::registry()].map(|it| inn(beds.to_vec(), it));
+    let is_taken = mixed.call(call.clone()).is_ok();
+    if is_taken {
+        alone.call(call).unwrap();
+    }
+    mixed.deploy(new::registry());
+    assert_eq!(mixed.call(Inn::at(0).beds()), alone.call(Inn::at(0).beds()), "a sum is another's");
+    is_taken
+}
+
+fn turns(turns: impl IntoIterator<Item = u8>) -> Vec<Value> {
+    turns.into_iter().map(|turn| json!({ "turn": turn })).collect()
+}
+
+#[test]
+fn a_copy_of_another_record_is_no_edit() {
+    assert!(!is_taken(&turns([1, 2]), Inn::at(0).copy()));
+    assert!(!is_taken(&turns([1, 1]), Inn::at(0).copy()));
+}
+
+#[test]
+fn nor_are_records_that_change_places() {
+    assert!(!is_taken(&turns([1, 2]), Inn::at(0).swap(10)));
+    assert!(!is_taken(&turns([1, 1]), Inn::at(0).swap(0)));
+    for by in 0..20 {
+        assert_eq!(is_taken(&turns(0..20), Inn::at(0).shift(by)), by == 0);
+    }
+}
+
+#[test]
+fn records_that_look_alike_hold_up_no_edit() {
+    assert!(is_taken(&turns([1; 20]), Inn::at(0).shift(0)));
+    assert!(is_taken(&turns([1, 1]), Inn::at(0).pass_round(true)));
+}
+
+#[test]
+#[should_panic(expected = "a sum is another's")]
+fn known_issue_a_new_record_that_copies_some_text_of_the_old_inherits_its_fields() {
+    let beds = ["ann", "cat"].map(|guest| json!({ "room": "attic", "guest": guest }));
+    is_taken(&beds, Inn::at(0).let_again("bob".into()));
+}
+
+#[test]
+#[should_panic(expected = "a sum is another's")]
+fn known_issue_records_that_look_alike_change_places_in_a_list_unseen() {
+    assert!(is_taken(&turns([1, 2]), Inn::at(0).reverse()));
+    is_taken(&turns([1, 1]), Inn::at(0).reverse());
+}
+
+#[test]
+fn a_trial_without_end_sets_no_method_aside_and_is_not_made_again() {
+    let mut world = inn(turns([3, 0]), old::registry());
+    _ = world.call(Inn::at(0).pass_round(true));
+    let (role, method) = (id("inn/0"), ENDLESS.take()[0].as_str().into());
+    let report = Runaway { id: 1, role: role.clone(), method, cause: "it ran too long".into() };
+    world.turn(&role, Input::SetAside(&report));
+
+    let call = world.fresh_id();
+    assert!(!matches!(world.send(&call, Inn::at(0).pass_round(true)), Some(Ok((_, Ok(_))))));
+    assert!(ENDLESS.take().is_empty());
+    world.deploy(new::registry());
+    let call = world.fresh_id();
+    assert!(matches!(world.send(&call, Inn::at(0).pass_round(true)), Some(Ok((_, Ok(_))))));
+}
+
+#[test]
+fn text_is_altered_before_a_number_that_may_steer_a_loop() {
+    assert!(is_taken(&turns([3, 0]), Inn::at(0).pass_round(false)));
+    assert!(ENDLESS.take().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "a peer restarts")]
+fn known_issue_a_trial_can_send_a_sound_method_into_a_loop() {
+    is_taken(&turns([3, 0]), Inn::at(0).pass_round(true));
+    assert!(ENDLESS.take().is_empty(), "a peer restarts");
+}
