@@ -7,3 +7,4 @@ The limit is not the budget itself, since a failed peer's share must fit beside 
 
 Test: `a_peer_copies_no_more_roles_than_its_memory_holds_until_it_has_more` in the peer's wire tests.
 Cost: the slot's move or third copy waits for memory. The planner does not know of that, and picks no other peer.
+So after a failure a slot can stay at two copies though other peers have room, while its roles go on. A known issue in the same file shows that. Running out of memory would cost the peer's other slots too.

@@ -233,3 +233,32 @@ fn known_issue_many_roles_that_read_at_once_pass_a_small_replicas_budget_and_wai
         assert!(!matches!(outcome, Err(Failure::Unknown(_))), "each call ends");
     }
 }
+
+/// A peer with this budget joins, and another fails. Says whether the rest make three copies again.
+fn is_repaired(budget: u64) -> bool {
+    const ROLES: u64 = 40;
+    let mut fabric = fabric();
+    fabric.most_deliveries += 2_000_000;
+    fabric.tuning.data_plane.memory_bytes = 64 * BUDGET;
+    restart(&mut fabric);
+    for name in 100..100 + ROLES {
+        call(&mut fabric, Depot::at(name).keep(0, 80_000)).unwrap();
+    }
+    fabric.tuning.data_plane.memory_bytes = budget;
+    fabric.start(PEERS - 1);
+    fabric.wait(40);
+    fabric.peers[0] = None;
+    fabric.wait(1200);
+    for name in 100..100 + ROLES {
+        assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at(name).evict(1))), Ok(false));
+    }
+    let used = fabric.peers.iter().flatten().map(|it| it.status(fabric.now()).role_memory_bytes);
+    used.sum::<u64>() >= 3 * ROLES * 80_000
+}
+
+#[test]
+#[should_panic(expected = "three peers have room")]
+fn known_issue_a_third_copy_waits_for_a_peer_without_memory_though_others_have_room() {
+    assert!(is_repaired(64 * BUDGET));
+    assert!(is_repaired(BUDGET), "three peers have room");
+}
