@@ -171,8 +171,7 @@ impl Client {
     /// The roles that have state, in order of address. It asks every peer that is up, and is
     /// refused while some slot waits for one that is not.
     pub async fn roles(&self, selection: Selection) -> Result<Vec<Listed>, Failure> {
-        let unknown = || Failure::Unknown("no peer of the fabric has been reached".into());
-        let view = self.view().ok_or_else(unknown)?;
+        let view = self.current_view().await?;
         listing::list(view.informants()?, selection, |operation| self.execute(operation)).await
     }
 
@@ -182,9 +181,9 @@ impl Client {
     }
 
     /// A view that has every order which was acknowledged before this call. It needs a majority.
-    /// Until a fabric has rules 3, its peers may be unable to confirm one, so the view may be older.
+    /// While only peers from before rules 3 are up, none can confirm one, so the view may be older.
     pub async fn current_view(&self) -> Result<Arc<View>, Failure> {
-        if self.view().is_none_or(|view| view.rules() >= 3) {
+        if self.view().is_none_or(|view| view.confirmers().next().is_some()) {
             self.execute(Operation::ConfirmView).await?;
         }
         Ok(self.view().expect("a view was there, or has been confirmed"))

@@ -8,11 +8,11 @@ use selvedge_role::listing::{Copy, Listed};
 use selvedge_types::operation::Topic;
 use selvedge_types::{RoleId, TrustLevel};
 
-/// A list does without a holder that is down, so the slot's others must have kept what they had.
+/// A list does without a holder that is down, so the slot's others must be known to have kept what they had.
 pub fn may_answer(store: &LocalStore) -> bool {
     !store.slots.iter().any(|(_, slot)| {
         let is_holder = || store.me().is_some_and(|me| slot.config.holders.contains(&me));
-        slot.trust_level == TrustLevel::Blank && slot.has_loss() && is_holder()
+        slot.trust_level != TrustLevel::Trusted && slot.has_loss() && is_holder()
     })
 }
 

@@ -60,6 +60,21 @@ async fn a_list_of_many_pages_has_every_role_but_the_deleted() {
 }
 
 #[tokio::test]
+async fn a_client_that_was_idle_does_not_list_roles_by_its_old_view() {
+    let mut fabric = Fabric::start().await;
+    let options =
+        Options::new(fabric.authority.client(Access::Read), vec![fabric.settings[0].advertise]);
+    let client = Client::connect(options).await.unwrap();
+    let last = fabric.peers.pop().unwrap();
+    last.handle.visit(selvedge_live::Host::stop).await;
+    last.task.await.unwrap().unwrap();
+    fabric.until("GET /v1/status", |answer| answer.json()["peers_up"] == 2).await;
+    assert_eq!(fabric.ask("POST /v1/roles/list/a/append", ONE).await.status, 200);
+    let selection = Selection { kind: None, after: "list/9".parse().ok(), limit: 10 };
+    assert_eq!(client.roles(selection).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
 async fn roles_are_listed_while_a_peer_is_down() {
     let mut fabric = Fabric::start().await;
     assert_eq!(fabric.ask("POST /v1/roles/list/a/append", ONE).await.status, 200);

@@ -58,6 +58,15 @@ fn an_owner_that_was_just_cut_off_denies_nothing_from_its_own_view() {
 
 #[test]
 fn an_empty_disk_does_not_stand_in_for_a_holder_that_is_down_in_a_list_of_roles() {
+    does_not_stand_in(|_| Disk::new(0));
+}
+
+#[test]
+fn an_old_disk_does_not_stand_in_for_a_holder_that_is_down_in_a_list_of_roles() {
+    does_not_stand_in(Disk::clone);
+}
+
+fn does_not_stand_in(next_disk: fn(&Disk) -> Disk) {
     let mut fabric = Fabric::new(1);
     fabric.most_deliveries = usize::MAX;
     fabric.start(PEERS - 1);
@@ -74,7 +83,7 @@ fn an_empty_disk_does_not_stand_in_for_a_holder_that_is_down_in_a_list_of_roles(
         matches!(fabric.outcome(op), Some(Ok(Done::Report(_))))
     };
     fabric.peers[down] = None;
-    fabric.disks[wiped] = Disk::new(0);
+    fabric.disks[wiped] = next_disk(&fabric.disks[wiped]);
     fabric.start(wiped);
     assert!(!answers(&mut fabric));
     fabric.start(down);
