@@ -17,6 +17,9 @@ const NUDGE_EVERY: Duration = Duration::from_millis(5);
 /// How many of the members that a view waits for are named to those who submit requests.
 pub(super) const MISSING_NAMED: usize = 16;
 
+/// The body of an acknowledgement while views wait although a majority votes.
+const MAJORITY_STUCK: &[u8] = &[1];
+
 impl Membership {
     /// Takes a frame of the Follow, Membership or Detector protocol.
     pub fn on_frame(
@@ -94,7 +97,7 @@ impl Membership {
             }
             Message::Taken { id, missing } => {
                 self.proposer_client.on_answer(from);
-                self.proposer_client.on_taken(cx.now, id, missing);
+                self.proposer_client.on_taken(cx.now, id, missing, body == MAJORITY_STUCK);
             }
             Message::Call { topic, hop } => {
                 // If a rival has an earlier rank, it should have this peer's requests.
@@ -182,7 +185,8 @@ impl Membership {
             self.help_until = cx.now + self.tuning.stuck_after + 2 * self.vote_time();
         }
         let missing = self.missing_voters(cx.now).take(MISSING_NAMED).collect();
-        Message::Taken { id, missing }.send(cx, from);
+        let body = if self.is_majority_stuck(cx.now) { MAJORITY_STUCK } else { &[] };
+        Message::Taken { id, missing }.send_with(cx, from, &Bytes::from_static(body));
     }
 
     pub(super) fn on_call(&mut self, cx: &mut Cx, paxos_call: PaxosCall) {

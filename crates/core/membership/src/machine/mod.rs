@@ -15,6 +15,7 @@ mod work;
 use crate::addresses::Addresses;
 use crate::lead::Lead;
 use crate::paxos::PeerSet;
+use crate::paxos::Votes;
 use crate::presence::Presence;
 use crate::requests::{
     ChangeRequest, DatedRequest, DuplicateChecks, Origin, PendingRequests, ProposerClient,
@@ -201,7 +202,9 @@ impl Membership {
 
     /// Voids the proof of majority contact if the machine has slept. Call it before each input.
     pub fn check_clocks(&mut self, cx: &mut Cx) {
-        self.waking.on_input(cx.now);
+        if self.waking.on_input(cx.now, cx.wall_ms) {
+            self.pending.forget_losses(cx.now);
+        }
         if !self.is_halted {
             self.detector.check_clocks(cx);
         }
@@ -284,15 +287,23 @@ impl Membership {
         }
     }
 
-    /// Asks for an order that a caller gave at `given`, for as long as a caller waits.
-    pub fn take_order(&mut self, cx: &mut Cx, order: Order, given: Time) {
-        let Some((view, peer)) = self.view.as_ref().zip(self.presence.id) else { return };
+    /// The last view that has carried out an order like this one, if it declares a loss, and when
+    /// this peer adopted it.
+    pub fn last_declared(&self, order: &Order) -> Option<(ViewVersion, Time)> {
+        let Order::DeclareLost(name) = order else { return None };
+        self.pending.declared.get(name).copied()
+    }
+
+    /// Asks for an order that a caller gave at `given`, for as long as a caller waits. Returns false
+    /// for a declared loss that a restart has ended.
+    pub fn take_order(&mut self, cx: &mut Cx, order: Order, given: Time) -> bool {
+        let Some((view, peer)) = self.view.as_ref().zip(self.presence.id) else { return true };
         let (incarnation, member_request) =
             (self.presence.incarnation, MemberRequest::Order(order));
         let request = ChangeRequest::Member { peer, incarnation, member_request };
         let dated = DatedRequest { view: view.version(), request };
-        self.pending.add_for_caller(cx.now, view, dated, given, &self.tuning);
         self.work_at = Time(0);
+        self.pending.add_for_caller(cx.now, view, dated, given, &self.tuning)
     }
 
     /// Notes the envelope of any frame.
@@ -399,9 +410,7 @@ impl Membership {
     }
 
     fn missing_voters(&self, now: Time) -> impl Iterator<Item = PeerId> {
-        let since = self.lead.waiting_since.filter(|&since| now - since >= self.tuning.stuck_after);
-        let votes = self.lead.too_few.as_ref().or(self.lead.votes());
-        let own = since.and(self.view.as_ref()).zip(votes);
+        let own = self.view.as_ref().zip(self.too_few_votes(now));
         let told = self.proposer_client.missing.iter().copied().filter(move |_| own.is_none());
         let missing = own.into_iter().flat_map(|(view, votes)| {
             // If all have voted, the view waits for the disks that those who are blank once had.
@@ -410,6 +419,12 @@ impl Membership {
             members.filter(move |&peer| votes.trust_level_of(peer) == awaited)
         });
         missing.chain(told)
+    }
+
+    /// The votes on this peer's own ballot, if it has long been without a quorum.
+    fn too_few_votes(&self, now: Time) -> Option<&Votes> {
+        let since = self.lead.waiting_since.filter(|&since| now - since >= self.tuning.stuck_after);
+        since.and(self.lead.too_few.as_ref().or(self.lead.votes()))
     }
 
     /// Ends this process's part in the fabric, whether or not its host exits at once.

@@ -12,6 +12,8 @@ pub(super) struct Waking {
     /// When the process meant to run next.
     due: Option<Time>,
     until: Time,
+    /// Both clocks at the last input.
+    clocks: Option<(Time, u64)>,
 }
 
 impl Waking {
@@ -19,10 +21,15 @@ impl Waking {
         self.due = Some(due);
     }
 
-    pub fn on_input(&mut self, now: Time) {
-        if self.due.take().is_some_and(|due| now - due >= PAUSE) {
+    /// Returns whether the machine may have slept while its monotonic clock stood still.
+    pub fn on_input(&mut self, now: Time, wall_ms: u64) -> bool {
+        let has_slept = self.clocks.replace((now, wall_ms)).is_some_and(|(then, wall_then)| {
+            Duration::from_millis(wall_ms.saturating_sub(wall_then)) >= now - then + PAUSE
+        });
+        if self.due.take().is_some_and(|due| now - due >= PAUSE) || has_slept {
             self.until = now + BACKLOG;
         }
+        has_slept
     }
 
     pub fn has_just_woken(&self, now: Time) -> bool {

@@ -49,7 +49,11 @@ impl Membership {
 
     pub(super) fn request(&mut self, cx: &mut Cx, request: ChangeRequest, origin: Origin) {
         if let Some(view) = &self.view {
-            let began = if request.is_doubtful_restart() { self.booted_at } else { cx.now };
+            let began = match request.is_restart() {
+                true if cx.bug("order-covers-later-restart") => Time(0),
+                true => self.booted_at,
+                false => cx.now,
+            };
             let dated = DatedRequest { view: view.version(), request };
             self.pending.add(cx.now, view, dated, began, origin, &self.tuning);
             self.work_at = Time(0);
@@ -87,8 +91,7 @@ impl Membership {
             }
             self.delegate.flush(cx);
             self.pending.sweep(cx.now);
-            if self.pending.declared_losses().next().is_some() && self.is_majority_stuck(cx, &view)
-            {
+            if self.pending.declared_losses().next().is_some() && self.is_majority_stuck(cx.now) {
                 self.pending.prolong_losses(cx.now);
             }
             self.explain_wait(cx, &view);
@@ -118,9 +121,17 @@ impl Membership {
     }
 
     /// Whether views are known to wait although a majority votes.
-    fn is_majority_stuck(&self, cx: &Cx, view: &View) -> bool {
-        let missing = self.missing_voters(cx.now).take(MISSING_NAMED).count();
-        (1..MISSING_NAMED).contains(&missing) && missing * 2 < view.roster_len()
+    pub(super) fn is_majority_stuck(&self, now: Time) -> bool {
+        let roster = self.view.as_ref().map_or(0, |view| view.roster_len());
+        match self.too_few_votes(now) {
+            Some(votes) => votes.count() * 2 > roster,
+            // An older build only names the first few that are missing.
+            None => {
+                let missing = self.proposer_client.missing.len();
+                self.proposer_client.is_majority_stuck
+                    || (1..MISSING_NAMED).contains(&missing) && missing * 2 < roster
+            }
+        }
     }
 
     fn explain_wait(&mut self, cx: &mut Cx, view: &View) {

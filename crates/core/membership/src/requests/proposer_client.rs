@@ -72,6 +72,8 @@ pub(crate) struct ProposerClient {
     repeats: u32,
     /// Whose votes the view waits for, according to whoever last took this peer's requests.
     pub missing: Vec<PeerId>,
+    /// Whether that peer said that the voters are a majority, which a list that is cut short can't show.
+    pub is_majority_stuck: bool,
 }
 
 impl ProposerClient {
@@ -90,6 +92,7 @@ impl ProposerClient {
             repeat_at: Time::NEVER,
             repeats: 0,
             missing: Vec::new(),
+            is_majority_stuck: false,
         }
     }
 
@@ -135,6 +138,7 @@ impl ProposerClient {
         self.forgive();
         self.leads = false;
         self.missing.clear();
+        self.is_majority_stuck = false;
     }
 
     /// Notes that the peer at `address` has a view and is running.
@@ -145,12 +149,13 @@ impl ProposerClient {
         }
     }
 
-    pub fn on_taken(&mut self, now: Time, id: u64, missing: Vec<PeerId>) {
+    pub fn on_taken(&mut self, now: Time, id: u64, missing: Vec<PeerId>, is_majority_stuck: bool) {
         self.lateness.on_acknowledged(now, id);
         // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
         (self.silences, self.dark) = (self.silences.min(MOST_DOUBLINGS), 0);
         if self.unacknowledged.take_if(|it| it.sent.id == id).is_some() {
             (self.silences, self.leads, self.missing) = (0, false, missing);
+            self.is_majority_stuck = is_majority_stuck;
         }
     }
 

@@ -1,14 +1,15 @@
 //! How long a peer presses an order that no view has taken.
 
 use crate::world::World;
-use selvedge_membership::Membership;
+use selvedge_membership::{Membership, MembershipMessage};
 use selvedge_store::testing::Disk;
 use selvedge_testkit::ms;
+use selvedge_types::net::Protocol;
 use selvedge_types::operation::Order;
 use selvedge_types::{PeerId, SlotId};
 
 fn take(world: &mut World, host: usize, order: Order) {
-    world.with(host, |machine, cx| machine.take_order(cx, order, cx.now));
+    world.with(host, |machine, cx| _ = machine.take_order(cx, order, cx.now));
 }
 
 fn pin(number: usize) -> Order {
@@ -23,7 +24,9 @@ fn pins_after_cut(count: usize, millis: u64) -> usize {
     let host = world.proposer(0);
     // The votes on a value may outlast any caller, so the first order is not counted.
     take(&mut world, host, Order::DeclareRoles { kind: "k".into(), count: 1 });
-    world.with(host, |machine, cx| (0..count).for_each(|n| machine.take_order(cx, pin(n), cx.now)));
+    world.with(host, |machine, cx| {
+        (0..count).for_each(|n| _ = machine.take_order(cx, pin(n), cx.now))
+    });
     world.run(ms(millis));
     world.net.heal();
     world.run(ms(20_000));
@@ -135,7 +138,7 @@ fn a_loss_covers_only_the_restarts_that_came_before_it() {
                 // If views go on without the order, its taker can't tell when the restart began.
                 if is_first || peers == 3 || peers == 4 && wipes {
                     let view = world.view(taker);
-                    let floors = (0..view.slot_count()).map(|slot| view.slot(SlotId(slot)).floor);
+                    let floors = view.slots_of(PeerId(victim as u32)).map(|it| view.slot(it).floor);
                     let admitted = view.member(PeerId(victim as u32)).unwrap().admitted;
                     let is_admitted = world.hosts[victim].machine.as_ref().unwrap().me().is_some();
                     assert_eq!(is_admitted && floors.max() >= Some(admitted), !is_first, "{case}");
@@ -196,4 +199,155 @@ fn losses_of_peers_that_stuck_views_have_up_may_be_declared_one_after_another() 
         }
         world.converge(ms(10_000));
     }
+}
+
+/// Files may have gone while it was down, and a restart forgets which bodies were found bad.
+#[test]
+fn a_loss_does_not_cover_a_later_restart_that_is_trusted() {
+    let bug = Some("order-covers-later-restart");
+    let cases = [(true, None), (false, None), (true, bug)];
+    for ((is_first, bug), taker) in cases.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let victim = 1 - taker;
+        let mut world = World::running(1, 3, 1);
+        world.cut_power(2);
+        world.converge(ms(20_000));
+        world.net.partition(&[taker]);
+        world.hosts[victim].bench.probe.bug = bug;
+        for orders in [is_first, !is_first] {
+            match orders {
+                true => take(&mut world, taker, Order::DeclareLost("p2".into())),
+                false => crash(&mut world, victim),
+            }
+            world.run(ms(1000));
+        }
+        world.net.heal();
+        world.run(ms(20_000));
+        let view = world.view(taker);
+        let admitted = view.member(PeerId(victim as u32)).unwrap().admitted;
+        assert!(world.is_converged());
+        let is_covered = view.slot(SlotId(0)).floor >= admitted;
+        assert_eq!(is_covered, !is_first || bug.is_some(), "given to {taker}, {bug:?}");
+    }
+}
+
+/// Restarts a process that leaves a boot record.
+fn crash(world: &mut World, host: usize) {
+    let bookmark = world.hosts[host].machine.as_ref().unwrap().bookmark().unwrap();
+    world.kill(host);
+    world.start(host);
+    world.with(host, |machine, _| machine.resume(bookmark));
+}
+
+#[test]
+fn a_restarted_voter_that_dies_again_does_not_hold_up_the_orders() {
+    for (seed, victim) in (0..4).flat_map(|seed| (0..5).map(move |victim| (seed, victim))) {
+        let mut world = World::running(seed, 7, 1 + seed as usize % 3);
+        (0..7).for_each(|host| world.cut_power(host));
+        (0..3).for_each(|host| world.start(host));
+        (3..5).for_each(|host| world.restart_from(host, Disk::new(0)));
+        world.run(ms(8000));
+        world.cut_power(victim);
+        world.run(ms(20_000));
+        let (stuck_at, taker) = (world.newest(), usize::from(victim == 0));
+        for lost in [5, 6, victim] {
+            take(&mut world, taker, Order::DeclareLost(format!("p{lost}").into()));
+        }
+        world.run(ms(8000));
+        assert!(world.newest() > stuck_at, "seed {seed}, {victim} died");
+    }
+}
+
+/// More are missing than an acknowledgement names, and a view takes longer than a caller waits.
+#[test]
+fn one_order_frees_a_large_fabric_with_slow_disks() {
+    for taker in [0, 9, 21] {
+        let mut world = World::running(0, 41, 3);
+        (0..41).for_each(|host| world.cut_power(host));
+        for host in 0..22 {
+            world.start(host);
+            world.hosts[host].disk_delay = ms(if host % 2 == 1 { 2500 } else { 1 });
+        }
+        world.run(ms(20_000));
+        take(&mut world, taker, Order::DeclareLost("p40".into()));
+        world.until(ms(60_000), |world| is_lost(world, taker, 40));
+    }
+}
+
+/// Gives an order while only its taker runs, and says whether a view then has it. The other peer
+/// comes back empty and votes, but its request to be admitted is lost.
+fn waives_a_later_wipe(taker: usize, rebooted_before: bool, bug: Option<&'static str>) -> bool {
+    let mut world = World::running(1, 3, 1);
+    world.cut_power(2);
+    world.converge(ms(20_000));
+    let other = 1 - taker;
+    world.hosts[taker].bench.probe.bug = bug;
+    world.cut_power(other);
+    if rebooted_before {
+        world.start(other);
+        world.run(ms(5000));
+        world.cut_power(other);
+    }
+    take(&mut world, taker, Order::DeclareLost("p2".into()));
+    world.run(ms(if rebooted_before { 100 } else { 3000 }));
+    world.net.loses = Box::new(move |packet| {
+        let envelope = packet.frame.open().unwrap();
+        packet.from == other
+            && envelope.protocol == Protocol::Membership
+            && matches!(envelope.message(), Ok(MembershipMessage::Submit { .. }))
+    });
+    world.restart_from(other, Disk::new(0));
+    world.run(ms(20_000));
+    is_lost(&world, taker, 2)
+}
+
+#[test]
+fn an_order_does_not_cover_a_voter_whose_age_is_unknown() {
+    let waives = |bug| (0..2).any(|taker| waives_a_later_wipe(taker, false, bug));
+    assert!(!waives(None) && waives(Some("order-waives-unknown-voter")));
+}
+
+#[test]
+#[should_panic(expected = "the order covers the wipe")]
+fn known_issue_a_voter_is_taken_for_its_predecessor_that_asked_to_be_admitted() {
+    let waives = (0..2).any(|taker| waives_a_later_wipe(taker, true, None));
+    assert!(!waives, "the order covers the wipe");
+}
+
+#[test]
+fn a_peer_in_a_restart_loop_does_not_hold_up_an_order_for_stuck_views() {
+    for (looper, period) in [0, 7, 22].into_iter().flat_map(|it| [(it, 700), (it, 3000)]) {
+        let mut world = World::running(1, 40, 3);
+        (0..40).for_each(|host| world.cut_power(host));
+        (0..23).for_each(|host| world.start(host));
+        let stuck_at = world.newest();
+        for turn in 0..40 {
+            world.cut_power(looper);
+            world.start(looper);
+            world.run(ms(period / 2));
+            if turn >= 10 && turn % 10 == 0 {
+                take(&mut world, 3, Order::DeclareLost("p39".into()));
+            }
+            world.run(ms(period / 2));
+        }
+        assert!(world.newest() > stuck_at, "p{looper}, every {period} ms");
+    }
+}
+
+#[test]
+fn restarts_of_peers_that_share_no_slot_with_the_named_one_do_not_end_an_order() {
+    let mut dropped = 0;
+    for millis in (0..1000).step_by(25) {
+        let mut world = World::running(1, 40, 3);
+        let view = world.view(0);
+        let named = view.slot(SlotId(0)).holders[0];
+        let idle = view.succession().iter().rev().filter(|&&peer| view.slots_of(peer).len() == 0);
+        let idle = Vec::from_iter(idle.map(|peer| peer.0 as usize));
+        world.cut_power(idle[0]);
+        world.start(idle[0]);
+        world.run(ms(millis));
+        take(&mut world, idle[1], Order::DeclareLost(format!("p{}", named.0).into()));
+        world.run(ms(5000));
+        dropped += usize::from(!is_lost(&world, idle[1], named.0));
+    }
+    assert_eq!(dropped, 0);
 }

@@ -180,8 +180,24 @@ fn naming_those_that_views_wait_for_frees_any_majority() {
             let mut told = machines.map(|machine| machine.waiting_for(world.net.now()));
             let Some(awaited) = told.find(|peers| !peers.is_empty()) else { break };
             let order = Order::DeclareLost(format!("p{}", awaited[turn % awaited.len()].0).into());
-            world.with(rng.pick(&running), |machine, cx| machine.take_order(cx, order, cx.now));
+            world.with(rng.pick(&running), |machine, cx| _ = machine.take_order(cx, order, cx.now));
         }
         world.converge(ms(12_000));
+    }
+}
+
+/// Proposers with quick disks outbid each other before the slow ones have voted.
+#[test]
+#[should_panic(expected = "not within")]
+fn known_issue_views_take_minutes_if_a_quorum_needs_disks_much_slower_than_the_proposers() {
+    for seed in 0..8 {
+        let mut world = World::running(seed, 20, 3);
+        (0..20).for_each(|host| world.cut_power(host));
+        let before = world.newest();
+        for host in 0..12 {
+            world.start(host);
+            world.hosts[host].disk_delay = ms(if host % 2 == 1 { 2500 } else { 1 });
+        }
+        world.until(ms(60_000), |world| world.newest() > before);
     }
 }

@@ -48,6 +48,8 @@ pub struct Fabric {
     frozen_for: [Duration; PEERS + 1],
     requests: VecDeque<(usize, DiskRequest)>,
     pub tuning: Tuning,
+    /// Planted in the processes that start from now on.
+    pub bug: Option<&'static str>,
     pub registry: Registry,
     ops: u64,
     deliveries: usize,
@@ -92,6 +94,7 @@ impl Fabric {
         let (view, mut rng) = (View::found(founding).unwrap().under_rules(rules), Rng::new(seed));
         let mut fabric = Fabric {
             tuning: Tuning::draw(&mut rng),
+            bug: None,
             registry: Registry::stock(),
             rng,
             first_wall_ms: 1_900_000_000_000,
@@ -152,7 +155,8 @@ impl Fabric {
     /// Starts a process, in place of any that runs there.
     pub fn start(&mut self, node: usize) {
         let (now, seed, mut out) = (self.now_at(node), self.rng.u64(), Outputs::default());
-        let (views, probe, tuning) = (Arc::new(Unshared), Probe::default(), self.tuning.clone());
+        let (views, probe, tuning) =
+            (Arc::new(Unshared), Probe { bug: self.bug, ..Probe::default() }, self.tuning.clone());
         self.requests.retain(|(owner, _)| *owner != node);
         if node == CLIENT {
             let (seeds, tuning) = (identity(node).seeds, tuning.router);

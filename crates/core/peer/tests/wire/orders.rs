@@ -1,10 +1,12 @@
 //! Orders that meet a peer whose view is older than the caller's last order.
 
-use super::fabric::{CLIENT, Fabric, PEERS};
+use super::fabric::{CLIENT, Fabric, PEERS, endpoint};
 use selvedge_peer::Input;
-use selvedge_types::OpId;
-use selvedge_types::net::Protocol;
+
+use selvedge_store::testing::Disk;
+use selvedge_types::net::{Access, Protocol};
 use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::{OpId, PeerId};
 
 #[test]
 fn a_peer_that_missed_an_order_does_not_call_its_reversal_done() {
@@ -73,4 +75,96 @@ fn a_peer_that_hears_nothing_does_not_have_its_order_applied_again_after_a_rever
         assert!(fabric.outcome(op).is_none() || declared(&fabric) == 2);
     }
     assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
+}
+
+fn declare_p3_lost() -> Operation {
+    Operation::Order(Order::DeclareLost("p3".into()))
+}
+
+#[test]
+fn a_repeated_loss_is_not_called_done_by_a_view_that_lacks_it() {
+    let (mut fabric, taker) = (Fabric::new(1), 2);
+    let newest = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().clone();
+    fabric.wait(5);
+    fabric.submit(declare_p3_lost());
+    fabric.wait(2);
+    let first = newest(&fabric);
+    // The taker hears of views, but gets no word to a proposer.
+    fabric.net.loses = Box::new(move |packet| {
+        let protocol = packet.frame.open().unwrap().protocol;
+        packet.from != packet.to
+            && packet.from == taker
+            && matches!(protocol, Protocol::Membership | Protocol::Request)
+    });
+    fabric.give(taker, Input::Submit { op: OpId(1000), operation: declare_p3_lost() });
+    fabric.step(&mut |_, _| {});
+    let other = Operation::Order(Order::DeclareRoles { kind: "list".into(), count: 3 });
+    fabric.give(0, Input::Submit { op: OpId(1001), operation: other });
+    fabric.wait(12);
+    let slot = first.slots_of(PeerId(3)).next().unwrap();
+    let is_carried_out = newest(&fabric).slot(slot).floor > first.version();
+    assert!(newest(&fabric).version() > first.version());
+    assert_eq!(fabric.outcome(OpId(1000)).unwrap().is_ok(), is_carried_out);
+}
+
+#[test]
+fn a_loss_that_a_restart_has_ended_says_so() {
+    let mut fabric = Fabric::new(1);
+    fabric.wait(5);
+    (fabric.peers[2], fabric.peers[3]) = (None, None);
+    fabric.wait(5);
+    let op = fabric.submit(declare_p3_lost());
+    fabric.wait(2);
+    fabric.start(2);
+    fabric.wait(10);
+    let outcome = format!("{:?}", fabric.outcome(op));
+    assert!(outcome.contains("Err") && outcome.contains("restarted"), "{outcome}");
+    let op = fabric.submit(declare_p3_lost());
+    fabric.wait(3);
+    assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
+}
+
+#[test]
+#[should_panic(expected = "the order covers the wipe")]
+fn known_issue_a_loss_is_dated_from_the_end_of_a_stall_on_its_way() {
+    let mut fabric = Fabric::new(1);
+    fabric.wait(5);
+    fabric.peers[3] = None;
+    fabric.wait(5);
+    fabric.net.loses = Box::new(|packet| packet.from == CLIENT);
+    let held = fabric.give(CLIENT, Input::Submit { op: OpId(1000), operation: declare_p3_lost() });
+    fabric.wait(1);
+    fabric.disks[2] = Disk::new(0);
+    fabric.start(2);
+    fabric.wait(3);
+    for send in held.sends {
+        fabric.receive(0, endpoint(CLIENT), Access::Admin, send.frame);
+    }
+    fabric.wait(5);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    assert!(!view.member(PeerId(3)).unwrap().lost, "the order covers the wipe");
+}
+
+#[test]
+fn a_loss_whose_answer_is_lost_is_carried_out_once() {
+    let version = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().version().0;
+    for bug in [None, Some("order-lands-twice")] {
+        let mut fabric = Fabric::new(1);
+        fabric.bug = bug;
+        (0..4).for_each(|node| fabric.start(node));
+        fabric.wait(30);
+        // The second order is a new one, and must not be taken for the first.
+        for _ in 0..2 {
+            let before = version(&fabric);
+            fabric.net.loses = Box::new(|packet| {
+                packet.to == CLIENT && packet.frame.open().unwrap().protocol == Protocol::Answer
+            });
+            let op = fabric.submit(declare_p3_lost());
+            fabric.wait(5);
+            fabric.net.loses = Box::new(|_| false);
+            fabric.wait(5);
+            assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
+            assert_eq!(version(&fabric) == before + 1, bug.is_none());
+        }
+    }
 }

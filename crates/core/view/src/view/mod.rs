@@ -5,6 +5,7 @@ mod deletions;
 mod draft;
 mod founding;
 mod layout;
+mod losses;
 mod member_requests;
 mod owner;
 mod recall;
