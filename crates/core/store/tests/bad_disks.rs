@@ -117,6 +117,24 @@ fn a_full_disk_holds_its_bodies_again_once_it_can_read_them() {
 }
 
 #[test]
+fn a_full_disk_does_not_hold_a_body_again_that_only_the_page_cache_has() {
+    for for_copies in [0, u64::MAX / 4] {
+        let mut rig = filled(1, Tuning::default());
+        rig.store.set_space(Space { for_bodies: 0, for_copies, is_short: true, ..Space::AMPLE });
+        rig.bench.disk.failing_reads = u32::MAX;
+        assert!((1..40).all(|number| !rig.reads_back(number)));
+        let files: Vec<_> = rig.bench.disk.files().map(|(name, _)| name.clone()).collect();
+        files.iter().for_each(|name| rig.bench.disk.rot_under_cache(name));
+        // What is copied must go to another file.
+        rig.bench.disk.failing_syncs = 1;
+        rig.bench.disk.failing_reads = 0;
+        rig.wait(60 * MINUTE);
+        assert_eq!(rig.store.stats().wanted, if for_copies == 0 { 39 } else { 0 });
+        assert!((1..40).all(|number| rig.reads_back(number)), "a good body was given up");
+    }
+}
+
+#[test]
 fn a_failure_ends_without_another_put() {
     let mut rig = filled(1, Tuning::default());
     rig.bench.disk.failing_syncs = u32::MAX;

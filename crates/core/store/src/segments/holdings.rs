@@ -250,21 +250,24 @@ impl Holdings {
             || self.salvage.contains(&(*name, place))
     }
 
-    /// Holds a body again where it lies, if it was durable there and only a read had failed.
+    /// Whether a wanted body was durable at `place`, and only a read had failed.
+    pub fn may_regain(&self, name: Hash, place: Place) -> bool {
+        self.index.get(&name).is_some_and(|own| own.body.is_none())
+            && place.body.is_some()
+            && self.salvage.contains(&(name, place))
+            && !self.unproven.contains(&place)
+    }
+
+    /// Holds such a body again where it lies, once the disk itself has given it back.
     pub fn regain(&mut self, name: Hash, place: Place) -> bool {
-        let wanted = self.index.find(&name).filter(|(own, _)| own.body.is_none());
-        let label = wanted.map(|(own, label)| Label {
-            pins: label.pins.clone(),
-            segment: label.segment.or(Some(own.segment)),
-        });
-        let is_durable = place.body.is_some() && !self.unproven.contains(&place);
-        match label {
-            Some(label) if is_durable && self.salvage.remove(&(name, place)) => {
-                self.set(name, place, label);
-                true
-            }
-            _ => false,
-        }
+        let Some((own, label)) = self.index.find(&name).filter(|_| self.may_regain(name, place))
+        else {
+            return false;
+        };
+        let label = Label { segment: label.segment.or(Some(own.segment)), ..label.clone() };
+        self.salvage.remove(&(name, place));
+        self.set(name, place, label);
+        true
     }
 
     /// Gives up a bad body, and keeps its name as wanted.

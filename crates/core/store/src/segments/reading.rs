@@ -28,6 +28,8 @@ pub(super) enum Purpose<T> {
     Recheck,
     Scrub,
     Copy,
+    /// These bytes were read for a copy, which is needless if the disk itself has them.
+    Regain(Bytes),
 }
 
 #[derive(Clone, Debug)]
@@ -67,7 +69,7 @@ impl<T> Segments<T> {
         let (offset, len) = place.body.map_or((0, 0), |body| (body.offset.into(), body.len));
         let file = File::Data.name(place.segment);
         let op = match read.purpose {
-            Purpose::Scrub => DiskOp::ReadUncached { file, offset, len },
+            Purpose::Scrub | Purpose::Regain(_) => DiskOp::ReadUncached { file, offset, len },
             _ => DiskOp::Read { file, offset, len },
         };
         self.jobs.start(cx, Job::Read(read), op);
@@ -89,6 +91,14 @@ impl<T> Segments<T> {
             return self.start_read(cx, Read { failures, ..read });
         }
         let Read { name, place, purpose, .. } = read;
+        if let Purpose::Regain(body) = purpose {
+            self.upkeep.copy_read();
+            let is_on_disk = matches!(result, Ok(DiskReply::Data(bytes)) if bytes == body);
+            return match is_on_disk && self.holdings.regain(name, place) {
+                true => self.upkeep.copy_ended(place),
+                false => self.write_copy(cx, name, place, Some(body)),
+            };
+        }
         let is_good = |bytes: &Bytes| match &purpose {
             Purpose::Serve(_) => place.body.is_some_and(|body| body.len as usize == bytes.len()),
             Purpose::Compare(_, expected) => bytes == expected,
@@ -110,7 +120,7 @@ impl<T> Segments<T> {
         if let Purpose::Copy = purpose {
             self.upkeep.copy_read();
             match body {
-                Some((_, bytes)) => self.write_copy(cx, name, place, Some(bytes)),
+                Some((_, bytes)) => self.copy_or_regain(cx, name, place, bytes),
                 None => self.upkeep.copy_ended(place),
             }
         } else {
@@ -191,7 +201,7 @@ impl<T> Segments<T> {
             }
             Purpose::Recheck => drop(self.rechecking.remove(&name)),
             Purpose::Scrub => self.upkeep.scrubbed(),
-            Purpose::Copy => {}
+            Purpose::Copy | Purpose::Regain(_) => {}
         }
     }
 }

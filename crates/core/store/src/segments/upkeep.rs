@@ -292,17 +292,25 @@ impl<T> Segments<T> {
         }
     }
 
+    /// Takes a body that was read for a copy. Salvage frees no segment, so on a full disk it would
+    /// use up the room that compaction needs. The body may stay, unless only the page cache has it.
+    pub(super) fn copy_or_regain(&mut self, cx: &mut Cx, name: Hash, from: Place, body: Bytes) {
+        let is_full = self.writer.unsynced as u64 + from.cost() > self.space.for_bodies;
+        if is_full && self.holdings.may_regain(name, from) {
+            self.upkeep.copy_reads += 1;
+            self.read_at(cx, name, from, Purpose::Regain(body));
+        } else {
+            self.write_copy(cx, name, from, Some(body));
+        }
+    }
+
     /// Queues a copy if it fits, since one that failed would take the last of the space with it.
     /// Otherwise the name stays where it is, and can be read there, until a later pass.
     pub(super) fn write_copy(&mut self, cx: &mut Cx, name: Hash, from: Place, body: Option<Bytes>) {
         let frees = self.upkeep.compacts_until == Time::NEVER;
         let room =
             if frees || body.is_none() { self.space.for_deletion } else { self.space.for_copies };
-        let needed = self.writer.unsynced as u64 + from.cost();
-        // Salvage frees no segment, so it would use up the room that compaction needs.
-        if needed > self.space.for_bodies && self.holdings.regain(name, from) {
-            self.upkeep.copy_ended(from);
-        } else if needed <= room {
+        if self.writer.unsynced as u64 + from.cost() <= room {
             self.writer.push(Write::Copy(name, from, body));
         } else {
             cx.mark("segment-copy-waits");
