@@ -22,3 +22,20 @@ fn a_fabric_fills_to_85_percent_and_then_refuses_chunks_for_that_reason() {
     let [puts] = refused.collect::<Vec<_>>()[..] else { panic!("{report}") };
     assert!(puts.ok * 3 * (16 << 10) > (384 << 20) * 85 / 100, "{report}");
 }
+
+#[test]
+fn a_slot_is_not_moved_again_and_again_to_a_peer_that_it_does_not_fit() {
+    let text = "name = 'small-spare'
+        duration = '120s'
+        fabric = { peers = 4, sites = 1, roles = 1, slots = 1, sizes = ['8MiB', '8MiB', '8MiB', '3MiB'] }
+        fault = [{ at = '2s', kind = 'drain', who = 'peer:0' }]
+        [load]
+        rate = 1
+        preload_chunks = 1000
+        mix = { chunk_get = 1, chunk_put = 0, role_read = 0, role_write = 0 }
+        chunk_sizes = { 4KiB = 1 }";
+    let scenario = Scenario::parse(text).unwrap();
+    let Run { report, marks, .. } = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap();
+    assert!(report.ok, "{report}");
+    assert_eq!(marks.get("planner-cancel-move"), Some(&1));
+}

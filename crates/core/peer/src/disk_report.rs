@@ -13,6 +13,8 @@ const SOUND_AFTER: Duration = Duration::from_secs(5);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A figure is reported again when it has changed by one part in this many.
 const TOLERANCE: u64 = 16;
+/// A peer that had no room for its first slots says so for this long. They may have shrunk by then.
+const TOO_SMALL_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct DiskReport {
@@ -22,6 +24,8 @@ pub struct DiskReport {
     /// When the condition changes, unless the disk does.
     due: Option<Time>,
     measure_at: Time,
+    /// Until when a peer without slots goes by those that filled it as they came in.
+    too_small_until: Time,
 }
 
 impl DiskReport {
@@ -35,10 +39,33 @@ impl DiskReport {
             self.measure_at = now + MEASURE_EVERY;
             // With no figure, a peer that has reached its size would seem to have a smaller disk.
             let kept = disk.space.filter(|_| disk.condition == Condition::Full);
-            disk.space = space(store, me, member, disk.space).or(kept);
+            let first_slots = self.first_slots(now, store, me, disk.space);
+            disk.space = space(store, me, member, disk.space, first_slots).or(kept);
         }
         self.last = Some((disk, member.disk));
         (self.last != Some(last)).then_some(MemberRequest::Disk(disk))
+    }
+
+    /// The least size of a slot, if the peer holds none since those that came in did not fit.
+    fn first_slots(
+        &mut self,
+        now: Time,
+        store: &LocalStore,
+        me: PeerId,
+        told: Option<Space>,
+    ) -> Option<u64> {
+        if store.slots.iter().any(|(_, slot)| slot.config.holders.contains(&me)) {
+            self.too_small_until = Time(0);
+            return None;
+        }
+        let known = told.filter(|_| now < self.too_small_until).map(|it| it.slot_bytes);
+        let average =
+            || store.chunks.stats().bytes.checked_div(store.chunks.occupied().count() as u64);
+        let seen = (store.is_short_of_space() && store.slots.count() > 0).then(average).flatten();
+        if seen.is_some() {
+            self.too_small_until = now + TOO_SMALL_FOR;
+        }
+        known.max(seen)
     }
 
     fn condition(&mut self, now: Time, health: &DiskHealth, told: Condition) -> Condition {
@@ -64,7 +91,13 @@ impl DiskReport {
 }
 
 /// What to say of the disk's space, given what was `told` last.
-fn space(store: &LocalStore, me: PeerId, member: &Member, told: Option<Space>) -> Option<Space> {
+fn space(
+    store: &LocalStore,
+    me: PeerId,
+    member: &Member,
+    told: Option<Space>,
+    first_slots: Option<u64>,
+) -> Option<Space> {
     let (chunks, roles) = (store.chunks.stats(), store.replicas.journal().bytes());
     let held = chunks.bytes + roles;
     // The cache gives its space up as data needs it.
@@ -72,7 +105,8 @@ fn space(store: &LocalStore, me: PeerId, member: &Member, told: Option<Space>) -
         .saturating_add(store.disk_health().room());
     let slot_bytes = match told {
         // A peer that is losing its slots, or has yet to get any, can't tell how large they are.
-        Some(told) if member.out => told.slot_bytes,
+        Some(told) if member.out => told.slot_bytes.max(first_slots.unwrap_or(0)),
+        _ if first_slots.is_some() => first_slots?,
         None if capacity >= 2 * held => return None,
         Some(_) if capacity >= 3 * held => return None,
         _ => {
