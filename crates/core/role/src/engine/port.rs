@@ -50,7 +50,7 @@ pub struct Env<'a> {
 pub struct Machine {
     /// The owner's steady clock. Only differences within one generation mean anything.
     pub steady_ms: u64,
-    /// Whether every holder has memory for the role to grow.
+    /// Whether every holder has memory and disk space for the role to grow.
     pub has_memory: bool,
 }
 

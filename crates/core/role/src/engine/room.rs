@@ -69,7 +69,7 @@ impl Context<'_> {
         }
         // A peer refuses calls and messages itself, and names the holder that is short.
         if !self.machine.has_memory && self.cause == Cause::Itself && outgrows(0) {
-            let why = "the role can't grow, since roles have used up a holder's memory budget";
+            let why = "the role can't grow, since a holder's memory budget or disk is used up";
             return Err(Stop::Full(Error::TooLarge(why.into())));
         }
         Ok(())
