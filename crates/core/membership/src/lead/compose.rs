@@ -57,11 +57,11 @@ pub(super) fn compose(
             request if !request.claim(view).is_none_or(&mut is_free) => false,
             _ if dated.is_stale_from(view, *me) => false,
             ChangeRequest::Down { peer, .. } => is_plausible && Some(*peer) != *me,
-            ChangeRequest::Admit { applicant, predecessor: Some(listed), .. } => view
-                .find(&applicant.name)
-                .and_then(|peer| view.member(peer))
-                .filter(|member| member.is_up() && member.address != applicant.address)
-                .is_none_or(|member| duplicate_checks.is_gone(cx, member.address, *listed, tuning)),
+            request if request.is_restart() => {
+                request.displaced(view).is_none_or(|(address, listed)| {
+                    duplicate_checks.is_gone(cx, address, listed, tuning)
+                })
+            }
             ChangeRequest::Member {
                 peer, member_request: MemberRequest::Stalled(true), ..
             } => stalls.contains(peer),

@@ -59,6 +59,7 @@ pub struct Membership {
     pending: PendingRequests,
     proposer_client: ProposerClient,
     duplicate_checks: DuplicateChecks,
+    checked_at: Time,
     lead: Lead,
     /// Kept while the view names this process as its proposer.
     planner: Option<Planner>,
@@ -124,6 +125,7 @@ impl Membership {
             pending: PendingRequests::new(cx.probe.scale),
             proposer_client: ProposerClient::new(cx.rng.below(1 << 31) as usize),
             duplicate_checks: DuplicateChecks::default(),
+            checked_at: Time(0),
             lead: Lead::default(),
             planner: None,
             plan_after: None,

@@ -94,6 +94,7 @@ impl Membership {
             if self.pending.declared_losses().next().is_some() && self.is_majority_stuck(cx.now) {
                 self.pending.prolong_losses(cx.now);
             }
+            self.keep_checking(cx, &view);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
@@ -130,6 +131,25 @@ impl Membership {
                 let missing = self.proposer_client.missing.len();
                 self.proposer_client.is_majority_stuck
                     || (1..MISSING_NAMED).contains(&missing) && missing * 2 < roster
+            }
+        }
+    }
+
+    /// Goes on with duplicate checks while views wait for an order, since the order's view must admit
+    /// those who wait. Otherwise only a bid asks, and a stuck one does so once.
+    fn keep_checking(&mut self, cx: &mut Cx, view: &View) {
+        if !self.pending.has_restarts() || cx.now - self.checked_at < self.tuning.repeat / 2 {
+            return;
+        }
+        let is_recent = self.adopted_at.is_some_and(|at| cx.now - at < 2 * self.tuning.stuck_after);
+        if self.is_majority_stuck(cx.now)
+            || is_recent && self.pending.declared_losses().next().is_some()
+        {
+            self.checked_at = cx.now;
+            for (address, listed) in
+                self.pending.for_views().filter_map(|it| it.request.displaced(view))
+            {
+                self.duplicate_checks.is_gone(cx, address, listed, &self.tuning);
             }
         }
     }
