@@ -62,3 +62,15 @@ fn repair_yields_to_a_download_that_came_first_and_not_to_jitter() {
     assert!(beside.iter().all(|share| (0.05..0.6).contains(share)), "{beside:?}");
     assert!(jittery.iter().all(|&share| share > 0.2), "{jittery:?}");
 }
+
+#[test]
+fn a_move_that_takes_ten_minutes_at_the_speed_of_its_line_has_not_stalled() {
+    let Run { report, load_began_s, .. } = run("name = 'x'
+        duration = '2s'
+        fabric = { peers = 4, sites = 4, roles = 1, slots = 1, wan_rtt = '40ms' }
+        load = { rate = 1, preload_chunks = 2000, mix = { chunk_get = 1 }, chunk_sizes = { 64KiB = 1 } }
+        fault = [{ at = '1s', kind = 'leave', who = 'holders:1' }]
+        network = { line = '1Gbit/s', site = [{ sites = [3], line = '2Mbit/s', client_line = '1Gbit/s' }] }
+        sim = { stand_ins = true }");
+    assert!(report.slots_moved == 1 && report.simulated_s.unwrap() > load_began_s + 500.0);
+}

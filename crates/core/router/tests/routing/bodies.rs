@@ -5,7 +5,7 @@ use selvedge_router::Tuning;
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{Hints, Portion, ReadPart, Refusal, RequestKind, Response};
 use selvedge_types::*;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 const SIZE: u32 = 2 << 20;
 /// 1 Mbit/s.
@@ -217,4 +217,45 @@ fn reads_are_refused_early_while_one_holders_queue_stands_still_and_the_others_m
     let refused = outcomes.iter().filter(|it| matches!(it, Err(Failure::Refused { .. }))).count();
     assert!((1000 - 3 * limit..=1000 - limit).contains(&refused), "{refused}");
     assert!(outcomes.len() - refused >= 15);
+}
+
+/// Serves `chunks` from one holder over a thin line, until each read has ended. That holder refuses
+/// what `is_refused` picks, and the others everything.
+fn assert_all_are_read(chunks: &[Bytes], mut is_refused: impl FnMut(Duration, Hash) -> bool) {
+    let mut caller = Caller::warm(3, 3, 1);
+    let (began, mut asked, mut left) = (caller.now, VecDeque::new(), chunks.len());
+    chunks.iter().for_each(|chunk| caller.submit(Operation::Get(Hash::of(chunk))));
+    let by_hash = BTreeMap::from_iter(chunks.iter().map(|chunk| (Hash::of(chunk), chunk)));
+    while left > 0 {
+        for sent in caller.drain() {
+            match sent.request.kind {
+                RequestKind::Get(hash)
+                    if sent.to == PeerId(1) && !is_refused(caller.now - began, hash) =>
+                {
+                    asked.push_back((sent, by_hash[&hash]))
+                }
+                _ => caller.answer(&sent, Response::Refused(Refusal::CatchingUp)),
+            }
+        }
+        match asked.pop_front() {
+            Some((sent, chunk)) => drop(serve(&mut caller, &sent, chunk)),
+            None => caller.wait(10),
+        }
+        while let Some(outcome) = caller.outcome() {
+            assert_eq!(outcome.err(), None, "after {:?}", caller.now - began);
+            left -= 1;
+        }
+    }
+}
+
+#[test]
+fn a_read_that_was_refused_once_may_wait_behind_older_ones_as_long_as_they_move() {
+    let chunks = [1, 2, 3].map(|byte| Bytes::from(vec![byte; SIZE as usize]));
+    let mut unlucky = Some(Hash::of(&chunks[2]));
+    assert_all_are_read(&chunks, |_, hash| unlucky.take_if(|it| *it == hash).is_some());
+}
+
+#[test]
+fn a_read_that_was_refused_many_times_outlasts_its_budget_once_it_moves() {
+    assert_all_are_read(&[chunk()], |waited, _| waited < Duration::from_secs(6));
 }

@@ -122,7 +122,8 @@ impl Run<'_, '_> {
         self.contacts.precedence.awaits_own_site |=
             self.homes.reads_files() && self.spares_line(peer);
         // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
-        if self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1) {
+        let awaits_next_part = self.contacts.is_advancing() && self.progress(peer).is_some();
+        if awaits_next_part || self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1) {
             self.contacts.wait_in_queue(now, moved);
         }
         false
@@ -179,6 +180,8 @@ impl Run<'_, '_> {
         let whole = download.parts.whole(self.cx.probe);
         if is_new {
             self.contacts.advance(self.cx.now);
+            // An earlier refusal is no longer what keeps it.
+            self.contacts.obstacle = None;
         }
         self.contacts.download.take_if(|_| whole.is_some());
         whole

@@ -78,7 +78,8 @@ pub(crate) struct Contacts {
     pub moved: Time,
     /// Up to when its present wait in a queue has been added to `moved`.
     pub waited_until: Option<Time>,
-    has_moved: bool,
+    /// How many requests it had made when its body began to move.
+    moved_after: Option<u8>,
     download: Option<Box<Download>>,
     /// What it has taken of the router's retry budget.
     pub taken: u8,
@@ -100,9 +101,16 @@ impl Contacts {
 
     /// A part of its body has arrived. That is no progress once it keeps beginning again.
     fn advance(&mut self, now: Time) {
-        if self.attempts <= MOVING_ATTEMPTS {
-            (self.moved, self.has_moved) = (now, true);
+        self.moved_after.get_or_insert(self.attempts);
+        if self.is_advancing() {
+            self.moved = now;
         }
+    }
+
+    /// Whether its body has begun to move, and does not keep beginning again.
+    fn is_advancing(&self) -> bool {
+        let is_counted = self.attempts < LAST_ATTEMPT;
+        self.moved_after.is_some_and(|first| is_counted && self.attempts - first <= MOVING_ATTEMPTS)
     }
 
     /// Time in a queue that moves costs none of its budget, and gives none back.
@@ -114,7 +122,7 @@ impl Contacts {
 
     /// Whether its body began to move in parts.
     pub fn has_moved(&self) -> bool {
-        self.has_moved
+        self.moved_after.is_some()
     }
 
     /// Whether some peer has done its part, or may have.
