@@ -27,7 +27,7 @@ The first needs five peers, since three restarted voters of four can decide alon
 | An incomplete slot gives no name up on sure holders' word | New: `model/bodies.rs` |
 | A sole holder acknowledges nothing; skipped views may hide a refill; a boot record passes on what was unsure | Scripts of the model |
 | Segment numbers are not used again; a drop waits for the holders; a stale conviction takes nobody down | A wire, a routing and a fabric test |
-| A slot that is not trusted stops being intact; a void record beside a given-up holder is blank | None of the tests that were tried. Other rules may cover both. |
+| A slot that is not trusted stops being intact; a void record beside a given-up holder is blank | Scripts of the model, which look at the holder's state. No script gets a wrong answer without either. For the second, an order also covers no later doubted start while the named peer is a holder. |
 
 ## Planted bugs that were caught late
 

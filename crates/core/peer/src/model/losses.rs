@@ -4,8 +4,8 @@ use super::Channel::{Disk, Link};
 use super::Step::{self, *};
 use super::world::World;
 use super::{A, B, C, D, X, Y};
-use selvedge_types::Hash;
 use selvedge_types::operation::Done;
+use selvedge_types::{Hash, TrustLevel};
 
 /// Plays the parts in order. Operation `get` reads the chunk that the one before it stored.
 fn keeps_the_chunk(parts: &[&[Step]], get: usize) -> World {
@@ -81,6 +81,25 @@ fn the_order_does_not_give_up_what_another_holder_loses_later() {
         assert!(loses_the_chunk(&later, Some(bug)), "{bug}");
     }
     assert!(!loses_the_chunk(&[LoseBodies(C), Wait, Restart(C)], None));
+}
+
+/// The views admit the start as trusted, so only the peer itself knows of the loss.
+#[test]
+fn the_order_does_not_give_up_what_a_start_finds_missing_from_its_boot_record() {
+    let later = [Wait, Wait, CrashBack(C)];
+    assert!(!loses_the_chunk(&later, None));
+    assert!(loses_the_chunk(&later, Some("order-covers-later-wipe")));
+}
+
+#[test]
+fn a_start_that_lacks_what_its_record_lists_is_blank_only_beside_a_holder_that_was_given_up() {
+    let trust_level = |order: &[Step]| {
+        let mut world = World::new(None);
+        world.play(&[Copy(C), Kill(B), Down(B), Put(X, 1), Cut(A), Down(A)]).play(order);
+        world.play(&[Wait, Wait, CrashBack(C)]).trust_level(C)
+    };
+    assert_eq!(trust_level(&[]), Some(TrustLevel::Doubted));
+    assert_eq!(trust_level(&[Lose(A)]), Some(TrustLevel::Blank));
 }
 
 #[test]

@@ -37,7 +37,14 @@ fn a_holder_that_skips_views_doubts_a_slot_only_if_it_was_refilled_in_them() {
     let trust_level = |unseen: &[&[Step]]| {
         let mut world = World::new(None);
         world.play(&[Replace(C), Wait, Wait, Cut(D), Down(D)]).play(&unseen.concat());
-        world.play(&[Skip(D)]).trust_level(D).unwrap()
+        assert!(world.is_intact(D));
+        let level = world.play(&[Skip(D)]).trust_level(D).unwrap();
+        assert_eq!(
+            world.is_intact(D),
+            level == TrustLevel::Trusted,
+            "a doubted holder is not sure"
+        );
+        level
     };
     let replaced: &[Step] = &[Swap(D, C), Wait, Wait, Put(X, 1), Up(D)];
     let (named, refill): (&[Step], &[Step]) = (&[Lose(B), Lose(C)], &[Refill]);

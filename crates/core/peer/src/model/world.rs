@@ -512,6 +512,10 @@ impl World {
         self.data_plane(node).is_some_and(|data_plane| !data_plane.store.chunks.is_filled(SLOT))
     }
 
+    pub fn is_intact(&self, node: usize) -> bool {
+        self.data_plane(node).is_some_and(|data_plane| data_plane.store.chunks.is_intact(SLOT))
+    }
+
     pub fn replicas(&self, node: usize) -> usize {
         self.data_plane(node).map_or(0, |data_plane| data_plane.store.replicas.count())
     }
