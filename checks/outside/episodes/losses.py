@@ -4,7 +4,6 @@ Each loses at most one disk of a slot, and names only a peer that has no only co
 """
 
 from contextlib import closing
-from functools import partial
 from typing import Any
 
 from ..client import Client
@@ -238,10 +237,13 @@ def _slow_joiners(on: Stage) -> None:
     on.fabric.forget(second)
     gateway, client = on.peers[0], on.probes.client
 
-    def is_declared_lost(name: str) -> bool:
-        status = client.order(gateway, name, "declare-lost")
-        on.fabric.note(f"declare-lost {name}: {status}")
-        return status == 200
+    def declare_lost(name: str) -> None:
+        """The joiners' starts may drop one order. They came before any repeat of it."""
+        statuses = [client.order(gateway, name, "declare-lost")]
+        if statuses[0] in (503, 504):
+            statuses.append(client.order(gateway, name, "declare-lost"))
+        on.fabric.note(f"declare-lost {name}: {statuses}")
+        on.expect(statuses[-1] == 200, f"declare-lost {name} got {statuses}")
 
     on.until_up(len(on.peers), gateway)
     # A peer opens its chunks once it has a view, so the cut leaves time to stall that.
@@ -253,7 +255,7 @@ def _slow_joiners(on: Stage) -> None:
         on.cut([])
         on.until_up(len(on.peers), gateway)
         for name in dead:
-            on.until(f"{name} was declared lost", partial(is_declared_lost, name))
+            declare_lost(name)
         on.sleep(2.5, 2.5)
         # The joiners answer each other first, once their disks are open.
         on.fabric.pause(*on.peers[:2])

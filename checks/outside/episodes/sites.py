@@ -137,8 +137,8 @@ def _lines(on: Stage) -> None:
         with closing(Client(on.fabric, on.history)) as client:
             return len(client.ask(peer, "GET", f"/v1/chunks/{name}", cached=True)[1])
 
-    for _ in range(4):
-        name = on.ask("POST", "/v1/chunks", on.rng.randbytes(_MIB))["hash"]
+    for size in [_MIB, 4 * _MIB] * 4:
+        name = on.ask("POST", "/v1/chunks", on.rng.randbytes(size))["hash"]
         on.probes.recover(at_least_s=2, settled=True)
         holders = on.probes.holders(on.peers[0], f"chunks/{name}")
         site = next(it for it in map(on.fabric.site, on.peers) if not set(it) & set(holders))
@@ -147,7 +147,7 @@ def _lines(on: Stage) -> None:
             sizes = set(pool.map(read, site * 16, itertools.repeat(name)))
         sent = sum(router.traffic(peer)[0] for peer in on.others(*site)) - before
         on.fabric.note(f"other sites sent {sent} bytes for 32 reads")
-        on.expect(sizes == {_MIB} and sent < 2 * _MIB, f"reads of {sizes} cost {sent} bytes")
+        on.expect(sizes == {size} and sent < 2 * size, f"reads of {sizes} cost {sent} bytes")
 
     for _ in range(80):
         on.ask("POST", "/v1/chunks", on.rng.randbytes(_MIB))
