@@ -14,7 +14,9 @@ The first thresholds were guesses, and still too wide. These were measured with 
 | `lossy` | 14% | 19%, on all peers | 15% |
 | `slow_disk` | 1.4 s | 1.9 s | 1.5 s |
 | `failing_sync` | 9% | 19%, on all peers | 10% |
-| `failing_reads` | 59% | 80%, on all peers | 60% |
+| `failing_reads` | 29% | 45%, on all peers with 1,000 chunks | 30%, and unread chunks from 60% |
+
+Failing reads were first excused from 60%. With more data, disks that go on failing fewer lose bodies as fast as they fetch them, and health rightly never says that all is mended.
 
 A small disk excuses only once the simulator sees it run short of room. A frozen peer's verdict on health is excused only for the time that it lost, and one that was suspended not at all.
 The excuse for NAT stays: it covers only a joiner or a client that can dial no member, which is a documented wait.

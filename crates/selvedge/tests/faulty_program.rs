@@ -55,16 +55,17 @@ fn main() -> ExitCode {
         threads.spawn(a_clock_that_is_read_in_seconds_breaks_determinism);
         threads.spawn(a_peer_that_fails_as_it_stops_has_crashed);
         threads.spawn(a_peer_that_hangs_as_it_stops_fails_the_run);
+        threads.spawn(a_leaver_must_end);
         threads.spawn(a_sweep_that_never_checked_the_workload_fails);
     });
     ExitCode::SUCCESS
 }
 
-/// What the command finds in a program with this fault, on three peers with these faults.
+/// What the command finds in a program with this fault, on four peers with these faults.
 fn violations(fault: &str, command: &[&str], faults: &str) -> Vec<Value> {
     let scratch = tempfile::tempdir().unwrap();
     let text = format!(
-        "name = 'x'\nduration = '1s'\nfabric = {{ peers = 3, sites = 1, roles = 1, slots = 4 }}\n\
+        "name = 'x'\nduration = '1s'\nfabric = {{ peers = 4, sites = 1, roles = 1, slots = 4 }}\n\
         load = {{ rate = 5 }}\nfault = [{faults}]"
     );
     std::fs::write(scratch.path().join("x.toml"), text).unwrap();
@@ -92,6 +93,13 @@ fn a_peer_that_fails_as_it_stops_has_crashed() {
 
 fn a_peer_that_hangs_as_it_stops_fails_the_run() {
     let found = violations("hang", &["run"], "{ at = '200ms', kind = 'stop', who = 'peer:2' }");
+    assert!(found.iter().any(|it| it.to_string().contains("peer-2 had not ended")), "{found:?}");
+}
+
+fn a_leaver_must_end() {
+    let check = |it| violations(it, &["run"], "{ at = '200ms', kind = 'leave', who = 'peer:2' }");
+    assert_eq!(check("none"), [Value::Null; 0]);
+    let found = check("hang");
     assert!(found.iter().any(|it| it.to_string().contains("peer-2 had not ended")), "{found:?}");
 }
 

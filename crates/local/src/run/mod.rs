@@ -2,6 +2,7 @@
 
 mod capacity;
 mod disks;
+mod leavers;
 mod stage;
 mod workers;
 
@@ -194,6 +195,7 @@ impl Run {
         while !workers.have_finished(3)? {
             self.tick(Time::NEVER)?;
         }
+        let lingering = self.await_leavers(&director)?;
 
         let mut wan_bytes = self.stage.chronicle.wan_bytes(start, duration);
         for worker in 0..workers.count() {
@@ -207,6 +209,9 @@ impl Run {
         self.stage.chronicle.note_repairs(&mut self.evidence.timeline);
         self.evidence.end = now();
         let mut report = Report { wan_bytes, peer_cpu_s: Some(cpu[1] - cpu[0]), ..self.report() };
+        if let Some(detail) = lingering {
+            report.add_violation(Violation { promise: Promise::Liveness, detail });
+        }
         if let [before, after] = relayed[..] {
             report.wan_bytes = after.bytes - before.bytes;
             report.overflowed_packets = Some(after.overflows - before.overflows);

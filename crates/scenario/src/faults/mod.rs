@@ -141,10 +141,11 @@ pub struct Impairment {
 const HEAVY_LOSS_PPM: u32 = 150_000;
 const STALLING_DELAY: Duration = Duration::from_millis(1500);
 const FAILING_SYNC_PPM: u32 = 100_000;
-const FAILING_READ_PPM: u32 = 600_000;
+const FAILING_READ_PPM: u32 = 300_000;
 
 /// A read is tried again, and at every holder, so it takes more to stop one.
 const UNREADABLE_LOSS_PPM: u32 = 300_000;
+const UNREADABLE_DISK_PPM: u32 = 600_000;
 const UNREADABLE_DELAY: Duration = Duration::from_secs(2);
 
 impl Impairment {
@@ -172,7 +173,7 @@ impl Impairment {
     /// Whether it can keep the peer from serving the chunks that it has.
     pub fn stops_reads(&self) -> bool {
         self.loss_ppm >= UNREADABLE_LOSS_PPM
-            || self.failing_read_ppm >= FAILING_READ_PPM
+            || self.failing_read_ppm >= UNREADABLE_DISK_PPM
             || self.disk_delay >= UNREADABLE_DELAY
             || self.disk_dead
     }

@@ -230,6 +230,9 @@ impl Report {
             let detail = match figure {
                 Some(figure) if figure <= limit as f64 => continue,
                 Some(figure) => format!("{key} is {figure}, and the scenario allows {limit}"),
+                None if key == "view_convergence_ms" => {
+                    format!("{key} is unknown: no one view came")
+                }
                 None => format!("{key} was not measured, since nothing that it counts took place"),
             };
             self.add_violation(Violation { promise: Promise::Expectation, detail });

@@ -10,9 +10,13 @@ use selvedge_scenario::{Director, Excuse, SETTLE};
 const LONGEST_RETRY: Nanos = 400 * SECOND;
 
 /// The marks of work that waits for another build, and what to say if none comes.
-const WAITS: [(&str, &str); 4] = [
+const WAITS: [(&str, &str); 2] = [
     ("role-flow-parked", "an async call is parked; `--log events` shows why"),
     ("outbox-awaits-kind", "a message waits for a kind of role that the program does not register"),
+];
+
+/// The same for work that may only wait for room, which a timer can still make.
+const PUT_OFF: [(&str, &str); 2] = [
     ("role-letter-waits", "a message is put off again and again; `--log events` shows why"),
     ("role-timer-waits", "a timer is put off again and again; `--log events` shows why"),
 ];
@@ -66,10 +70,28 @@ impl Runner<'_> {
     /// A resource may refuse an effect for a while, but must take it in the end.
     pub(super) fn check_effects_are_taken(&mut self) -> Result<(), Halted> {
         let start = self.world.now;
-        self.wait(LONGEST_RETRY, |run| run.outside.refused(0))?;
+        self.wait(LONGEST_RETRY, |run| run.outside.refused(start, 0))?;
         // One that nobody sends again waits for an owner, which other checks judge.
-        if let Some(detail) = self.outside.refused(start) {
+        if let Some(detail) = self.outside.refused(start, start) {
             self.violate(Promise::Liveness, detail);
+        }
+        Ok(())
+    }
+
+    /// A message or a timer may be put off for as long, and no longer.
+    pub(super) fn check_nothing_is_put_off(&mut self) -> Result<(), Halted> {
+        let counts = |run: &Self| PUT_OFF.map(|(mark, _)| run.waits(mark));
+        let (start, mut seen) = (self.world.now, counts(self));
+        let mut end = if seen == [0; 2] { start } else { start + LONGEST_RETRY };
+        while self.world.now < end {
+            self.run_until(self.world.now + SECOND)?;
+            let before = std::mem::replace(&mut seen, counts(self));
+            let Some(risen) = (0..seen.len()).find(|&it| seen[it] > before[it]) else { continue };
+            if self.world.now > start + LONGEST_RETRY {
+                self.violate(Promise::Liveness, PUT_OFF[risen].1.to_owned());
+                break;
+            }
+            end = self.world.now + LONGEST_RETRY;
         }
         Ok(())
     }
@@ -105,6 +127,10 @@ impl Runner<'_> {
         if is_mixed || self.world.shared.settings.upgrade {
             return 0;
         }
+        self.times_marked(mark)
+    }
+
+    pub(super) fn times_marked(&self, mark: &'static str) -> u64 {
         self.world.sites.iter().filter_map(|site| site.local.marks.get(mark)).sum()
     }
 }

@@ -17,8 +17,8 @@ pub struct Outside {
     stand_ins: BTreeMap<SmolStr, Box<dyn Resource>>,
     /// Names the real ones, which are never called.
     registry: Registry,
-    /// By resource and role: when and why its present owner's last effect was refused, if it was.
-    refused: BTreeMap<(SmolStr, RoleId), (Nanos, String)>,
+    /// By resource and role: when the effect that it waits with was first and last refused, and why.
+    refused: BTreeMap<(SmolStr, RoleId), (Nanos, Nanos, String)>,
     /// The fences of those that have no stand-in.
     records: BTreeMap<(SmolStr, RoleId), FenceRecord>,
 }
@@ -30,9 +30,10 @@ impl Outside {
         Outside { stand_ins, registry: registry.clone(), refused, records }
     }
 
-    /// Names an effect that was refused at `since` or later, and has not been taken.
-    pub fn refused(&self, since: Nanos) -> Option<String> {
-        let ((name, role), (_, cause)) = self.refused.iter().find(|(_, (at, _))| *at >= since)?;
+    /// Names an effect that was first refused by `by`, last at `since` or later, and is not taken.
+    pub fn refused(&self, by: Nanos, since: Nanos) -> Option<String> {
+        let ((name, role), (.., cause)) =
+            self.refused.iter().find(|(_, (first, last, _))| *first <= by && *last >= since)?;
         Some(format!("the resource {name:?} goes on refusing an effect of {role}: {cause}"))
     }
 
@@ -67,10 +68,10 @@ impl Outside {
         }
         if is_current {
             let key = (name.clone(), role.clone());
-            match &answer {
-                Ok(_) => self.refused.remove(&key),
-                Err(cause) => self.refused.insert(key, (now, cause.clone())),
-            };
+            let first = self.refused.remove(&key).map_or(now, |(first, ..)| first);
+            if let Err(cause) = &answer {
+                self.refused.insert(key, (first, now, cause.clone()));
+            }
         }
         Ok(answer)
     }

@@ -145,6 +145,11 @@ impl Director {
         those(self.conditions.stopping())
     }
 
+    /// The peers that were told to leave, if no fault stands in their way.
+    pub fn unhindered_leavers(&self) -> Vec<usize> {
+        those(self.conditions.free_to_leave())
+    }
+
     /// The peers that run unhindered on the majority's side, and so must come to hold one view.
     pub fn connected_peers(&self) -> Vec<usize> {
         those(self.conditions.connected())
