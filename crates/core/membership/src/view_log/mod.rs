@@ -228,7 +228,9 @@ impl ViewLog {
             cx.mark(if empty { "member-empty-folder" } else { "member-damaged-folder" });
             self.starts.clear();
         }
-        let unrecorded = self.start_marks.begin(self.starts.last().copied(), self.incarnation);
+        // An older build reads no mark, and would take the disk for lost. These rules keep it out.
+        let last = self.starts.last().copied().filter(|_| self.snapshot_rules >= Some(3));
+        let unrecorded = self.start_marks.begin(last, self.incarnation);
         self.starts.extend(&unrecorded);
         self.bookmark = self.bookmark.filter(|bookmark| {
             let is_whole =

@@ -216,3 +216,17 @@ fn starts_with_no_room_are_marked_until_the_journal_has_them() {
     full.assert_sound();
     assert_eq!(marks(&full), 0);
 }
+
+/// An older build may still open this folder. It would not read the mark, and take the disk for lost.
+#[test]
+fn no_start_is_marked_until_older_builds_refuse_the_folder() {
+    let mut fabric = Fabric::under_rules(1, 2);
+    // The rules can't rise without this one.
+    fabric.peers[3] = None;
+    fabric.wait(5);
+    fabric.disks[0].full = true;
+    fabric.start(0);
+    fabric.wait(5);
+    assert_eq!(fabric.peers[0].as_ref().unwrap().view().unwrap().rules(), 2);
+    assert!(fabric.disks[0].files().all(|(name, _)| !name.contains("-start-")));
+}
