@@ -169,16 +169,14 @@ impl Detector {
         }
     }
 
-    /// Voids all proofs if the wall clock shows a sleep that the monotonic clock has missed. Call it
-    /// before each input.
-    pub fn check_clocks(&mut self, cx: &mut Cx) {
-        if let Some(listed) = &mut self.listed
-            && listed.sleep.has_ended(cx)
-            && !cx.bug("watch-misses-sleep")
-        {
-            cx.mark("watch-slept");
-            listed.step(cx, Listed::void_proofs);
-        }
+    /// Voids all proofs if the wall clock shows a sleep that the monotonic clock has missed, and
+    /// gives its length. Call it before each input.
+    pub fn check_clocks(&mut self, cx: &mut Cx) -> Option<Duration> {
+        let listed = self.listed.as_mut()?;
+        let slept = listed.sleep.ended(cx).filter(|_| !cx.bug("watch-misses-sleep"))?;
+        cx.mark("watch-slept");
+        listed.step(cx, Listed::void_proofs);
+        Some(slept)
     }
 
     /// Notes how `late` one of the owner's timers fired. The detector has none until it is listed.

@@ -202,14 +202,13 @@ impl Membership {
         }
     }
 
-    /// Voids the proof of majority contact if the machine has slept. Call it before each input.
-    pub fn check_clocks(&mut self, cx: &mut Cx) {
+    /// Voids the proof of majority contact if the machine has slept, and says for how long. Call it
+    /// before each input.
+    pub fn check_clocks(&mut self, cx: &mut Cx) -> Option<Duration> {
         if self.waking.on_input(cx.now, cx.wall_ms) {
             self.pending.forget_losses(cx.now);
         }
-        if !self.is_halted {
-            self.detector.check_clocks(cx);
-        }
+        if self.is_halted { None } else { self.detector.check_clocks(cx) }
     }
 
     /// Whether an input may have waited through a pause, so that a declared loss must not be taken.

@@ -20,7 +20,7 @@ const REPORT_LIFE: Duration = Duration::from_secs(7);
 const _: () = assert!(is_shorter(selvedge_detector::Tuning::LONGEST_SILENCE, REPORT_LIFE));
 
 /// How long a report counts in a verdict, however long it took to go up the tree and come down.
-const NEWS_LIFE: Duration = Duration::from_millis(7500);
+pub const NEWS_LIFE: Duration = Duration::from_millis(7500);
 const _: () = assert!(is_shorter(REPORT_LIFE, NEWS_LIFE));
 
 /// After this many reports in a row with no answer, the link is taken to be cut.

@@ -151,6 +151,14 @@ impl Health {
         upcalls.unanswered.extend(self.gather.report(cx, store, me, &self.own));
     }
 
+    /// The machine has slept with its clock stopped, and all that it knows is that much older. The
+    /// wall clock may only have been set, so the shared clock gains no more than outdates a report.
+    pub fn on_sleep(&mut self, now: Time, slept: Duration) {
+        let slept = slept.min(gather::NEWS_LIFE);
+        self.clock.advance(now, self.clock.read(now).saturating_add(slept));
+        self.look_at = self.look_at.before(slept);
+    }
+
     pub fn deadline(&self) -> Time {
         self.look_at
     }

@@ -175,6 +175,18 @@ fn silence_is_not_health() {
     mend(&mut fabric);
 }
 
+#[test]
+fn a_report_from_before_a_sleep_is_not_health() {
+    let mut fabric = healthy_fabric();
+    fabric.net.loses = Box::new(|it| is_for(it, it.to, &[Protocol::Health]));
+    // Only the wall clocks show that the machines have slept.
+    fabric.first_wall_ms += 12_000;
+    fabric.wait(2);
+    assert!(fabric.peers.iter().flatten().all(|peer| peer.has_majority(fabric.now().time)));
+    verdicts(&fabric).for_each(|it| assert_eq!(it.condition, Condition::Unknown, "{it:?}"));
+    mend(&mut fabric);
+}
+
 const SILENT: &str = "p3 has not reported on its copies";
 
 #[test]
