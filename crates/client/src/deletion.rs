@@ -23,15 +23,21 @@ impl Client {
     }
 
     /// Erases a chunk whatever its pins, and refuses it from then on. It takes an admin's token.
+    /// It is [`Failure::Gone`] if a role's call still has the bytes, which go when that call ends.
     pub async fn take_down(&self, hash: Hash) -> Result<(), Failure> {
-        self.execute(Operation::Order(Order::TakeDown(hash))).await.map(drop)
+        file::take_down_chunk(hash, |operation| self.execute(operation), self.lent()).await
     }
 
     /// The same for every chunk of a file, even one that other files share. Gives their number.
-    /// It is [`Failure::Gone`] if a list of the file's chunks can't be found, so that some may be left.
+    /// It is also [`Failure::Gone`] if a list of the file's chunks can't be found, so that some may be left.
     pub async fn take_down_file(&self, name: Hash) -> Result<u64, Failure> {
         let is_done = |part: &Hash| self.view().is_some_and(|view| view.keeps_takedown(part));
-        file::take_down(name, |operation| self.persist(operation), is_done).await
+        file::take_down(name, |operation| self.persist(operation), is_done, self.lent()).await
+    }
+
+    async fn lent(&self) -> Result<file::Lent, Failure> {
+        let view = self.view().ok_or_else(|| Failure::Unknown("the client has no view".into()))?;
+        Ok(view.find_lent(|operation| self.execute(operation)).await)
     }
 
     /// Asks every peer that is up what its chunks take. `None` until the client has a view.

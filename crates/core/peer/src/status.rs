@@ -252,9 +252,10 @@ impl Peer {
         self.state.holds(hash)
     }
 
-    /// Whether it has warned that a call keeps this taken-down chunk, and that call has yet to end.
+    /// Whether it has warned that a call keeps this taken-down chunk, and tells a takedown so.
     pub fn lends(&self, hash: &Hash) -> bool {
-        self.state.data_plane.as_ref().is_some_and(|it| it.store.replicas.lends(hash))
+        let store = self.state.data_plane.as_ref().map(|it| &it.store);
+        store.is_some_and(|it| it.replicas.lends(&it.view, hash))
     }
 
     /// Whether it has the chunk under this pin.
@@ -280,6 +281,13 @@ impl PeerState {
             }
             Topic::Space => {
                 serde_json::to_vec(&self.data_plane.as_ref().and_then(|it| it.store.holdings()))
+            }
+            Topic::Lent(takedowns) => {
+                let store = self.data_plane.as_ref().map(|it| &it.store);
+                let Some(lent) = store.and_then(|it| it.replicas.lent(&it.view, *takedowns)) else {
+                    return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
+                };
+                serde_json::to_vec(&lent)
             }
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {

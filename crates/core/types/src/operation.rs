@@ -173,6 +173,9 @@ pub enum Topic {
     },
     /// The space that its chunks take, by pin.
     Space,
+    /// The taken-down chunks that calls in its replicas still have, each with the role. It answers
+    /// once it knows of this many takedowns.
+    Lent(u64),
 }
 
 impl Topic {

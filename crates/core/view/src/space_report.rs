@@ -10,7 +10,7 @@ use selvedge_types::{PinId, RoleId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How many peers are asked at once.
-const ASKED_AT_ONCE: usize = 128;
+pub(crate) const ASKED_AT_ONCE: usize = 128;
 
 /// The space that chunks take on one disk or on several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use crate::error::Error;
 use crate::{Gateway, reply};
 use hyper::http::request::Parts;
 use selvedge_types::net::Access;
-use selvedge_types::operation::{Operation, Order};
+use selvedge_types::operation::{Failure, Operation, Order};
 use selvedge_types::{Hash, PinId, file};
 use serde::Deserialize;
 use serde_json::json;
@@ -54,12 +54,17 @@ pub async fn drop_pin(gateway: &Gateway, granted: Granted, id: &str) -> Answer {
 pub async fn take_down(gateway: &Gateway, granted: Granted, hash: Hash, is_file: bool) -> Answer {
     granted.require(Access::Admin)?;
     let execute = |operation| gateway.peer.execute(operation);
+    let lent = async {
+        let has_ended = |_| Failure::Unknown("it is taken down, but the peer has ended".into());
+        let view = gateway.view().await.map_err(has_ended)?;
+        Ok(view.find_lent(execute).await)
+    };
     let chunks = match is_file {
         true => {
             let view = gateway.view().await?;
-            file::take_down(hash, execute, |part| view.keeps_takedown(part)).await?
+            file::take_down(hash, execute, |part| view.keeps_takedown(part), lent).await?
         }
-        false => execute(Operation::Order(Order::TakeDown(hash))).await.map(|_| 1)?,
+        false => file::take_down_chunk(hash, execute, lent).await.map(|()| 1)?,
     };
     Ok(reply::json(&json!({ "chunks": chunks })))
 }

@@ -7,6 +7,7 @@ use super::replicas::Replicas;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, vec::Vec};
 use selvedge_role::bodies::{chunk_in, chunks_in, may_bring_chunk, may_have_chunk};
+use selvedge_types::file::Lent;
 use selvedge_types::{Bytes, Cx, Duration, Hash, PinId, RoleId, Time};
 use selvedge_view::View;
 
@@ -22,7 +23,7 @@ pub struct Carried {
     unchecked: Vec<Hash>,
     doomed: BTreeSet<Hash>,
     /// Those that are taken down, each with a role whose call has it, once the log has said so.
-    lent: BTreeSet<(Hash, RoleId)>,
+    lent: Lent,
     /// How many takedowns it has been told of.
     takedowns: u64,
     look_at: Time,
@@ -78,6 +79,10 @@ impl Carried {
     }
 }
 
+fn is_down(view: &View, hash: &Hash) -> bool {
+    view.check_not_deleted(hash, PinId::PERMANENT).is_err()
+}
+
 impl Replicas {
     /// A checkpoint begins. Calls may write their chunks again, and end before it has copied their roles.
     pub(super) fn forget_carried(&mut self) {
@@ -92,9 +97,19 @@ impl Replicas {
         self.carried = carried;
     }
 
-    /// Whether the log has said that a call keeps this taken-down chunk, and the call still does.
-    pub fn lends(&self, hash: &Hash) -> bool {
-        self.carried.lent.iter().any(|(lent, role)| lent == hash && self.is_in_use(hash, role))
+    /// The taken-down chunks that calls still have. `None` until it has heeded so many `takedowns`.
+    pub fn lent(&self, view: &View, takedowns: u64) -> Option<Lent> {
+        let Carried { chunks, unchecked, doomed, takedowns: heeded, .. } = &self.carried;
+        let hashes = doomed.iter().chain(unchecked.iter().filter(|hash| is_down(view, hash)));
+        let uses = hashes.flat_map(|hash| chunks[hash].iter().map(|role| (*hash, role.clone())));
+        let lent = uses.filter(|(hash, role)| self.is_in_use(hash, role));
+        (*heeded >= takedowns).then(|| lent.collect())
+    }
+
+    /// Whether one of those is this chunk, and the log has said so.
+    pub fn lends(&self, view: &View, hash: &Hash) -> bool {
+        let lent = self.lent(view, 0).unwrap_or_default();
+        lent.intersection(&self.carried.lent).any(|(lent, _)| lent == hash)
     }
 
     fn is_in_use(&self, hash: &Hash, role: &RoleId) -> bool {
@@ -104,8 +119,7 @@ impl Replicas {
     /// Asks for a checkpoint if that would erase a chunk that `view` has taken down, or might.
     pub fn heed_takedowns(&mut self, cx: &mut Cx, view: &View) {
         let Carried { chunks, unchecked, doomed, takedowns, .. } = &mut self.carried;
-        let is_down = |hash: &Hash| view.check_not_deleted(hash, PinId::PERMANENT).is_err();
-        doomed.extend(unchecked.drain(..).filter(is_down));
+        doomed.extend(unchecked.drain(..).filter(|hash| is_down(view, hash)));
         if *takedowns < view.takedowns() {
             let known = core::mem::replace(takedowns, view.takedowns());
             doomed.extend(view.takedowns_after(known).filter(|hash| chunks.contains_key(hash)));

@@ -2,9 +2,11 @@
 
 use crate::fabric::{Fabric, PEERS};
 use selvedge_role::{Call, Control, Flow, Registry, Result, reject, role};
-use selvedge_types::operation::{Operation, Order};
-use selvedge_types::{Bytes, Duration, Hash, OpId, RoleId};
+use selvedge_types::operation::{Failure, Operation};
+use selvedge_types::{Bytes, Duration, Hash, OpId, RoleId, file};
 use serde::{Deserialize, Serialize};
+use std::task::{Context, Poll, Waker};
+use std::{cell::RefCell, future::ready, pin::pin};
 
 const SECRET: &[u8] = b"these bytes are about to be taken down";
 
@@ -41,6 +43,25 @@ fn run(fabric: &mut Fabric, operation: Operation) -> OpId {
     op
 }
 
+/// As a client or a gateway does it. A peer that does not answer gets a second for that.
+fn take_down(fabric: &mut Fabric) -> std::result::Result<(), Failure> {
+    let fabric = RefCell::new(fabric);
+    let execute = |operation| {
+        let mut fabric = fabric.borrow_mut();
+        let op = run(&mut fabric, operation);
+        ready(fabric.outcome(op).cloned().unwrap_or(Err(Failure::Unknown("no answer".into()))))
+    };
+    let lent = async {
+        let view = fabric.borrow().peers[0].as_ref().unwrap().view().unwrap().clone();
+        Ok(view.find_lent(execute).await)
+    };
+    let taken = pin!(file::take_down_chunk(Hash::of(SECRET), execute, lent));
+    match taken.poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(outcome) => outcome,
+        Poll::Pending => panic!("every operation has ended"),
+    }
+}
+
 /// The names of the files that have the chunk.
 fn copies(fabric: &Fabric) -> Vec<&str> {
     let files = fabric.disks.iter().flat_map(|disk| disk.files());
@@ -55,7 +76,8 @@ fn taken_down_beside_a_call() -> Fabric {
     restart(&mut fabric);
     run(&mut fabric, Operation::Put { bytes: Bytes::from_static(SECRET), fence: None });
     run(&mut fabric, Reader::at("a").ponder(hash).into_operation().unwrap());
-    run(&mut fabric, Operation::Order(Order::TakeDown(hash)));
+    let answer = take_down(&mut fabric);
+    assert!(matches!(&answer, Err(Failure::Gone(why)) if why.contains("list/a")), "{answer:?}");
     fabric.wait(20);
     let left = copies(&fabric);
     assert!(!left.is_empty() && left.iter().all(|it| it.starts_with("roles-")), "{left:?}");
@@ -72,6 +94,7 @@ fn a_call_outlives_the_takedown_of_its_chunk_and_the_bytes_go_when_it_ends() {
     let op = run(&mut fabric, Reader::at("a").read().into_operation().unwrap());
     assert_eq!(Call::decode_outcome(fabric.outcome(op).unwrap().clone()), Ok(SECRET.len()));
     assert_eq!(copies(&fabric), [""; 0]);
+    assert_eq!(take_down(&mut fabric), Ok(()));
 }
 
 #[test]
@@ -80,4 +103,5 @@ fn deleting_the_role_erases_the_chunk_that_its_call_has() {
     run(&mut fabric, Control::Delete.operation(RoleId::new("list", "a").unwrap()));
     fabric.wait(8);
     assert_eq!(copies(&fabric), [""; 0]);
+    assert_eq!(take_down(&mut fabric), Ok(()));
 }

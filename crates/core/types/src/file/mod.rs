@@ -7,7 +7,7 @@
 mod takedown;
 mod transfer;
 
-pub use takedown::take_down;
+pub use takedown::{Lent, take_down, take_down_chunk};
 pub use transfer::{FIRST_WINDOW, WINDOW, WriteError, persist, read, write};
 
 use crate::{Bytes, Hash, operation::Failure};

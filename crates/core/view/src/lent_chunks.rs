@@ -1,0 +1,49 @@
+//! The taken-down chunks that calls still have in their roles' logs.
+
+use crate::View;
+use crate::space_report::ASKED_AT_ONCE;
+use alloc::vec::Vec;
+use futures_util::stream::{self, StreamExt};
+use selvedge_types::PeerId;
+use selvedge_types::file::Lent;
+use selvedge_types::operation::{Done, Operation, Outcome, Topic};
+
+impl View {
+    /// Asks the holders that are up, until those that have answered meet every quorum of every slot,
+    /// and so know of each call that has committed. It goes without those that fail to answer.
+    pub async fn find_lent<Ended: Future<Output = Outcome>>(
+        &self,
+        execute: impl Fn(Operation) -> Ended,
+    ) -> Lent {
+        let can_say = |peer: &PeerId| self.is_up(*peer) && self.knows_rules(*peer, 3);
+        let needed = self.rows().map(|(_, row)| {
+            let holders = row.holders();
+            holders.len().div_ceil(2).min(holders.into_iter().filter(can_say).count())
+        });
+        let mut needed: Vec<_> = needed.collect();
+        let mut open: usize = needed.iter().sum();
+        let ask = |peer| {
+            let asked = execute(Operation::Inspect { peer, topic: Topic::Lent(self.takedowns()) });
+            async move {
+                let Ok(Done::Report(json)) = asked.await else { return None };
+                Some((peer, serde_json::from_slice::<Lent>(&json).ok()?))
+            }
+        };
+        let peers: Vec<_> = self.members().map(|(peer, _)| peer).filter(can_say).collect();
+        let mut answers = stream::iter(peers).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        let mut lent = Lent::new();
+        while open > 0
+            && let Some(answer) = answers.next().await
+        {
+            let Some((peer, more)) = answer else { continue };
+            lent.extend(more);
+            for slot in self.slots_of(peer).filter(|&slot| self.slot(slot).holders.contains(&peer))
+            {
+                let needed = &mut needed[slot.0 as usize];
+                open -= usize::from(*needed > 0);
+                *needed = needed.saturating_sub(1);
+            }
+        }
+        lent
+    }
+}
