@@ -89,8 +89,16 @@ const LOSS_SCRIPTS: &[&[Step]] = &[
     ],
 ];
 
+/// One holder may have caught up after another's start, or just before it, and the third is away.
+#[rustfmt::skip]
+const RESTART_SCRIPTS: &[&[Step]] = &[
+    &[Copy(C), Put(X, 1), Restart(A), Append(X, 1), RollBack(C), Restart(A), Down(B), Read(Y), Get(Y, 1), Up(B)],
+    &[Restart(C), Restart(A), Copy(C), Put(X, 1), Append(X, 1), RollBack(C), Down(B), Read(Y), Get(Y, 1), Up(B)],
+    &[Restart(B), Replace(A), Put(X, 1), Append(X, 1), Wipe(D), Down(C), Read(Y), Get(Y, 1), Up(C)],
+];
+
 fn scripts() -> impl Iterator<Item = &'static [Step]> + Clone {
-    SCRIPTS.iter().chain(POLLED_SCRIPTS).chain(LOSS_SCRIPTS).copied()
+    SCRIPTS.iter().chain(POLLED_SCRIPTS).chain(LOSS_SCRIPTS).chain(RESTART_SCRIPTS).copied()
 }
 
 /// After any script the slot must recover, and still have everything.
@@ -177,7 +185,9 @@ fn every_schedule_with_two_stalls_is_right() {
 
 #[test]
 fn sampled_schedules_with_many_stalls_are_right() {
-    for (scripts, count) in [(SCRIPTS, 3000), (POLLED_SCRIPTS, 3000), (LOSS_SCRIPTS, 1000)] {
+    let counts = [3000, 3000, 1000, 1000];
+    let kinds = [SCRIPTS, POLLED_SCRIPTS, LOSS_SCRIPTS, RESTART_SCRIPTS];
+    for (scripts, count) in kinds.into_iter().zip(counts) {
         sample(scripts, count, None).unwrap_or_else(|why| panic!("{why}"));
     }
 }
@@ -207,4 +217,9 @@ fn the_check_finds_planted_bugs_in_polls() {
 #[test]
 fn the_check_finds_a_chunk_that_is_wrongly_given_up() {
     assert!(sample(LOSS_SCRIPTS, 1000, Some("mending-believes-unsure")).is_err());
+}
+
+#[test]
+fn the_check_finds_a_loss_that_is_wrongly_made_good() {
+    assert!(sample(RESTART_SCRIPTS, 3000, Some("level-forgives-later-loss")).is_err());
 }
