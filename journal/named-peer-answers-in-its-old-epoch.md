@@ -9,4 +9,4 @@
 **Test.** `lost-peer-answers-and-drops-its-copy.toml`.
 
 **Cost.** One fetch of views before the first put after a cut. An answer that is already on its way when the order is given can't be called back. That is the one loss which the order accepts.
-The simulator counts such a copy only if the client has that peer's answer, from an epoch before the order, and the peer has since dropped the slot.
+The simulator counts such a copy only if the client has that peer's answer, from an epoch before the order, the order gave the peer up, it has since dropped the slot, and another holder's disk has the chunk.

@@ -46,6 +46,11 @@ pub(super) fn is_cramped(view: &View, holders: &[PeerId]) -> bool {
     holders.iter().filter(|&&peer| view.is_up(peer) && !has_bad_disk(view, peer)).count() < 2
 }
 
+/// Whether `peer` can get in beside two bad disks. After an order, a missing holder can't.
+pub(super) fn brings_room(view: &View, row: &Row, peer: PeerId) -> bool {
+    can_write(view, peer) && !(row.has_given_up() && row.missing().contains(&peer))
+}
+
 /// The holders after the next move towards a whole slot, if a missing holder is back.
 pub(super) fn gather(
     view: &View,
@@ -65,8 +70,8 @@ pub(super) fn gather(
         let mut failing = row.missing().iter().copied().filter(has_data);
         take_back(view, holders, failing.find(|&peer| is_last && has_bad_disk(view, peer))?)
     };
-    let brings_room = next.iter().any(|peer| !holders.contains(peer) && can_write(view, *peer));
-    let needs_room = is_cramped(view, &next) && !brings_room;
+    let gains_room = next.iter().any(|&it| !holders.contains(&it) && brings_room(view, row, it));
+    let needs_room = is_cramped(view, &next) && !gains_room;
     let next =
         needs_room.then(|| add_room(view, room, slot, row, holders)).flatten().unwrap_or(next);
     next.iter().all(|&peer| view.is_up(peer)).then_some(next)

@@ -1,6 +1,6 @@
 //! When slots move towards the target.
 
-use super::gathering::{gather, is_cramped};
+use super::gathering::{brings_room, gather, is_cramped};
 use super::room::Room;
 use super::steps::{
     down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_repair, refill,
@@ -154,10 +154,18 @@ impl Moves {
                 .incoming()
                 .is_none_or(|peer| running.is_ready(view, &[peer]) || hands_over(view, row, peer));
             assert!(has_copied || !may_finish, "no move ends before its incoming holder is ready");
-            if may_finish || cx.bug("planner-finishes-move-early") {
+            let is_early = cx.bug("planner-finishes-move-early")
+                || cx.bug("planner-shift-restores") && running.may_shift(view, row)
+                || cx.bug("planner-hands-over-to-one")
+                    && row.incoming().is_some_and(|peer| hands_over(view, row, peer))
+                    && !running.ready.is_empty();
+            let is_hasty = cx.bug("planner-shifts-before-copy")
+                && row.may_shift(|peer| view.is_up(peer))
+                && next.iter().all(|&it| Some(it) == row.incoming() || has_bad_disk(view, it));
+            if may_finish || is_early {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed() });
                 finished.insert(slot, next);
-            } else if is_slow && running.may_shift(view, row) {
+            } else if is_slow && running.may_shift(view, row) || is_hasty {
                 cx.mark("planner-shift");
                 round.edits.push(Edit::Shift { slot, placed: row.placed() });
             } else if round.reached(running.started + timeout) {
@@ -313,10 +321,9 @@ fn hands_over(view: &View, row: &Row, peer: PeerId) -> bool {
 
 /// Whether an incomplete slot's move brings no room, and may never end. It gives way to a better one.
 fn waits_for_bad_disks(view: &View, row: &Row) -> bool {
-    !row.missing().is_empty()
-        && row
-            .incoming()
-            .map_or_else(|| is_cramped(view, &row.holders()), |it| has_bad_disk(view, it))
+    let is_cramped = || row.next().is_some_and(|next| is_cramped(view, next));
+    let waits = |it| has_bad_disk(view, it) || !brings_room(view, row, it) && is_cramped();
+    !row.missing().is_empty() && row.incoming().map_or_else(is_cramped, waits)
 }
 
 /// A move narrows the slot's quorum, so one that can't end is given up.

@@ -100,15 +100,20 @@ impl Row {
         self.next()?.iter().copied().find(|peer| !self.holders().contains(peer))
     }
 
+    /// Whether an order has named a peer of this incomplete slot since its refill.
+    pub fn has_given_up(&self) -> bool {
+        self.rare().is_some_and(|rare| !rare.missing.is_empty() && rare.floor >= rare.refilled)
+    }
+
     /// Whether the slot's move may end without restoring a missing holder, once the incoming holder
     /// has everything. That one then stands for the outgoing holder, unless the two have the only
-    /// copies of something: a missing holder and a refill's survivor, which is the first holder.
-    /// An outgoing holder that is down goes missing itself.
+    /// copies of something: a missing holder and a refill's survivor, which is the first holder, or
+    /// after an order any holder. An outgoing holder that is down goes missing itself.
     pub fn may_shift(&self, is_up: impl Fn(PeerId) -> bool) -> bool {
         let (Some(next), Some(incoming)) = (self.next(), self.incoming()) else { return false };
         let (holders, missing) = (self.holders(), self.missing());
         let may_leave = |&peer: &PeerId| match is_up(peer) {
-            true => peer != holders[0] || !missing.contains(&incoming),
+            true => !missing.contains(&incoming) || peer != holders[0] && !self.has_given_up(),
             false => missing.len() < next.capacity(),
         };
         !missing.is_empty()

@@ -287,6 +287,23 @@ fn a_survivor_makes_way_for_a_missing_holder_only_once_two_have_its_data() {
     }
 }
 
+/// The outgoing holder may have made the second copy of what the named peer had.
+#[test]
+fn after_an_order_no_holder_makes_way_for_a_missing_one_that_alone_has_everything() {
+    let (mut fabric, [first, second]) = incomplete();
+    let (slot, mut next) = (SlotId(0), fabric.view.slot(SlotId(0)).holders);
+    fabric.order(Order::DeclareLost, second);
+    fabric.start([first]);
+    fill(&mut fabric, &next);
+    next[2] = PeerId(first);
+    assert_eq!(fabric.decide(vec![Edit::StartMove { slot, next }]), 1);
+    let placed = fabric.view.version();
+    assert_eq!(fabric.decide(vec![Edit::Shift { slot, placed }]), 0);
+    // A peer with room comes in first.
+    fabric.run(30);
+    assert!(fabric.view.slot(slot).missing.is_empty());
+}
+
 #[test]
 fn a_slot_that_misses_three_holders_waits_for_its_stand_ins() {
     let (mut fabric, lost) = incomplete();
