@@ -26,8 +26,7 @@ fn a_suspended_minority_acknowledges_no_write_when_it_wakes() {
 
 /// No view brings the frozen watcher back, since none can be decided while it stands still.
 #[test]
-#[should_panic(expected = "does not say so")]
-fn known_issue_health_misses_a_third_copy_just_after_half_of_the_peers_were_frozen() {
+fn health_names_a_missing_third_copy_just_after_half_of_the_peers_were_frozen() {
     let scenario = r#"
         name = "frozen-half"
         duration = "3s"

@@ -13,12 +13,14 @@ pub struct Clock {
     shown: Reading,
     /// When it showed that, by this process's own clock.
     at: Time,
+    /// How far others have moved it on, since that was last asked.
+    gained: Duration,
 }
 
 impl Clock {
     /// It begins at zero, so that a new process makes nobody's reports look old.
     pub fn new(now: Time) -> Clock {
-        Clock { shown: Reading::ZERO, at: now }
+        Clock { shown: Reading::ZERO, at: now, gained: Duration::ZERO }
     }
 
     pub fn read(&self, now: Time) -> Reading {
@@ -27,6 +29,12 @@ impl Clock {
 
     /// Another peer's clock has shown `heard`.
     pub fn advance(&mut self, now: Time, heard: Reading) {
-        *self = Clock { shown: self.read(now).max(heard), at: now };
+        let gained = self.gained.saturating_add(heard.saturating_sub(self.read(now)));
+        *self = Clock { shown: self.read(now).max(heard), at: now, gained };
+    }
+
+    /// The time that has passed for others since the last call, and not for this process.
+    pub fn take_gained(&mut self) -> Duration {
+        core::mem::take(&mut self.gained)
     }
 }

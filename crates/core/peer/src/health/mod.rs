@@ -113,6 +113,10 @@ impl Health {
         }
         let missed = ((cx.now - self.look_at).as_millis() / LOOK.as_millis()) as u32;
         self.look_at = cx.now + LOOK;
+        // The report is dated by the shared clock, so its receipts must be that old too.
+        if self.clock.take_gained() >= LOOK {
+            self.receipts.on_return();
+        }
         let Some(me) = store.me() else { return };
         let (refilling, lacking) = self.backlog.look(cx, store);
         // It looks for what it has missed once the view has its disk as sound again.
