@@ -3,8 +3,8 @@
 use super::gathering::{brings_room, gather, is_cramped};
 use super::room::Room;
 use super::steps::{
-    down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_repair, refill,
-    stays, step,
+    down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_outdated,
+    is_repair, refill, stays, step,
 };
 use super::{Roster, Round};
 use crate::view::Row;
@@ -335,6 +335,7 @@ fn is_stuck(round: &mut Round, roster: &Roster, row: &Row) -> bool {
         sources * 2 <= row.holders().len() || row.next().is_some_and(|next| next.contains(peer))
     };
     row.incoming().is_some_and(|peer| !can_write(peer) && !hands_over(view, row, peer))
+        || is_outdated(view, row)
         || row.holders().iter().filter(|peer| needed(peer)).any(|&peer| {
             let down_since = roster.down_since(view, peer);
             is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + timeout))

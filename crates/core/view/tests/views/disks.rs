@@ -58,6 +58,21 @@ fn a_bad_disk_loses_its_roles_at_once_its_slots_soon_and_gets_both_back_when_sou
 }
 
 #[test]
+fn a_move_that_leaves_a_slot_on_two_full_disks_gives_way_to_new_peers() {
+    let mut fabric = Fabric::new(3, 3, 16);
+    (1..3).for_each(|number| fabric.report(number, Condition::Full, space(16)));
+    fabric.kill([0]);
+    fabric.order(Order::DeclareLost, 0);
+    fabric.run(60);
+    let is_shrinking = |config: SlotConfig| config.next.is_some_and(|next| next.len() == 2);
+    assert!(fabric.slots().any(|(_, config)| is_shrinking(config)));
+    fabric.start([0]);
+    fabric.grow_to(6);
+    fabric.run(120);
+    fabric.assert_writers(3);
+}
+
+#[test]
 fn a_failing_disk_leaves_its_roles_to_full_ones() {
     let mut fabric = Fabric::new(3, 3, 16);
     (0..3).for_each(|number| fabric.report(number, Condition::Full, None));
