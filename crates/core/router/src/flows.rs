@@ -17,6 +17,8 @@ pub(crate) struct Flows {
     pub unstored_bytes: u64,
     /// How many of those each holder is to spread.
     spreads: Table<PeerId, u32>,
+    /// When each peer last brought a body that is large enough to queue on its link.
+    brought: Table<PeerId, Time>,
 }
 
 /// What one operation adds to those counts.
@@ -38,6 +40,7 @@ impl Flows {
             waiting: 0,
             unstored_bytes: 0,
             spreads: Table::default(),
+            brought: Table::default(),
         }
     }
 
@@ -55,6 +58,9 @@ impl Flows {
         let part = |offset| (answer.op.0, peer, offset);
         if matches!(answer.response, Response::Stored | Response::Refused(_)) {
             self.laggards.on_answer(now, peer, answer.op.0);
+        }
+        if !self.down.is_small(size) || matches!(answer.response, Response::Part { .. }) {
+            self.brought.insert(peer, now);
         }
         match answer.response {
             Response::Sending { offset, bytes, held_ms, .. } => {
@@ -94,6 +100,11 @@ impl Flows {
 
     fn note_size(&mut self, size: u32) {
         self.usual_bytes = self.usual_bytes - self.usual_bytes / 16 + size / 16;
+    }
+
+    /// When the queue of bodies from `peer` last moved.
+    pub fn link_moved(&self, peer: PeerId) -> Time {
+        self.brought.get(&peer).copied().unwrap_or_default()
     }
 
     pub fn spreads_at(&self, peer: PeerId) -> u32 {

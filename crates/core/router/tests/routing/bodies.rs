@@ -259,3 +259,30 @@ fn a_read_that_was_refused_once_may_wait_behind_older_ones_as_long_as_they_move(
 fn a_read_that_was_refused_many_times_outlasts_its_budget_once_it_moves() {
     assert_all_are_read(&[chunk()], |waited, _| waited < Duration::from_secs(6));
 }
+
+#[test]
+fn chunks_that_are_on_their_way_may_queue_on_a_link_as_long_as_it_moves() {
+    let (mut caller, chunk) = (Caller::warm(3, 3, 1), chunk().slice(..32 << 10));
+    let (began, bytes) = (caller.now, chunk.len() as u32);
+    (0..12).for_each(|_| caller.submit(Operation::Get(Hash::of(&chunk))));
+    let (mut link, mut left) = (VecDeque::new(), 12);
+    while left > 0 {
+        // The link carries one chunk in 1.5 s.
+        for _ in 0..150 {
+            for sent in caller.drain() {
+                let sending = Response::Sending { offset: 0, bytes, total: bytes, held_ms: 0 };
+                match sent.to == PeerId(1) {
+                    true => caller.answer(&sent, sending),
+                    false => caller.answer(&sent, Response::Refused(Refusal::CatchingUp)),
+                }
+                link.extend((sent.to == PeerId(1)).then_some(sent));
+            }
+            caller.wait(10);
+        }
+        link.pop_front().inspect(|sent| caller.answer_with(sent, Response::Chunk, chunk.clone()));
+        while let Some(outcome) = caller.outcome() {
+            assert_eq!(outcome.err(), None, "after {:?}", caller.now - began);
+            left -= 1;
+        }
+    }
+}

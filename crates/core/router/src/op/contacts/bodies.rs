@@ -158,6 +158,13 @@ impl Run<'_, '_> {
         ReadPart { offset, most, announce: !down.is_fast(now, to), yields }
     }
 
+    /// `peer` has put a part of request `op` on its link.
+    pub fn on_announced(&mut self, peer: PeerId, op: OpId) {
+        let contact = self.contacts.of_mut(peer).filter(|it| it.attempt == attempt_of(op));
+        contact.into_iter().for_each(|it| it.is_announced = true);
+        self.excuse(peer, op, Duration::ZERO);
+    }
+
     /// `peer` has said that the chunk has `total` bytes, and may have brought a part of it. Gives
     /// the chunk once it is whole.
     pub fn on_part(
@@ -385,17 +392,21 @@ impl Run<'_, '_> {
         }
     }
 
-    /// Puts off hedging and resending for as long as the operation's parts are queued or moving.
+    /// Puts off hedging, resending and giving up for as long as the operation's parts are queued or moving.
     pub fn wait_for_moving_parts(&mut self) {
         let now = self.cx.now;
         for place in 0..self.contacts.list.len() {
             let contact = &self.contacts.list[place];
-            let (peer, op) = (contact.peer, self.op(contact.attempt));
+            let (peer, op, asked) = (contact.peer, self.op(contact.attempt), contact.sent);
+            let is_on_link = contact.is_announced && contact.heard == Heard::Nothing;
             if contact.progress.is_some()
                 && contact.overdue <= now
                 && let Some(until) = self.flow().overdue(now, op.0, peer)
             {
                 self.postpone(peer, op, until);
+                if is_on_link && until > now {
+                    self.contacts.wait_on_link(asked, self.flows.link_moved(peer));
+                }
             }
         }
     }

@@ -58,6 +58,8 @@ struct Contact {
     busy: bool,
     heard: Heard,
     progress: Option<Progress>,
+    /// Whether it has said that it is sending the chunk.
+    is_announced: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -78,6 +80,8 @@ pub(crate) struct Contacts {
     pub moved: Time,
     /// Up to when its present wait in a queue has been added to `moved`.
     pub waited_until: Option<Time>,
+    /// The same for its waits behind other bodies on a holder's link.
+    followed_until: Time,
     /// How many requests it had made when its body began to move.
     moved_after: Option<u8>,
     download: Option<Box<Download>>,
@@ -118,6 +122,14 @@ impl Contacts {
         let from = self.waited_until.unwrap_or(now).max(self.moved);
         let until = queue_moved.max(from);
         (self.moved, self.waited_until) = (self.moved + (until - from), Some(until));
+    }
+
+    /// Nor does the time from when a part was `asked` for until the link that has it last moved.
+    fn wait_on_link(&mut self, asked: Time, link_moved: Time) {
+        let from = self.followed_until.max(asked).max(self.moved);
+        if link_moved > from {
+            (self.moved, self.followed_until) = (self.moved + (link_moved - from), link_moved);
+        }
     }
 
     /// Whether its body began to move in parts.
