@@ -74,3 +74,16 @@ fn a_move_that_takes_ten_minutes_at_the_speed_of_its_line_has_not_stalled() {
         sim = { stand_ins = true }");
     assert!(report.slots_moved == 1 && report.simulated_s.unwrap() > load_began_s + 500.0);
 }
+
+/// The holder that is to spread them says all the while that they are moving.
+#[test]
+#[should_panic(expected = "could not preload")]
+fn known_issue_a_sites_writes_can_all_wait_for_a_minute_beside_a_holder_on_a_thin_line() {
+    let text = "name = 'x'
+        duration = '1s'
+        fabric = { peers = 4, sites = 4, roles = 1, slots = 1, wan_rtt = '40ms' }
+        load = { rate = 1, preload_chunks = 2000, mix = { chunk_get = 1 }, chunk_sizes = { 64KiB = 1 } }
+        network = { line = '1Gbit/s', site = [{ sites = [2], line = '2Mbit/s', client_line = '1Gbit/s' }] }
+        sim = { stand_ins = true }";
+    (1..=12).for_each(|seed| drop(run_seed(text, seed)));
+}
