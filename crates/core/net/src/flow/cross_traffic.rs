@@ -13,6 +13,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(40);
 const LEAST_QUEUE: Duration = Duration::from_millis(3);
 /// Jitter soon passes and a download's queue takes seconds, so about this many probes are averaged.
 const SMOOTHING: u32 = 16;
+/// The work's own bursts make probes jump about too, and must not excuse the queue that they meet.
+/// So jitter counts for at most this many times the least that it has lately been.
+const JITTER_SPREAD: u32 = 3;
 /// In each round trip the limit falls by the first of these parts, or grows by the second. If a fall
 /// was not enough, the next is by half.
 const CUT_PARTS: u64 = 4;
@@ -28,8 +31,11 @@ pub(super) struct CrossTraffic {
     next_probe: Time,
     /// What the last probe took, the average, and the average fall from one to the next.
     last: Duration,
-    smoothed: Option<Duration>,
+    smoothed: Duration,
     jitter: Duration,
+    /// How many probes those averages are of.
+    averaged: u32,
+    least_jitter: Baseline,
     limit: u64,
     /// When the limit last changed, and when it last fell.
     changed: Time,
@@ -43,8 +49,11 @@ impl CrossTraffic {
             baseline: Baseline::new(Class::Foreground),
             next_probe: now,
             last: Duration::ZERO,
-            smoothed: None,
+            smoothed: Duration::ZERO,
             jitter: Duration::ZERO,
+            averaged: 0,
+            // This one is long, since work that has crowded a download out never sees a calm line.
+            least_jitter: Baseline::new(Class::Background),
             limit: u64::MAX,
             changed: now,
             cut: now,
@@ -64,17 +73,22 @@ impl CrossTraffic {
     /// Takes the answer to a probe that was `sent` then, on a path that has this `window`.
     pub fn on_probe(&mut self, now: Time, sent: Time, window: u64) {
         let taken = now - sent;
-        let smoothed =
-            self.smoothed.map_or(taken, |usual| ((SMOOTHING - 1) * usual + taken) / SMOOTHING);
+        // Under a download probes are few, and a late first one would long pass for the distance.
+        self.averaged = SMOOTHING.min(self.averaged + 1);
+        let smoothed = ((self.averaged - 1) * self.smoothed + taken) / self.averaged;
         let base = self.baseline.update(now, sent, smoothed);
         self.jitter = (7 * self.jitter + self.last.saturating_sub(taken)) / 8;
-        (self.last, self.smoothed) = (taken, Some(smoothed));
+        (self.last, self.smoothed) = (taken, smoothed);
         if sent < self.changed {
             return;
         }
         let (in_use, was_cut) = (self.limit.min(window), self.cut == self.changed);
         self.changed = now;
-        if taken.min(smoothed) > base + LEAST_QUEUE + self.jitter {
+        let mut jitter = self.jitter;
+        if self.averaged == SMOOTHING {
+            jitter = jitter.min(JITTER_SPREAD * self.least_jitter.update(now, sent, jitter));
+        }
+        if taken.min(smoothed) > base + LEAST_QUEUE + jitter {
             (self.limit, self.cut) = (in_use - in_use / if was_cut { 2 } else { CUT_PARTS }, now);
         } else if now - self.cut > LONGEST_CALM && self.limit / 2 > window {
             (self.limit, self.cut) = (in_use / 2, now);
