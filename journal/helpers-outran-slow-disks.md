@@ -12,7 +12,4 @@
 
 **Wrong guess.** That the limit of 16 s on a rival's time was the cause. Lifting it alone changed nothing.
 
-## What is left
-
-A peer knows only its own disk. Two with fast disks still outbid each other while the majority is slow: `known_issue_two_peers_with_fast_disks_outbid_each_other_while_the_others_are_slow`.
-Backing helpers off would end that, but would also slow the first view after any long cut.
+A peer knows only its own disk, so [helpers with fast ones](one-slow-voter-and-fast-helpers.md) needed another rule.

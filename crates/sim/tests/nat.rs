@@ -2,8 +2,9 @@
 
 mod support;
 
+use selvedge_role::Registry;
 use selvedge_scenario::Report;
-use selvedge_sim::Run;
+use selvedge_sim::{Filter, Options, Run, Scenario, Simulator};
 use support::passing_runs;
 
 /// The longest round trip is 60 ms. No request may fail.
@@ -70,5 +71,32 @@ fn a_peer_behind_nat_restarts_and_a_site_of_relays_is_lost() {
         ]";
     for report in run("peers = 50, sites = 5", "[0, 2]", faults, 200) {
         assert!(report.longest_role_gap_ms < 3000.0, "{report}");
+    }
+}
+
+/// The second joiner is open to dials, but no member has heard of it if its request was lost.
+#[test]
+#[should_panic(expected = "the joiner got no further than its first view")]
+fn known_issue_a_joiner_that_has_a_view_is_stranded_when_the_last_open_peer_goes() {
+    for at in (1000..2600).step_by(30) {
+        let text = format!(
+            "name = 'nat'
+            duration = '10s'
+            fabric = {{ peers = 5, sites = 2, largest_site = 4, roles = 1, slots = 1, wan_rtt = '40ms' }}
+            network = {{ site = [{{ sites = [0], nat = true }}] }}
+            load = {{ rate = 1, preload_chunks = 0, mix = {{ role_write = 1 }} }}
+            fault = [
+                {{ at = '0s', kind = 'join', who = 'peers:1' }},
+                {{ at = '1s', kind = 'join', who = 'peers:1' }},
+                {{ at = '{at}ms', kind = 'power_loss', who = 'peer:4' }},
+            ]"
+        );
+        let (filter, mut log) =
+            (Filter { peers: vec!["peer-6".into()], ..Filter::default() }, vec![]);
+        let options = Options { log: Some((filter, &mut log)), ..Options::default() };
+        let scenario = Scenario::parse(&text).unwrap();
+        Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap();
+        let views = String::from_utf8(log).unwrap().matches("adopted view").count();
+        assert!(views != 1, "the joiner got no further than its first view, at {at} ms");
     }
 }

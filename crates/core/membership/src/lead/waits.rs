@@ -10,6 +10,9 @@ use selvedge_types::{Backoff, Cx, Duration, Time, ViewVersion};
 /// The wait after being outbid doubles this often at most.
 const MOST_DOUBLINGS: u32 = 2;
 
+/// The same for the time that a call has without helpers.
+const MOST_DOUBLINGS_ALONE: u32 = 4;
+
 /// The longest that a large roster is given for one phase before another proposer tries.
 pub(crate) const LONGEST_GRACE: Duration = Duration::from_secs(60);
 
@@ -75,6 +78,12 @@ impl Lead {
         } else {
             usual
         }
+    }
+
+    /// How long a call is left alone before helpers may outbid it. If they have done so in vain, a
+    /// voter may have a slow disk, and each new ballot would only make that begin again.
+    pub fn time_alone(&self, tuning: &Tuning) -> Duration {
+        Backoff::new(tuning.stuck_after, MOST_DOUBLINGS_ALONE).wait(self.losses)
     }
 
     /// Whether the votes still to come would let more of the joiners in.

@@ -424,8 +424,10 @@ impl Membership {
 
     /// The votes on this peer's own ballot, if it has long been without a quorum.
     fn too_few_votes(&self, now: Time) -> Option<&Votes> {
-        let since = self.lead.waiting_since.filter(|&since| now - since >= self.tuning.stuck_after);
-        since.and(self.lead.too_few.as_ref().or(self.lead.votes()))
+        let is_long = |&since: &Time| now - since >= self.tuning.stuck_after;
+        // A call that has just gone out lacks every vote.
+        let votes = self.lead.unanswered_since().filter(is_long).and(self.lead.votes());
+        self.lead.waiting_since.filter(is_long).and(self.lead.too_few.as_ref().or(votes))
     }
 
     /// Ends this process's part in the fabric, whether or not its host exits at once.

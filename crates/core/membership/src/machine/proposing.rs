@@ -99,12 +99,10 @@ impl Membership {
                     let down = self.missing_voters(cx.now).filter(|&peer| !view.is_up(peer));
                     let down = Vec::from_iter(down.take(MISSING_NAMED));
                     self.notices.extend(down.into_iter().map(Notice::Unanswered));
-                    self.proposer_client.call_helpers(
-                        cx,
-                        AddressBook { view, addresses: &self.addresses },
-                        id,
-                        &self.pending,
-                    );
+                    if cx.now - since >= self.lead.time_alone(&self.tuning) {
+                        let book = AddressBook { view, addresses: &self.addresses };
+                        self.proposer_client.call_helpers(cx, book, id, &self.pending);
+                    }
                 }
                 self.proposer_client.forgive();
                 return cx.now;

@@ -159,8 +159,7 @@ fn rival_proposers_agree_on_disks_that_take_ten_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "not within 300s")]
-fn known_issue_two_peers_with_fast_disks_outbid_each_other_while_the_others_are_slow() {
+fn helpers_with_fast_disks_leave_slow_voters_time() {
     for seed in 0..12 {
         let mut world = World::running(seed, 5, 3);
         let ranks = world.view(0).succession().to_vec();
@@ -169,6 +168,47 @@ fn known_issue_two_peers_with_fast_disks_outbid_each_other_while_the_others_are_
         world.with(0, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
         world.until(ms(300_000), |world| world.newest() > before);
     }
+}
+
+/// Five peers go through cuts and restarts, and then one dies. The first rank's disk takes `delay`.
+fn mark_a_peer_down_beside_one_slow_disk(seed: u64, delay: u64, within: u64) {
+    let mut world = World::running(seed, 5, 3);
+    let ranks = Vec::from_iter(world.view(0).succession().iter().map(|peer| peer.0 as usize));
+    world.hosts[ranks[0]].disk_delay = ms(delay);
+    for step in 0..1 + world.rng.below(8) {
+        let [one, other] = [(); 2].map(|()| world.rng.below(5) as usize);
+        let order = Order::DeclareRoles { kind: format!("k{step}").into(), count: 1 };
+        world.with(other, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
+        match world.rng.below(5) {
+            0 => world.net.heal(),
+            1 if one != other => world.net.partition(&[one, other]),
+            2 if one != other => world.net.cut(one, other),
+            3 => {
+                world.kill(one);
+                world.start(one);
+            }
+            _ => {}
+        }
+        let span = world.rng.below(12_000);
+        world.run(ms(span));
+    }
+    world.net.heal();
+    let span = world.rng.below(300);
+    world.run(ms(span));
+    let dead = ranks[1 + world.rng.below(4) as usize];
+    world.kill(dead);
+    world.until(ms(within), |world| world.is_known_down(dead));
+}
+
+#[test]
+fn one_slow_disk_whose_vote_is_needed_holds_no_view_up_for_long() {
+    (0..400).for_each(|seed| mark_a_peer_down_beside_one_slow_disk(seed, 2000, 30_000));
+}
+
+#[test]
+#[should_panic(expected = "not within 200s")]
+fn known_issue_two_peers_that_both_lead_outbid_each_other_faster_than_a_slow_disk_votes() {
+    (0..400).for_each(|seed| mark_a_peer_down_beside_one_slow_disk(seed, 4000, 200_000));
 }
 
 /// A journal of `view`, and of `changes` after it.
