@@ -60,14 +60,17 @@ pub struct Reader {
 
 struct Fetch {
     op: OpId,
-    /// When it began, or last got further.
-    moved: Time,
+    began: Time,
+    /// When it last got further.
+    moved: Option<Time>,
     readers: Vec<Reader>,
 }
 
 impl Fetch {
+    /// A reader's time runs from the last movement. A start is none, and may be long after its own.
     fn news(&self, now: Time) -> Response {
-        Response::Coming { idle_ms: (now - self.moved).as_millis().try_into().unwrap_or(u16::MAX) }
+        let idle_ms = self.moved.and_then(|at| (now - at).as_millis().try_into().ok());
+        Response::Coming { idle_ms: idle_ms.unwrap_or(u16::MAX) }
     }
 }
 
@@ -131,7 +134,7 @@ impl Home {
         let fetch = self.fetches.entry(hash).or_insert_with(|| {
             let op = upcalls.submit(Operation::Fill(hash));
             self.operations.insert(op, hash);
-            Fetch { op, moved: cx.now, readers: Vec::new() }
+            Fetch { op, began: cx.now, moved: None, readers: Vec::new() }
         });
         fetch.readers.push(reader);
         self.waiting += 1;
@@ -140,11 +143,12 @@ impl Home {
 
     pub fn on_moved(&mut self, op: OpId, at: Time) {
         let fetch = self.operations.get(&op).and_then(|hash| self.fetches.get_mut(hash));
-        fetch.into_iter().for_each(|fetch| fetch.moved = at);
+        fetch.into_iter().for_each(|fetch| fetch.moved = Some(at));
     }
 
     fn is_stuck(&self, now: Time, hash: &Hash) -> bool {
-        self.fetches.get(hash).is_some_and(|it| now - it.moved.max(self.last_fetched) > STUCK_AFTER)
+        let stirred = self.fetches.get(hash).map(|it| it.moved.unwrap_or(it.began));
+        stirred.is_some_and(|at| now - at.max(self.last_fetched) > STUCK_AFTER)
     }
 
     /// Tells a reader to go on waiting. If its answer has left, a refusal could overtake that.

@@ -1,10 +1,12 @@
 //! The moment after a long cut, when holders reach a majority again but lack its views.
 
+use super::STRANGER;
 use super::fabric::{Fabric, PEERS};
 use selvedge_peer::Input;
-use selvedge_types::net::Protocol;
+use selvedge_types::net::{Access, Frame, Protocol, Sender};
 use selvedge_types::operation::{Done, Operation, Order};
-use selvedge_types::{Bytes, Hash, OpId};
+use selvedge_types::request::{Answer, Request, RequestKind, Response};
+use selvedge_types::{Bytes, Hash, OpId, PeerId};
 
 #[test]
 fn replaced_holders_that_have_yet_to_hear_of_it_deny_no_chunk() {
@@ -62,5 +64,27 @@ fn peers_that_are_all_down_come_up_although_none_reaches_enough_voters_directly(
         (0..PEERS).for_each(|node| fabric.start(node));
         fabric.wait(30);
         assert_eq!(up(&fabric), PEERS, "seed {seed}");
+    }
+}
+
+/// A reader's 10 s run from the movement that its home reports, however late it reached that home.
+#[test]
+fn a_home_does_not_report_the_start_of_its_fetch_as_movement() {
+    let mut fabric = Fabric::new(1);
+    fabric.tuning.data_plane.cache_bytes = 1 << 20;
+    fabric.start(0);
+    fabric.wait(5);
+    fabric.net.loses = Box::new(|_| true);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    let is_elsewhere = |it: &Hash| !view.slot(it.slot(view.slot_count())).has_member(PeerId(0));
+    let hash = (0..=u8::MAX).map(|byte| Hash::of(&[byte])).find(is_elsewhere).unwrap();
+    let read = RequestKind::GetCached { hash, homes: 1, may_fetch: true };
+    for kind in [read, RequestKind::AwaitCached(hash)] {
+        let frame = Frame::new(Sender::default(), &Request::new(OpId(1), kind), Bytes::new());
+        let sends = fabric.receive(0, STRANGER, Access::Read, frame).sends;
+        let sent = sends.iter().find(|it| it.to == STRANGER).unwrap();
+        let response = sent.frame.open().unwrap().message::<Answer>().unwrap().response;
+        assert!(matches!(response, Response::Coming { idle_ms: 10_000.. }), "{response:?}");
+        fabric.wait(1);
     }
 }
