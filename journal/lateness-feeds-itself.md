@@ -20,7 +20,11 @@ A silence is excused as a pause only if the peer was keeping up before it.
 A host that its calm load already saturates still recovers slowly. With 240 live peers on one core and a calm p99 of 1.1 s, the loss of 60 left roles without an owner for 85 s, against 99 to 114 s before. Nothing was lost.
 With [the later rules for starved peers](a-view-for-each-starved-peer.md), one run of a dev build, whose calm p99 was 1.9 s, held one view after 13 s, but roles still waited for 86 s.
 
-The verdicts were not what was late. A proposer had them, and was waiting for votes, within 14 s of the kill. Its ballot then took 12 s more.
+In another such run, with a gap of 98 s, the lost peers were out of the view after 30 to 50 s. New owners then sealed a quorum in 2 to 5 s, and waited up to 48 s more for [majority contact](../docs/detection.md#majority-contact):
+its three round trips must fit in 2.8 s, and frames waited up to 2 s at each hop. A profile of that time was flat, with a third in the kernel, a tenth in TLS, and at most 5% in anti-entropy and 1% in the detector.
+In two of four tries, that build did not found this fabric in the runner's 60 s, for the same reason.
+
+In the first run, the verdicts were not what was late. A proposer had them, and was waiting for votes, within 14 s of the kill. Its ballot then took 12 s more.
 With every process runnable, the proposer and each group's delegate get a 240th of the core, and their frames waited over a second at each hop. Backing off can't give them more, and no bound holds on an arbitrarily slow host.
 In the simulator, such a host also has starved peers marked down one by one. `known_issue_a_saturated_host_takes_over_30_s_to_one_view` shows that.
 

@@ -88,7 +88,13 @@ impl Trust {
                 |trust_level| trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all");
             let trusted = slots.iter().filter(|(_, slot)| is_taken(slot.trust_level));
             let trusted: Vec<_> = trusted.map(|(id, _)| id).collect();
-            let unsure = trusted.iter().copied().filter(|&slot| !chunks.is_intact(slot)).collect();
+            // Both are in order. A look-up for each slot would take much of a core in a mass move.
+            let mut intact = chunks.intact_slots().peekable();
+            let is_unsure = |slot: &SlotId| {
+                while intact.next_if(|other| other < slot).is_some() {}
+                intact.peek() != Some(slot)
+            };
+            let unsure = trusted.iter().copied().filter(is_unsure).collect();
             self.next = Some((journal.last(), trusted, unsure));
             (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL);
         }
