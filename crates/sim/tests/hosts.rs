@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use selvedge_role::Registry;
+use selvedge_scenario::{Promise, Violation};
 use selvedge_sim::{Options, Run, Scenario, Settings, Simulator};
 
 fn scenario(fabric: &str, host: &str) -> Scenario {
@@ -104,7 +105,7 @@ fn hosts_that_are_starved_by_handshakes_come_to_one_view_with_time_to_spare() {
     assert!(mean < 22_500.0, "{mean} ms");
 }
 
-/// The calm load already takes the whole core.
+/// The calm load already takes the whole core. One view comes late, or not before the run ends.
 #[test]
 #[should_panic(expected = "did not hold one view within 30s")]
 fn known_issue_a_saturated_host_takes_over_30_s_to_one_view() {
@@ -117,5 +118,11 @@ fn known_issue_a_saturated_host_takes_over_30_s_to_one_view() {
         sim.cpu_cost_percent = 3600
         sim.host = { peers = 120, cores = 1, packet_us = 300, handshake_us = 7200 }
     "#;
-    run(&Scenario::parse(text).unwrap(), 1);
+    let (scenario, options) = (Scenario::parse(text).unwrap(), Options::default());
+    let report = Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap().report;
+    let is_late = |it: &Violation| matches!(it.promise, Promise::Convergence | Promise::Liveness);
+    assert!(report.violations.iter().all(is_late), "an answer was wrong");
+    let is_in_time = report.view_convergence_ms.is_some_and(|ms| ms <= 30_000.0);
+    assert!(is_in_time, "the peers did not hold one view within 30s");
+    assert!(report.ok, "{report}");
 }
