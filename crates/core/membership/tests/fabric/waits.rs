@@ -186,10 +186,9 @@ fn naming_those_that_views_wait_for_frees_any_majority() {
     }
 }
 
-/// Proposers with quick disks outbid each other before the slow ones have voted.
+/// Proposers with quick disks must not outbid each other before the slow ones have voted.
 #[test]
-#[should_panic(expected = "not within")]
-fn known_issue_views_take_minutes_if_a_quorum_needs_disks_much_slower_than_the_proposers() {
+fn views_go_on_if_a_quorum_needs_disks_much_slower_than_the_proposers() {
     for seed in 0..8 {
         let mut world = World::running(seed, 20, 3);
         (0..20).for_each(|host| world.cut_power(host));
