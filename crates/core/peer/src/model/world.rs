@@ -513,7 +513,9 @@ impl World {
     }
 
     pub fn is_intact(&self, node: usize) -> bool {
-        self.data_plane(node).is_some_and(|data_plane| data_plane.store.chunks.is_intact(SLOT))
+        self.data_plane(node).is_some_and(|data_plane| {
+            data_plane.store.chunks.intact_slots().any(|slot| slot == SLOT)
+        })
     }
 
     pub fn replicas(&self, node: usize) -> usize {
