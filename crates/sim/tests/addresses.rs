@@ -2,7 +2,9 @@
 
 mod support;
 
+use selvedge_role::Registry;
 use selvedge_scenario::Report;
+use selvedge_sim::{Scenario, Simulator};
 use support::passing_runs;
 
 /// A run ends well only if every peer is up again, and every role and chunk is read back.
@@ -73,5 +75,29 @@ fn a_peer_behind_nat_asks_the_seeds_when_all_others_have_moved() {
             ]"
         );
         passing_runs(&scenario);
+    }
+}
+
+/// Two of five are dead, so no view can list the new addresses that relays would need.
+#[test]
+#[should_panic(expected = "could not read back the chunk")]
+fn known_issue_holders_behind_nat_that_move_while_views_wait_serve_no_other_site() {
+    let scenario = "
+        name = 'moved-while-views-wait'
+        duration = '6s'
+        fabric = { peers = 5, sites = 3, roles = 1, slots = 10 }
+        network.site = [{ sites = [0], nat = true }]
+        load = { rate = 1, preload_chunks = 16, mix = { role_write = 1 } }
+        fault = [
+          { at = '1s', kind = 'power_loss', who = 'site:0', lasts = '2s' },
+          { at = '1s', kind = 'new_address', who = 'site:0' },
+          { at = '1s', kind = 'kill', who = 'peer:2' },
+          { at = '1s', kind = 'kill', who = 'peer:4' },
+        ]";
+    let (scenario, simulator) =
+        (Scenario::parse(scenario).unwrap(), Simulator::new(Registry::stock()));
+    for seed in 0..40 {
+        let report = simulator.run(&scenario, seed).unwrap().report;
+        assert!(report.ok, "{report}");
     }
 }
