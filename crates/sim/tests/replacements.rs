@@ -211,3 +211,42 @@ fn a_refilled_slot_whose_holders_all_fill_up_runs_its_roles_on_others() {
         assert!(report.longest_role_gap_ms < 20_000.0, "{report}");
     }
 }
+
+/// A holder of an incomplete slot dies for good. The fabric rightly waits for an order, but the
+/// simulator demands that it recover without one.
+#[test]
+#[should_panic(expected = "has a live quorum and no acting owner")]
+fn known_issue_the_simulator_calls_a_refills_wait_for_a_dead_holder_a_stall() {
+    let scenario = "
+        name = 'false-alarm'
+        duration = '30s'
+        fabric = { peers = 9, sites = 9, roles = 2, slots = 1, grace = '500ms', wan_rtt = ['2ms', '40ms'] }
+        fault = [
+          { at = '1000ms', kind = 'kill', who = 'peer:2', lasts = '2071ms' },
+          { at = '2825ms', kind = 'kill', who = 'peer:4', lasts = '5472ms' },
+          { at = '2825ms', kind = 'kill', who = 'peer:1', lasts = '6972ms' },
+          { at = '7233ms', kind = 'full_disk', who = 'peer:2', lasts = '17802ms' },
+          { at = '5233ms', kind = 'full_disk', who = 'peer:5', lasts = '20184ms' },
+          { at = '6933ms', kind = 'full_disk', who = 'peer:3', lasts = '17081ms' },
+          { at = '6933ms', kind = 'full_disk', who = 'peer:8', lasts = '25515ms' },
+          { at = '7233ms', kind = 'full_disk', who = 'peer:7', lasts = '14892ms' },
+          { at = '5233ms', kind = 'full_disk', who = 'peer:0', lasts = '27501ms' },
+          { at = '7233ms', kind = 'small_disk', who = 'peer:6', lasts = '10617ms', amount = 262144 },
+          { at = '10510ms', kind = 'failing_sync', who = 'peer:4', lasts = '21566ms', amount = '100%' },
+          { at = '7233ms', kind = 'power_loss', who = 'peer:1', lasts = '500ms', on_mark = 'planner-cancel-move' },
+          { at = '7233ms', kind = 'kill', who = 'peer:2', on_mark = 'move-ready' },
+        ]
+        sim = { operator = true, copy_every_ms = 1000, rare = 1804 }
+        [load]
+        rate = 20
+        preload_chunks = 20
+        read_recent = 0.5
+        mix = { chunk_put = 4, chunk_get = 3, role_write = 2, role_read = 1 }
+        chunk_sizes = { 600B = 1 }";
+    let scenario = Scenario::parse(scenario).unwrap();
+    let simulator = Simulator::new(Registry::stock());
+    for seed in 0..60 {
+        let report = simulator.run(&scenario, seed).unwrap().report;
+        assert!(report.ok, "{report}");
+    }
+}
