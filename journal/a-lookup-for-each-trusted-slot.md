@@ -6,4 +6,6 @@
 
 **Fix.** It walks the two sorted lists together. The result is the same, so there is no new test.
 
+**Cost.** None.
+
 One run of the outside check's `dither` (seed 810109, two cores) then took 41 s and failed no request. Runs before it took 38 to 88 s, so that shows no cure: a mass move may still saturate two cores.

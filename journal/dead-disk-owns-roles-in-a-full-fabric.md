@@ -8,4 +8,4 @@
 
 **Test.** `a_failing_disk_leaves_its_roles_to_full_ones` in `tests/views/disks.rs`.
 
-**Cost.** None.
+**Cost.** `placement_digest` changes when the rules rise to 3.

@@ -8,7 +8,7 @@ pause costs generations. No one timeout serves both. The starting design also al
 which at one beat a second is 16 of the roughly 20 messages a second that an idle peer can afford.
 
 All figures are in modelled time, from real `Watch` machines on the network of
-`crates/core/watch/tests/watch/fabric.rs`: round trips of 10 to 120 ms between sites, two more to open
+`crates/core/detector/tests/detector/fabric.rs`: round trips of 10 to 120 ms between sites, two more to open
 a link, clocks 1% off. "Busy" adds up to 50 ms to every frame. To repeat them:
 `cargo test -p selvedge-watch -- --ignored --nocapture`.
 

@@ -17,6 +17,7 @@ The manual has each of these. Most were written after a failing run, so each was
 | A stranger can't reach a fabric that is wholly behind NAT | Neither side can dial, and nobody can introduce them. |
 | A refilled slot stays incomplete while no two peers have its data or room for it | A whole slot has everything on two of its three holders (`a_slot_that_no_two_disks_can_hold_waits_until_peers_with_room_join`). |
 | An async call keeps a chunk that was taken down | It [needs the bytes to resume](takedown-left-bytes.md). |
+| After some restores, a new effect counts as a repeat | The disks and the resource's record [are the same](a-resource-remembered-more-than-its-role.md#what-cant-be-known) as if it had waited in the backup. |
 | A chunk's 10 s run from its last progress | 4 MiB takes 34 s at 1 Mbit/s. |
 | The first write that does not fit may end as unknown | A holder can fill between any promise of room and the body, since other programs share its disk. The answer is true, and two copies keep promise 2. |
 

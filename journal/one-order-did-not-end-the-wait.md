@@ -13,4 +13,4 @@ Four causes, each with its test.
 
 **Wrong guess.** Removing the vote from the tally. A group that has answered is not called again, so a voter that was alive would be missed.
 
-**Still open.** With or without an order, proposers with quick disks can outbid each other for minutes if the quorum needs disks that take 2.5 s a write. It has a `known_issue_` test.
+With or without an order, proposers with quick disks also outbid each other for minutes if the quorum needed disks that take 2.5 s a write. That took [another fix](one-slow-voter-and-fast-helpers.md) (`views_go_on_if_a_quorum_needs_disks_much_slower_than_the_proposers`).

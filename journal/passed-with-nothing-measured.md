@@ -12,4 +12,4 @@
 
 **Cost.** A scenario or a program that passed in one of these ways now fails. The live test of a hang idles for 30 s.
 
-**Left.** `run` and `report` don't demand that a leaver ends, since its handover has no time limit. The simulator does.
+**Left.** `report` doesn't demand that a leaver ends, since its handover has no time limit. The simulator does, and [so does `run`](verdicts-that-were-too-quick.md).

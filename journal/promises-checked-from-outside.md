@@ -99,7 +99,7 @@ The suites ran on the release build, two or three fabrics on three cores. The ne
 - **An older build answered a call of a migrated role with 400,** where the manual has 503. Messages and async calls waited and arrived. It is 503 at bb9586a.
 - **A `declare-lost` got 503 after 10 s, with a majority up,** in one of three runs of `slow-joiners` since waiting orders are dropped. Two joiners had just come up with empty folders, which may have dropped it.
   The slots that it was for then waited, as the manual says, and the run broke `recovery`. The episode now repeats a refused order, as an operator would.
-- **A read of a 37-byte chunk got its 503 after 14 s,** from a gateway that answered others at once. The cause was not found. A later fetch by the chunk's home may count as movement.
+- **A read of a 37-byte chunk got its 503 after 14 s,** from a gateway that answered others at once. That run was not traced. A home's late start [did count as movement](a-homes-late-start-renewed-a-read.md), which may explain it.
 - **`lines` first had no delay between sites, and chunks of 4 MiB.** There, 32 readers made a site fetch a chunk three to five times, in four rounds of eight. The manual lets readers pass a late home by,
   so the episode now has distant sites and 1 MiB, where each of four rounds took one fetch.
 
@@ -143,7 +143,7 @@ They are for 0f83492 where the section above ran what is named. The earlier aime
 | P61, P64 | Held | `tokens`, `requests`, `strangers`, `options` |
 | P66 | Held | `rotation`, and the changelog's steps |
 | P67, P69 | Held | `first-release`, `upgrade`, the changelog's steps, and random faults after an upgrade from 19a02d8. `new-build` for a role's newer fields, but not those of its records |
-| P71, P90 | Held in these runs | `snapshot`, `restores`, `restored`, and the backup of 020da4d. A known issue breaks P90 at a third restore |
+| P71, P90 | Held in these runs | `snapshot`, `restores`, `restored`, and the backup of 020da4d. [Some restores](../docs/backup.md#outside-resources) still break P90 |
 | P72 | Held | The Python client's tests in `checks/users` |
 | P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`, `overload`, `hot-role` |
 | P74, P75 | Held | `site-restart`, `short-pauses`, in fabrics of 9 and 10 peers |

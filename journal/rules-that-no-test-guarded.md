@@ -34,4 +34,4 @@ The first needs five peers, since three restarted voters of four can decide alon
 Five were first caught at seeds 314 to 541, so a change to the core could have pushed one past the 1,000 that CI runs. Each now has a scenario that catches it on at least 9 seeds of 10, and the sweep plays each once in 200 seeds. `longest-log-wins` then slipped to seed 364, and has one that catches it on 11 of 18.
 Raising the odds of the general draws lost: the schedules need three or four faults in order. Running the scenarios only under `--planted` lost too, since they would then guard no real rule.
 
-**Cost.** One seed in 22 plays a fixed scenario.
+**Cost.** Each such scenario takes one seed in 200 from the draws.

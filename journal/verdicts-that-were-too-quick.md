@@ -9,4 +9,4 @@ It demands nothing while a fault lasts or two disks are damaged, since a handove
 
 **Tests.** `a_message_that_is_put_off_only_for_a_while_passes`, `a_resource_may_refuse_some_effect_at_every_moment_if_it_takes_each_in_the_end`, `a_leaver_must_end`.
 
-**Cost.** A run with a long handover lasts until that ends. One slot that takes over 180 s to move fails it.
+**Cost.** A run with a long handover lasts until that ends. One slot that takes over 180 s to move fails it. An effect that is first refused during the 400 s is not judged.
