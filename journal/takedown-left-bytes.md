@@ -17,6 +17,7 @@ It does excuse a role journal whose own replica has the chunk in a call, while t
 **A call keeps its chunk.** An async call is run again from its top at each resumption, with the bytes that it read. Erasing them would end it halfway, after some of its steps had committed, and a role without a quorum can't even record that. So each holder warns, and names the role.
 The takedown's answer once said nothing of this, on the guess that it would have to wait for every peer. Two holders of each slot know every call that has committed, so it asks until those have answered, and ends as `Gone` with the chunk and the role.
 That costs a takedown one small request to each peer that is up, and up to 10 s if two holders of a slot are silent. `wire/takedowns.rs` shows the answer, and the bytes stay, and go when the call ends or the role is deleted.
+Beside a holder on an older build, which can't be asked, it first waited for both others, and so for 10 s if one was paused. The older one now counts as an answer, so a call may go unnamed during an upgrade (`views/lent_chunks.rs`).
 
 **Cost.** Each holder of a role hashes the chunks that the role stores, and keeps about 150 bytes for each chunk until the next checkpoint.
 Forced checkpoints are 2 s apart, and a second more for each MiB of state.

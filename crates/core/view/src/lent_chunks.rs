@@ -11,6 +11,7 @@ use selvedge_types::operation::{Done, Operation, Outcome, Topic};
 impl View {
     /// Asks the holders that are up, until those that have answered meet every quorum of every slot,
     /// and so know of each call that has committed. It goes without those that fail to answer.
+    /// An older build can't be asked and counts as an answer, so one silent holder delays nothing.
     pub async fn find_lent<Ended: Future<Output = Outcome>>(
         &self,
         execute: impl Fn(Operation) -> Ended,
@@ -18,7 +19,9 @@ impl View {
         let can_say = |peer: &PeerId| self.is_up(*peer) && self.knows_rules(*peer, 3);
         let needed = self.rows().map(|(_, row)| {
             let holders = row.holders();
-            holders.len().div_ceil(2).min(holders.into_iter().filter(can_say).count())
+            let up = holders.iter().filter(|&&peer| self.is_up(peer));
+            let older = up.clone().filter(|peer| !can_say(peer)).count();
+            holders.len().div_ceil(2).min(up.count()).saturating_sub(older)
         });
         let mut needed: Vec<_> = needed.collect();
         let mut open: usize = needed.iter().sum();

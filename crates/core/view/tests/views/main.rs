@@ -5,6 +5,7 @@ mod disks;
 mod edits;
 mod fabric;
 mod following;
+mod lent_chunks;
 mod placement;
 mod planning;
 mod schedules;
