@@ -1,0 +1,24 @@
+//! Takedowns in whole fabrics.
+
+use selvedge_role::Registry;
+use selvedge_sim::{Scenario, Simulator};
+
+/// A call reads the chunk and sleeps for 300 ms, by a wall clock that is then set back by an hour.
+#[test]
+#[should_panic(expected = "has its bytes, though it is taken down")]
+fn known_issue_a_sleeping_call_keeps_taken_down_bytes_for_as_long_as_its_clock_was_ahead() {
+    let text = "name = 'clock-ahead'
+        duration = '4s'
+        fabric = { peers = 3, sites = 3, roles = 1, slots = 1 }
+        load = { rate = 1, preload_chunks = 0, mix = { role_read = 1 } }
+        fault = [
+            { at = '0s', kind = 'clock_jump', who = 'peers:100%', amount = '1h', lasts = '2s' },
+            { at = '0s', kind = 'slow_disk', who = 'peers:100%', amount = '1ms', lasts = '1s' },
+        ]
+        sim = { publishers = true }";
+    let scenario = Scenario::parse(text).unwrap();
+    for seed in 1..=200 {
+        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+        assert!(report.ok, "seed {seed}: {report}");
+    }
+}
