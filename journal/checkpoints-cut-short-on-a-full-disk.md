@@ -8,4 +8,6 @@ The next checkpoint then does not fit, so the journal never shrinks, and the pee
 **Open.** Later records follow the unfinished checkpoint in the same chain of batches, so it can't just be removed. Proving the last batch in place would save only the repeat.
 The two `known_issue_a_full_peer_*` tests in `sim`'s `sizes.rs` show both, on a peer of 6 MiB.
 
+**Cost.** Nothing is fixed yet, so such a peer's roles lack its copy.
+
 **Wrong guess.** That the check of health only lacked an excuse for a full peer. The peer had written its own way out of the reserve.
