@@ -10,6 +10,7 @@ A proposer counts a restarted voter under an order only once it has seen that vo
 Without a majority, an order ends with its caller.
 
 Rot has no restart to show it. So a body that was found bad in the 75 s before an order's view counts as a later loss, once.
+At first that left out a holder that was given up already, so a repeated order, as for views that wait, covered what rotted meanwhile (`nor_does_a_repeated_order_give_up_what_rots_while_it_waits`).
 
 **Tests.** The regression `order-waits-while-another-is-wiped`; `a_loss_covers_only_the_restarts_that_came_before_it` and the two tests above it, in membership's `orders.rs`;
 and `the_order_does_not_give_up_what_rots_while_it_waits_for_a_view` in the model. They replace a test which demanded that an order outlive two later reboots.

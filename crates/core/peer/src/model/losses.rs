@@ -66,7 +66,10 @@ fn loses_the_chunk(later: &[Step], bug: Option<&'static str>) -> bool {
     world.play(&[Copy(C), Kill(B), Down(B), Put(X, 1), Cut(A), Down(A), Lose(A)]).play(later);
     world.play(&[Restart(B), Wait, Wait, Get(Y, 1), Wait, Wait]);
     let is_wrong = world.history.check().is_err();
-    // The operator can accept the second loss too.
+    // The operator can accept the second loss too. An order just after rot may be older than it.
+    if later.iter().any(|step| matches!(step, LoseBodies(_))) {
+        world.play(&[Lose(A)]).play(&[Wait; 24]);
+    }
     world.play(&[Lose(A), Wait, Wait, Get(Y, 1), Wait]);
     assert_eq!(world.history.outcome(2), Some(&Ok(Done::Absent)));
     is_wrong
@@ -113,6 +116,17 @@ fn the_order_does_not_give_up_what_rots_while_it_waits_for_a_view() {
         world.play(&[Lose(A), Wait, Wait, Get(Y, 1), Wait]);
         assert_eq!(world.history.outcome(2), Some(&Ok(Done::Absent)));
     }
+}
+
+#[test]
+fn nor_does_a_repeated_order_give_up_what_rots_while_it_waits() {
+    let mut world = World::new(None);
+    world.play(&[Kill(B), Down(B), Put(X, 1), Cut(A), Down(A), Lose(A)]);
+    // The order is given again here.
+    world.play(&[LoseBodies(C), Restart(B), Wait, Wait, Lose(A), Wait, Wait, Get(Y, 1)]);
+    world.play(&[Wait; 24]).history.check().unwrap();
+    world.play(&[Lose(A), Wait, Wait, Get(Y, 1), Wait]);
+    assert_eq!(world.history.outcome(2), Some(&Ok(Done::Absent)));
 }
 
 #[test]
