@@ -6,7 +6,9 @@ A [trial](newer-fields-lost-or-inherited.md) altered all the records of a type i
 Changed records are now tried apart from those that look untouched. Records with different unknown fields are ranked, and there is a run for each value of each bit of the rank.
 So of any two, each is once altered without the other, and a record is an edit only if all its runs say so. One run for each record would be quadratic, and another step for each fits no flag and no small integer.
 
-Cost, only on a build that lacks some fields: about 2 log2(n) runs in place of one, for n changed or lookalike records whose unknown fields all differ.
+Records that look untouched were at first ranked only among lookalikes. But `Bed { turn: right.turn + 1, ..right }` can look just like the record that it replaces, and kept that one's fields.
+
+Cost, only on a build that lacks some fields: about 2 log2(n) runs in place of one, for n written records whose unknown fields all differ.
 The elements of one list are still altered together, so lookalikes that change places there go unseen.
 
 ## A trial that does not end

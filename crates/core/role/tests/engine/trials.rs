@@ -50,6 +50,10 @@ macro_rules! build {
                     self.left = self.right.clone();
                 }
 
+                pub fn follow(&mut self) {
+                    self.left = Bed { turn: self.right.turn + 1, ..self.right.clone() };
+                }
+
                 pub fn swap(&mut self, turns: u8) {
                     std::mem::swap(&mut self.left, &mut self.right);
                     self.left.turn += turns;
@@ -141,6 +145,13 @@ fn turns(turns: impl IntoIterator<Item = u8>) -> Vec<Value> {
 fn a_copy_of_another_record_is_no_edit() {
     assert!(!is_taken(&turns([1, 2]), Inn::at(0).copy()));
     assert!(!is_taken(&turns([1, 1]), Inn::at(0).copy()));
+}
+
+#[test]
+fn nor_is_a_changed_copy_that_looks_like_the_record_that_it_replaces() {
+    assert!(!is_taken(&turns([2, 1]), Inn::at(0).follow()));
+    let beds = [2, 1].map(|turn| json!({ "turn": turn, "room": "attic", "guest": "ann" }));
+    assert!(!is_taken(&beds, Inn::at(0).follow()));
 }
 
 #[test]

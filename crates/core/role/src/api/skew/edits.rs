@@ -56,8 +56,7 @@ struct Doubt {
     is_suspect: bool,
     /// For a list, how many of its elements look new, by their contents.
     newcomers: Option<BTreeMap<u64, usize>>,
-    /// A hash of its known fields, and one of the others.
-    known: u64,
+    /// A hash of its unknown fields.
     owed: u64,
     /// It differs for two records of a trial if one must not be taken for the other.
     rank: usize,
@@ -98,7 +97,7 @@ impl Edits {
                 (Trial::all_of(old, new), old.digest() != new.digest())
             };
             let (write, unknown) = (write.clone(), unknown.into());
-            let (newcomers, known) = (new.is_array().then_some(newcomers), new.digest());
+            let newcomers = new.is_array().then_some(newcomers);
             let mut owed = 0;
             new.each(&mut |record| {
                 let add =
@@ -106,7 +105,7 @@ impl Edits {
                 owed = record.added.iter().fold(owed, add);
             });
             let doubt =
-                Doubt { write, path, unknown, trials, is_suspect, newcomers, known, owed, rank: 0 };
+                Doubt { write, path, unknown, trials, is_suspect, newcomers, owed, rank: 0 };
             self.doubts.borrow_mut().push(doubt);
         }
     }
@@ -189,12 +188,11 @@ impl Edits {
     }
 }
 
-/// Ranks the records by their unknown fields, and gives how many bits that takes. One that looks
-/// untouched can only have come from one that looks the same.
+/// Ranks the records by their unknown fields, and gives how many bits that takes. Even one that
+/// looks untouched may be a changed copy of any other.
 fn rank(doubts: &mut [Doubt]) -> usize {
-    let mut groups = BTreeMap::<_, BTreeMap<u64, usize>>::new();
+    let mut ranks = BTreeMap::new();
     for doubt in &mut *doubts {
-        let ranks = groups.entry((!doubt.is_suspect).then_some(doubt.known)).or_default();
         let next = ranks.len();
         doubt.rank = *ranks.entry(doubt.owed).or_insert(next);
     }
