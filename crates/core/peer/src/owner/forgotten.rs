@@ -75,7 +75,8 @@ impl Activation {
             // No later effect leaves until this one's result has committed, so only another
             // history has sent `last`. It may have sent this one too, if it had it.
             Finding::Repeat(last) if last > sent => {
-                self.outbox.has_seen_more |= !is_in_step;
+                let until = (!is_in_step).then_some(Lift::view_of(last));
+                self.outbox.forgotten_until = self.outbox.forgotten_until.max(until);
                 if is_in_step || !self.is_after_any_loss(ocx.store, Lift::view_of(seq)) {
                     if attempt.is_answered {
                         self.doubt(cx, attempt, "since the resource has later ones; check");
@@ -89,7 +90,9 @@ impl Activation {
             }
             // Nobody else has sent it, but some resources ask only after they have applied it.
             Finding::Repeat(last)
-                if !attempt.is_inherited && (lift.asks_first || self.outbox.has_seen_more) =>
+                if !attempt.is_inherited
+                    && (lift.asks_first
+                        || self.outbox.forgotten_until >= Some(Lift::view_of(sent))) =>
             {
                 lift.past_seq(seq, last)
             }
@@ -115,7 +118,8 @@ impl Activation {
             return Verdict::Wait;
         }
         cx.mark("outbox-lifts");
-        self.outbox.has_seen_more = true;
+        // Only a restore needs a lift, and the history before it may have gone on to any view.
+        self.outbox.forgotten_until = Some(ViewVersion(u64::MAX));
         // From now on, no forgotten effect has this one's number.
         attempts.may_be_applied |= next.seq(seq) > sent;
         cx.warn(format!(

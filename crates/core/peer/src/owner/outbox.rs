@@ -10,7 +10,9 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
 use selvedge_role::{Effect, Input, State};
 use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
-use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, Finding, RoleId, SmolStr, Time};
+use selvedge_types::{
+    Backoff, Bytes, Cx, Duration, Fence, Finding, RoleId, SmolStr, Time, ViewVersion,
+};
 
 /// How many of a role's chunk operations may run at once.
 const CHUNK_QUEUES: u64 = 16;
@@ -68,8 +70,9 @@ pub struct Outbox {
     /// How many effects the queues hold.
     backlog: u64,
     has_warned: bool,
-    /// Whether a resource has shown this activation a history that the role has forgotten.
-    pub has_seen_more: bool,
+    /// A resource has shown this activation a history that the role has forgotten, and whose effects
+    /// may have numbers of views up to this one.
+    pub forgotten_until: Option<ViewVersion>,
 }
 
 impl Queue {

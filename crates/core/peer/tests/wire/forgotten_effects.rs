@@ -357,8 +357,9 @@ fn effects_that_waited_in_a_backup_of_a_restored_fabric_are_not_applied_again() 
     }
 }
 
-#[test]
-fn effects_that_an_order_brings_back_are_not_applied_again() {
+/// Two holders are declared lost, and the third has heard of no delivery, nor of the `later` bookings.
+/// The database has that `line` while the slot gets new holders.
+fn rolled_back_by_orders(later: &[u32], line: Line) -> World {
     let mut world = World::new();
     world.fabric.start(PEERS - 1);
     world.wait(60);
@@ -374,6 +375,8 @@ fn effects_that_an_order_brings_back_are_not_applied_again() {
         packet.to == survivor && matches!(protocol, Protocol::Replication | Protocol::AntiEntropy)
     });
     world.mend_line();
+    world.book(later);
+    world.database.line = line;
     for node in [owner, others[1]] {
         world.fabric.peers[node] = None;
     }
@@ -383,9 +386,26 @@ fn effects_that_an_order_brings_back_are_not_applied_again() {
         world.run(Operation::Order(Order::DeclareLost(format!("p{node}").into())));
     }
     world.wait(30);
+    world
+}
+
+#[test]
+fn effects_that_an_order_brings_back_are_not_applied_again() {
+    let mut world = rolled_back_by_orders(&[], Line::Sound);
     world.book(&[3]);
     assert_eq!(world.database.rows, [1, 2, 3]);
     assert!(world.has_warned("its effect 1 on"));
+}
+
+#[test]
+fn a_new_effect_is_not_taken_for_one_with_a_lower_number_that_an_order_gave_up() {
+    for is_remote in [false, true] {
+        let mut world = rolled_back_by_orders(&[3], Line::Down);
+        world.database.is_remote = is_remote;
+        world.book(&[10, 20]);
+        world.mend_line();
+        assert_eq!(world.database.rows, [1, 2, 3, 10, 20]);
+    }
 }
 
 #[test]
