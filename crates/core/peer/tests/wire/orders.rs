@@ -1,6 +1,7 @@
 //! Orders that meet a peer whose view is older than the caller's last order.
 
 use super::fabric::{CLIENT, Fabric, PEERS, endpoint};
+use selvedge_membership::MembershipMessage;
 use selvedge_peer::Input;
 
 use selvedge_store::testing::Disk;
@@ -167,4 +168,48 @@ fn a_loss_whose_answer_is_lost_is_carried_out_once() {
             assert_eq!(version(&fabric) == before + 1, bug.is_none());
         }
     }
+}
+
+/// No floor shows whether a view has carried such an order out.
+#[test]
+#[should_panic(expected = "the order is called done, and views still wait")]
+fn known_issue_any_view_passes_for_a_repeated_loss_of_a_peer_without_slots() {
+    let mut fabric = Fabric::new(1);
+    let newest = |fabric: &Fabric| {
+        let views = fabric.peers.iter().flatten().filter_map(|peer| peer.view());
+        views.max_by_key(|view| view.version()).unwrap().clone()
+    };
+    fabric.most_deliveries = usize::MAX;
+    fabric.wait(5);
+    fabric.peers[3] = None;
+    fabric.wait(10);
+    fabric.submit(declare_p3_lost());
+    fabric.wait(60);
+    assert_eq!(newest(&fabric).slots_of(PeerId(3)).len(), 0);
+    let [first, wiped, behind] =
+        [0, 1, 2].map(|rank| newest(&fabric).succession()[rank].0 as usize);
+    fabric.net.loses = Box::new(move |packet| {
+        let envelope = packet.frame.open().unwrap();
+        let is_call = envelope.protocol == Protocol::Membership
+            && matches!(envelope.message(), Ok(MembershipMessage::Call { .. }));
+        packet.to == behind
+            && packet.from != behind
+            && !is_call
+            && envelope.protocol != Protocol::Detector
+    });
+    let other = Operation::Order(Order::DeclareRoles { kind: "list".into(), count: 3 });
+    fabric.give(first, Input::Submit { op: OpId(1001), operation: other });
+    fabric.wait(1);
+    fabric.disks[wiped] = Disk::new(0);
+    fabric.start(wiped);
+    fabric.wait(1);
+    let stuck_at = newest(&fabric).version();
+    assert!(fabric.peers[behind].as_ref().unwrap().view().unwrap().version() < stuck_at);
+    fabric.give(behind, Input::Submit { op: OpId(1000), operation: declare_p3_lost() });
+    fabric.step(&mut |_, _| {});
+    fabric.net.loses = Box::new(|_| false);
+    fabric.wait(15);
+    let is_done = fabric.outcome(OpId(1000)).unwrap().is_ok();
+    let has_moved = newest(&fabric).version() > stuck_at;
+    assert!(has_moved || !is_done, "the order is called done, and views still wait");
 }
