@@ -59,7 +59,7 @@ fn repair_yields_to_a_download_that_came_first_and_not_to_jitter() {
     let mean = |shares: &[f64]| shares.iter().sum::<f64>() / shares.len() as f64;
     assert!(mean(&beside) < 0.25 && mean(&jittery) > 0.35, "{beside:?} and {jittery:?}");
     // No single run crowds the download out, or crawls.
-    assert!(beside.iter().all(|share| (0.05..0.35).contains(share)), "{beside:?}");
+    assert!(beside.iter().all(|share| (0.05..0.25).contains(share)), "{beside:?}");
     assert!(jittery.iter().all(|&share| share > 0.2), "{jittery:?}");
 }
 
