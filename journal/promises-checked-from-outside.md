@@ -1,6 +1,6 @@
 # Each promise, checked from outside
 
-The numbers are those of [the list](../checks/promises.md). All runs were live. [The check of ad271f9](#the-check-of-ad271f9) used release builds on 16 cores, [that of 0f83492](#the-check-of-0f83492) five cores, and the earlier ones optimised dev builds on four.
+The numbers are those of [the list](../checks/promises.md). All runs were live. [The verdicts](#verdicts) come from [the check of edbfe6c9](#the-check-of-edbfe6c9). The check of ad271f9 used release builds on 16 cores, that of 0f83492 five cores, and the earlier ones optimised dev builds on four.
 
 ## Aimed episodes
 
@@ -109,47 +109,65 @@ The download's gateway was starved or paused for 29.8 of its 30 silent seconds, 
 The load's patient clients now wait until such a gateway has had CPU for 14 s, and must be answered by then. That allows up to 14 s that the old check did not, and no longer excuses a request that is never answered.
 The seed then held, though no request of that run waited so long. Its first failure, an upload through a gateway that was not starved, on a saturated host, would still count.
 
+## The check of edbfe6c9
+
+The release build ran on 32 cores, and each run once. No run lost anything that was acknowledged, forked a view or gave a wrong answer. Three stalled.
+
+| Run | Seed | Cores | Result |
+|---|---|---|---|
+| `aimed`, with both older releases | 9201 | 12, for 14 fabrics at once | 47 of 47 held |
+| The second checker's 32 runs at full length, a million requests | 9202 | 20, for 20 at once | 30 held. `full-fabric` and `leave` broke |
+| The 21 fabrics of `everything` | 9303 | Two for each | 20 held. The one of 25 peers broke `unnoticed` |
+| `checks/users`; `run scenarios/laptop.toml` | | 8; 4 | 46 tests passed; held |
+
+None of the three has a test, and no cause was traced. The first two scenes then ran three more times on each of three builds, with the same seed, to compare them.
+
+- **Roles waited in a full fabric.** With four of five peers full, at sizes of 64 and 96 MiB, calls of 6 of 160 roles failed. Those that were looked at waited 10 s and got 503 for one peer's full disk. The fabric was healthy 12 s after a pin was dropped.
+  That peer may have used up its reserve, which P57 allows. Starvation does not explain such a refusal, though it may have shaped how the disks filled. The three further runs held on each of edbfe6c9, 0f83492 and 020da4d.
+- **A removal took 90 s, where 60 are allowed.** One of four peers left over lossy distant links, after a cut and two restarts. Views kept coming, with gaps of up to 10 s. Calls took about 40 ms meanwhile, so starvation is unlikely.
+  In the further runs that removal took 16, 24 and 27 s at edbfe6c9; 4, 6 and 8 s at 0f83492; and 12, 21 and over 60 s at 020da4d. So 020da4d has the stall too, and 0f83492 was quicker. A guess is [repair's stricter pacing](repair-excused-its-own-queue.md).
+- **Two calls of one busy role got 504 in the calm,** within 0.4 s of its start. The check counts each twice, as a call and as a chunk's write. That role's calls had queued for 9 to 10 s since before the calm, and the queue then shrank.
+  Starvation can explain it: 25 peers shared two cores, and the run noted two stalls of the machine. It was not run again.
+  To try for it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=25 --seed=930318 --rate=60 --calm=5 --faults turmoil old-turmoil`.
+
 ## Verdicts
 
-They are for 0f83492 where the section above ran what is named. The earlier aimed episodes, `rotation` and the changelog's steps last ran in full at ad271f9 or 1563c98.
-
-*Held* means that no run showed it broken, and that the runs named here tried to. The README's known issues are shown by tests of their own, which these runs do not repeat.
+They are for edbfe6c9. *Held* means that no run above showed it broken, and that the runs named here tried to.
+The README's [known issues](../README.md#known-issues) break some of these promises in cases that have tests of their own, which these runs do not repeat.
 
 | Promises | Verdict | Behind it |
 |---|---|---|
 | P1, P8, P10 to P20, P22, P27 to P30, P33, P38 | Held | The load and checks of every run; `large-reply`, `passed-call`, `role-pins`. Not the 24 hours of P13, or a wrong clock against them |
-| P2, P3 | Held | The episodes of `losses`, `many-takedowns`, and random faults |
-| P82, P83 | **Broken** at 0f83492, and held at 11af698 | `waiting-order`, and the other episodes of `losses` and `forks` |
-| P4 | Held | Every peer's digest in every run |
-| P5 | Held, but for saturated hosts | Every calm, in fabrics of 3 to 25 peers. It broke in 810109 and 810113 |
+| P2, P3, P82, P83 | Held | The episodes of `losses` and `forks`, with `waiting-order`; `many-takedowns`; random faults |
+| P4, P5 | Held | Every peer's digest, and every calm, in fabrics of 3 to 25 peers |
 | P6, P7, P55 | Held | `order-behind-a-cut`, `refusals`, `unopened`, `minority-reads`, and random cuts |
 | P9, P76 | Held lightly | `tools`: one scenario, in two processes and on one and three threads |
 | P21 | Held | `uncommitted-suspension`, and the second checker's `refusals` |
-| P31 | **Broken** by one status at 0f83492, and held at bb9586a | `new-build`, `requests` and `limits` |
 | P24, P25, P60, P62, P63, P73 | Held | The episodes of `interface` |
 | P26 | Held | `runaway` |
-| P32, P68 | Held | `missing-file`, `unreadable-start`, `wrong-folder`, and random rot. Not a folder of an unknown format |
-| P70 | **Not shown in time** | Random wipes lost nothing, but the refill in 710103 had not ended after 60 s |
-| P34 to P37 | Held | `dropped-pin`, `file-takedowns`, `halted-takedown`, `read-by-a-role`, `many-takedowns`, `undead` |
-| P39 | **Broken** | Mass moves on saturated cores; at ad271f9, `full-survivor`, and `wipe` in 710103 |
-| P41 | **Broken** | Uploads during mass moves, and one read in `order-behind-a-cut` |
-| P40, P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `cut-files`, `upgrade` |
+| P31 | Held | `new-build`, `requests`, `limits` |
+| P32, P68, P70 | Held | `missing-file`, `unreadable-start`, `wrong-folder`, `rot`, `wipe`, `slow-refill`. Not a folder of an unknown format |
+| P34 to P37 | Held | `dropped-pin`, `file-takedowns`, `halted-takedown`, `read-by-a-role`, `many-takedowns`, `undead`, `dead-bytes` |
+| P39 | **Broken** once, on saturated cores | Two calls failed just after the faults, among 25 peers. `recovery` held in every run, mass moves included |
+| P40 to P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `cut-files`, `upgrade` |
 | P43, P44 | Held | `dead-machine`, `site-loss`, `hiccups` |
-| P45, P58 | **Broken** at ad271f9, and held since | `full-survivor`, which held in one shorter run on each of 0f83492 and bb9586a; `repair-in-a-roll`, `repair-amid-pins` and `full-disk` |
-| P46, P84 | Held | `drain`, `leave`, `slow-joiners`. Moves took over 60 s on saturated cores |
+| P45, P58 | Held | `full-survivor`, `repair-in-a-roll`, `repair-amid-pins`, `full-disk` |
+| P46 | **Broken** in time, in one run of four | The second checker's `leave`. The removal finished and cost no copy. `drain` and `slow-joiners` held |
 | P48 | Held | `holes`, `partial`, `bridge` |
 | P53, P54 | Held | The second checker's searches of the disks; `commands`; the page's tests in `checks/users` |
-| P56, P57 | Held | The second checker's `full-fabric` |
+| P56 | Held | `full-fabric`, `small-size` |
+| P57 | **Broken** in one run of four, unless the reserve was used up | The second checker's `full-fabric`. That of `everything` held |
 | P61, P64 | Held | `tokens`, `requests`, `strangers`, `options` |
-| P66 | Held | `rotation`, and the changelog's steps |
-| P67, P69 | Held | `first-release`, `upgrade`, the changelog's steps, and random faults after an upgrade from 19a02d8. `new-build` for a role's newer fields, but not those of its records |
-| P71, P90 | Held in these runs | `snapshot`, `restores`, `restored`, and the backup of 020da4d. [Some restores](../docs/backup.md#outside-resources) still break P90 |
+| P66 | Held | `rotation` |
+| P67, P69 | Held | `first-release`, `upgrade`, and random faults after an upgrade from 19a02d8. `new-build` for a role's newer fields, but not those of its records. The changelog's steps last ran at ad271f9 |
+| P71, P90 | Held in these runs | `snapshot`, `restores`, `restored`. [Some restores](../docs/backup.md#outside-resources) still break P90 |
 | P72 | Held | The Python client's tests in `checks/users` |
 | P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`, `overload`, `hot-role` |
+| P84 | Held | `cut-orders`, `waiting-order`, `drain` |
 | P74, P75 | Held | `site-restart`, `short-pauses`, in fabrics of 9 and 10 peers |
 | P77, P78 | Held | `starts`, `ticks` |
 | P79 | Held | `large-turns`, `cycles`. Not a full role, or a cycle with full outboxes |
-| P80 | Held at bb9586a | `new-build`: a field, a method, a migration and a rollback. Not nested fields, parameters or changed steps |
+| P80 | Held | `new-build`: a field, a method, a migration and a rollback. Not nested fields, parameters or changed steps |
 | P81 | Held | `listings`, in a whole fabric |
 | P85 | Held in part | `site-restart` for the return of roles. Not the removal after 7 days |
 | P86 | Held between distant sites | `lines`. Not that repair yields to other traffic |
