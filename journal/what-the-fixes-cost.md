@@ -19,3 +19,13 @@ Three pairs can't tell a small cost from noise. In the simulator, `lanternway.to
 | Faults around `declare-lost` | 600 | 0 |
 
 That is too few to give a rate as low as the one in 30,000 that was quoted before, which came from a checker that excused losses.
+
+## At `edbfe6c9`
+
+The same comparison, on 32 idle cores.
+
+| Seed | Storm p99 at `edbfe6c9` | At `020da4d` | Calm p99s | Longest without an owner | Failed requests |
+|---|---|---|---|---|---|
+| 1 | 157 ms | 164 ms | 131 and 130 ms | 0.95 and 0.90 s | 0 and 0 |
+| 2 | 135 ms | 150 ms | 130 and 131 ms | 0.88 and 0.93 s | 0 and 0 |
+| 3 | 169 ms | 175 ms | 131 and 134 ms | 0.91 and 0.96 s | 0 and 0 |
