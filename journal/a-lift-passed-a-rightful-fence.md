@@ -14,7 +14,7 @@
 
 **Cost.** One more record for each role and resource after a holder has started, which older builds ignore. A lift takes a confirmation and one more attempt.
 Two cases count as repeats again, each with a warning and a `known_issue_` test: a new effect after a low skip if all holders restart before it arrives, and after an unmarked restore a role's first effect if it has the number of the only forgotten one.
-Each looks exactly like one of the last two cases above.
+Each looks exactly like one of the last two cases above. The second [has since been fixed](first-effect-passed-for-a-forgotten-one.md).
 
 ## Options that lost
 

@@ -20,8 +20,13 @@ pub enum Finding {
     Passed,
     /// This later generation had been there.
     Fenced(Generation),
-    /// It was taken for a repeat, since the effect with this number had been applied.
-    Repeat(u64),
+    /// It was taken for a repeat.
+    Repeat {
+        /// The number of the last effect that had been applied.
+        last: u64,
+        /// Whether the record had yet to see the effect's generation.
+        is_new_generation: bool,
+    },
 }
 
 /// Travels with an effect and its clones, and notes what fences say. It is no part of their value.
@@ -33,6 +38,7 @@ struct Notes {
     has_passed: AtomicBool,
     fenced_by: AtomicU64,
     last_applied: AtomicU64,
+    is_new_generation: AtomicBool,
 }
 
 impl Witness {
@@ -42,7 +48,10 @@ impl Witness {
             Finding::Nothing | Finding::Kept => {}
             Finding::Passed => self.0.has_passed.store(true, SeqCst),
             Finding::Fenced(by) => _ = self.0.fenced_by.fetch_max(by.0, SeqCst),
-            Finding::Repeat(last) => _ = self.0.last_applied.fetch_max(last, SeqCst),
+            Finding::Repeat { last, is_new_generation } => {
+                self.0.is_new_generation.fetch_or(is_new_generation, SeqCst);
+                self.0.last_applied.fetch_max(last, SeqCst);
+            }
         }
     }
 
@@ -52,7 +61,9 @@ impl Witness {
         match (self.0.fenced_by.load(SeqCst), self.0.last_applied.load(SeqCst)) {
             _ if self.0.has_passed.load(SeqCst) => Finding::Passed,
             (by @ 1.., _) => Finding::Fenced(Generation(by)),
-            (0, last @ 1..) => Finding::Repeat(last),
+            (0, last @ 1..) => {
+                Finding::Repeat { last, is_new_generation: self.0.is_new_generation.load(SeqCst) }
+            }
             (0, 0) if is_kept => Finding::Kept,
             (0, 0) => Finding::Nothing,
         }
@@ -83,7 +94,7 @@ mod tests {
         drop(kept);
         assert_eq!(witness.finding(), Finding::Nothing);
         witness.note(Finding::Passed);
-        witness.note(Finding::Repeat(7));
+        witness.note(Finding::Repeat { last: 7, is_new_generation: false });
         assert_eq!(witness.finding(), Finding::Passed);
     }
 }

@@ -18,6 +18,10 @@ use selvedge_types::{Cx, Finding, PeerId, RoleId, Time, ViewVersion};
 #[derive(Clone, Copy, Default)]
 pub struct Attempts {
     may_be_applied: bool,
+    /// Whether it has been sent under a raised generation, to see if the resource asks first.
+    is_probed: bool,
+    /// Whether the record had its number before it had its generation.
+    was_number_first: bool,
     /// The lift that it needs, and since when that is known.
     needs: Option<(Lift, Time)>,
 }
@@ -41,7 +45,7 @@ pub enum Verdict {
     Believe,
     /// It is sent again once a lift has committed.
     Lifted,
-    /// It is sent again soon, when the view may have been confirmed.
+    /// It is sent again soon, to confirm the view or what the resource said.
     Confirming,
     /// The answer is wrong, and no lift can be made yet.
     Wait,
@@ -65,6 +69,7 @@ impl Activation {
         let lift = lift(ocx.store, &self.role, resource);
         let (is_in_step, sent) = (self.has_run_since(ocx.store, lift.in_step), lift.seq(seq));
         attempts.may_be_applied |= matches!(finding, Finding::Passed | Finding::Kept);
+        let mut is_probe = false;
         let next = match finding {
             Finding::Nothing | Finding::Kept => return Verdict::Believe,
             Finding::Passed => return self.note_in_step(cx, ocx, shared, attempt),
@@ -74,7 +79,7 @@ impl Activation {
             Finding::Fenced(by) => lift.past_generation(self.generation, by),
             // No later effect leaves until this one's result has committed, so only another
             // history has sent `last`. It may have sent this one too, if it had it.
-            Finding::Repeat(last) if last > sent => {
+            Finding::Repeat { last, .. } if last > sent => {
                 let until = (!is_in_step).then_some(Lift::view_of(last));
                 self.outbox.forgotten_until = self.outbox.forgotten_until.max(until);
                 if is_in_step || !self.is_after_any_loss(ocx.store, Lift::view_of(seq)) {
@@ -85,18 +90,38 @@ impl Activation {
                 }
                 lift.past_seq(seq, last)
             }
-            Finding::Repeat(last) if last < sent || is_in_step || attempts.may_be_applied => {
+            Finding::Repeat { last, .. }
+                if last < sent || is_in_step || attempts.may_be_applied =>
+            {
                 return self.note_in_step(cx, ocx, shared, attempt);
             }
             // Nobody else has sent it, but some resources ask only after they have applied it.
-            Finding::Repeat(last)
+            // Their records have its generation by then, if they keep a repeat's generation at all.
+            Finding::Repeat { last, is_new_generation }
                 if !attempt.is_inherited
                     && (lift.asks_first
+                        || attempts.was_number_first && !is_new_generation
                         || self.outbox.forgotten_until >= Some(Lift::view_of(sent))) =>
             {
                 lift.past_seq(seq, last)
             }
-            Finding::Repeat(_) => {
+            Finding::Repeat { .. } if !attempt.is_inherited && !attempt.is_answered => {
+                return Verdict::Believe;
+            }
+            Finding::Repeat { is_new_generation: true, .. }
+                if !attempt.is_inherited && !attempts.was_number_first =>
+            {
+                attempts.was_number_first = true;
+                return Verdict::Confirming;
+            }
+            // A forgotten history may have had this very generation, but not the next.
+            Finding::Repeat { is_new_generation: false, .. }
+                if !attempt.is_inherited && !attempts.is_probed =>
+            {
+                is_probe = true;
+                lift.past_generation(self.generation, lift.generation(self.generation))
+            }
+            Finding::Repeat { .. } => {
                 self.doubt(
                     cx,
                     attempt,
@@ -116,6 +141,10 @@ impl Activation {
         }
         if !self.record(cx, ocx, shared, attempt, next) {
             return Verdict::Wait;
+        }
+        if is_probe {
+            attempts.is_probed = true;
+            return Verdict::Lifted;
         }
         cx.mark("outbox-lifts");
         // Only a restore needs a lift, and the history before it may have gone on to any view.

@@ -41,6 +41,8 @@ struct Database {
     refused: usize,
     /// Whether another process applies effects, and the peer's only reads the record back.
     is_remote: bool,
+    /// Whether it stores its record only with a row.
+    forgets_repeats: bool,
 }
 
 struct World {
@@ -80,10 +82,15 @@ impl World {
         for _ in 0..seconds * 50 {
             self.fabric.step(&mut |_, _| {});
             for (node, op, effect) in std::mem::take(&mut self.fabric.outside) {
-                let Database { line, fence, rows, refused, is_remote } = &mut self.database;
+                let Database { line, fence, rows, refused, is_remote, forgets_repeats } =
+                    &mut self.database;
+                let before = *fence;
                 let sent = OutsideEffect { witness: Default::default(), ..effect.clone() };
                 let admitted = if *is_remote { &sent } else { &effect };
                 let admission = (*line != Line::Down).then(|| fence.admit(admitted));
+                if *forgets_repeats && admission == Some(Admission::Repeat) {
+                    *fence = before;
+                }
                 if *is_remote {
                     fence.clone().admit(&effect);
                 }
@@ -333,12 +340,14 @@ fn an_old_fabric_that_still_runs_stays_fenced_by_the_restored_one() {
 
 #[test]
 fn a_resource_that_asks_its_fence_after_another_process_has_applied_the_effect_gets_it_once() {
-    let mut world = World::new();
-    world.database.is_remote = true;
-    world.book(&[1, 2]);
-    world.restore(&world.fabric.disks.clone(), None);
-    world.book(&[3, 4]);
-    assert_eq!(world.database.rows, [1, 2, 3, 4]);
+    for forgets_repeats in [false, true] {
+        let mut world = World::new();
+        (world.database.is_remote, world.database.forgets_repeats) = (true, forgets_repeats);
+        world.book(&[1, 2]);
+        world.restore(&world.fabric.disks.clone(), None);
+        world.book(&[3, 4]);
+        assert_eq!(world.database.rows, [1, 2, 3, 4]);
+    }
 }
 
 #[test]
@@ -461,16 +470,18 @@ fn known_issue_a_new_owner_takes_the_last_forgotten_effect_for_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "the booking is lost")]
-fn known_issue_a_roles_first_effect_passes_for_the_only_forgotten_one() {
-    let mut world = World::new();
-    let backup = world.fabric.disks.clone();
-    for amount in [1, 10] {
-        world.restore(&backup, None);
-        world.book(&[amount]);
+fn a_roles_first_effect_does_not_pass_for_the_only_forgotten_one() {
+    for line in [Line::Sound, Line::Deaf, Line::Down] {
+        let mut world = World::new();
+        let backup = world.fabric.disks.clone();
+        for amount in [1, 10, 20] {
+            world.restore(&backup, None);
+            world.database.line = line;
+            world.book(&[amount]);
+            world.mend_line();
+        }
+        assert_eq!(world.database.rows, [1, 10, 20]);
     }
-    assert!(world.has_warned("its effect 1 on"));
-    assert!(world.database.rows.contains(&10), "the booking is lost");
 }
 
 #[test]

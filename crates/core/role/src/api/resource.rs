@@ -48,9 +48,10 @@ impl FenceRecord {
             effect.witness.note(Finding::Fenced(Generation(self.generation)));
             return Admission::Fenced(Generation(self.generation));
         }
+        let is_new_generation = effect.fence.generation.0 > self.generation;
         self.generation = effect.fence.generation.0;
         if effect.seq <= self.seq {
-            effect.witness.note(Finding::Repeat(self.seq));
+            effect.witness.note(Finding::Repeat { last: self.seq, is_new_generation });
             return Admission::Repeat;
         }
         effect.witness.note(Finding::Passed);
