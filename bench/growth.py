@@ -81,6 +81,8 @@ def measure(program: str, peers: int) -> dict[str, object]:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
+    # Isolates the cost of upkeep. Off, since peers are meant to have load. Turn it on to see what a
+    # fabric's size alone costs. The gain is not measured, and has no journal entry.
     parser.add_argument("--idle", action="store_true")
     parser.add_argument("program")
     parser.add_argument("sizes", type=int, nargs="+")

@@ -165,13 +165,19 @@ def main() -> None:
     parser.add_argument("--scenario", type=Path, default=Path("scenarios/lanternway.toml"))
     parser.add_argument("--set", nargs="*", default=[], metavar="KEY=VALUE", help="scenario keys")
     parser.add_argument("--phases", nargs="*", default=[], metavar="AT=RATE", help="later rates")
+    # Gives calm figures to compare with. Off, since the storm is what counts. Turn it on for a
+    # baseline. The gain is not measured, and has no journal entry.
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--program", default="target/release/selvedge")
     parser.add_argument("--patience", type=float, default=600, help="seconds for the whole run")
     parser.add_argument("--hogs", type=int, default=0, help="busy processes beside the load")
+    # Kept a 4 s pause to 4.00 s on a busy machine, where it had taken 4.63. Off, since it needs
+    # root. Turn it on with --hogs. See journal/one-machine.md.
     punctual = "let the runner go first, so that it ends pauses on time (needs root; no restarts)"
     parser.add_argument("--punctual", action="store_true", help=punctual)
+    # Shows where the CPU goes. Off, since sampling takes some of it. Turn it on to explain a slow
+    # run. The gain is not measured, and has no journal entry.
     parser.add_argument("--perf", action="store_true", help="sample the machine's stacks")
     parser.add_argument("--profile", metavar="FROM:TO", help="show these seconds of the samples")
     parser.add_argument("--top", type=int, default=48, help="functions to show")

@@ -27,6 +27,9 @@ def _parser() -> argparse.ArgumentParser:
     )
     add = parser.add_argument
     add("--binary", type=Path, default=Path("target/release/selvedge"), help="the program")
+    # Also checks messages, timers and effects. Off, since the stock program lacks those roles. Turn
+    # it on whenever the program is `couriers`. The gain is not measured. See
+    # journal/checking-from-outside.md.
     add("--couriers", action="store_true", help="the program is `couriers`: check its role too")
     add("--peers", type=int, default=5, help="3 to 64")
     add("--seed", type=int, default=1, help="draws the faults and the load")
@@ -37,8 +40,15 @@ def _parser() -> argparse.ArgumentParser:
     add("--aimed", choices=AIMED, metavar="NAME", help="only this, in its own fabric: %(choices)s")
     add("--previous", type=Path, help="the same program of the last release, for `upgrade`")
     add("--first-release", type=Path, help="the first release's `selvedge`, for `first-release`")
+    # Runs without root. Off, since it leaves out cuts and disk faults. Turn it on if you have no
+    # root. The gain is not measured, and has no journal entry.
     add("--no-namespaces", action="store_true", help="use loopback: no root, cuts or disk faults")
+    # Brings QUIC and resends into the check. Off, since large transfers then take long. Turn it on
+    # after a change to links. The gain is not measured. See
+    # journal/promises-checked-from-outside.md.
     add("--wan", action="store_true", help="delay packets between sites, and lose 1 in 200")
+    # Lets you judge a run again. Off, since the disks are large. Turn it on to work on the checker.
+    # The gain is not measured, and has no journal entry.
     add("--keep", action="store_true", help="keep the history, logs and disks of a good run too")
     add("--judge", type=Path, metavar="HISTORY", help="only check a kept history.json again")
     return parser

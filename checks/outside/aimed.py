@@ -17,6 +17,7 @@ def main() -> int:
     add("program", type=Path)
     add("seed", type=int, help="draws the faults and the load")
     add("--only", nargs="+", choices=AIMED, metavar="NAME", help="%(choices)s")
+    # Off. The same switch in __main__.py gives the gain, the reason and the journal entry.
     add("--couriers", action="store_true", help="the program is `couriers`")
     add("--previous", type=Path, help="the same program of the last release")
     add("--first-release", type=Path, help="the first release's `selvedge`")

@@ -57,6 +57,7 @@ def main() -> int:
     )
     parser.add_argument("program", type=Path)
     parser.add_argument("seed", type=int, help="deals the episodes, and draws faults and load")
+    # Off. The same switch in __main__.py gives the gain, the reason and the journal entry.
     parser.add_argument("--couriers", action="store_true", help="the program is `couriers`")
     parser.add_argument(
         "--part",

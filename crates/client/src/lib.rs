@@ -45,12 +45,18 @@ pub struct Options {
     pub max_links: usize,
     /// Opens the trunks to every site in the background, within this time, and keeps them open. It
     /// spares first requests a handshake.
+    // Spares the first request to each site its handshake. Off, since it costs links and pings that
+    // a short-lived client never uses, and cold links already gave a simulated p99 of at most 142
+    // ms at 1,000 peers. Turn it on in a long-lived client whose first requests must be quick. The
+    // gain itself is not measured. See journal/earlier-simulations.md, "Cold links".
     pub keep_links: Option<Duration>,
     /// How long [`Client::connect`] waits for a view.
     pub connect_timeout: Duration,
     /// Lets many clients in one process share their views.
     pub views: Arc<dyn Views>,
     /// The faults that a test run makes on the client's links.
+    // Gives a test's clients the same cuts and delays as its peers. Off, since it harms real
+    // requests. Turn it on only in a test run. The gain is not measured. See journal/links.md.
     pub faults: Option<Arc<Faults>>,
 }
 

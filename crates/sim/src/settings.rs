@@ -4,6 +4,11 @@ use crate::Error;
 use selvedge_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
+// Every switch here is off by default, so that a scenario has only the faults, roles and checks that
+// it names, and older files keep their meaning. Sweeps draw most of them. Each says what it gains
+// and when to turn it on. No gain is measured unless a figure is given. See journal/simulator.md,
+// and journal/simulator-bugs.md for what sweeps with them found.
+
 /// The keys of a scenario's `[sim]` table. A live run ignores them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -11,8 +16,10 @@ pub struct Settings {
     /// The seed to use when none is given. It is signed because TOML's integers are.
     pub seed: i64,
     /// Draws legal but odd timeouts and limits from this number, in place of production's.
+    // Reaches limits and timeouts in a short run. Turn it on to hunt bugs, but not to take figures.
     pub tuning: Option<u32>,
     /// Picks by this number which rare but legal branches are taken on purpose.
+    // Reaches branches that chance seldom does. Turn it on to hunt bugs, but not to take figures.
     pub rare: Option<u32>,
     /// Peers take the branches of a fabric with this many times the members.
     pub scale: u32,
@@ -28,51 +35,75 @@ pub struct Settings {
     /// The most that a clock runs fast or slow.
     pub drift_ppm: u32,
     /// Whether a power cut may keep a later unsynced sector and lose an earlier one.
+    // Tests recovery from holes in a file. Turn it on beside power cuts.
     pub reordered_writes: bool,
     /// One read in four fails, but only once at each place of a file.
+    // Tests retries of reads: 22 of the first 542 such seeds failed, on bugs that others had missed
+    // (journal/chunk-store.md). Turn it on after a change to the store.
     pub flaky_reads: bool,
     /// Whether a cut resets links and refuses dials, as some firewalls do, or drops packets.
+    // Tests that a refusal is not taken for a death. Turn it on beside partitions.
     pub cuts_refuse: bool,
     /// How many courier roles test messages, timers and fenced writes.
+    // Checks that each effect happens once. Turn it on after a change to the outbox.
     pub couriers: u32,
     /// Whether users publish releases under pins, drop old ones and take chunks down.
+    // Checks that only what was deleted goes. Turn it on after a change to deletion.
     pub publishers: bool,
     /// How many of the latest takedowns a view lists under rules 2, whatever the tuning.
+    // Makes views forget takedowns in a short run. Turn it on with `old_rules_until`.
     pub listed_takedowns: Option<u32>,
     /// The fabric is founded under rules 2, and upgraded after so many views, or 20 calm seconds.
+    // Tests the step to newer rules amid faults. Turn it on after a change to the rules.
     pub old_rules_until: Option<u32>,
     /// Whether each site's user makes and drops pins, back to back.
+    // Keeps views coming, so that faults meet votes. Turn it on to test the agreement on views.
     pub orders: bool,
     /// Whether a test role migrates to a second version, which peers get when they restart.
+    // Checks migrations amid failovers. Turn it on beside restarts.
     pub upgrade: bool,
     /// Whether test roles that are not declared are suspended, deleted and left idle.
+    // Checks that a deleted role stays deleted. Turn it on after a change to roles' lifetimes.
     pub mayflies: bool,
     /// The size of the hoard, a test role whose holders' copies are compared. With 0 there is none.
+    // Checks the copying of a large role. Turn it on after a change to replication.
     pub hoard_kb: u32,
     /// How fast the hoard is rewritten.
     pub hoard_kb_s: u32,
     /// Whether every copy of the hoard must have caught up when the load ends.
+    // Catches a copy that lags for ever. Turn it on only if the lines can carry the rewrites.
     pub hoard_keeps_up: bool,
     /// Whether the run ends by starting a second process under a running peer's name.
+    // Checks that the second process is refused. Turn it on after a change to admission.
     pub twin: bool,
     /// How many peers read a chunk that nobody has stored, whenever a view is decided amid faults.
+    // Tests "not found" while slots change hands. Turn it on after a change to reads.
     pub misses: u32,
     /// Running peers' disks are copied this often, so that `old_disk` takes back only a moment.
+    // Tests rollbacks that are hard to notice. Turn it on with `old_disk`.
     pub copy_every_ms: Option<u32>,
     /// Each peer that joins or restarts draws a weight up to this.
     pub heaviest: u16,
     /// Whether an operator declares a peer lost when the fabric waits for it, and it is the only
     /// one that is gone or damaged.
+    // Checks that the manual's advice ends a wait. Turn it on if a disk is lost for good.
     pub operator: bool,
     /// The most slots that any peer may hold in the end, as a share of its due.
+    // Catches uneven placement. Turn it on if the run has time to settle.
     pub fullest_percent: Option<u32>,
     /// The most slots that may move, as a share of the fewest that had to.
+    // Catches needless moves. Turn it on beside joins and removals.
     pub moved_percent: Option<u32>,
     /// What each peer gives to its site's cache, in place of the default.
     pub cache_kib: Option<u32>,
     /// The machines that run the peers.
     pub host: HostSettings,
 }
+
+// The costs and limits here are off by default, since they belong to one kind of hardware. They gain
+// runs that overload as real machines do: fitted to a live storm p99 of 406 ms, the model gave 317
+// to 367 ms. Turn them on to study an overload, or to predict a given machine. No single one's gain
+// is measured. See journal/host-model.md.
 
 /// The keys of a scenario's `[sim.host]` table. By default each peer has a fast machine to itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

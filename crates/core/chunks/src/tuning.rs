@@ -25,6 +25,8 @@ pub struct Tuning {
     /// The same limit while the peer has had a request in the last second.
     pub busy_repair_bytes_per_s: u64,
     /// An operator's limit on the repair that crosses the site's line, each way, for all its peers.
+    // Off. The peer's `site_repair` option sets it, and gives the gain, the reason and the journal
+    // entry.
     pub site_repair_bytes_per_s: Option<u64>,
     /// The smallest part in which a body moves.
     pub unit: u32,

@@ -23,6 +23,8 @@ pub struct Tuning {
     /// The first wait after a refusal or a broken link. It doubles up to six times.
     pub backoff: Duration,
     /// Has a client open its trunks to every site within this time, and keep them open.
+    // Off. `keep_links` in the client's `Options` sets it, and gives the gain, the reason and the
+    // journal entry.
     pub keep_links: Option<Duration>,
     /// A site with fewer peers is reached on their own links. A trunk would merge few of those, and
     /// load two of its peers with all the traffic.

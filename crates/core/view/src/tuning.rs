@@ -36,6 +36,9 @@ pub struct Tuning {
     /// How many of the latest takedowns a view lists under rules 2.
     pub listed_takedowns: u64,
     /// The rules rise only from this version on, or after 20 s. A simulation acts out an upgrade with it.
+    // Tests the older rules and the step from them. Off at 0, since a live fabric should have the
+    // newest at once. Turn it on only in a simulation. The gain is not measured, and has no journal
+    // entry.
     pub old_rules_until: u64,
 }
 

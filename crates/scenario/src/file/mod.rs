@@ -162,6 +162,8 @@ pub struct Phase {
     pub role_skew: Option<f64>,
     pub read_recent: Option<f64>,
     /// Other keys become the popular ones.
+    // Tests caches that have gone cold. Off, so that a phase changes only what it names. Turn it on
+    // to model a new release. The gain is not measured, and has no journal entry.
     #[serde(default, skip_serializing_if = "is_false")]
     pub reshuffle: bool,
 }
@@ -204,6 +206,8 @@ pub struct Fault {
     /// How much, for the kinds that need it.
     pub amount: Option<Amount>,
     /// A partition loses only what `who` sends.
+    // Tests peers that hear but are not heard. Off, since most cuts go both ways. Turn it on to
+    // model a firewall. The gain is not measured, and has no journal entry.
     #[serde(default, skip_serializing_if = "is_false")]
     pub one_way: bool,
     /// A partition cuts `who` from these alone, and not from all the rest.

@@ -38,6 +38,8 @@ pub struct Fabric {
     #[arg(long, env = "SELVEDGE_SITE", value_name = "SITE")]
     near: Option<String>,
     /// Print one JSON object
+    // Gains output that scripts can parse. Off, since people read text. Turn it on in scripts. The
+    // gain is not measured, and has no journal entry.
     #[arg(long, help_heading = None)]
     json: bool,
 }

@@ -38,6 +38,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
     /// Print one JSON object for each run
+    // Gains output that scripts can parse. Off, since people read text. Turn it on in scripts. The
+    // gain is not measured, and has no journal entry.
     #[arg(long)]
     json: bool,
 }

@@ -22,9 +22,14 @@ pub struct Args {
     #[arg(short, long, value_name = "FILE", required_if_eq("json", "true"))]
     output: Option<PathBuf>,
     /// Give the chunk itself, even if it is a file's chunk list
+    // Shows a file's chunk list. Off, since most callers want the file. Turn it on to inspect the
+    // list, or for a chunk that only looks like one. The gain is not measured, and has no journal
+    // entry.
     #[arg(long)]
     raw: bool,
     /// Read from the holders, past the site's cache, to check that it is stored
+    // Proves that the holders have it. Off, since the cache took a simulated read's p50 from 33 to
+    // 0.4 ms. Turn it on for audits. See journal/site-cache.md.
     #[arg(long)]
     no_cache: bool,
     #[command(flatten)]

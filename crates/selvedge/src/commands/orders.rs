@@ -58,9 +58,14 @@ pub(super) mod drain {
         /// The peer's name
         peer: String,
         /// Let the peer take roles and slots again
+        // Ends a drain. Off, since it reverses the command. Turn it on once the work on the peer is
+        // done. The gain is not measured, and has no journal entry.
         #[arg(long)]
         undo: bool,
         /// Return only when the peer holds nothing
+        // Gains a safe moment to stop the peer. Off, since moving its data can take hours. Turn it
+        // on in a script that goes on to stop it. The gain is not measured, and has no journal
+        // entry.
         #[arg(long, conflicts_with = "undo")]
         wait: bool,
         #[command(flatten)]
@@ -89,6 +94,9 @@ pub(super) mod remove {
         /// The peer's name, which can never be used again
         peer: String,
         /// Return only when the peer is removed
+        // Gains a safe moment to stop the peer. Off, since moving its data can take hours. Turn it
+        // on in a script that goes on to stop it. The gain is not measured, and has no journal
+        // entry.
         #[arg(long)]
         wait: bool,
         #[command(flatten)]
@@ -116,6 +124,9 @@ pub(super) mod declare_lost {
         /// The peer's name
         peer: String,
         /// Confirm that acknowledged writes may be lost
+        // Ends the fabric's wait for the peer. Off, so that nobody gives data up by a slip. Turn it
+        // on only if its disk is gone for good. The gain is not measured. See
+        // journal/declaring-losses.md.
         #[arg(long, required = true)]
         accept_data_loss: bool,
         #[command(flatten)]

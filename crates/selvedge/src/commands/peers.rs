@@ -20,9 +20,13 @@ pub struct Args {
     #[arg(long)]
     site: Option<String>,
     /// Only those that are down
+    // Gains a short list. Off, since it hides the rest. Turn it on to find the dead in a large
+    // fabric. The gain is not measured, and has no journal entry.
     #[arg(long)]
     down: bool,
     /// Ask each peer for its build and disk even if over 128 are listed
+    // Gains every build and disk. Off, since it costs a request to each peer. Turn it on to follow
+    // an upgrade of a large fabric. The gain is not measured, and has no journal entry.
     #[arg(long)]
     all: bool,
     #[command(flatten)]

@@ -29,6 +29,8 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
     fault_lag: Duration,
     /// Print the report as one JSON object
+    // Gains output that scripts can parse. Off, since people read text. Turn it on in scripts. The
+    // gain is not measured, and has no journal entry.
     #[arg(long)]
     json: bool,
 }

@@ -25,6 +25,8 @@ pub struct Args {
     #[arg(long, value_name = "PEER")]
     owner: Option<String>,
     /// List the roles that have state instead, declared or not
+    // Finds roles that nobody declared. Off, since it asks the holders, and not just the view. Turn
+    // it on to see what takes memory. The gain is not measured, and has no journal entry.
     #[arg(long, conflicts_with = "owner")]
     stored: bool,
     /// Only those after this one

@@ -17,6 +17,8 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
     /// Print the report as one JSON object
+    // Gains output that scripts can parse. Off, since people read text. Turn it on in scripts. The
+    // gain is not measured, and has no journal entry.
     #[arg(long)]
     json: bool,
     /// Run in this new folder, and leave the peers' logs and data there

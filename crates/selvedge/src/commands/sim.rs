@@ -31,21 +31,30 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
     /// Give the trace a line for every step. It is then large.
+    // Shows the very step at which two runs part. Off, since the full run's trace would take about
+    // a gigabyte, against 0.7 MB. Turn it on to compare short runs. See journal/simulator.md.
     #[arg(long, requires = "trace")]
     steps: bool,
     /// Print the report as JSON.
+    // Gains output that scripts can parse. Off, since people read text. Turn it on in scripts. The
+    // gain is not measured, and has no journal entry.
     #[arg(long)]
     json: bool,
     /// Threads to run on. The run is the same on any number [default: by the fabric's size].
     #[arg(long)]
     threads: Option<usize>,
     /// Run it in a second process too, and name the first step that differs.
+    // Finds roles that read a clock or chance of their own. Off, since it runs everything twice.
+    // Turn it on for new role code, or if a replay departs from its trace. The gain is not
+    // measured. See journal/gaps-in-replay.md.
     #[arg(long, conflicts_with_all = ["trace", "shrink", "print"])]
     check_determinism: bool,
     /// If it fails, write a smaller scenario that fails too to this file.
     #[arg(long, value_name = "FILE")]
     shrink: Option<PathBuf>,
     /// Print the scenario, and don't run it.
+    // Gives a drawn scenario as a file to edit. Off, since nothing runs then. Turn it on to keep a
+    // failing seed. The gain is not measured, and has no journal entry.
     #[arg(long)]
     print: bool,
     /// Switch on a planted bug, in a build with the `planted` feature.

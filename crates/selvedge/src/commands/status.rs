@@ -27,6 +27,8 @@ pub struct Args {
     /// Show this one peer's own status
     peer: Option<String>,
     /// Ask every peer, rather than a sample of 64
+    // Finds trouble that a sample misses. Off, since it costs a request to each peer. Turn it on
+    // before you stop peers of a large fabric. The gain is not measured, and has no journal entry.
     #[arg(long, conflicts_with = "peer")]
     all: bool,
     #[command(flatten)]

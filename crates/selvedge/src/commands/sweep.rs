@@ -19,6 +19,8 @@ pub struct Args {
     #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = range)]
     seeds: Range<u64>,
     /// Print the report as JSON.
+    // Gains output that scripts can parse. Off, since people read text. Turn it on in scripts. The
+    // gain is not measured, and has no journal entry.
     #[arg(long)]
     json: bool,
     /// Begin no more seeds once this many have failed.
@@ -28,12 +30,17 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     shrink: Option<PathBuf>,
     /// List how many runs reached each coverage mark.
+    // Shows which branches no seed reaches. Off, since the list is long. Turn it on after a change
+    // to the draws. The gain is not measured, and has no journal entry.
     #[arg(long)]
     coverage: bool,
     /// Switch on a planted bug, in a build with the `planted` feature.
     #[arg(long, value_name = "NAME")]
     bug: Option<String>,
     /// Try each planted bug, and list how many seeds it takes to catch. Fails if one is missed.
+    // Tests the checkers. Off, since it needs a build with the `planted` feature, and tests nothing
+    // else. Turn it on after a change to them or to the draws. The seeds that such bugs took to
+    // catch are in journal/simulator.md.
     #[arg(long, conflicts_with_all = ["bug", "shrink", "coverage"])]
     planted: bool,
 }

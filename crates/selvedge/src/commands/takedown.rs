@@ -13,9 +13,14 @@ pub struct Args {
     /// The hash that `put` printed
     hash: Hash,
     /// Take down this one chunk, and not the file that it lists
+    // Spares the chunks that the list names. Off, since the file's bytes would then stay. Turn it
+    // on if other files need them. The gain is not measured. See
+    // journal/takedown-of-a-file-missed-parts.md.
     #[arg(long)]
     chunk: bool,
     /// Confirm that this can't be undone, and breaks every file that shares a chunk
+    // Lets the takedown go ahead. Off, so that nobody erases data by a slip. Turn it on once you
+    // have checked the hash. The gain is not measured. See journal/deletion.md.
     #[arg(long, required = true)]
     for_good: bool,
     #[command(flatten)]

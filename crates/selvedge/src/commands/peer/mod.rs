@@ -44,9 +44,13 @@ pub struct Args {
     #[arg(long, hide = true, default_value = "1")]
     one_of: std::num::NonZeroU64,
     /// Appends views and activations to this file, for a run's checkers.
+    // Lets a checker see two owners of one role. Off, since the file grows without end. Turn it on
+    // in test runs. The gain is not measured, and has no journal entry.
     #[arg(long, value_name = "FILE", help_heading = "Testing")]
     record: Option<PathBuf>,
     /// Makes the faults in this file, which is read again on SIGUSR1. They destroy data.
+    // Gains cuts and delays on one machine, without root. Off, since its faults destroy data. Turn
+    // it on only in a fabric made for a test. The gain is not measured. See journal/links.md.
     #[arg(long, value_name = "FILE", help_heading = "Testing")]
     fault_switch: Option<PathBuf>,
 }

@@ -47,24 +47,40 @@ pub struct Options {
     #[arg(long, env = "SELVEDGE_PEER_HTTP", value_name = "HOST:PORT")]
     pub http: Option<String>,
     /// Serves HTTPS instead, with this certificate chain in PEM.
+    // Keeps tokens and data secret on the way. Off, since it takes your own certificate, and the
+    // gateway listens on loopback. Turn it on to serve other machines. The gain is not measured,
+    // and has no journal entry.
     #[arg(long, env = "SELVEDGE_PEER_HTTPS_CERT", value_name = "FILE")]
     pub https_cert: Option<PathBuf>,
     /// The key of that certificate, in PEM.
     #[arg(long, env = "SELVEDGE_PEER_HTTPS_KEY", value_name = "FILE")]
     pub https_key: Option<PathBuf>,
     /// Serves plain HTTP beyond loopback, although tokens then cross the network unencrypted.
+    // Gains a gateway that needs no certificate. Off, since whoever sees the traffic gets the
+    // tokens. Turn it on behind a proxy that ends TLS, or on a network that you trust. The gain is
+    // not measured, and has no journal entry.
     #[arg(long, env = "SELVEDGE_PEER_ALLOW_PLAIN_HTTP", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub allow_plain_http: Option<bool>,
     /// Lets anyone who knows a hash read that chunk or file over HTTP, with no token.
+    // Gains links that a browser or a CDN can fetch. Off, since a hash then works as a password.
+    // Turn it on if all that the fabric stores may be public. The gain is not measured, and has no
+    // journal entry.
     #[arg(long, env = "SELVEDGE_PEER_PUBLIC_READS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub public_reads: Option<bool>,
     /// Beyond this many links, the quietest are closed [default: 512]
     #[arg(long, env = "SELVEDGE_PEER_MAX_LINKS", value_name = "N")]
     pub max_links: Option<usize>,
     /// The speed of the site's line, such as 100Mbit/s. Repair then takes at most half of it.
+    // Gains what `site_repair` does, from a figure that operators know. Off, since a peer can't
+    // know its line. Turn it on when you would that one. The gain is not measured. See
+    // journal/flow-control.md.
     #[arg(long, env = "SELVEDGE_PEER_SITE_LINE", value_name = "SPEED")]
     pub site_line: Option<Rate>,
     /// The most that all the site's peers use of its line for repair, each way [default: what is spare]
+    // Keeps the line free from repair's first second. Off, since a cap prolongs the time with too
+    // few copies, and repair yields by itself: a download kept 79 to 94% of four lines, but 41% of
+    // a fifth, where repair took 20 s to notice it. Turn it on if the line is metered, or its other
+    // users can't wait that long. The cap's own gain is not measured. See journal/flow-control.md.
     #[arg(long, env = "SELVEDGE_PEER_SITE_REPAIR", value_name = "SPEED")]
     pub site_repair: Option<Rate>,
     /// The memory that this peer may use. Its roles get two fifths [default: all that the process can]
@@ -77,6 +93,8 @@ pub struct Options {
     #[arg(long, env = "SELVEDGE_PEER_LOG", value_name = "LEVEL")]
     pub log: Option<String>,
     /// Logs one JSON object a line.
+    // Gains lines that a collector can parse. Off, since people read plain lines more easily. Turn
+    // it on where a program reads the log. The gain is not measured, and has no journal entry.
     #[arg(long, env = "SELVEDGE_PEER_LOG_JSON", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub log_json: Option<bool>,
 }
