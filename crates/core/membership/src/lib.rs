@@ -23,7 +23,7 @@ mod wire;
 
 pub use addresses::Sighting;
 pub use machine::Membership;
-pub use requests::{ChangeRequest, DatedRequest};
+pub use requests::{Began, ChangeRequest, DatedRequest};
 pub use selvedge_view::MemberRequest;
 pub use tuning::Tuning;
 pub use view_log::{Bookmark, founding_files};

@@ -4,6 +4,7 @@ use crate::Sighting;
 use crate::paxos::{Ballot, Phase, Votes};
 use crate::requests::DatedRequest;
 use alloc::{string::String, vec::Vec};
+use selvedge_types::dating::Stamp;
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
 use selvedge_types::{Bytes, Cx, FabricId, Incarnation, PeerId, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -41,10 +42,11 @@ pub enum MembershipMessage {
     /// It is. A newcomer should fetch its first view from `source`, to spare the seed.
     Welcome { fabric: FabricId, source: SocketAddr },
     /// What the next view should do. With `help`, the receiver is to propose it itself. The
-    /// frame's body has the [`selvedge_types::ages`] of declared losses and doubtful restarts.
+    /// frame's body has the [`selvedge_types::ages`] of restarts, and then a
+    /// [`selvedge_types::dating::Dating`] for each declared loss.
     Submit { id: u64, help: bool, requests: Vec<DatedRequest> },
     /// The receiver of a submission will propose it or pass it on. If the view has long had no
-    /// quorum, `missing` names some of the members whose votes it waits for.
+    /// quorum, `missing` names some of the members whose votes it waits for. The body is a `Receipt`.
     Taken { id: u64, missing: Vec<PeerId> },
     /// A call to vote. The frame's body is the value, if there is one.
     Call { topic: Topic, hop: Hop },
@@ -78,6 +80,15 @@ pub enum MembershipMessage {
     AskToForget,
     /// Whether it can.
     MayForget(bool),
+}
+
+/// The body of [`MembershipMessage::Taken`].
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    /// Whether views wait although a majority votes.
+    pub is_majority_stuck: bool,
+    /// Set if a declared loss was left out for want of a date, with the submission's `help`.
+    pub redate: Option<(Stamp, bool)>,
 }
 
 impl Message for MembershipMessage {

@@ -1,5 +1,6 @@
 //! The sender of a request, and how it is answered.
 
+use selvedge_types::dating::{self, Stamp};
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::request::{Answer, ReadPart, Refusal, Response};
 use selvedge_types::{Cx, OpId, Time, ViewVersion};
@@ -20,6 +21,13 @@ impl Caller {
 
     pub fn answer(self, cx: &mut Cx, epoch: ViewVersion, response: Response) {
         cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch, response });
+    }
+
+    /// Has the caller date its order by `stamp`, and send it again.
+    pub fn ask_for_date(self, cx: &mut Cx, stamp: Stamp) {
+        let response = Response::Refused(Refusal::CatchingUp);
+        let answer = Answer { op: self.op, epoch: ViewVersion(0), response };
+        cx.send_with(self.to, Lane::Data, &answer, dating::encode(&[], &stamp));
     }
 
     pub fn refuse(self, cx: &mut Cx, epoch: ViewVersion, why: Refusal) {

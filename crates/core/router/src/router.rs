@@ -145,8 +145,8 @@ impl Router {
             Err(failure) => return self.outcomes.push_back((op, Err(failure))),
         };
         let (stamp, session) = (cx.wall_ms, self.session);
-        self.begin(cx, op, bytes, |seq| {
-            Task::new(operation, CallId::Session { stamp, session, seq })
+        self.begin(cx, op, bytes, |cx, seq| {
+            Task::new(cx, operation, CallId::Session { stamp, session, seq })
         });
     }
 
@@ -159,10 +159,16 @@ impl Router {
         pin: PinId,
         writer: Option<PeerId>,
     ) {
-        self.begin(cx, op, chunk.len(), |_| Task::spread(chunk, pin, writer));
+        self.begin(cx, op, chunk.len(), |_, _| Task::spread(chunk, pin, writer));
     }
 
-    fn begin(&mut self, cx: &mut Cx, op: OpId, bytes: usize, task: impl FnOnce(u64) -> Task) {
+    fn begin(
+        &mut self,
+        cx: &mut Cx,
+        op: OpId,
+        bytes: usize,
+        task: impl FnOnce(&mut Cx, u64) -> Task,
+    ) {
         if self.ops.len() >= self.tuning.max_operations
             || self.bytes + bytes > self.tuning.max_bytes
         {
@@ -173,7 +179,8 @@ impl Router {
         }
         let id = self.next_id;
         self.next_id += 1;
-        self.start(cx, id, op, task(id), bytes);
+        let task = task(cx, id);
+        self.start(cx, id, op, task, bytes);
     }
 
     fn start(&mut self, cx: &mut Cx, id: u64, op: OpId, task: Task, bytes: usize) {

@@ -9,6 +9,7 @@ use selvedge_types::{Duration, Time};
 pub type Pair = (usize, usize);
 
 /// A frame between two nodes.
+#[derive(Clone)]
 pub struct Packet {
     /// The sender.
     pub from: usize,

@@ -18,6 +18,12 @@ pub fn decode(now: Time, mut body: &[u8]) -> impl FnMut() -> Time {
     }
 }
 
+/// What follows the first `count` ages.
+pub fn rest(body: &[u8], count: usize) -> &[u8] {
+    (0..count)
+        .fold(body, |body, _| postcard::take_from_bytes::<Duration>(body).unwrap_or_default().1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -133,6 +133,14 @@ pub enum Operation {
     Deliver { invocation: Invocation, from: Fence, seq: u64, backlog: u64 },
     /// Gives an order, and ends once a view has it.
     Order(Order),
+    /// The same for an order that the operator gave `waited` ago, as before a command connected.
+    /// A declared loss gives up nothing that was lost since then.
+    LateOrder {
+        /// The order.
+        order: Order,
+        /// How long ago it was given.
+        waited: Duration,
+    },
     /// Asks one peer, up or down, what it knows.
     Inspect { peer: PeerId, topic: Topic },
     /// Asks the cache of every peer that is up for a chunk. `Absent` means only that none has it.

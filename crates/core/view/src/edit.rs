@@ -2,6 +2,7 @@
 
 use crate::{Applicant, Cause, Disk, Recall};
 use alloc::{boxed::Box, vec::Vec};
+use selvedge_types::dating::OrderId;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, Hash, Holders, Incarnation, PeerId, SlotId, TrustLevel, ViewVersion};
@@ -70,6 +71,19 @@ pub enum Edit {
     /// Ends an incomplete slot's move, once its incoming holder has everything, and restores no
     /// missing holder.
     Shift { slot: SlotId, placed: ViewVersion },
+    /// An order to declare a peer lost, as rules 3 carry it.
+    Lose(Loss),
+}
+
+/// Says which orders a view has carried out for one peer, since the state may not show it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Loss {
+    /// The peer that is declared lost.
+    pub peer: PeerId,
+    /// The callers' orders.
+    pub ids: Vec<OrderId>,
+    /// A view that had been decided when the last of them was given, if the edit says.
+    pub after: Option<ViewVersion>,
 }
 
 /// What one version changes.

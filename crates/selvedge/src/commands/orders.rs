@@ -7,13 +7,10 @@ use selvedge_types::{Duration, PeerId};
 use selvedge_view::View;
 use serde_json::json;
 use std::process::ExitCode;
+use std::time::{Instant, SystemTime};
 
 /// Gives an order, and returns once a view has it.
 async fn give(session: &Session, order: Order) -> Result<()> {
-    // A peer denies other orders only from a confirmed view, and this client's may be old.
-    if matches!(order, Order::DeclareLost(_)) {
-        session.view().has_order(&order).map_err(|why| anyhow!(why))?;
-    }
     session.client.execute(Operation::Order(order)).await?;
     Ok(())
 }
@@ -134,8 +131,14 @@ pub(super) mod declare_lost {
     }
 
     pub fn run(Args { peer, fabric, .. }: Args, _: &crate::Program) -> Result<ExitCode> {
+        // Connecting may take long, and what is lost meanwhile is not given up.
+        let (began, began_by_wall) = (Instant::now(), SystemTime::now());
         fabric.run(async |session| {
-            give(session, Order::DeclareLost(peer.as_str().into())).await?;
+            let order = Order::DeclareLost(peer.as_str().into());
+            // A peer denies other orders only from a confirmed view, and this client's may be old.
+            session.view().has_order(&order).map_err(|why| anyhow!(why))?;
+            let waited = began.elapsed().max(began_by_wall.elapsed().unwrap_or_default());
+            session.client.execute(Operation::LateOrder { order, waited }).await?;
             report(session, &peer, "declared lost")
         })
     }

@@ -71,7 +71,7 @@ pub(super) fn compose(
             _ => true,
         };
         if is_ready && edits.len() < REQUESTS_PER_VIEW {
-            edits.extend(dated.request.edit(view));
+            edits.extend(pending.edit(view, &dated.request));
         }
     }
     edits.extend_from_slice(planned);

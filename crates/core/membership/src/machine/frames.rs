@@ -3,11 +3,12 @@
 use super::Membership;
 use crate::Sighting;
 use crate::presence::Ending;
-use crate::requests::{ChangeRequest, DatedRequest, Origin};
+use crate::requests::{Began, ChangeRequest, DatedRequest, Origin};
 use crate::tree::pass_on;
 use crate::voter::PaxosCall;
-use crate::wire::{Hop, MembershipMessage as Message};
+use crate::wire::{Hop, MembershipMessage as Message, Receipt};
 use alloc::{format, vec::Vec};
+use selvedge_types::dating::{self, Dating};
 use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
 use selvedge_types::{Bytes, Cx, Duration, Incarnation, Time, TrustLevel, ViewVersion, ages};
 
@@ -16,9 +17,6 @@ const NUDGE_EVERY: Duration = Duration::from_millis(5);
 
 /// How many of the members that a view waits for are named to those who submit requests.
 pub(super) const MISSING_NAMED: usize = 16;
-
-/// The body of an acknowledgement while views wait although a majority votes.
-const MAJORITY_STUCK: &[u8] = &[1];
 
 impl Membership {
     /// Takes a frame of the Follow, Membership or Detector protocol.
@@ -97,7 +95,14 @@ impl Membership {
             }
             Message::Taken { id, missing } => {
                 self.proposer_client.on_answer(from);
-                self.proposer_client.on_taken(cx.now, id, missing, body == MAJORITY_STUCK);
+                let Receipt { is_majority_stuck, redate } =
+                    dating::decode(&body).unwrap_or_default();
+                self.proposer_client.on_taken(cx.now, id, missing, is_majority_stuck);
+                if let Some((stamp, help)) = redate {
+                    let requests = self.pending.losses_to_submit(help);
+                    let dates = self.pending.dates(cx.now, &requests, Some(stamp));
+                    Message::Submit { id: 0, help, requests }.send_with(cx, from, &dates);
+                }
             }
             Message::Call { topic, hop } => {
                 // If a rival has an earlier rank, it should have this peer's requests.
@@ -157,7 +162,7 @@ impl Membership {
         id: u64,
         help: bool,
         requests: Vec<DatedRequest>,
-        ages: &[u8],
+        body: &[u8],
     ) {
         let is_leaving = !matches!(self.presence.ending, Ending::No | Ending::Asked(_));
         // This process has the address of a member that is gone, and must find that rank silent.
@@ -165,12 +170,26 @@ impl Membership {
         let is_echo = from == self.presence.identity.address;
         let (Some(view), false) = (&self.view, is_leaving || is_echo) else { return };
         let carrier = view.peer_at(Endpoint::Peer(from));
-        let mut next_moment = ages::decode(cx.now, ages);
+        let (mut next_start, stamp, mut redate) =
+            (ages::decode(cx.now, body), self.stamp(cx.now), None);
+        let restarts = requests.iter().filter(|dated| dated.request.is_restart()).count();
+        let datings: Vec<Dating> = dating::decode(ages::rest(body, restarts)).unwrap_or_default();
+        let mut datings = datings.into_iter();
         for dated in requests.into_iter().filter(|dated| !dated.is_stale_from(view, carrier)) {
-            let began = if dated.request.has_age() { next_moment() } else { cx.now };
-            // Its sender repeats it, with its true age.
-            if dated.request.declared_loss().is_some() && self.waking.has_just_woken(cx.now) {
-                continue;
+            let mut began =
+                Began::from(if dated.request.is_restart() { next_start() } else { cx.now });
+            if dated.request.declared_loss().is_some() {
+                match datings.next().map(|dating| (dating.on(stamp), dating.ids)) {
+                    Some((Some(at), ids)) => began = Began { at, ids },
+                    Some((None, ids)) if cx.bug("order-dated-on-arrival") => began.ids = ids,
+                    Some((None, _)) => {
+                        redate = Some((stamp, help));
+                        continue;
+                    }
+                    // An older build gives no date. It repeats what may have waited through a pause.
+                    None if self.waking.has_just_woken(cx.now) => continue,
+                    None => {}
+                }
             }
             // The proposer needs a new address at once, to call for that member's vote.
             let own = dated.request.claim(view).filter(|&(_, address)| address == from);
@@ -185,8 +204,13 @@ impl Membership {
             self.help_until = cx.now + self.tuning.stuck_after + 2 * self.vote_time();
         }
         let missing = self.missing_voters(cx.now).take(MISSING_NAMED).collect();
-        let body = if self.is_majority_stuck(cx.now) { MAJORITY_STUCK } else { &[] };
-        Message::Taken { id, missing }.send_with(cx, from, &Bytes::from_static(body));
+        let receipt = Receipt { is_majority_stuck: self.is_majority_stuck(cx.now), redate };
+        let body = if receipt == Receipt::default() {
+            Bytes::new()
+        } else {
+            dating::encode(&[], &receipt)
+        };
+        Message::Taken { id, missing }.send_with(cx, from, &body);
     }
 
     pub(super) fn on_call(&mut self, cx: &mut Cx, paxos_call: PaxosCall) {

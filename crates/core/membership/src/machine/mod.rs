@@ -18,7 +18,7 @@ use crate::paxos::PeerSet;
 use crate::paxos::Votes;
 use crate::presence::Presence;
 use crate::requests::{
-    ChangeRequest, DatedRequest, DuplicateChecks, Origin, PendingRequests, ProposerClient,
+    Began, ChangeRequest, DatedRequest, DuplicateChecks, Origin, PendingRequests, ProposerClient,
 };
 use crate::tree::{Delegate, Fanout};
 use crate::view_log::{Bookmark, ViewLog};
@@ -28,6 +28,7 @@ use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use forgetting::Forgetting;
 use greeting::Greetings;
 use selvedge_detector::Detector;
+use selvedge_types::dating::{OrderId, Stamp};
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Ack, Endpoint, LinkEvent, Sender, SocketAddr};
 use selvedge_types::operation::Order;
@@ -288,23 +289,31 @@ impl Membership {
         }
     }
 
-    /// The last view that has carried out an order like this one, if it declares a loss, and when
-    /// this peer adopted it.
-    pub fn last_declared(&self, order: &Order) -> Option<(ViewVersion, Time)> {
-        let Order::DeclareLost(name) = order else { return None };
-        self.pending.declared.get(name).copied()
+    /// The last of the recent views that declared `peer` lost.
+    pub fn last_declared(&self, peer: PeerId) -> Option<ViewVersion> {
+        self.pending.declared.of_peer(peer)
     }
 
-    /// Asks for an order that a caller gave at `given`, for as long as a caller waits. Returns false
-    /// for a declared loss that a restart has ended.
-    pub fn take_order(&mut self, cx: &mut Cx, order: Order, given: Time) -> bool {
+    /// The recent view that has carried out this very order to declare a peer lost.
+    pub fn carried_out(&self, id: OrderId) -> Option<ViewVersion> {
+        self.pending.declared.of_order(id)
+    }
+
+    /// What another process needs to date an order on this one's clock.
+    pub fn stamp(&self, now: Time) -> Stamp {
+        Stamp { clock: self.presence.incarnation, at: now }
+    }
+
+    /// Asks for an order that a caller gave no sooner than `given`, for as long as a caller waits.
+    /// Returns false for a declared loss that would cover something later.
+    pub fn take_order(&mut self, cx: &mut Cx, order: Order, given: impl Into<Began>) -> bool {
         let Some((view, peer)) = self.view.as_ref().zip(self.presence.id) else { return true };
         let (incarnation, member_request) =
             (self.presence.incarnation, MemberRequest::Order(order));
         let request = ChangeRequest::Member { peer, incarnation, member_request };
         let dated = DatedRequest { view: view.version(), request };
         self.work_at = Time(0);
-        self.pending.add_for_caller(cx.now, view, dated, given, &self.tuning)
+        self.pending.add_for_caller(cx.now, view, dated, given.into(), &self.tuning)
     }
 
     /// Notes the envelope of any frame.

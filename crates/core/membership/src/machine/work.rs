@@ -55,7 +55,7 @@ impl Membership {
                 false => cx.now,
             };
             let dated = DatedRequest { view: view.version(), request };
-            self.pending.add(cx.now, view, dated, began, origin, &self.tuning);
+            self.pending.add(cx.now, view, dated, began.into(), origin, &self.tuning);
             self.work_at = Time(0);
         }
     }

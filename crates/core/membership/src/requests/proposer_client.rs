@@ -278,7 +278,7 @@ impl ProposerClient {
         greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));
         self.submissions += 1;
         let (id, requests) = (self.submissions, pending.take_fresh(REQUESTS_PER_SUBMISSION));
-        let ages = pending.ages(cx.now, &requests);
+        let ages = pending.dates(cx.now, &requests, None);
         MembershipMessage::Submit { id, help: false, requests }.send_with(cx, to, &ages);
         let timeout = self.timeout(is_urgent, ranks.len(), tuning) + timeout_slack;
         let deadline = cx.now + timeout.max(self.lateness.least_timeout(cx.now, to));
@@ -315,7 +315,7 @@ impl ProposerClient {
             .collect();
         cx.rng.shuffle(&mut able);
         let requests = Vec::from_iter(pending.for_views().take(REQUESTS_PER_SUBMISSION).cloned());
-        let ages = pending.ages(cx.now, &requests);
+        let ages = pending.dates(cx.now, &requests, None);
         let submission = MembershipMessage::Submit { id: 0, help: true, requests };
         for to in able.into_iter().take(HELPERS).filter_map(|&peer| addresses.of(view, peer)) {
             submission.send_with(cx, to, &ages);
@@ -360,7 +360,7 @@ mod tests {
             (ProposerClient::new(0), PendingRequests::new(Default::default()), Tuning::default());
         let me = view.succession()[139];
         let dated = DatedRequest { view: view.version(), request: admit(me.0 as u16, 2) };
-        pending.add(cx.now, &view, dated, cx.now, Origin::Own, &tuning);
+        pending.add(cx.now, &view, dated, cx.now.into(), Origin::Own, &tuning);
         let (mut dials, mut tried) = (VecDeque::new(), BTreeSet::new());
         while cx.now < Time(0) + Duration::from_secs(15) {
             while let Some((_, to)) = dials.pop_front_if(|(ends, _)| *ends <= cx.now) {

@@ -3,10 +3,12 @@
 use crate::world::World;
 use selvedge_membership::{Membership, MembershipMessage};
 use selvedge_store::testing::Disk;
-use selvedge_testkit::ms;
+use selvedge_testkit::{Packet, ms};
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::Order;
 use selvedge_types::{PeerId, SlotId};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 fn take(world: &mut World, host: usize, order: Order) {
     world.with(host, |machine, cx| _ = machine.take_order(cx, order, cx.now));
@@ -289,12 +291,7 @@ fn waives_a_later_wipe(taker: usize, rebooted_before: bool, bug: Option<&'static
     }
     take(&mut world, taker, Order::DeclareLost("p2".into()));
     world.run(ms(if rebooted_before { 100 } else { 3000 }));
-    world.net.loses = Box::new(move |packet| {
-        let envelope = packet.frame.open().unwrap();
-        packet.from == other
-            && envelope.protocol == Protocol::Membership
-            && matches!(envelope.message(), Ok(MembershipMessage::Submit { .. }))
-    });
+    world.net.loses = Box::new(move |packet| packet.from == other && is_submission(packet));
     world.restart_from(other, Disk::new(0));
     world.run(ms(20_000));
     is_lost(&world, taker, 2)
@@ -311,6 +308,69 @@ fn an_order_does_not_cover_a_voter_whose_age_is_unknown() {
 fn known_issue_a_voter_is_taken_for_its_predecessor_that_asked_to_be_admitted() {
     let waives = (0..2).any(|taker| waives_a_later_wipe(taker, true, None));
     assert!(!waives, "the order covers the wipe");
+}
+
+/// Holds back the frames that `is_held` picks, until [`release`].
+fn hold(
+    world: &mut World,
+    is_held: impl Fn(&Packet) -> bool + 'static,
+) -> Rc<RefCell<Vec<Packet>>> {
+    let held = Rc::<RefCell<Vec<Packet>>>::default();
+    let queue = held.clone();
+    world.net.loses = Box::new(move |packet| {
+        let is_held = is_held(packet);
+        queue.borrow_mut().extend(is_held.then(|| packet.clone()));
+        is_held
+    });
+    held
+}
+
+fn release(world: &mut World, held: &RefCell<Vec<Packet>>) {
+    world.net.loses = Box::new(|_| false);
+    held.take().into_iter().for_each(|packet| world.net.send(packet, ms(0)));
+}
+
+/// Whether an order covers a later wipe, if the link to the proposer stalls at its `nth` leg.
+fn covers_a_wipe_in_a_stall(nth: usize, bug: Option<&'static str>) -> bool {
+    let mut world = World::running(1, 7, 1);
+    let ranks = Vec::from_iter(world.view(0).succession().iter().map(|peer| peer.0 as usize));
+    let holders = Vec::from_iter(world.view(0).slot(SlotId(0)).members());
+    let is_holder = |host: &usize| holders.contains(&PeerId(*host as u32));
+    let (holders, others): (Vec<_>, Vec<_>) = ranks[1..].iter().copied().partition(is_holder);
+    let (proposer, taker, wiped, dead) = (ranks[0], others[0], holders[0], holders[1]);
+    world.cut_power(dead);
+    world.converge(ms(20_000));
+    world.run(ms(2000));
+    world.hosts[proposer].bench.probe.bug = bug;
+    let (legs, has_asked) = (Cell::new(0), Rc::new(Cell::new(false)));
+    let flag = has_asked.clone();
+    let held = hold(&mut world, move |packet| {
+        flag.set(flag.get() || packet.from == wiped && is_submission(packet));
+        let is_membership = packet.frame.open().unwrap().protocol == Protocol::Membership;
+        let is_leg = is_membership && [packet.from, packet.to].contains(&taker);
+        legs.set(legs.get() + usize::from(is_leg));
+        is_leg && legs.get() > nth
+    });
+    take(&mut world, taker, Order::DeclareLost(format!("p{dead}").into()));
+    world.run(ms(100));
+    world.restart_from(wiped, Disk::new(0));
+    // The frames arrive just after the new process's request to be admitted.
+    world.until(ms(5000), |_| has_asked.get());
+    release(&mut world, &held);
+    world.run(ms(20_000));
+    is_lost(&world, proposer, dead as u32)
+}
+
+fn is_submission(packet: &Packet) -> bool {
+    let envelope = packet.frame.open().unwrap();
+    envelope.protocol == Protocol::Membership
+        && matches!(envelope.message(), Ok(MembershipMessage::Submit { .. }))
+}
+
+#[test]
+fn a_loss_keeps_its_date_through_a_stall_on_its_way_to_the_proposer() {
+    assert!((0..3).all(|nth| !covers_a_wipe_in_a_stall(nth, None)));
+    assert!(covers_a_wipe_in_a_stall(0, Some("order-dated-on-arrival")));
 }
 
 #[test]

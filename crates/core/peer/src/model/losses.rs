@@ -130,6 +130,18 @@ fn nor_does_a_repeated_order_give_up_what_rots_while_it_waits() {
 }
 
 #[test]
+fn nor_does_a_second_order_that_is_as_old_and_comes_much_later() {
+    let mut world = World::new(None);
+    world.play(&[Kill(B), Down(B), Put(X, 1), Cut(A), Down(A)]);
+    // Both orders are given here.
+    world.play(&[LoseBodies(C), Restart(B), Wait, Wait, Lose(A)]).play(&[Wait; 24]);
+    world.play(&[LoseLate(A), Wait, Wait, Get(Y, 1)]);
+    world.play(&[Wait; 24]).history.check().unwrap();
+    world.play(&[Lose(A), Wait, Wait, Get(Y, 1), Wait]);
+    assert_eq!(world.history.outcome(2), Some(&Ok(Done::Absent)));
+}
+
+#[test]
 fn the_order_does_not_give_up_what_another_holder_is_later_rolled_back_from() {
     let later = [RollBack(C)];
     assert!(!loses_the_chunk(&later, None));

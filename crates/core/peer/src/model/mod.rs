@@ -88,6 +88,8 @@ enum Step {
     Refill,
     /// An operator declares the peer lost.
     Lose(usize),
+    /// The same, by an order that has been on its way since before any other had its view.
+    LoseLate(usize),
     TakeDown(u8),
     /// Views under older rules stop listing the takedowns, and the rules then rise.
     ForgetAndUpgrade,

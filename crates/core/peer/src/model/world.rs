@@ -19,7 +19,7 @@ use selvedge_types::operation::{Order, OutsideEffect};
 use selvedge_types::request::{Request, RequestKind, Response};
 use selvedge_types::*;
 use selvedge_view::{
-    Applicant, Cause, Condition, Edit, Founding, Grace, MemberRequest, RULES, Recall, View,
+    Applicant, Cause, Condition, Edit, Founding, Grace, Loss, MemberRequest, RULES, Recall, View,
 };
 
 const SLOT: SlotId = SlotId(0);
@@ -181,6 +181,10 @@ impl World {
         world
     }
 
+    fn lose(&mut self, node: usize, after: ViewVersion) {
+        self.decide(Edit::Lose(Loss { peer: self.ids[node], ids: vec![], after: Some(after) }));
+    }
+
     fn decide(&mut self, edit: Edit) {
         // The explorer may have delayed what a script's edit relies on.
         if self.view.check(&edit).is_ok() {
@@ -324,6 +328,8 @@ impl World {
                 let holders = [A, D].map(|node| self.ids[node]).into_iter().collect();
                 self.decide(Edit::Refill { slot: SLOT, holders });
             }
+            Step::Lose(node) if self.view.rules() >= 3 => self.lose(node, self.view.version()),
+            Step::LoseLate(node) => self.lose(node, ViewVersion(0)),
             Step::Lose(node) => {
                 self.decide(Edit::Order(Order::DeclareLost(applicant(self.ids[node]).name)));
             }

@@ -5,9 +5,13 @@ use selvedge_membership::MembershipMessage;
 use selvedge_peer::Input;
 
 use selvedge_store::testing::Disk;
-use selvedge_types::net::{Access, Protocol};
+use selvedge_testkit::Packet;
+use selvedge_types::net::{Access, Frame, Protocol};
 use selvedge_types::operation::{Done, Operation, Order};
-use selvedge_types::{OpId, PeerId};
+use selvedge_types::request::{Request, RequestKind};
+use selvedge_types::{Bytes, Duration, OpId, PeerId};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 #[test]
 fn a_peer_that_missed_an_order_does_not_call_its_reversal_done() {
@@ -126,8 +130,7 @@ fn a_loss_that_a_restart_has_ended_says_so() {
 }
 
 #[test]
-#[should_panic(expected = "the order covers the wipe")]
-fn known_issue_a_loss_is_dated_from_the_end_of_a_stall_on_its_way() {
+fn a_loss_is_not_dated_from_the_end_of_a_stall_on_its_way() {
     let mut fabric = Fabric::new(1);
     fabric.wait(5);
     fabric.peers[3] = None;
@@ -146,6 +149,107 @@ fn known_issue_a_loss_is_dated_from_the_end_of_a_stall_on_its_way() {
     assert!(!view.member(PeerId(3)).unwrap().lost, "the order covers the wipe");
 }
 
+/// Gives an order whose link stalls, both ways, from its `nth` frame until `meanwhile` is over.
+/// Says whether p3 is then lost, and whether the caller was told so.
+fn stall(fabric: &mut Fabric, nth: usize, meanwhile: impl FnOnce(&mut Fabric)) -> (bool, bool) {
+    let (held, legs) = (Rc::<RefCell<Vec<Packet>>>::default(), Cell::new(0));
+    let queue = held.clone();
+    fabric.net.loses = Box::new(move |packet| {
+        let protocol = packet.frame.open().unwrap().protocol;
+        let is_leg = [packet.from, packet.to].contains(&CLIENT)
+            && matches!(protocol, Protocol::Request | Protocol::Answer);
+        legs.set(legs.get() + usize::from(is_leg));
+        let is_held = is_leg && legs.get() > nth;
+        queue.borrow_mut().extend(is_held.then(|| packet.clone()));
+        is_held
+    });
+    let op = fabric.submit(declare_p3_lost());
+    fabric.wait(1);
+    meanwhile(fabric);
+    fabric.net.loses = Box::new(|_| false);
+    held.take().into_iter().for_each(|packet| fabric.deliver(packet));
+    fabric.wait(12);
+    (is_p3_lost(fabric), fabric.outcome(op).unwrap().is_ok())
+}
+
+fn is_p3_lost(fabric: &Fabric) -> bool {
+    fabric.peers[0].as_ref().unwrap().view().unwrap().member(PeerId(3)).unwrap().lost
+}
+
+fn running(bug: Option<&'static str>) -> Fabric {
+    let mut fabric = Fabric::new(1);
+    (fabric.bug, fabric.most_deliveries) = (bug, usize::MAX);
+    (0..4).for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    // The client learns the view, which has p3 up.
+    fabric.submit(Operation::ConfirmView);
+    fabric.wait(1);
+    fabric
+}
+
+#[test]
+fn a_loss_keeps_its_date_through_a_stall_at_any_step_of_its_callers_link() {
+    let run = |nth, restarts, bug| {
+        let mut fabric = running(bug);
+        fabric.peers[3] = None;
+        fabric.wait(10);
+        fabric.submit(Operation::ConfirmView);
+        fabric.wait(3);
+        stall(&mut fabric, nth, |fabric| {
+            if restarts {
+                fabric.start(2);
+            }
+            fabric.wait(3);
+        })
+    };
+    for nth in 0..3 {
+        assert_eq!(run(nth, true, None), (false, false), "stalled after {nth} frames");
+        assert_eq!(run(nth, false, None), (true, true), "stalled after {nth} frames");
+    }
+    assert_eq!(run(0, true, Some("order-dated-on-arrival")), (true, true));
+}
+
+#[test]
+fn a_stalled_loss_of_a_running_peer_does_not_strike_the_absence_that_follows() {
+    for nth in 0..3 {
+        let mut fabric = running(None);
+        let outcome = stall(&mut fabric, nth, |fabric| {
+            fabric.peers[3] = None;
+            fabric.wait(7);
+            assert!(!fabric.peers[0].as_ref().unwrap().view().unwrap().is_up(PeerId(3)));
+        });
+        assert_eq!(outcome, (false, false), "stalled after {nth} frames");
+    }
+}
+
+#[test]
+fn a_loss_is_dated_from_before_its_caller_connected() {
+    for (seconds, is_taken) in [(4, false), (1, true)] {
+        let mut fabric = running(None);
+        fabric.peers[3] = None;
+        fabric.wait(10);
+        fabric.start(2);
+        fabric.wait(3);
+        let (order, waited) = (Order::DeclareLost("p3".into()), Duration::from_secs(seconds));
+        let op = fabric.submit(Operation::LateOrder { order, waited });
+        fabric.wait(11);
+        assert_eq!(
+            (is_p3_lost(&fabric), fabric.outcome(op).unwrap().is_ok()),
+            (is_taken, is_taken)
+        );
+    }
+}
+
+#[test]
+fn an_order_of_an_older_build_needs_no_date() {
+    let mut fabric = running(None);
+    let request = Request::new(OpId(1), RequestKind::Order(Order::DeclareLost("p3".into())));
+    let frame = Frame::new(Default::default(), &request, Bytes::new());
+    fabric.receive(1, endpoint(CLIENT), Access::Admin, frame);
+    fabric.wait(1);
+    assert!(is_p3_lost(&fabric));
+}
+
 #[test]
 fn a_loss_whose_answer_is_lost_is_carried_out_once() {
     let version = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().version().0;
@@ -158,7 +262,10 @@ fn a_loss_whose_answer_is_lost_is_carried_out_once() {
         for _ in 0..2 {
             let before = version(&fabric);
             fabric.net.loses = Box::new(|packet| {
-                packet.to == CLIENT && packet.frame.open().unwrap().protocol == Protocol::Answer
+                let envelope = packet.frame.open().unwrap();
+                let is_answer = packet.to == CLIENT && envelope.protocol == Protocol::Answer;
+                // Without a peer's stamp, which is a body, the order would not even begin.
+                is_answer && packet.frame.body.is_empty()
             });
             let op = fabric.submit(declare_p3_lost());
             fabric.wait(5);
@@ -172,8 +279,17 @@ fn a_loss_whose_answer_is_lost_is_carried_out_once() {
 
 /// No floor shows whether a view has carried such an order out.
 #[test]
-#[should_panic(expected = "the order is called done, and views still wait")]
-fn known_issue_any_view_passes_for_a_repeated_loss_of_a_peer_without_slots() {
+fn not_just_any_view_passes_for_a_repeated_loss_of_a_peer_without_slots() {
+    repeat_a_loss_behind(Operation::Order(Order::DeclareRoles { kind: "list".into(), count: 3 }));
+}
+
+#[test]
+fn nor_does_the_view_of_an_earlier_order_for_that_peer() {
+    repeat_a_loss_behind(declare_p3_lost());
+}
+
+/// Gives an order, while views wait, to a peer that has yet to get the view of the `other` one.
+fn repeat_a_loss_behind(other: Operation) {
     let mut fabric = Fabric::new(1);
     let newest = |fabric: &Fabric| {
         let views = fabric.peers.iter().flatten().filter_map(|peer| peer.view());
@@ -197,7 +313,6 @@ fn known_issue_any_view_passes_for_a_repeated_loss_of_a_peer_without_slots() {
             && !is_call
             && envelope.protocol != Protocol::Detector
     });
-    let other = Operation::Order(Order::DeclareRoles { kind: "list".into(), count: 3 });
     fabric.give(first, Input::Submit { op: OpId(1001), operation: other });
     fabric.wait(1);
     fabric.disks[wiped] = Disk::new(0);

@@ -2,7 +2,7 @@
 
 use super::snapshot::{encode, member_term, term};
 use super::{Body, Delta, Fields, Rare, Row, View};
-use crate::{ApplyError, Change, Edit, Member, RULES};
+use crate::{ApplyError, Change, Edit, Loss, Member, RULES};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::{Hash, PeerId, SlotId, ViewVersion};
@@ -19,6 +19,8 @@ pub(super) struct Draft<'a> {
     pub body: Body,
     /// How many new names this change has admitted.
     pub joined: usize,
+    /// The losses that it has declared.
+    pub losses: Vec<Loss>,
     /// The version that the view gets once the edits are done, if that is not the next.
     skips_to: Option<ViewVersion>,
     members: BTreeSet<PeerId>,
@@ -71,8 +73,8 @@ impl<'a> Draft<'a> {
     fn new(base: &'a View) -> Draft<'a> {
         let mut body = base.body.clone();
         body.header.version.0 += 1;
-        let (members, slots) = Default::default();
-        Draft { base, body, joined: 0, skips_to: None, members, slots }
+        let (members, slots, losses) = Default::default();
+        Draft { base, body, joined: 0, losses, skips_to: None, members, slots }
     }
 
     pub fn version(&self) -> ViewVersion {
@@ -99,6 +101,7 @@ impl<'a> Draft<'a> {
             Edit::CancelMove(slot) => self.cancel_move(slot),
             Edit::Refill { slot, ref holders } => self.refill(slot, holders),
             Edit::Order(ref order) => self.order(order),
+            Edit::Lose(ref loss) => self.lose(loss),
             Edit::Rules(rules) => self.raise_rules(rules),
             Edit::Disk { .. }
             | Edit::Evict(_)
@@ -197,6 +200,7 @@ impl<'a> Draft<'a> {
         let delta = Delta {
             members: self.members.into_iter().collect(),
             slots: self.slots.into_iter().collect(),
+            losses: self.losses,
         };
         self.body.seal(Some(delta))
     }

@@ -1,9 +1,9 @@
 //! What an order to declare a peer lost bears on, and whether a view has carried one out.
 
 use super::View;
+use crate::Loss;
 use alloc::collections::BTreeSet;
-use selvedge_types::operation::Order;
-use selvedge_types::{PeerId, SlotConfig, ViewVersion};
+use selvedge_types::{PeerId, SlotConfig};
 
 impl View {
     /// The slots that list the peer of this name as a member or as missing.
@@ -23,12 +23,8 @@ impl View {
         peers
     }
 
-    /// Whether `order` declares a loss, and a view after `seen` has done so. An earlier order for that
-    /// peer does not stand in for it.
-    pub fn has_loss_since(&self, order: &Order, seen: ViewVersion) -> bool {
-        let Order::DeclareLost(name) = order else { return false };
-        self.version() > seen
-            && self.find(name).and_then(|peer| self.member(peer)).is_some_and(|it| it.lost)
-            && self.slots_naming(name).all(|slot| slot.floor > seen)
+    /// The losses that this very view has declared. A view that came from a snapshot shows none.
+    pub fn losses(&self) -> &[Loss] {
+        self.delta.as_ref().map_or(&[], |delta| &delta.losses)
     }
 }

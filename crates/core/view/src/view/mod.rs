@@ -54,6 +54,7 @@ struct Header {
 struct Delta {
     members: Vec<PeerId>,
     slots: Vec<SlotId>,
+    losses: Vec<crate::Loss>,
 }
 
 type Members = Pages<Member, 32>;

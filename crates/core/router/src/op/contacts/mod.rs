@@ -70,8 +70,7 @@ pub(crate) struct Contacts {
     may_have_run: u128,
     /// The last obstacle, to name if time runs out.
     pub obstacle: Option<Obstacle>,
-    /// A view that was the newest at some moment since it began. For a declared loss, the caller's
-    /// newest when it began.
+    /// A view that was the newest at some moment since it began.
     pub current: Option<ViewVersion>,
     pub precedence: Precedence,
     /// When its body began to wait for a window. Time that it spent at a cache is no backlog.
