@@ -92,9 +92,8 @@ impl<'a> Method<'a> {
             Shape::Flow => quote!(Self::#name(#private::flow(__host), #(#names),*).await),
             _ => quote!(Self::#name(__role, #context #(#names),*)),
         };
-        if !self.is_fallible() {
-            call = quote!(Ok(#call));
-        }
+        let output = self.output(root);
+        call = quote!(#output::into_result(#call));
         match self.shape {
             Shape::Read => quote!(#private::Handler::Read(|__cx, __args| {
                 #decode
@@ -129,16 +128,10 @@ impl<'a> Method<'a> {
         let docs = attrs.iter().filter(|attribute| attribute.path().is_ident("doc"));
         let (text, is_query) = (name.unraw().to_string(), self.shape == Shape::Read);
         let is_alike = crate::likeness::of_fields(root, names);
-        let reply = match &sig.output {
-            ReturnType::Default => quote!(()),
-            ReturnType::Type(_, ty) if self.is_fallible() => {
-                quote!(<#ty as #root::__private::Fallible>::Ok)
-            }
-            ReturnType::Type(_, ty) => quote!(#ty),
-        };
+        let output = self.output(root);
         quote! {
             #(#docs)*
-            #vis fn #name(&self, #(#names: #types),*) -> #root::Call<#reply> {
+            #vis fn #name(&self, #(#names: #types),*) -> #root::Call<#output::Reply> {
                 self.0.call(#text, #is_query, &#arguments { #(#names),* }, |__a, __b| #is_alike)
             }
         }
@@ -148,8 +141,17 @@ impl<'a> Method<'a> {
         format_ident!("__{}_arguments", self.function.sig.ident)
     }
 
-    fn is_fallible(&self) -> bool {
-        matches!(&self.function.sig.output, ReturnType::Type(_, ty) if is_named(ty, "Result"))
+    /// The return type as an `Output`. Only the compiler knows whether its name stands for a `Result`.
+    fn output(&self, root: &Path) -> TokenStream {
+        let ty = match &self.function.sig.output {
+            ReturnType::Default => quote!(()),
+            ReturnType::Type(_, ty) => quote!(#ty),
+        };
+        quote!(<#ty as #root::__private::Output<{
+            #[allow(unused_imports)]
+            use #root::__private::NoResult as _;
+            #root::__private::Returned::<#ty>::IS_RESULT
+        }>>)
     }
 }
 

@@ -10,6 +10,7 @@ pub(crate) mod key;
 pub(crate) mod likeness;
 pub(crate) mod map;
 pub(crate) mod migration;
+pub(crate) mod output;
 pub(crate) mod resource;
 pub(crate) mod role;
 pub(crate) mod skew;

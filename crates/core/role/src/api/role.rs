@@ -74,16 +74,6 @@ pub enum Handler {
 /// Brings the state of an earlier version up to date.
 pub type Migrate = fn(&mut Context, u32, &mut Value) -> Result;
 
-/// Names the success type of any alias of `Result`.
-pub trait Fallible {
-    /// The reply.
-    type Ok;
-}
-
-impl<T> Fallible for Result<T> {
-    type Ok = T;
-}
-
 /// Runs `method` on the role's value.
 pub fn read<R: Role, T: Serialize>(
     cx: &Context,

@@ -12,6 +12,7 @@ mod messages;
 mod mixed_builds;
 mod new_builds;
 mod newer_fields;
+mod outputs;
 mod read_back;
 mod released;
 mod replaced;

@@ -1,0 +1,69 @@
+//! A method's `Err` undoes its turn, whatever the return type is called.
+
+use crate::world::World;
+use selvedge_role::{Flow, Registry, Result as Verdict, ensure, role};
+use serde::{Deserialize, Serialize};
+
+type Outcome<T> = Verdict<T>;
+type Paid = Verdict<i64>;
+
+/// Nothing but its name is a result's.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Result(i64);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Purse {
+    balance: i64,
+}
+
+impl Purse {
+    fn take(&mut self, amount: i64) -> Paid {
+        self.balance -= amount;
+        ensure!(self.balance >= 0, "overdrawn");
+        Ok(self.balance)
+    }
+}
+
+macro_rules! purse {
+    ($given:ty) => {
+        #[role(kind = "purse", crate = selvedge_role)]
+        impl Purse {
+            pub fn generic(&mut self, amount: i64) -> Outcome<i64> {
+                self.take(amount)
+            }
+
+            pub fn renamed(&mut self, amount: i64) -> Verdict<i64> {
+                self.take(amount)
+            }
+
+            pub fn by_macro(&mut self, amount: i64) -> $given {
+                self.take(amount)
+            }
+
+            pub async fn stepwise(cx: Flow<'_, Self>, amount: i64) -> Paid {
+                cx.step("take", |purse, _| purse.take(amount))
+            }
+
+            pub fn balance(&self) -> Result {
+                Result(self.balance)
+            }
+
+            pub fn currency(&self) -> &'static str {
+                "euro"
+            }
+        }
+    };
+}
+
+purse!(selvedge_role::Result<i64>);
+
+#[test]
+fn a_result_under_any_name_undoes_its_turn_and_nothing_else_is_taken_for_one() {
+    let mut world = World::new(Registry::default().with_role::<Purse>());
+    let purse = Purse::at("a");
+    for call in [purse.generic(5), purse.renamed(5), purse.by_macro(5), purse.stepwise(5)] {
+        assert!(world.call(call).unwrap_err().to_string().contains("overdrawn"));
+    }
+    assert_eq!(world.call(purse.generic(-3)), Ok(3));
+    assert_eq!(world.call(purse.balance()), Ok(Result(3)));
+}
