@@ -29,7 +29,8 @@ def download(transport: Transport, path: str, start: int, stop: int | None) -> I
             raise
         try:
             at, size = _extent(response, start)
-            for piece in response.stream(PIECE_BYTES):
+            # Waiting for whole pieces would drop the last bytes before a cut.
+            while piece := response.read1(PIECE_BYTES):
                 wanted = piece[max(start - at, 0) : None if stop is None else stop - at]
                 at += len(piece)
                 if wanted:

@@ -17,11 +17,14 @@ use hyper::{Method, StatusCode};
 use selvedge_types::file::{self, ChunkList, PART_BYTES};
 use selvedge_types::net::Access;
 use selvedge_types::operation::Operation;
-use selvedge_types::{Bytes, Hash, PinId};
+use selvedge_types::{Bytes, Duration, Hash, PinId};
 use std::ops::Range;
 
 /// How many of a file's parts are under way at once.
 const WINDOW: usize = 8;
+
+/// How long a download that has failed goes on sending the bytes before the fault.
+const FLUSH: Duration = Duration::from_millis(100);
 
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
     granted.require(Access::Write)?;
@@ -58,11 +61,13 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
     // Once the head has gone, an error can only cut the body short of its stated length. So the head
     // waits for the first part, and a client that resumes at a bad one is told the cause.
     let first = if head.method == Method::GET { parts.try_next().await? } else { None };
-    let frames =
-        stream::iter(first.map(Ok)).chain(parts).map_ok(Frame::data).map_err(move |error| {
-            tracing::warn!(file = %hash, ?error, "a download failed");
-            std::io::Error::other("a part of the file can't be read")
-        });
+    let cut = move |error| async move {
+        tracing::warn!(file = %hash, ?error, "a download failed");
+        // The connection sends what it has only while the body waits, and drops it at an error.
+        tokio::time::sleep(FLUSH).await;
+        Err(std::io::Error::other("a part of the file can't be read"))
+    };
+    let frames = stream::iter(first.map(Ok)).chain(parts).map_ok(Frame::data).or_else(cut);
     *reply.body_mut() = Either::Right(StreamBody::new(frames).boxed_unsync());
     Ok(immutable(reply, hash))
 }

@@ -2,10 +2,11 @@
 
 use crate::Fabric;
 use selvedge_types::Hash;
-use selvedge_types::file::{ListBuilder, Part};
+use selvedge_types::file::{ListBuilder, PART_BYTES, Part};
 use selvedge_types::net::Access;
 use serde_json::json;
 use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// The limit only keeps a broken test from hanging.
 async fn eventually(holds: impl AsyncFn() -> bool) {
@@ -97,5 +98,26 @@ async fn a_download_that_begins_at_a_part_that_is_gone_says_so() {
     for (range, status) in [("0-3", 206), ("4-", 410), ("9-", 404)] {
         let answer = fabric.send(&get, &[&token, &format!("range: bytes={range}")], "").await;
         assert_eq!(answer.status, status, "{range}");
+    }
+}
+
+#[tokio::test]
+async fn a_download_from_just_before_a_part_that_is_gone_gets_the_bytes_up_to_it() {
+    let fabric = Fabric::start().await;
+    let bytes = [vec![b'a'; PART_BYTES], vec![b'b'; PART_BYTES]];
+    let file = fabric.ask("POST /v1/files", bytes.concat()).await.json()["hash"].take();
+    let (file, gone) = (file.as_str().unwrap(), Hash::of(&bytes[1]));
+    assert_eq!(fabric.ask(&format!("PUT /v1/takedowns/chunks/{gone}"), "").await.status, 200);
+    let (token, start) = (fabric.bearer(Access::Read), PART_BYTES - 1000);
+    let request = format!(
+        "GET /v1/files/{file} HTTP/1.1\r\nhost: a\r\n{token}\r\nrange: bytes={start}-\r\n\r\n"
+    );
+    for _ in 0..5 {
+        let mut stream = tokio::net::TcpStream::connect(fabric.http).await.unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.starts_with("HTTP/1.1 206"), "{answer:?}");
+        assert!(answer.ends_with(&format!("\r\n\r\n{}", "a".repeat(1000))));
     }
 }
