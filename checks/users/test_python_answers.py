@@ -112,6 +112,19 @@ def test_a_download_that_cannot_be_right_fails(answer: Answer) -> None:
         next(client.read_file("f"))
 
 
+def test_a_download_that_is_cut_short_keeps_every_byte_and_then_gives_the_cause() -> None:
+    def cut_at_100(wanted: str) -> Answer:
+        if wanted == "bytes=100-":
+            return 410, {}, b'{"error": "gone", "cause": "taken down"}'
+        return 206, {"Content-Range": "bytes 1-999/1000", "Content-Length": "999"}, DATA[1:100]
+
+    got = bytearray()
+    with proxy(cut_at_100) as client, pytest.raises(RequestError, match="taken down"):
+        for piece in client.read_file("f", 1):
+            got += piece
+    assert got == DATA[1:100]
+
+
 def test_retry_after_is_honoured(monkeypatch: pytest.MonkeyPatch) -> None:
     clock, asked, waits = [0.0], [], iter(["5", "nonsense", "3600"])
     monkeypatch.setattr(time, "monotonic", lambda: clock[-1])
@@ -137,12 +150,13 @@ def test_a_refusal_that_needs_an_operator_is_final_if_nothing_may_have_run() -> 
 
 
 @pytest.mark.parametrize(("generation", "is_final"), [("0", False), ("7", True)])
-def test_a_missing_method_settles_a_call_only_if_the_role_said_so(
-    generation: str, *, is_final: bool
+@pytest.mark.parametrize(("status", "code"), [(404, "no_such_method"), (400, "bad_argument")])
+def test_a_missing_method_or_unfit_argument_settles_a_call_only_if_the_role_said_so(
+    generation: str, status: int, code: str, *, is_final: bool
 ) -> None:
-    body = b'{"error": "no_such_method", "cause": ""}'
+    body = f'{{"error": "{code}", "cause": ""}}'.encode()
     answers: Iterator[Answer] = iter(
-        [(504, {}, b""), (404, {"Selvedge-Generation": generation}, body)]
+        [(504, {}, b""), (status, {"Selvedge-Generation": generation}, body)]
     )
     expected = RequestError if is_final else UnknownOutcomeError
     with proxy(lambda _: next(answers)) as client, pytest.raises(expected):

@@ -97,6 +97,9 @@ def test_a_gateways_refusal_says_nothing_of_an_earlier_attempt(fabric: Fabric, m
             "list/0", "append", {"value": "a"}
         )
     client = Client([mute, fabric.url(1)], fabric.token)
+    # A newer build may yet read the first attempt's argument. The second call has no such attempt.
+    with pytest.raises(UnknownOutcomeError, match="bad_argument"):
+        client.call("list/0", "append")
     with pytest.raises(RequestError, match="bad_argument"):
         client.call("list/0", "append")
     with pytest.raises(RequestError, match="idempotency key"):

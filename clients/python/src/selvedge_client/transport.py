@@ -161,10 +161,11 @@ def _retry_after(response: urllib3.BaseHTTPResponse) -> float:
 def _speaks_for_the_key(response: urllib3.BaseHTTPResponse, error: RequestError) -> bool:
     """Only the role's own answer holds for a call's earlier attempts too.
 
-    An owner whose build lacks the method says so under generation 0, and the role keeps no trace.
+    No key remembers an answer under generation 0, such as that of an owner whose build lacks the
+    method or can't read the argument. Only a read of a role that has never run is rejected there.
     """
     generation = response.headers.get("Selvedge-Generation")
-    return generation is not None and (generation, error.code) != ("0", "no_such_method")
+    return generation is not None and (generation != "0" or error.status == HTTPStatus.CONFLICT)
 
 
 def _was_never_sent(error: HTTPError) -> bool:
