@@ -55,7 +55,7 @@ impl View {
             up: member.is_up(),
             down_because,
             since_view: member.since,
-            slots: self.slots_of(peer).len(),
+            slots: self.slots_needing(peer).count(),
             settled: member.settled,
             stalled: member.stalled,
             disk: member.disk.condition,

@@ -33,7 +33,7 @@ async fn watch(
         if std::mem::replace(&mut was_draining, is_draining) && !is_draining {
             return Err(Session::failed(format!("{peer} is no longer being drained")));
         }
-        bar.set_message(format!("{} slots left", view.slots_of(id).len()));
+        bar.set_message(format!("{} slots left", view.slots_needing(id).count()));
         // An idle client does not follow the view, but any peer's answer brings it up to date.
         let informant = view.succession()[round % view.up_count().max(1)];
         session.inspect(informant, Topic::Roles(Vec::new())).await;
@@ -74,7 +74,7 @@ pub(super) mod drain {
             let order = if undo { Order::Undrain } else { Order::Drain };
             give(session, order(peer.as_str().into())).await?;
             if wait {
-                watch(session, &peer, |view, id| view.slots_of(id).len() == 0).await?;
+                watch(session, &peer, |view, id| view.slots_needing(id).next().is_none()).await?;
                 return report(session, &peer, "drained");
             }
             report(session, &peer, if undo { "takes slots again" } else { "draining" })

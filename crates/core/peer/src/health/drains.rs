@@ -24,7 +24,7 @@ pub struct Drain {
 pub(super) fn drains(view: &View, findings: &[Finding]) -> Vec<Drain> {
     let draining = view.members().filter(|(_, member)| member.draining || member.leaving);
     let drains = draining.filter_map(|(peer, member)| {
-        let (name, slots) = (member.name.clone(), view.slots_of(peer).len() as u32);
+        let (name, slots) = (member.name.clone(), view.slots_needing(peer).count() as u32);
         let why = (slots > 0).then(|| why(view, peer, findings))?;
         let text = format!("{name} is draining, with {slots} slots to go: {why}");
         Some(Drain { peer: name, slots, text })
@@ -37,7 +37,7 @@ fn why(view: &View, peer: PeerId, findings: &[Finding]) -> String {
         return "too few other peers can take them, so add a peer".into();
     }
     let (mut fellows, mut incoming) = (BTreeSet::new(), BTreeSet::new());
-    for config in view.slots_of(peer).map(|slot| view.slot(slot)) {
+    for config in view.slots_needing(peer).map(|slot| view.slot(slot)) {
         fellows.extend(config.members().chain(config.missing.iter().copied()));
         incoming.extend(config.members().filter(|member| !config.holders.contains(member)));
     }

@@ -239,6 +239,15 @@ impl View {
         self.body.slots_of(peer).iter().copied()
     }
 
+    /// The slots that would lose a copy with `peer`: those that it holds, and those that miss it.
+    pub fn slots_needing(&self, peer: PeerId) -> impl Iterator<Item = SlotId> + '_ {
+        let is_only_missed = move |slot: &SlotId| {
+            let config = self.slot(*slot);
+            config.missing.contains(&peer) && !config.members().any(|member| member == peer)
+        };
+        self.slots_of(peer).chain(self.unusual_slots().filter(is_only_missed))
+    }
+
     /// The slots that are moving, incomplete or yielded, ascending.
     pub fn unusual_slots(&self) -> impl ExactSizeIterator<Item = SlotId> + '_ {
         self.body.unusual.iter().copied()

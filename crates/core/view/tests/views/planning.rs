@@ -196,6 +196,19 @@ fn an_incomplete_slot_is_whole_again_once_its_holders_return() {
 }
 
 #[test]
+fn a_drained_peer_has_slots_to_go_for_as_long_as_one_misses_it() {
+    let (mut fabric, lost) = incomplete();
+    fabric.order(Order::Drain, lost[0]);
+    let slots = |fabric: &Fabric| fabric.view.describe(PeerId(lost[0])).unwrap().slots;
+    fabric.run(100);
+    assert_eq!(fabric.view.slots_of(PeerId(lost[0])).len(), 0);
+    assert!(slots(&fabric) > 0);
+    fabric.start(lost);
+    fabric.run(200);
+    assert_eq!((fabric.view.unusual_slots().len(), slots(&fabric)), (0, 0));
+}
+
+#[test]
 fn missing_holders_that_return_full_hand_their_data_to_two_others() {
     let (mut fabric, lost) = incomplete();
     fabric.start(lost);
