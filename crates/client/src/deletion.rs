@@ -3,7 +3,8 @@
 use crate::Client;
 use selvedge_types::operation::{Failure, Operation, Order};
 use selvedge_types::{Bytes, Hash, PinId, file};
-use selvedge_view::SpaceReport;
+use selvedge_view::{LENT_TIMES, SpaceReport};
+use tokio::time::{Sleep, sleep};
 
 impl Client {
     /// Makes a pin, or finds the live one with this name. [`Client::view`] lists them.
@@ -25,19 +26,21 @@ impl Client {
     /// Erases a chunk whatever its pins, and refuses it from then on. It takes an admin's token.
     /// It is [`Failure::Gone`] if a role's call still has the bytes, which go when that call ends.
     pub async fn take_down(&self, hash: Hash) -> Result<(), Failure> {
-        file::take_down_chunk(hash, |operation| self.execute(operation), self.lent()).await
+        let lent = self.lent(LENT_TIMES.map(sleep));
+        file::take_down_chunk(hash, |operation| self.execute(operation), lent).await
     }
 
     /// The same for every chunk of a file, even one that other files share. Gives their number.
     /// It is also [`Failure::Gone`] if a list of the file's chunks can't be found, so that some may be left.
     pub async fn take_down_file(&self, name: Hash) -> Result<u64, Failure> {
         let is_done = |part: &Hash| self.view().is_some_and(|view| view.keeps_takedown(part));
-        file::take_down(name, |operation| self.persist(operation), is_done, self.lent()).await
+        let lent = async { self.lent(LENT_TIMES.map(sleep)).await };
+        file::take_down(name, |operation| self.persist(operation), is_done, lent).await
     }
 
-    async fn lent(&self) -> Result<file::Lent, Failure> {
+    async fn lent(&self, times: [Sleep; 2]) -> Result<file::Lent, Failure> {
         let view = self.view().ok_or_else(|| Failure::Unknown("the client has no view".into()))?;
-        Ok(view.find_lent(|operation| self.execute(operation)).await)
+        view.find_lent(|operation| self.execute(operation), times).await
     }
 
     /// Asks every peer that is up what its chunks take. `None` until the client has a view.

@@ -3,19 +3,29 @@
 use crate::View;
 use crate::space_report::ASKED_AT_ONCE;
 use alloc::vec::Vec;
+use core::pin::pin;
+use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt};
-use selvedge_types::PeerId;
 use selvedge_types::file::Lent;
-use selvedge_types::operation::{Done, Operation, Outcome, Topic};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome, Topic};
+use selvedge_types::{Duration, PeerId};
+
+/// From a request's start: until when the search for calls may begin and still go without silent
+/// holders, and when it ends.
+pub const LENT_TIMES: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(10)];
 
 impl View {
     /// Asks the holders that are up, until those that have answered meet every quorum of every slot,
     /// and so know of each call that has committed. It goes without those that fail to answer.
     /// An older build can't be asked and counts as an answer, so one silent holder delays nothing.
+    ///
+    /// It ends with the second of the [`LENT_TIMES`], and fails then if it began after the first.
     pub async fn find_lent<Ended: Future<Output = Outcome>>(
         &self,
         execute: impl Fn(Operation) -> Ended,
-    ) -> Lent {
+        [late, end]: [impl Future<Output = ()>; 2],
+    ) -> Result<Lent, Failure> {
+        let is_late = late.now_or_never().is_some();
         let can_say = |peer: &PeerId| self.is_up(*peer) && self.knows_rules(*peer, 3);
         let needed = self.rows().map(|(_, row)| {
             let holders = row.holders();
@@ -33,7 +43,8 @@ impl View {
             }
         };
         let peers: Vec<_> = self.members().map(|(peer, _)| peer).filter(can_say).collect();
-        let mut answers = stream::iter(peers).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        let answers = stream::iter(peers).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        let mut answers = pin!(answers.take_until(end));
         let mut lent = Lent::new();
         while open > 0
             && let Some(answer) = answers.next().await
@@ -47,6 +58,10 @@ impl View {
                 *needed = needed.saturating_sub(1);
             }
         }
-        lent
+        if is_late && answers.is_stopped() {
+            let why = "it is taken down, but a role's call may still have the bytes; repeat this";
+            return Err(Failure::Unknown(why.into()));
+        }
+        Ok(lent)
     }
 }

@@ -54,10 +54,13 @@ pub async fn drop_pin(gateway: &Gateway, granted: Granted, id: &str) -> Answer {
 pub async fn take_down(gateway: &Gateway, granted: Granted, hash: Hash, is_file: bool) -> Answer {
     granted.require(Access::Admin)?;
     let execute = |operation| gateway.peer.execute(operation);
+    // A file's takedown takes as long as its parts need.
+    let times = || selvedge_view::LENT_TIMES.map(tokio::time::sleep);
+    let begun = (!is_file).then(times);
     let lent = async {
         let has_ended = |_| Failure::Unknown("it is taken down, but the peer has ended".into());
         let view = gateway.view().await.map_err(has_ended)?;
-        Ok(view.find_lent(execute).await)
+        view.find_lent(execute, begun.unwrap_or_else(times)).await
     };
     let chunks = match is_file {
         true => {

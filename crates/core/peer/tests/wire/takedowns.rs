@@ -53,7 +53,7 @@ fn take_down(fabric: &mut Fabric) -> std::result::Result<(), Failure> {
     };
     let lent = async {
         let view = fabric.borrow().peers[0].as_ref().unwrap().view().unwrap().clone();
-        Ok(view.find_lent(execute).await)
+        view.find_lent(execute, [std::future::pending(), std::future::pending()]).await
     };
     let taken = pin!(file::take_down_chunk(Hash::of(SECRET), execute, lent));
     match taken.poll(&mut Context::from_waker(Waker::noop())) {

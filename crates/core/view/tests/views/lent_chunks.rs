@@ -3,10 +3,10 @@
 use crate::fabric::{Fabric, founded, role};
 use futures_util::FutureExt;
 use selvedge_types::file::Lent;
-use selvedge_types::operation::{Done, Operation};
+use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::{Hash, PeerId, TrustLevel};
 use selvedge_view::Edit;
-use std::sync::Arc;
+use std::{cell::Cell, future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 /// Three peers hold every slot, and the last `old` of them run a build from before rules 3.
 fn mixed(old: u32) -> Fabric {
@@ -27,6 +27,15 @@ fn mixed(old: u32) -> Fabric {
 
 /// How many calls it finds if each peer that answers names its own. `None` if it waits.
 fn found(fabric: &Fabric, silent: &[u32]) -> Option<usize> {
+    found_after(fabric, silent, [false, false]).map(Result::unwrap)
+}
+
+/// The same, if each of the two times has or has not passed once the answers are in.
+fn found_after(
+    fabric: &Fabric,
+    silent: &[u32],
+    passed: [bool; 2],
+) -> Option<Result<usize, Failure>> {
     let execute = async |operation| {
         let Operation::Inspect { peer: PeerId(peer), .. } = operation else { unreachable!() };
         if silent.contains(&peer) {
@@ -35,7 +44,20 @@ fn found(fabric: &Fabric, silent: &[u32]) -> Option<usize> {
         let lent = Lent::from([(Hash::default(), role(peer))]);
         Ok(Done::Report(serde_json::to_vec(&lent).unwrap().into()))
     };
-    fabric.view.find_lent(execute).now_or_never().map(|lent| lent.len())
+    let is_over = Cell::new(false);
+    let times = [(passed[0], false), (passed[1], true)].map(|(has_passed, is_end)| {
+        let is_over = &is_over;
+        poll_fn(move |_| match has_passed && (!is_end || is_over.get()) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        })
+    });
+    let mut search = pin!(fabric.view.find_lent(execute, times));
+    let found = search.as_mut().now_or_never().or_else(|| {
+        is_over.set(true);
+        search.now_or_never()
+    });
+    found.map(|lent| Ok(lent?.len()))
 }
 
 #[test]
@@ -45,4 +67,12 @@ fn a_takedown_hears_two_holders_and_waits_for_no_single_one_even_beside_older_bu
         let found = [0, 1, 2].map(|old| found(&mixed(old), &[silent]));
         assert_eq!(found, [Some(2), Some(1), Some(0)]);
     }
+}
+
+#[test]
+fn a_takedown_ends_in_its_requests_time_and_says_so_if_too_little_was_left_to_ask() {
+    assert_eq!(found_after(&mixed(0), &[0, 1], [false, true]), Some(Ok(1)));
+    assert_eq!(found_after(&mixed(0), &[0], [true, true]), Some(Ok(2)));
+    let late = found_after(&mixed(0), &[0, 1], [true, true]);
+    assert!(matches!(late, Some(Err(Failure::Unknown(why))) if why.contains("repeat")));
 }
