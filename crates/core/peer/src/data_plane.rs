@@ -428,6 +428,10 @@ impl DataPlane {
         self.upcalls.member_requests.extend(self.deletion.recall(cx, &self.store));
         self.store.flush(cx);
         self.home.flush(cx, self.store.tuning.cache_bytes, self.store.disk_health());
+        while let Some(slot) = self.pulls.without_memory.pop_first() {
+            let request = self.disk_report.on_no_memory(cx.now, &self.store, slot);
+            self.upcalls.member_requests.extend(request);
+        }
         self.upcalls.member_requests.extend(self.disk_report.look(cx.now, &self.store));
         let (since, limit) = (self.store.stalled_since(), self.store.tuning.stall_limit);
         if let Some(stalled) = self.stall.look(cx.now, since, limit) {

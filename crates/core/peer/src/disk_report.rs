@@ -1,8 +1,9 @@
 //! Tells the view how the disk is doing, once that has lasted or has changed by enough to matter.
+//! The same report says when there is no memory for more slots.
 
 use crate::local_store::LocalStore;
 use selvedge_types::disk::{DiskHealth, DiskState};
-use selvedge_types::{Duration, PeerId, Time};
+use selvedge_types::{Duration, PeerId, SlotId, Time};
 use selvedge_view::{Condition, Disk, Member, MemberRequest, Space};
 
 /// Trouble is reported once it has lasted this long, or has come back this long after it began.
@@ -15,6 +16,8 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const TOLERANCE: u64 = 16;
 /// A peer that had no room for its first slots says so for this long. They may have shrunk by then.
 const TOO_SMALL_FOR: Duration = Duration::from_secs(600);
+/// The same for one that had no memory to copy a role.
+const NO_MEMORY_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct DiskReport {
@@ -26,6 +29,9 @@ pub struct DiskReport {
     measure_at: Time,
     /// Until when a peer without slots goes by those that filled it as they came in.
     too_small_until: Time,
+    no_memory_until: Time,
+    /// What it has to say of its disk's space, which a lack of memory hides.
+    space: Option<Space>,
 }
 
 impl DiskReport {
@@ -34,6 +40,9 @@ impl DiskReport {
         let (me, member) = store.me().and_then(|me| Some((me, store.view.member(me)?)))?;
         let last = *self.last.get_or_insert((member.disk, member.disk));
         let mut disk = Disk { size: store.tuning.size, ..last.0 };
+        if disk.space == Some(Space::NO_MEMORY) {
+            disk.space = self.space;
+        }
         disk.condition = self.condition(now, store.disk_health(), disk.condition);
         if now >= self.measure_at && store.knows_free_space() {
             self.measure_at = now + MEASURE_EVERY;
@@ -42,8 +51,29 @@ impl DiskReport {
             let first_slots = self.first_slots(now, store, me, disk.space);
             disk.space = space(store, me, member, disk.space, first_slots).or(kept);
         }
+        self.space = disk.space;
+        if now < self.no_memory_until && disk.condition == Condition::Sound {
+            disk.space = Some(Space::NO_MEMORY);
+        }
         self.last = Some((disk, member.disk));
         (self.last != Some(last)).then_some(MemberRequest::Disk(disk))
+    }
+
+    /// There was no memory to copy a role of `slot`. A holder then yields the slot, which asks for
+    /// another peer in its place.
+    pub fn on_no_memory(
+        &mut self,
+        now: Time,
+        store: &LocalStore,
+        slot: SlotId,
+    ) -> Option<MemberRequest> {
+        let (me, config) = (store.me()?, &store.slots.get(slot)?.config);
+        if store.view.rules() < 3 {
+            return None;
+        }
+        self.no_memory_until = now + NO_MEMORY_FOR;
+        (config.holders.contains(&me) && store.view.has_room_beside(&config.holders))
+            .then_some(MemberRequest::Yield { slot })
     }
 
     /// The least size of a slot, if the peer holds none since those that came in did not fit.

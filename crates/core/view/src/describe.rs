@@ -93,7 +93,8 @@ fn oddities(view: &View, member: &Member) -> impl Iterator<Item = &'static str> 
     let is_small = member.is_returning() && !view.may_settle(member);
     let flags = [
         (member.is_returning() && !is_small, "came back lately, and takes no roles back yet"),
-        (is_small, "its disk is too small for its share of the slots"),
+        (is_small && !member.lacks_memory(), "its disk is too small for its share of the slots"),
+        (member.lacks_memory(), "it has no memory for more slots"),
         (member.disk.condition == Condition::Full, "its disk is full"),
         (member.disk.condition == Condition::Failing, "its disk is failing"),
         (member.stalled && member.disk.condition == Condition::Sound, "its disk has stalled"),

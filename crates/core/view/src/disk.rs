@@ -43,6 +43,9 @@ pub struct Disk {
 }
 
 impl Space {
+    /// What a peer says, whatever its disk, while it has no memory to copy roles. No slot fits.
+    pub const NO_MEMORY: Space = Space { capacity: 0, slot_bytes: 1 };
+
     /// How many slots moves may put on it.
     fn slots(&self) -> u64 {
         let bytes = (u128::from(self.capacity) * FILL_TENTHS / 10) as u64;
@@ -83,7 +86,8 @@ impl View {
     fn slot_bytes_by_size(&self) -> Option<u64> {
         let word = |(peer, member): (PeerId, &Member)| {
             let bound = (member.disk.size? / 2).checked_div(self.slots_of(peer).len() as u64)?;
-            Some(member.disk.space.map_or(bound, |space| space.slot_bytes))
+            let space = member.disk.space.filter(|_| !member.lacks_memory());
+            Some(space.map_or(bound, |space| space.slot_bytes))
         };
         let mut words: Vec<u64> = self.takers().filter_map(word).collect();
         words.sort_unstable();
@@ -153,6 +157,11 @@ impl View {
 }
 
 impl Member {
+    /// Whether it is up, and has lately had no memory to copy a role.
+    pub fn lacks_memory(&self) -> bool {
+        self.is_up() && self.disk.space == Some(Space::NO_MEMORY)
+    }
+
     /// Whether it is full because it holds most of its size, and not because its disk is smaller.
     pub fn has_reached_size(&self) -> bool {
         let Disk { condition, space, size } = self.disk;

@@ -14,7 +14,7 @@ use crate::local_store::{Added, LocalStore, Log, Partial, Pos};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{format, vec::Vec};
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, Duration, PeerId, RoleId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Time, ViewVersion};
 
 /// Anti-entropy starts no pull while this many are being answered.
 const BUSY: usize = 64;
@@ -107,6 +107,8 @@ pub struct Pulls {
     news: VecDeque<(RoleId, PeerId)>,
     lags: Lags,
     warn_at: Time,
+    /// The slots of the roles that there has just been no memory to copy.
+    pub without_memory: BTreeSet<SlotId>,
     deadline: Time,
 }
 
@@ -124,6 +126,7 @@ impl Pulls {
             news,
             lags,
             warn_at,
+            without_memory: BTreeSet::new(),
             deadline,
         }
     }
@@ -199,11 +202,12 @@ impl Pulls {
         self.open(cx, store, role, pull);
     }
 
-    /// Without memory, the role's slot waits as it would for a holder that is away.
+    /// Without memory, the role's slot waits, unless another peer can take this one's place.
     fn has_memory(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId) -> bool {
         let running = self.running.values().map(|pull| &pull.partial);
         let partials = running.chain(self.orphans.values().map(|(partial, _)| partial));
         let has_memory = store.has_memory_to_copy(role, || partials.map(Partial::bytes).sum());
+        self.without_memory.extend((!has_memory).then(|| store.slot_of(role)));
         if !has_memory && cx.now >= self.warn_at {
             self.warn_at = cx.now + WARN_EVERY;
             cx.warn(format!(

@@ -257,8 +257,35 @@ fn is_repaired(budget: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "three peers have room")]
-fn known_issue_a_third_copy_waits_for_a_peer_without_memory_though_others_have_room() {
+fn a_third_copy_passes_over_a_peer_without_memory() {
     assert!(is_repaired(64 * BUDGET));
     assert!(is_repaired(BUDGET), "three peers have room");
+}
+
+#[test]
+fn a_holder_that_comes_back_without_memory_for_its_slots_is_replaced() {
+    const ROLES: u64 = 40;
+    for is_wiped in [false, true] {
+        let mut fabric = fabric();
+        fabric.most_deliveries += 2_000_000;
+        fabric.tuning.data_plane.memory_bytes = 64 * BUDGET;
+        restart(&mut fabric);
+        fabric.peers[0] = None;
+        fabric.wait(8);
+        for name in 100..100 + ROLES {
+            call(&mut fabric, Depot::at(name).keep(0, 80_000)).unwrap();
+        }
+        if is_wiped {
+            fabric.disks[0] = selvedge_store::testing::Disk::new(0);
+        }
+        fabric.tuning.data_plane.memory_bytes = BUDGET;
+        fabric.start(0);
+        fabric.wait(300);
+        let used = fabric.peers.iter().flatten().map(|it| it.status(fabric.now()).roles_held);
+        assert!(used.sum::<usize>() as u64 >= 3 * ROLES, "three peers have room");
+        for name in 100..100 + ROLES {
+            let evicted = call(&mut fabric, Depot::at(name).evict(0));
+            assert_eq!(Call::decode_outcome(evicted), Ok(true));
+        }
+    }
 }

@@ -4,7 +4,7 @@ use super::gathering::{brings_room, gather, is_cramped};
 use super::room::Room;
 use super::steps::{
     down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_outdated,
-    is_repair, refill, stays, step,
+    is_repair, lacks_memory, refill, stays, step, waits_for_memory, without_memory,
 };
 use super::{Roster, Round};
 use crate::view::Row;
@@ -144,7 +144,9 @@ impl Moves {
                     round.edits.push(Edit::Unyield(slot));
                 }
             }
-            self.balanced &= row.next().is_none() && row.missing().is_empty();
+            self.balanced &= row.next().is_none()
+                && row.missing().is_empty()
+                && without_memory(view, row, &row.holders()).is_none();
             let Some(next) = row.next() else { continue };
             let running = self.running(round.now, slot, row);
             let is_slow = running.started + round.interval * 4 <= round.now;
@@ -172,6 +174,9 @@ impl Moves {
                 has_timed_out = true;
                 round.edits.push(Edit::CancelMove(slot));
             } else if is_stuck(round, roster, row)
+                || !has_copied
+                    && row.incoming().is_some_and(|peer| lacks_memory(view, peer))
+                    && waits_for_memory(view, &room, slot, row)
                 || is_slow
                     && waits_for_bad_disks(view, row)
                     && gather(view, &room, slot, row, &row.holders()).as_ref() != Some(next)
@@ -244,7 +249,8 @@ impl Moves {
                 }
             };
             let is_placed = holders.len() == goal.len() && goal.iter().all(|p| holders.contains(p));
-            if complete && is_placed && down_beside_bad_disk(view, holders).is_none() {
+            let is_short = without_memory(view, row, holders).is_some();
+            if complete && is_placed && down_beside_bad_disk(view, holders).is_none() && !is_short {
                 continue;
             }
             balanced = false;
@@ -254,7 +260,7 @@ impl Moves {
                     round.edits.push(Edit::Refill { slot, holders });
                 }
             } else if let Some(next) = step(view, &room, slot, row, holders, goal) {
-                let repair = is_repair(view, holders) || !complete;
+                let repair = is_repair(view, holders) || !complete || is_short;
                 if !repair && self.unrest.is_some() && holders.iter().all(|&p| stays(view, p)) {
                     continue;
                 }
