@@ -18,6 +18,7 @@ use alloc::sync::Arc;
 use selvedge_chunks::Notice;
 use selvedge_role::Registry;
 
+use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
 use selvedge_types::request::{Refusal, RequestKind, Response, WritePart};
 use selvedge_types::{Bytes, Cx, Finding, OpId, PeerId, SlotId, Time, ViewVersion};
@@ -274,6 +275,11 @@ impl DataPlane {
                 Some((seal, last))
             }
             Step::NotReady => None,
+            Step::AskRoom => {
+                let step = Step::Room(store.room_for_results());
+                return store.send(cx, from, Lane::Data, &ReplicationMessage { role, epoch, step });
+            }
+            Step::Room(room) => return self.owners.on_room(cx.now, store, from, room),
         };
         let (owners, mut ocx) = self.owners();
         owners.on_state(

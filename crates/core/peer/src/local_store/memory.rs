@@ -50,10 +50,19 @@ impl LocalStore {
         self.has_room(role, self.role_memory())
     }
 
+    /// How many more bytes of such results any role may take.
+    pub fn room_for_results(&self) -> u64 {
+        self.memory_for_any_role().saturating_sub(self.role_memory())
+    }
+
+    fn memory_for_any_role(&self) -> u64 {
+        self.tuning.memory_bytes / 8 * 7
+    }
+
     fn has_room(&self, role: &RoleId, used: u64) -> bool {
         let budget = self.tuning.memory_bytes;
         let is_small = |bytes| (1..=budget / LARGE_PART).contains(&bytes);
-        used < budget / 8 * 7
+        used < self.memory_for_any_role()
             || used < budget
                 && self.replicas.get(role).is_some_and(|it| is_small(it.log.state_bytes()))
     }

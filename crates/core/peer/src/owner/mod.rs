@@ -3,6 +3,7 @@
 mod activation;
 mod forgotten;
 mod gate;
+mod intake;
 mod outbox;
 mod residency;
 mod runaways;
@@ -17,6 +18,7 @@ use alloc::boxed::Box;
 use alloc::collections::{BTreeSet, BinaryHeap, VecDeque};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
+use intake::Intake;
 use outbox::Target;
 use residency::Wakeups;
 pub use runaways::Reported;
@@ -69,6 +71,7 @@ struct Shared {
     round_trips: Table<PeerId, (Duration, Time)>,
     effects: Table<OpId, (RoleId, Generation, Target)>,
     runaways: Runaways,
+    intake: Intake,
 }
 
 pub struct Owners {
@@ -89,7 +92,9 @@ pub struct Owners {
 impl Owners {
     pub fn new(registry: Registry) -> Owners {
         let (unsent, syncing, unproven, round_trips, effects, runaways) = Default::default();
-        let shared = Shared { registry, unsent, syncing, unproven, round_trips, effects, runaways };
+        let intake = Intake::default();
+        let shared =
+            Shared { registry, unsent, syncing, unproven, round_trips, effects, runaways, intake };
         let (active, unborn, timers, wakeups) = Default::default();
         Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, shared }
     }
@@ -195,6 +200,11 @@ impl Owners {
         self.with(cx, ocx, role, |it, cx, ocx, shared| it.on_state(cx, ocx, shared, report));
     }
 
+    /// `from` has `room` bytes left for the results of async calls.
+    pub fn on_room(&mut self, now: Time, store: &LocalStore, from: PeerId, room: u64) {
+        self.shared.intake.on_room(now, store, from, room);
+    }
+
     pub fn on_durable(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         let durable = ocx.store.replicas.journal().durable();
         while let Some((_, role, generation, pos)) =
@@ -259,6 +269,9 @@ impl Owners {
     }
 
     pub fn tick(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        for (role, target) in self.shared.intake.poll(cx, ocx.store) {
+            self.with(cx, ocx, &role, |it, cx, _, _| it.read_again(cx.now, target));
+        }
         let mut due = Vec::new();
         while self.next_timer() <= cx.now {
             due.extend(self.timers.pop());
@@ -276,7 +289,7 @@ impl Owners {
 
     pub fn deadline(&self) -> Time {
         let batch = if self.shared.unsent.is_empty() { Time::NEVER } else { self.next_batch };
-        self.next_timer().min(batch).min(self.wakeups.deadline())
+        self.next_timer().min(batch).min(self.wakeups.deadline()).min(self.shared.intake.deadline())
     }
 
     fn next_timer(&self) -> Time {

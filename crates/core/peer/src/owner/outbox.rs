@@ -200,7 +200,10 @@ impl Activation {
                 Effect::DropPin(pin) => {
                     ocx.upcalls.submit(Operation::Order(Order::DropPin { pin, fence: Some(fence) }))
                 }
-                Effect::Get(hash) => ocx.upcalls.submit(Operation::Get(hash)),
+                Effect::Get(hash) => {
+                    shared.intake.ask(cx, ocx.store, &self.role);
+                    ocx.upcalls.submit(Operation::Get(hash))
+                }
                 Effect::Outside { resource, seq, payload } => {
                     let (op, lift) = (ocx.upcalls.new_op(), lift(ocx.store, &self.role, &resource));
                     let fence = Fence { generation: lift.generation(fence.generation), ..fence };
@@ -220,6 +223,14 @@ impl Activation {
         cx.count_work("the outbox", visited, moved);
     }
 
+    /// Ends the rest of a queue whose chunk now has room.
+    pub fn read_again(&mut self, now: Time, target: Target) {
+        self.crowded.clear();
+        if self.outbox.resting.extract_if(.., |(_, it)| *it == target).next().is_some() {
+            self.outbox.resting.insert((now, target));
+        }
+    }
+
     /// The effect at the head of the target's queue ended, or with `None` must be sent again.
     pub fn finish_effect(
         &mut self,
@@ -234,6 +245,10 @@ impl Activation {
         let inherited = self.outbox.inherited;
         let queue = self.outbox.end(target);
         let (effect, mut verdict) = (queue.effects[0].1, Verdict::Believe);
+        let chunk_bytes = match (&queue.effects[0].2, &result) {
+            (Effect::Get(_), Some(Ok(chunk))) => Some(chunk.len() as u64),
+            _ => None,
+        };
         if let Effect::Outside { resource, seq, .. } = &queue.effects[0].2 {
             let (resource, seq, mut attempts) = (&resource.clone(), *seq, queue.attempts);
             let (is_inherited, is_answered) = (effect <= inherited, result.is_some());
@@ -246,10 +261,22 @@ impl Activation {
         }
         let result = result.filter(|_| verdict == Verdict::Believe);
         let is_answered = result.is_some();
-        let turn = (result.filter(|_| may_write))
+        // Where a holder has no room at all, the role is told, since its own call may hold that.
+        let lacks_credit = chunk_bytes
+            .is_some_and(|bytes| !shared.intake.has_credit(ocx.store, &self.role, bytes))
+            && !shared.intake.is_crowded(cx.now, ocx.store, &self.role);
+        let turn = (result.filter(|_| may_write && !lacks_credit))
             .map(|result| self.compute(cx, ocx.store, shared, Input::Finished { effect, result }));
         let queue = self.outbox.queues.get_mut(target).expect("a turn drops no queue");
-        let is_put_off = turn.as_ref().is_some_and(|turn| turn.is_put_off);
+        let is_put_off = lacks_credit || turn.as_ref().is_some_and(|turn| turn.is_put_off);
+        if let Some(bytes) = chunk_bytes {
+            if turn.is_some() && !is_put_off {
+                shared.intake.take(ocx.store, &self.role, bytes);
+            } else if is_put_off && !shared.intake.has_room(ocx.store, &self.role, bytes) {
+                cx.mark("outbox-chunk-awaits-room");
+                shared.intake.wait(&self.role, target, bytes);
+            }
+        }
         let failures =
             if is_answered && !is_put_off { 0 } else { queue.failures.saturating_add(1) };
         queue.failures = failures;

@@ -233,7 +233,9 @@ impl Activation {
         input: Input,
     ) -> Turn {
         let is_crowded = matches!(input, Input::Finished { .. })
-            && !(self.crowded.is_empty() && store.has_memory_for_results(&self.role));
+            && (!self.crowded.is_empty()
+                || !store.has_memory_for_results(&self.role)
+                || shared.intake.is_crowded(cx.now, store, &self.role));
         let has_memory = self.short_holder(store).is_none() && !is_crowded;
         if !has_memory {
             self.ask_about_memory(cx, store);

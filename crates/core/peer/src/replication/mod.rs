@@ -59,6 +59,10 @@ pub enum Step {
     Slice(Slice),
     /// A `State` with memory for the role to grow, and none for more results of its async calls.
     Crowded { seal: Generation, last: Pos },
+    /// From an owner whose roles read chunks. Answered with `Room`.
+    AskRoom,
+    /// How many more bytes the replica has for the results of all roles' async calls.
+    Room(u64),
 }
 
 /// A reply for a replica to pass on once it has `pos` on disk too, which makes the quorum.

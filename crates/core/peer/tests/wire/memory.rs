@@ -216,10 +216,8 @@ fn a_peer_copies_no_more_roles_than_its_memory_holds_until_it_has_more() {
     assert!(used(&fabric) > 3 * BUDGET, "{}", used(&fabric));
 }
 
-/// A replica tells each owner that it is short only after it has taken that role's chunk.
 #[test]
-#[should_panic(expected = "each call ends")]
-fn known_issue_many_roles_that_read_at_once_pass_a_small_replicas_budget_and_wait() {
+fn many_roles_that_read_at_once_keep_to_a_small_replicas_budget_and_end() {
     let mut fabric = fabric();
     fabric.tuning.data_plane.memory_bytes = 1024 * BUDGET;
     (1..PEERS - 1).for_each(|node| fabric.start(node));
@@ -227,7 +225,15 @@ fn known_issue_many_roles_that_read_at_once_pass_a_small_replicas_budget_and_wai
     let part = store(&mut fabric, 1 << 20);
     let file = |name| Depot::at(100 + name).file(part).into_operation().unwrap();
     let ops: Vec<_> = (0..40).map(|name| fabric.submit(file(name))).collect();
-    fabric.wait(11);
+    let (end, mut most) = (fabric.now().time + Duration::from_secs(11), 0);
+    while fabric.now().time < end {
+        fabric.step(&mut |fabric, _| {
+            let status = fabric.peers[0].as_ref().unwrap().status(fabric.now());
+            most = most.max(status.role_memory_bytes);
+        });
+    }
+    // Each owner may pass its credit by one chunk, which counts in the state and in its record.
+    assert!(most < BUDGET + 2 * (PEERS as u64) * (1 << 20), "it held {most} bytes");
     for op in ops {
         let outcome = fabric.outcome(op).unwrap();
         assert!(!matches!(outcome, Err(Failure::Unknown(_))), "each call ends");
@@ -281,7 +287,7 @@ fn a_holder_that_comes_back_without_memory_for_its_slots_is_replaced() {
         fabric.tuning.data_plane.memory_bytes = BUDGET;
         fabric.start(0);
         fabric.wait(300);
-        let used = fabric.peers.iter().flatten().map(|it| it.status(fabric.now()).roles_held);
+        let used = fabric.peers.iter().flatten().map(|it| it.status(fabric.now()).role_replicas);
         assert!(used.sum::<usize>() as u64 >= 3 * ROLES, "three peers have room");
         for name in 100..100 + ROLES {
             let evicted = call(&mut fabric, Depot::at(name).evict(0));
