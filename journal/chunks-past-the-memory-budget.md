@@ -6,6 +6,6 @@ The engine now knows when a holder is short, and treats the role as full. A chun
 Waiting alone would deadlock a call that holds the memory itself, so one with over 64 KiB in its journal gets the error. A turn of a call may still add 4 KiB, so that it can end.
 
 A call could still deadlock: its chunks filled the budget, and the role that it called could not grow. An error would not do, since the message may yet be taken. So up to a quarter of the budget
-and two chunks of what calls hold count only against further results. A replica in that state answers `Crowded`, under rules 3. If calls overshoot even that, because many read at once, they can still wait for each other.
+and two chunks of what calls hold count only against further results. A replica in that state answers `Crowded`, under rules 3. [A credit](many-readers-passed-a-replicas-budget.md) keeps many calls that read at once from overshooting that.
 
 Test: `a_chunk_waits_for_memory_unless_its_call_holds_some` in the engine's tests, and `memory.rs` in the peer's wire tests. Cost: such a call can fail because other roles took the memory, and roles can take that much more.

@@ -17,6 +17,13 @@ A reply can't always last as long as its key. 313 replies filled the budget, and
 earlier only moves the stall to the calls that have keys. Storing them as chunks would keep them for good, readable by anyone with the hash, and beyond a deletion's reach.
 
 Enough deleted roles still fill the budget: about 1.5 million for each GiB of a peer's memory. Leaving them out of it altogether would end in a crash instead of a refusal.
-Freeing them needs [a floor on generations](idle-and-deleted-roles.md#deletion).
+Freeing them needs [a floor on generations](idle-and-deleted-roles.md#deletion), and more. A second look found no way that is both small and safe:
+
+| Way | Why not |
+|---|---|
+| Drop the replica once all holders have the deletion | A holder that was away, or an old disk, still has the role. Levelling takes the longer log, so absence would have to outrank it, slot by slot. |
+| Begin a forgotten role above a floor for its slot | That covers generations. But other roles and outside resources remember its last numbers, and would take its new messages for repeats. Its senders' unanswered messages would run twice. |
+| Forget after a time | A sender can be down for any time, and the role's idempotency keys are promised to outlast a deletion. |
+| Keep what is left on disk only | It is safe, and what we would build. But seals, witnesses, levelling and checkpoints all expect every replica in memory, and the journal has no index. |
 
 Tests: `half_done.rs` and `expiry.rs` in the engine's tests, and `memory.rs` in the peer's wire tests. Cost: a retry whose large reply has gone gets 413, which says that the call has run.

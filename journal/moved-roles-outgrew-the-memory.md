@@ -6,5 +6,4 @@ A peer now copies no role that it lacks once its roles and unfinished copies tak
 The limit is not the budget itself, since a failed peer's share must fit beside roles that have filled it. Roles that the peer has still catch up, so they can be shrunk or deleted.
 
 Test: `a_peer_copies_no_more_roles_than_its_memory_holds_until_it_has_more` in the peer's wire tests.
-Cost: the slot's move or third copy waits for memory. The planner does not know of that, and picks no other peer.
-So after a failure a slot can stay at two copies though other peers have room, while its roles go on. A known issue in the same file shows that. Running out of memory would cost the peer's other slots too.
+Cost: the slot's move or third copy waits for memory, [unless another peer has room](a-third-copy-waited-for-memory.md). Running out of memory would cost the peer's other slots too.

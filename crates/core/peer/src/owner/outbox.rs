@@ -273,7 +273,6 @@ impl Activation {
             if turn.is_some() && !is_put_off {
                 shared.intake.take(ocx.store, &self.role, bytes);
             } else if is_put_off && !shared.intake.has_room(ocx.store, &self.role, bytes) {
-                cx.mark("outbox-chunk-awaits-room");
                 shared.intake.wait(&self.role, target, bytes);
             }
         }

@@ -287,8 +287,9 @@ fn a_holder_that_comes_back_without_memory_for_its_slots_is_replaced() {
         fabric.tuning.data_plane.memory_bytes = BUDGET;
         fabric.start(0);
         fabric.wait(300);
-        let used = fabric.peers.iter().flatten().map(|it| it.status(fabric.now()).role_replicas);
-        assert!(used.sum::<usize>() as u64 >= 3 * ROLES, "three peers have room");
+        let used =
+            fabric.peers.iter().flatten().map(|it| it.status(fabric.now()).role_memory_bytes);
+        assert!(used.sum::<u64>() >= 3 * ROLES * 80_000, "three peers have room");
         for name in 100..100 + ROLES {
             let evicted = call(&mut fabric, Depot::at(name).evict(0));
             assert_eq!(Call::decode_outcome(evicted), Ok(true));
