@@ -15,6 +15,9 @@ pub struct Slot {
     pub merged: ViewVersion,
     /// The epoch of a refill that the peer entered with everything that the slot had acknowledged.
     pub outlived: ViewVersion,
+    /// Since this epoch, every quorum has included a majority of the present holders, and whoever
+    /// has caught up has had all that the slot acknowledged before.
+    pub held_since: ViewVersion,
 }
 
 impl Slot {
@@ -37,6 +40,24 @@ impl Slot {
         self.trust_level == TrustLevel::Trusted && self.config.up.contains(&me)
     }
 
+    /// [`Slot::held_since`] in the config that follows this one, unless that begins anew.
+    fn held_since_in(&self, view: &View, new: &SlotConfig) -> Option<ViewVersion> {
+        let old = &self.config;
+        let took_part = |&peer: &PeerId| {
+            view.member(peer).is_some_and(|member| member.is_up() && member.since <= old.placed)
+        };
+        let ends_move = old.next.as_ref() == Some(&new.holders)
+            && old.missing.iter().all(|peer| new.holders.contains(peer))
+            && new.holders.iter().all(took_part);
+        if !new.missing.is_empty() {
+            None
+        } else if old.holders == new.holders && old.missing.is_empty() {
+            Some(self.held_since)
+        } else {
+            ends_move.then_some(old.placed)
+        }
+    }
+
     fn enter(&mut self, view: &View, id: SlotId, config: SlotConfig, me: PeerId, skipped: bool) {
         assert!(config.has_member(me), "a peer keeps only the slots that name it");
         // A caught-up holder that every quorum needed has missed nothing since, so it stays caught
@@ -48,6 +69,10 @@ impl Slot {
         }
         let (seen, has_moved) = (self.config.epoch, config.placed != self.config.placed);
         let restores = self.config.missing.iter().any(|peer| !config.missing.contains(peer));
+        if has_moved {
+            let since = self.held_since_in(view, &config).filter(|_| !skipped);
+            self.held_since = since.unwrap_or(config.placed);
+        }
         if !config.holders.contains(&me) && has_moved {
             (self.trust_level, self.caught_up_in) = (TrustLevel::Blank, ViewVersion(0));
         } else if skipped && seen > ViewVersion(0) && view.may_be_refilled(id, seen) {
@@ -216,8 +241,8 @@ impl Slots {
             self.replace(view.slots_of(me).collect(), |id| {
                 let holder = view.slot(id).holders.contains(&me);
                 let trust_level = if holder { trust_level(id) } else { TrustLevel::Blank };
-                let (caught_up_in, merged, outlived) = Default::default();
-                Slot { config: SlotConfig::default(), trust_level, caught_up_in, merged, outlived }
+                let (config, caught_up_in, merged, outlived, held_since) = Default::default();
+                Slot { config, trust_level, caught_up_in, merged, outlived, held_since }
             });
         }
         let returned = view.member(me).filter(|it| it.is_returning()).map(|it| it.since);
