@@ -12,7 +12,7 @@ use alloc::vec::Vec;
 use arrayvec::ArrayVec;
 use selvedge_chunks::Presence;
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, PeerId, RoleId, SlotConfig, SlotId, Table};
+use selvedge_types::{Cx, PeerId, RoleId, SlotConfig, SlotId, Table, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// A receipt is asked for after this many looks, and its peer is named after that many.
@@ -37,9 +37,29 @@ pub enum Write {
 }
 
 /// The receipts that one write still lacks.
+#[derive(Default)]
 struct Awaited {
     peers: ArrayVec<PeerId, 4>,
     looks: u32,
+    /// The epoch of its last write.
+    epoch: ViewVersion,
+}
+
+impl Awaited {
+    /// The chunk was written in this epoch, whose ring may have members that the last one's lacked.
+    fn renew(&mut self, config: &SlotConfig, ring: impl Iterator<Item = PeerId>) {
+        if core::mem::replace(&mut self.epoch, config.epoch) == config.epoch {
+            return;
+        }
+        self.peers.retain(|peer| config.up.contains(peer));
+        let most_looks = if self.peers.is_empty() { 0 } else { ASK_AFTER - 1 };
+        for peer in ring {
+            if !self.peers.contains(&peer) {
+                self.peers.push(peer);
+                self.looks = self.looks.min(most_looks);
+            }
+        }
+    }
 }
 
 /// A role that has been written lately.
@@ -199,8 +219,8 @@ impl Receipts {
                 receipts.entry(round(step)).or_default().push(Write::Chunk(chunk));
             }
             if self.chunks.len() < MOST_CHUNKS {
-                let peers = (1..=reach).map(|step| round(up.len() - step)).collect();
-                self.chunks.entry(chunk).or_insert(Awaited { peers, looks: 0 });
+                let ring = (1..=reach).map(|step| round(up.len() - step));
+                self.chunks.entry(chunk).or_default().renew(&held.config, ring);
             }
         }
         for (from, chunk) in core::mem::take(&mut self.early) {
@@ -218,7 +238,7 @@ impl Receipts {
 
     /// A member that goes down owes nothing more, since it counts as behind when it returns.
     fn look_at_chunks(&mut self, cx: &mut Cx, store: &LocalStore, late: &mut Late) {
-        self.chunks.retain(|chunk, Awaited { peers, looks }| {
+        self.chunks.retain(|chunk, Awaited { peers, looks, .. }| {
             let slot = chunk.slot(store);
             if peers.is_empty() || cx.bug("levelling-assumes-receipts") {
                 self.complete.push(*chunk);

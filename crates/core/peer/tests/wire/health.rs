@@ -257,3 +257,29 @@ fn a_peer_that_has_not_heard_of_a_loss_does_not_go_by_reports_that_leave_the_los
     assert!(verdicts[2].view < verdicts[0].view && status(&fabric, 3).majority);
     assert_eq!((verdicts[2].condition, verdicts[2].age_ms), (Condition::Unknown, None));
 }
+
+#[test]
+fn a_holder_that_was_down_at_a_chunks_first_write_owes_a_receipt_for_the_second() {
+    let mut fabric = healthy_fabric();
+    let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
+    let misses = move |it: &Packet| is_for(it, node, &[Protocol::Request, Protocol::AntiEntropy]);
+    fabric.peers[node] = None;
+    fabric.wait(10);
+    // The other two still wait for each other's receipts when the second write comes.
+    fabric.net.loses = Box::new(move |it| misses(it) || is_for(it, it.to, &[Protocol::Health]));
+    for is_first in [true, false] {
+        fabric.submit(Operation::Put { bytes: BODY, fence: None });
+        fabric.wait(3);
+        if is_first {
+            fabric.start(node);
+            fabric.wait(3);
+        }
+    }
+    fabric.net.loses = Box::new(misses);
+    fabric.wait(10);
+    for Verdict { troubles, .. } in verdicts(&fabric) {
+        let mut named = troubles.iter().filter(|it| it.peer == format!("p{node}"));
+        assert!(named.any(|it| it.cause == Cause::Undelivered), "{troubles:?}");
+    }
+    mend(&mut fabric);
+}
