@@ -212,13 +212,11 @@ fn a_refilled_slot_whose_holders_all_fill_up_runs_its_roles_on_others() {
     }
 }
 
-/// A holder of an incomplete slot dies for good. The fabric rightly waits for an order, but the
-/// simulator demands that it recover without one.
+/// A holder of an incomplete slot dies for good, with the only bodies of some chunks.
 #[test]
-#[should_panic(expected = "has a live quorum and no acting owner")]
-fn known_issue_the_simulator_calls_a_refills_wait_for_a_dead_holder_a_stall() {
+fn a_refill_that_waits_for_a_dead_holder_goes_on_after_an_order() {
     let scenario = "
-        name = 'false-alarm'
+        name = 'refill-waits-for-a-dead-holder'
         duration = '30s'
         fabric = { peers = 9, sites = 9, roles = 2, slots = 1, grace = '500ms', wan_rtt = ['2ms', '40ms'] }
         fault = [

@@ -252,6 +252,11 @@ impl Peer {
         self.state.holds(hash)
     }
 
+    /// The chunks of the slot that it has the names of, and no bodies.
+    pub fn wanted(&self, slot: SlotId) -> impl Iterator<Item = Hash> {
+        self.state.data_plane.iter().flat_map(move |it| it.store.chunks.store().wanted(slot, None))
+    }
+
     /// Whether it has warned that a call keeps this taken-down chunk, and tells a takedown so.
     pub fn lends(&self, hash: &Hash) -> bool {
         let store = self.state.data_plane.as_ref().map(|it| &it.store);
