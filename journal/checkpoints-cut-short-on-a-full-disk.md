@@ -1,13 +1,21 @@
-# A full peer that is killed in a checkpoint may never make another
+# A full peer that was killed in a checkpoint could never make another
 
-**How it showed.** In a full fabric, a restarted peer stayed behind with its roles for good, and health said so.
+**How it showed.** In a full fabric in the simulator, a restarted peer stayed behind with its roles for good, and health said so.
 
-**Cause.** The reserve has room for one checkpoint of the role journal. What an unfinished one wrote stays in the journal, and a start writes the last batch again, 460 kB in that run.
-The next checkpoint then does not fit, so the journal never shrinks, and the peer refuses role records. The repeated batch also ignores the peer's size, which it exceeded by 48 kB in another run.
+**Cause.** The reserve has room for one checkpoint of the role journal, and a crash left three things in it: what the unfinished checkpoint had written, a torn batch, and the last whole batch, which a start wrote again (460 kB in that run).
+The next checkpoint then did not fit, so the journal never shrank, and the peer refused role records. The repeated batch also ignored the peer's size, which it exceeded by 48 kB in another run.
 
-**Open.** Later records follow the unfinished checkpoint in the same chain of batches, so it can't just be removed. Proving the last batch in place would save only the repeat.
-The two `known_issue_a_full_peer_*` tests in `sim`'s `sizes.rs` show both, on a peer of 6 MiB.
+**Fix.** Later records follow the unfinished checkpoint in the same chain of batches, so it can't be removed. It is used instead.
 
-**Cost.** Nothing is fixed yet, so such a peer's roles lack its copy.
+- Replay notes, for each role, seal and fence, the last file from which a start would get all of it. A peer that is short of space takes the best file for a checkpoint's first, and writes what the files from there on lack.
+- The keys that changed during a role's copy are taken from the journal's entries, and no longer from the log's tail. So a copy goes on in the middle of a role after a restart or a rewind.
+- A batch that can't be spared is proven in place and not written again. A large one begins a file, which is removed if it is torn.
 
-**Wrong guess.** That the check of health only lacked an excuse for a full peer. The peer had written its own way out of the reserve.
+**Tests.** `a_full_peer_that_is_killed_in_checkpoints_catches_up_and_stays_within_its_size` in `sim`'s `sizes.rs` runs 400 seeds, of which 148 broke a promise before.
+`local_store/crash_tests.rs` kills or cuts the power 45,000 times amid every kind of entry and failed syncs, and compares each start with what was durable. Its second test allows the room of one checkpoint.
+Each of six parts of the fix was taken out in turn, and one of the two failed. Neither noticed the sync of the resumed file's name, so `a_checkpoint_can_be_resumed_in_a_file_that_was_never_synced` checks that.
+
+**Cost.** A start waits for the first survey of the disk before it opens the role journal, and keeps a table of the roles until it is admitted. A full disk has more and smaller files. No format or protocol changes.
+A torn batch under 16 KiB stays until the next checkpoint. If the last batch can't be proven in place, because its sync or read fails, it is still written again, whatever the size.
+
+**Wrong guesses.** That the check of health only lacked an excuse for a full peer. That a proof in place left nothing else to do: only a written batch had the replaced files removed, so a peer that was killed just after a checkpoint kept them.

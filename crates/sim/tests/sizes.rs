@@ -40,8 +40,8 @@ fn a_slot_is_not_moved_again_and_again_to_a_peer_that_it_does_not_fit() {
     assert_eq!(marks.get("planner-cancel-move"), Some(&1));
 }
 
-/// A full peer is killed in the middle of its checkpoints, until it breaks a promise in this way.
-fn kill_in_checkpoints_until(breach: &str) {
+#[test]
+fn a_full_peer_that_is_killed_in_checkpoints_catches_up_and_stays_within_its_size() {
     let text = "name = 'killed-in-checkpoints'
         duration = '12s'
         fabric = { peers = 3, sites = 3, roles = 1, slots = 16, sizes = ['3MiB', '6MiB', '6MiB'] }
@@ -54,20 +54,6 @@ fn kill_in_checkpoints_until(breach: &str) {
     let scenario = Scenario::parse(text).unwrap();
     for seed in 1..=400 {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
-        assert!(!report.to_string().contains(breach), "seed {seed}: {report}");
+        assert!(report.ok, "seed {seed}: {report}");
     }
-}
-
-/// What the unfinished one wrote stays in the journal, and takes the room for the next.
-#[test]
-#[should_panic(expected = "peer-2 is behind with its copy of some roles")]
-fn known_issue_a_full_peer_that_is_killed_in_a_checkpoint_has_no_room_for_another() {
-    kill_in_checkpoints_until("peer-2 is behind with its copy of some roles");
-}
-
-/// A start writes the journal's last batch again, whatever is left of the size.
-#[test]
-#[should_panic(expected = "and its size is")]
-fn known_issue_a_full_peer_that_is_killed_in_checkpoints_can_exceed_its_size() {
-    kill_in_checkpoints_until("and its size is");
 }

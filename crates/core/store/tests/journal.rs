@@ -378,6 +378,28 @@ fn a_start_on_a_full_disk_opens_only_if_the_disk_itself_has_the_last_batch() {
 }
 
 #[test]
+fn a_checkpoint_can_be_resumed_in_a_file_that_was_never_synced() {
+    for seed in 0..100 {
+        let (mut bench, tuning) = (Bench::new(seed), Tuning::default());
+        let (mut journal, _) = open(&mut bench, &tuning);
+        write(&mut bench, &mut journal, 0..3);
+        journal.begin_checkpoint();
+        journal.append(record(3));
+        journal.flush(&mut bench.cx());
+        bench.kill();
+        let (mut journal, _) = open(&mut bench, &tuning);
+        let Some((file, _)) = journal.resumable().last().filter(|it| it.0 > 1) else { continue };
+        journal.resume_checkpoint(file);
+        write(&mut bench, &mut journal, 4..5);
+        journal.end_checkpoint();
+        settle(&mut bench, &mut journal);
+        bench.crash();
+        let found = Found { records: [3, 4].map(record).into(), ..Found::default() };
+        assert_eq!(open(&mut bench, &tuning).1, found, "seed {seed}");
+    }
+}
+
+#[test]
 fn the_files_that_a_checkpoint_replaces_go_though_removals_fail_for_a_while() {
     let (mut bench, tuning) = (Bench::new(1), Tuning::default());
     let (mut journal, _) = open(&mut bench, &tuning);

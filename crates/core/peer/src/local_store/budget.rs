@@ -121,13 +121,23 @@ impl Budget {
 
     /// Whether a role journal of `bytes` should be compacted for the sake of space.
     pub fn wants_checkpoint(&self, bytes: u64) -> bool {
-        self.free < self.reserve() + 2 * self.margin()
-            && bytes > self.checkpoint + self.least_garbage()
+        self.is_tight() && bytes > self.checkpoint + self.least_garbage()
     }
 
-    /// A checkpoint that did not fit would fill the disk for good.
-    pub fn fits_checkpoint(&self) -> bool {
-        self.free > self.checkpoint + self.floor() / 2
+    /// Whether the disk is full, or nearly.
+    pub fn is_tight(&self) -> bool {
+        self.slack() == 0
+    }
+
+    /// What is free until then.
+    pub fn slack(&self) -> u64 {
+        self.free.saturating_sub(self.reserve() + 2 * self.margin())
+    }
+
+    /// Whether the rest of a checkpoint fits, of which so much is `done`. One that did not would fill
+    /// the disk for good.
+    pub fn fits_checkpoint(&self, done: u64) -> bool {
+        self.free > self.checkpoint.saturating_sub(done) + self.floor() / 2
     }
 
     /// Whether roles may grow, and still leave room to compact them and any segment.

@@ -1,16 +1,18 @@
 //! Compacts the role journal by writing every replica again, a little at a time.
 
 use super::budget::Budget;
+use super::coverage::Coverage;
 use super::entry::Entry;
-use super::partial::{Cursor, Page};
+use super::log::Log;
+use super::partial::Page;
 use super::replicas::Replicas;
 use alloc::vec::Vec;
 use selvedge_role::Lifecycle;
 use selvedge_store::Lsn;
-use selvedge_types::{Cx, Fence, PeerId, RoleId, ViewVersion};
+use selvedge_types::{Cx, Duration, Fence, RoleId, Time, ViewVersion};
 
 /// Roughly what a checkpoint writes for each role besides its state, and for each slot.
-const ROLE_BYTES: u64 = 64;
+pub const ROLE_BYTES: u64 = 64;
 const SLOT_BYTES: u64 = 8;
 
 /// One step writes this part of a page, which takes about a millisecond with the smallest entries.
@@ -19,12 +21,18 @@ const SHARES_PER_PAGE: u64 = 2;
 /// Even an empty journal counts for about half of this.
 const LEAST_BYTES: u64 = 2 << 10;
 
+/// How often it sees whether the rest of an unfinished one has come to fit.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Checkpoint {
     /// While one runs: the roles still to write.
     remaining: Option<Vec<RoleId>>,
-    /// The role that it is in the middle of.
-    copying: Option<(RoleId, Option<Cursor>)>,
+    /// What the start found, while that may save space, and when to look at it next.
+    found: Option<Coverage>,
+    look_at: Time,
+    /// The journal stays damaged until it has been written again.
+    is_damaged: bool,
     /// The last part of a role that it gave the journal.
     last_part: Lsn,
     /// What the last one has written.
@@ -36,11 +44,43 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub fn begin(&mut self, replicas: &mut Replicas) {
+    /// Takes what the start found in the journal.
+    pub fn take_over(&mut self, found: Coverage, is_damaged: bool) {
+        (self.found, self.is_damaged) = (Some(found), is_damaged);
+    }
+
+    fn begin(&mut self, replicas: &mut Replicas) {
+        replicas.journal.begin_checkpoint();
+        replicas.forget_carried();
+        self.write_rest(replicas, &Coverage::default(), u64::MAX, 0);
+    }
+
+    /// Where space is short, goes on with what earlier processes have written, if the rest fits.
+    fn resume(&mut self, cx: &mut Cx, replicas: &mut Replicas, budget: &Budget) -> bool {
+        let Some(found) = self.found.take_if(|_| cx.now >= self.look_at) else { return false };
+        let best = budget.is_tight().then(|| found.best(replicas, budget.checkpoint)).flatten();
+        let Some((file, done)) = best else { return false };
+        if !budget.fits_checkpoint(done) && !self.is_needed(replicas) {
+            (self.found, self.look_at) = (Some(found), cx.now + LOOK_EVERY);
+            return false;
+        }
+        cx.mark("roles-checkpoint-resumed");
+        replicas.journal.resume_checkpoint(file);
+        self.write_rest(replicas, &found, file, done);
+        true
+    }
+
+    /// Sets out to write what the files from `file` on lack.
+    fn write_rest(&mut self, replicas: &mut Replicas, found: &Coverage, file: u64, done: u64) {
         let before = replicas.journal.pending_bytes();
-        self.remaining = Some(write_slots(replicas));
-        self.copying.iter_mut().for_each(|(_, cursor)| *cursor = None);
-        self.written = replicas.journal.pending_bytes() - before;
+        replicas.copying.take_if(|it| !found.has_parts(file) || found.has_state(file, &it.role));
+        self.remaining = Some(write_slots(replicas, found, file));
+        self.written = done + replicas.journal.pending_bytes() - before;
+        (self.found, self.is_damaged) = (None, false);
+    }
+
+    fn is_needed(&self, replicas: &Replicas) -> bool {
+        self.is_damaged || replicas.journal.needs_checkpoint()
     }
 
     /// About how large one would be now.
@@ -64,14 +104,16 @@ impl Checkpoint {
         let is_large =
             bytes > usual.max(LEAST_BYTES) || bytes > LEAST_BYTES && budget.wants_checkpoint(bytes);
         (is_large || replicas.carried.wants_checkpoint)
-            && budget.fits_checkpoint()
+            && budget.fits_checkpoint(0)
             && self.progress(replicas).is_none()
     }
 
     /// Starts or continues a checkpoint, if one is due. Each batch that is written calls this
     /// again, so the disk sets the pace.
-    pub fn step(&mut self, cx: &mut Cx, me: PeerId, replicas: &mut Replicas, budget: &Budget) {
-        if replicas.journal.needs_checkpoint() || self.is_due(replicas, budget) {
+    pub fn step(&mut self, cx: &mut Cx, replicas: &mut Replicas, budget: &Budget) {
+        if !self.resume(cx, replicas, budget)
+            && (self.is_needed(replicas) || self.is_due(replicas, budget))
+        {
             cx.mark("roles-checkpoint");
             return self.begin(replicas);
         }
@@ -85,7 +127,7 @@ impl Checkpoint {
         let share = before.clamp(share, 4 * share);
         let (mut spent, mut is_done) = (0, false);
         while !is_done && spent < share {
-            match self.write_part(cx, me, replicas, share) {
+            match self.write_part(cx, replicas, share) {
                 Some(bytes) => spent += bytes,
                 None => is_done = true,
             }
@@ -100,36 +142,34 @@ impl Checkpoint {
     }
 
     /// Writes about `bytes` of one role, if one is left, and says how much that was in memory.
-    fn write_part(
-        &mut self,
-        cx: &mut Cx,
-        me: PeerId,
-        replicas: &mut Replicas,
-        bytes: u64,
-    ) -> Option<u64> {
-        let next = || Some((self.remaining.as_mut()?.pop()?, None));
-        let (role, from) = self.copying.take().or_else(next)?;
-        replicas.unpin(&role, me);
-        let Some(replica) = replicas.get(&role) else { return Some(ROLE_BYTES) };
-        if cx.bug("checkpoint-drops-deleted") && Lifecycle::of(&replica.log.state()).is_deleted() {
+    fn write_part(&mut self, cx: &mut Cx, replicas: &mut Replicas, bytes: u64) -> Option<u64> {
+        // It stays listed until its last part, since a snapshot may end the copy before that.
+        let remaining = self.remaining.as_mut()?;
+        let role = remaining.last()?.clone();
+        let is_dropped = |log: &Log| {
+            cx.bug("checkpoint-drops-deleted") && Lifecycle::of(&log.state()).is_deleted()
+        };
+        let Some(replica) = replicas.get(&role).filter(|it| !is_dropped(&it.log)) else {
+            remaining.pop();
             return Some(ROLE_BYTES);
-        }
+        };
         let spent = bytes.min(ROLE_BYTES + replica.log.state_bytes());
-        let (generation, mut page) = (replica.seal, Page::of(&replica.log, from, bytes));
+        let generation = replica.seal;
+        let mut page = match replicas.copying.as_ref().filter(|it| it.role == role) {
+            Some(copying) => copying.next_page(&replica.log, bytes),
+            None => Page::of(&replica.log, None, bytes),
+        };
         if !page.changes.is_empty() {
             cx.mark("checkpoint-follows-changes");
         }
         if cx.bug("checkpoint-skips-changes") {
             page.changes.clear();
         }
-        let cursor = page.cursor();
+        let is_last = page.cursor().is_none();
         self.last_part = replicas.write(&Entry::Copy { role: role.clone(), page });
-        match cursor {
-            Some(cursor) => {
-                replicas.pin(&role, me, cursor.pos.index);
-                self.copying = Some((role, Some(cursor)));
-            }
-            None => _ = replicas.write(&Entry::Seal { role, generation }),
+        if is_last {
+            remaining.pop();
+            replicas.write(&Entry::Seal { role, generation });
         }
         Some(spent)
     }
@@ -140,27 +180,40 @@ fn estimate(replicas: &Replicas) -> u64 {
     replicas.state_bytes + roles * ROLE_BYTES + slots * SLOT_BYTES
 }
 
-/// Starts the new file with everything but the roles, and returns those.
-fn write_slots(replicas: &mut Replicas) -> Vec<RoleId> {
-    replicas.journal.begin_checkpoint();
-    replicas.forget_carried();
-    let (mut caught_up_in, mut fences, mut roles) = (Vec::new(), Vec::new(), Vec::new());
+/// Writes what the files from `file` on lack, but for the roles' states. Returns the roles whose
+/// states they lack, with the one to begin with last.
+fn write_slots(replicas: &mut Replicas, found: &Coverage, file: u64) -> Vec<RoleId> {
+    let (mut caught_up_in, mut entries, mut roles) = (Vec::new(), Vec::new(), Vec::new());
     for (&slot, contents) in &replicas.slots {
         if contents.caught_up_in > ViewVersion(0) {
             caught_up_in.push((slot, contents.caught_up_in));
         }
         for (role, &generation) in &contents.fences {
-            fences.push(Entry::Fence { slot, fence: Fence { role: role.clone(), generation } });
+            if !found.has_fence(file, slot, role) {
+                entries
+                    .push(Entry::Fence { slot, fence: Fence { role: role.clone(), generation } });
+            }
         }
-        roles.extend_from_slice(&contents.roles);
+        for role in &contents.roles {
+            if !found.has_state(file, role) {
+                roles.push(role.clone());
+            } else if !found.has_seal(file, role) {
+                entries
+                    .push(Entry::Seal { role: role.clone(), generation: replicas.seal_of(role) });
+            }
+        }
     }
-    let marks =
-        Entry::Marks { blank: replicas.blank, caught_up_in, chunks: replicas.caught_up_chunks };
-    for entry in [marks].iter().chain(&fences) {
-        replicas.write(entry);
+    if !found.has_marks(file) {
+        let (blank, chunks) = (replicas.blank, replicas.caught_up_chunks);
+        replicas.write(&Entry::Marks { blank, caught_up_in, chunks });
+        if replicas.takedowns != Default::default() {
+            replicas.record_takedowns(replicas.takedowns, chunks);
+        }
     }
-    if replicas.takedowns != Default::default() {
-        replicas.record_takedowns(replicas.takedowns, replicas.caught_up_chunks);
+    entries.iter().for_each(|entry| _ = replicas.write(entry));
+    if let Some(copying) = &replicas.copying {
+        roles.retain(|role| *role != copying.role);
+        roles.push(copying.role.clone());
     }
     roles
 }

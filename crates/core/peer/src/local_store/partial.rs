@@ -21,6 +21,12 @@ pub struct Cursor {
     key: Bytes,
 }
 
+impl Cursor {
+    pub fn covers(&self, key: &[u8]) -> bool {
+        key <= &self.key[..]
+    }
+}
+
 /// Checkpoints store it, so its fields never change.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
@@ -36,12 +42,23 @@ pub struct Page {
 impl Page {
     /// About `bytes` of the pairs after `from`, or after nothing if the log lacks its place.
     pub fn of(log: &Log, from: Option<Cursor>, bytes: u64) -> Page {
-        let (state, from) = (log.state(), from.filter(|from| log.contains(from.pos)));
+        let from = from.filter(|from| log.contains(from.pos));
         let mut changed = BTreeSet::new();
         if let Some(from) = &from {
             let keys = log.since(from.pos.index).flat_map(|record| record.keys());
-            changed.extend(keys.filter(|key| *key <= &from.key[..]));
+            changed.extend(keys.filter(|key| from.covers(key)));
         }
+        Page::with(log, from, changed, bytes)
+    }
+
+    /// The same where the caller knows which of the keys that `from` covers have `changed`.
+    pub fn with<'a>(
+        log: &Log,
+        from: Option<Cursor>,
+        changed: impl IntoIterator<Item = &'a [u8]>,
+        bytes: u64,
+    ) -> Page {
+        let state = log.state();
         let change = |key: &[u8]| (Bytes::copy_from_slice(key), state.get(key).cloned());
         let changes = changed.into_iter().map(change).collect();
         let start = from.as_ref().map_or(Unbounded, |from| Excluded(&from.key[..]));
@@ -54,7 +71,16 @@ impl Page {
     /// The keys that it gives values, with those.
     pub fn entries(&self) -> impl Iterator<Item = (&Bytes, &Bytes)> {
         let changed = self.changes.iter().filter_map(|(key, value)| Some((key, value.as_ref()?)));
-        changed.chain(self.pairs.iter().map(|(key, value)| (key, value)))
+        changed.chain(self.pairs())
+    }
+
+    /// Those that it adds to the copy.
+    pub fn pairs(&self) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        self.pairs.iter().map(|(key, value)| (key, value))
+    }
+
+    pub fn from(&self) -> Option<&Cursor> {
+        self.from.as_ref()
     }
 
     /// Where a copy is after this page, unless it is whole.

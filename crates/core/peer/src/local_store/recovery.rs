@@ -1,5 +1,7 @@
 //! Reads the role journal back into replicas.
 
+use super::copying::Copying;
+use super::coverage::Coverage;
 use super::entry::Entry;
 use super::log::{Log, extend};
 use super::partial::{Added, Partial};
@@ -20,6 +22,7 @@ pub struct Recovery {
     closed: Option<(Incarnation, BTreeSet<SlotId>)>,
     /// The segments at the last orderly stop, if nothing was written after it.
     pub segments: Vec<u32>,
+    pub coverage: Coverage,
 }
 
 impl Recovery {
@@ -38,6 +41,8 @@ impl Recovery {
         let earlier_pages = self.snapshot.take();
         let entry = Entry::decode(record)?;
         replicas.carried.note_replayed(&entry);
+        self.coverage.note(&entry, replicas, earlier_pages.is_some());
+        replicas.copying = Copying::follow(replicas.copying.take(), &entry, replicas.slot_count);
         match entry {
             Entry::Seal { role, generation } => {
                 let replica = replicas.replica(&role);

@@ -3,6 +3,7 @@
 //! A change shows in memory at once. Whoever acknowledges it first waits for its [`Lsn`].
 
 use super::carried::Carried;
+use super::copying::Copying;
 use super::digest::Sum;
 use super::entry::{Entry, Heeded};
 use super::log::{Log, page_of};
@@ -61,6 +62,7 @@ pub struct Replicas {
     pub(super) caught_up_chunks: Extent,
     pub(super) takedowns: Heeded,
     pub(super) carried: Carried,
+    pub(super) copying: Option<Copying>,
     /// The size of every role's state together.
     pub(super) state_bytes: u64,
     /// The same for their recent records.
@@ -93,6 +95,7 @@ impl Replicas {
             caught_up_chunks: Extent::default(),
             takedowns: Heeded::default(),
             carried: Carried::default(),
+            copying: None,
             state_bytes: 0,
             tail_bytes: 0,
             held_bytes: 0,
@@ -194,6 +197,7 @@ impl Replicas {
 
     pub(super) fn write(&mut self, entry: &Entry) -> Lsn {
         self.carried.note(entry);
+        self.copying = Copying::follow(self.copying.take(), entry, self.slot_count);
         self.journal.append(entry.encode())
     }
 

@@ -38,8 +38,10 @@ pub(super) struct Files {
     bytes: u64,
     /// Whether `start` has yet to be recorded, and the files before it removed.
     untidy: bool,
-    /// The empty file that is being written.
+    /// The empty file that is being written, or the one that is being synced for it.
     marking: Option<File>,
+    /// A file that a start is to begin with, and whose name an earlier process may not have synced.
+    unsynced: Option<u64>,
     /// They go one at a time, so that a commit waits behind no more than one.
     removing: VecDeque<File>,
     /// Those that wait since a removal has failed, and until when.
@@ -66,6 +68,7 @@ impl Files {
             bytes: 0,
             untidy: false,
             marking: None,
+            unsynced: None,
             removing: VecDeque::new(),
             unremoved: VecDeque::new(),
             remove_at: Time::NEVER,
@@ -93,6 +96,25 @@ impl Files {
     pub fn disk_bytes(&self) -> u64 {
         let own = self.sizes.iter().filter(|(file, _)| file.number() > self.unread);
         own.fold(0, |sum, (_, size)| sum.saturating_add(*size))
+    }
+
+    /// Each of `files`, which are in order, with the size of those that a start there would replace.
+    pub fn bytes_before(
+        &self,
+        files: impl Iterator<Item = u64>,
+    ) -> impl Iterator<Item = (u64, u64)> {
+        let mut own = self.sizes.iter().filter(|(file, _)| file.number() > self.unread).peekable();
+        files.scan(0_u64, move |sum, number| {
+            while let Some((_, size)) = own.next_if(|(file, _)| file.number() < number) {
+                *sum = sum.saturating_add(*size);
+            }
+            Some((number, *sum))
+        })
+    }
+
+    /// Whether the file is after the one that replay starts in, and is not set aside.
+    pub fn is_later(&self, file: u64) -> bool {
+        file > self.start.file.max(self.unread)
     }
 
     pub fn is_tidying(&self) -> bool {
@@ -221,6 +243,19 @@ impl Files {
         self.next_file();
     }
 
+    /// Removes a file that the start found, and that adds nothing.
+    pub fn discard(&mut self, cx: &mut Cx, number: u64) {
+        if let Some(size) = self.sizes.remove(&File::Log(number)) {
+            self.bytes = self.bytes.saturating_sub(size + FILE_COST);
+            self.remove(cx, File::Log(number));
+        }
+    }
+
+    /// A start that lacked this file would report damage, so its name is made durable first.
+    pub fn sync_before_mark(&mut self, file: u64) {
+        self.unsynced = Some(file);
+    }
+
     fn remove(&mut self, cx: &mut Cx, file: File) {
         assert!(file.number() > self.unread, "an unread file is never removed");
         self.removing.push_back(file);
@@ -296,11 +331,12 @@ impl Files {
     pub fn tidy(&mut self, cx: &mut Cx) {
         if self.untidy && self.marking.is_none() {
             let mark = match self.is_unread_marked {
+                true if self.unsynced == Some(self.start.file) => File::Log(self.start.file),
                 true => File::Start(self.start),
                 false => File::Unread(self.unread),
             };
             self.marking = Some(mark);
-            self.sizes.insert(mark, 0);
+            self.sizes.entry(mark).or_default();
             let file = mark.name(&self.prefix);
             self.ask(cx, Job::Mark, DiskOp::Append { file, parts: Vec::new(), sync: true });
         }
@@ -320,7 +356,8 @@ impl Files {
                 }
                 self.untidy = start != self.start;
             }
-            _ => self.is_unread_marked = true,
+            File::Log(_) => self.unsynced = None,
+            File::Unread(_) => self.is_unread_marked = true,
         }
         self.tidy(cx);
     }

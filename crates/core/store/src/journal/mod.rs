@@ -4,6 +4,7 @@ mod files;
 mod format;
 mod opening;
 mod replay;
+mod scarcity;
 
 use crate::{Tuning, block::Header, failures::Failures};
 use alloc::{collections::VecDeque, format, vec::Vec};
@@ -106,6 +107,13 @@ pub struct Journal {
     opened: Option<JournalNotice>,
     /// Until then, the file and offset of the last batch, unless the disk is known to lack it.
     unproven_at: Option<(u64, u64)>,
+    has_tried_proof: bool,
+    /// How many bytes may be wasted, once that is known.
+    spare: Option<u64>,
+    replayed_file: u64,
+    /// What replay found: where a checkpoint could go on from, and the files that have nothing whole.
+    resumable: Vec<Start>,
+    torn_files: Vec<u64>,
     empty: bool,
     queue: VecDeque<Item>,
     /// Records that wait to share another's commit, and when they get one of their own.
@@ -147,6 +155,11 @@ impl Journal {
             is_torn: false,
             opened: None,
             unproven_at: None,
+            has_tried_proof: false,
+            spare: Some(u64::MAX),
+            replayed_file: 0,
+            resumable: Vec::new(),
+            torn_files: Vec::new(),
             empty: true,
             queue: VecDeque::new(),
             lazy_records: Vec::new(),
@@ -217,6 +230,7 @@ impl Journal {
     /// batches. After a crash before the end, replay gives the old records and then the new.
     pub fn begin_checkpoint(&mut self) {
         self.loss = self.loss.map(|loss| loss.max(Loss::Rewriting));
+        (self.resumable, self.torn_files) = Default::default();
         self.push(Item::BeginCheckpoint);
     }
 
@@ -321,7 +335,8 @@ impl Journal {
 
     /// When a failed operation is due to be made again, or a record can wait no longer.
     pub fn deadline(&self) -> Time {
-        let waits = self.rereads || self.commit.as_ref().is_some_and(|commit| !commit.in_flight);
+        let is_idle = self.commit.as_ref().is_some_and(|commit| !commit.in_flight);
+        let waits = self.rereads || is_idle && !self.awaits_measure();
         let retry = if waits { self.backoff.until } else { Time::NEVER };
         self.lazy_records_leave_at.min(retry).min(self.files.remove_at)
     }
@@ -343,12 +358,16 @@ impl Journal {
         if self.commit.is_none() && !self.queue.is_empty() && self.replay.is_none() {
             self.gather(cx.now);
         }
-        if let Some(commit) = &mut self.commit
+        self.spare_space(cx);
+        let is_large = self.commit.as_ref().is_some_and(|it| self.begins_file(it.batch.size()));
+        if !self.awaits_measure()
+            && let Some(commit) = &mut self.commit
             && !commit.in_flight
             && cx.now >= self.backoff.until
         {
             commit.in_flight = true;
-            if commit.begins || self.files.open_bytes() >= self.tuning.journal_file_bytes {
+            let is_long = self.files.open_bytes() >= self.tuning.journal_file_bytes;
+            if commit.begins || is_large || is_long {
                 self.files.roll();
             }
             self.files.write(cx, &commit.batch);
@@ -399,6 +418,7 @@ impl Journal {
         let prefix = self.files.prefix();
         cx.warn(format!("files of the {prefix} journal were deleted; writing it again"));
         (self.loss, self.begun) = (Some(Loss::AwaitsCheckpoint), None);
+        self.resumable.clear();
         self.queue.retain(|item| !matches!(item, Item::BeginCheckpoint | Item::EndCheckpoint));
         if let Some(commit) = &mut self.commit {
             (commit.begins, commit.ends) = (false, false);

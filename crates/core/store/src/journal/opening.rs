@@ -67,6 +67,7 @@ impl Journal {
                 if !replay.read(cx, file, &name, &bytes, &mut self.notices) {
                     return;
                 }
+                self.replayed_file = file;
                 self.empty &= self.notices.len() == before;
             }
             _ if self.files.read_again(cx) => return,
@@ -84,7 +85,7 @@ impl Journal {
                     }
                 }
                 cx.warn(format!("going on without {name}: {}", crate::cause(result)));
-                replay.damaged = true;
+                replay.damage();
                 // A later start may read the file, and must not take new batches for repeats of its.
                 replay.highest = replay.highest.max(past(file));
             }
@@ -105,9 +106,13 @@ impl Journal {
         if self.files.read_next(cx) {
             return;
         }
-        let Replay { last, highest, unproven, place, ends, damaged, is_torn } =
+        let Replay { last, highest, unproven, place, ends, damaged, is_torn, starts, torn_files } =
             self.replay.take().expect("only replay reads");
         (self.head, self.highest, self.is_torn) = (last, highest, is_torn);
+        self.resumable = starts.into_iter().filter(|it| self.files.is_later(it.file)).collect();
+        // A torn file may be all that shows the damage.
+        let is_spare = |file: &u64| !damaged && self.files.is_later(*file);
+        self.torn_files = torn_files.into_iter().filter(is_spare).collect();
         (self.end, self.found) = (ends[1], (!damaged).then_some(ends));
         self.backoff.succeed();
         if damaged {
@@ -157,6 +162,7 @@ impl Journal {
             cx.mark("journal-proven-in-place");
             self.commit = None;
             self.backoff.succeed();
+            self.files.tidy(cx);
             self.notices.extend(self.opened.take());
         }
     }

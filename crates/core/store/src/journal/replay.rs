@@ -1,9 +1,9 @@
 //! Following a journal's chain of batches through its files.
 
-use super::format::{self, Batch};
+use super::format::{self, Batch, Start};
 use super::{JournalEnd, JournalNotice};
 use crate::block::{HEADER, Header};
-use alloc::{collections::VecDeque, vec};
+use alloc::{collections::VecDeque, vec, vec::Vec};
 use selvedge_types::{Bytes, Cx};
 
 /// What the files read so far have shown.
@@ -22,9 +22,19 @@ pub(super) struct Replay {
     pub damaged: bool,
     /// Whether any bytes were no part of a whole batch.
     pub is_torn: bool,
+    /// The files since the last damage that add a batch, each as a place to start from.
+    pub starts: Vec<Start>,
+    /// The files that have no whole block.
+    pub torn_files: Vec<u64>,
 }
 
 impl Replay {
+    /// Notes that something is lost in the file that is being read.
+    pub fn damage(&mut self) {
+        self.damaged = true;
+        self.starts.clear();
+    }
+
     /// Replays one file. False if it is in another release's format.
     pub fn read(
         &mut self,
@@ -34,7 +44,8 @@ impl Replay {
         bytes: &Bytes,
         notices: &mut VecDeque<JournalNotice>,
     ) -> bool {
-        let mut at = 0;
+        let (mut at, mut has_block, after) = (0, false, self.last);
+        self.starts.push(Start { file, after });
         while let Some(rest) = bytes.get(at..).filter(|rest| !rest.is_empty()) {
             let Some((skipped, header)) = Header::find(rest, format::location(file, at as u64))
             else {
@@ -47,6 +58,7 @@ impl Replay {
             }
             let payload = header.payload(&rest[skipped..]).map(|payload| bytes.slice_ref(payload));
             self.is_torn |= skipped > 0 || payload.is_none();
+            has_block |= payload.is_some();
             let before = self.last;
             self.follow(cx, header, payload, notices);
             if self.last != before {
@@ -54,6 +66,8 @@ impl Replay {
             }
             at = (at + skipped + HEADER).saturating_add(header.len as usize);
         }
+        self.starts.pop_if(|_| self.last == after);
+        self.torn_files.extend((!has_block).then_some(file));
         true
     }
 
@@ -66,8 +80,7 @@ impl Replay {
     ) {
         let [number, previous] = header.words;
         if !format::is_sane(number) || previous > number {
-            self.damaged = true;
-            return;
+            return self.damage();
         }
         self.highest = self.highest.max(number);
         if number == previous && number == self.last {
@@ -77,7 +90,7 @@ impl Replay {
         } else if previous != self.last {
             // The batch before this one was durable once, and is not here. Records after the
             // hole are left out, so that the user's state is one that it really had.
-            self.damaged = true;
+            self.damage();
         } else if let Some(payload) = payload {
             self.last = number;
             self.ends = [self.ends[1], JournalEnd::of(header).unwrap_or(self.ends[1])];
