@@ -53,6 +53,8 @@ pub struct Activation {
     pub unload_at: Time,
     /// The other members that have no memory for the role to grow.
     pub short_of_memory: Vec<PeerId>,
+    /// Those of them that had a full disk when they said so. Their word lasts as long as that does.
+    pub short_of_disk: Vec<PeerId>,
     /// Those that only have none for more results of its async calls.
     pub crowded: Vec<PeerId>,
     resend_at: Time,
@@ -83,6 +85,7 @@ impl Activation {
             declared_as_of: ViewVersion(0),
             unload_at: Time::NEVER,
             short_of_memory: Vec::new(),
+            short_of_disk: Vec::new(),
             crowded: Vec::new(),
             resend_at: Time::NEVER,
             resends: 0,
@@ -248,6 +251,8 @@ impl Activation {
         if stored.is_some() && is_member {
             self.short_of_memory.retain(|&peer| peer != from);
             self.short_of_memory.extend((!has_memory).then_some(from));
+            self.short_of_disk.retain(|&peer| peer != from);
+            self.short_of_disk.extend((!has_memory && store.is_full(from)).then_some(from));
             self.crowded.retain(|&peer| peer != from);
             self.crowded.extend(is_crowded.then_some(from));
         }

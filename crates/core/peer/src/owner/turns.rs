@@ -301,7 +301,8 @@ impl Activation {
     fn short_holder(&self, store: &LocalStore) -> Option<PeerId> {
         let has_room = store.has_memory_for(&self.role) && store.has_disk_for(&self.role);
         let own = store.me().filter(|_| !has_room);
-        own.or(self.short_of_memory.first().copied())
+        let still_is = |peer: &PeerId| !self.short_of_disk.contains(peer) || store.is_full(*peer);
+        own.or(self.short_of_memory.iter().copied().find(still_is))
     }
 
     /// Where memory or disk space is short, a call may only shrink its role.

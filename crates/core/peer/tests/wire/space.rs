@@ -177,6 +177,19 @@ fn a_role_stops_growing_when_its_replicas_are_full_though_its_owner_is_not() {
 }
 
 #[test]
+fn a_role_grows_at_the_first_call_after_its_replicas_have_room_again() {
+    let mut full = Full::with_disks_of(SIZE);
+    let view = full.0.peers[0].as_ref().unwrap().view().unwrap();
+    let owner = view.owner(&list("read", "{}").role).unwrap();
+    full.0.disks[owner.0 as usize].size *= 16;
+    full.0.wait(5);
+    while full.append(&"x".repeat(20_000)).is_ok() {}
+    FOUNDERS.for_each(|node| full.0.disks[node].size = 16 * SIZE);
+    full.0.wait(8);
+    full.append("more").unwrap();
+}
+
+#[test]
 fn a_full_fabric_whose_views_list_many_takedowns_goes_on_deciding() {
     let mut full = Full::with_disks_of(3 * SIZE);
     let pin = full.pin("all");
