@@ -5,8 +5,7 @@ use selvedge_sim::{Scenario, Simulator};
 
 /// A call reads the chunk and sleeps for 300 ms, by a wall clock that is then set back by an hour.
 #[test]
-#[should_panic(expected = "has its bytes, though it is taken down")]
-fn known_issue_a_sleeping_call_keeps_taken_down_bytes_for_as_long_as_its_clock_was_ahead() {
+fn a_sleeping_call_gives_up_taken_down_bytes_although_its_clock_was_ahead() {
     let text = "name = 'clock-ahead'
         duration = '4s'
         fabric = { peers = 3, sites = 3, roles = 1, slots = 1 }

@@ -31,12 +31,14 @@ pub(crate) enum Space {
     Flows,
     /// (due, name): a timer.
     Timers,
-    /// A timer's name: when it is due.
+    /// A timer's name: when it is due, and then its limit if it has one.
     TimerNames,
     /// The role's own value.
     Value,
     /// (map, key): a value.
     Maps,
+    /// (limit, name): when a wait ends at the latest. Alone: the clock that the limits are on.
+    Limits,
     /// The [`Lifecycle`](crate::Lifecycle). It is next to the ledger, so that it needs no search.
     Lifecycle,
     /// The [`Ledger`].
@@ -45,7 +47,7 @@ pub(crate) enum Space {
 
 impl Space {
     pub(crate) fn prefix(self) -> &'static [u8] {
-        core::slice::from_ref(&b"abcdefghijklyz"[self as usize])
+        core::slice::from_ref(&b"abcdefghijklmyz"[self as usize])
     }
 
     pub(crate) fn span(self) -> Span {

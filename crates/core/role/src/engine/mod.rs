@@ -17,6 +17,7 @@ pub(crate) mod pressure;
 pub(crate) mod registry;
 mod replay;
 pub(crate) mod room;
+mod sleeps;
 pub(crate) mod timers;
 pub(crate) mod tuning;
 mod turn;

@@ -73,12 +73,20 @@ impl Context<'_> {
     pub(crate) fn arm(&mut self, name: &[u8], due: u64, timer: &Timer) {
         self.disarm(name);
         self.ledger.timers += 1;
-        self.store.set(Space::TimerNames.key(&[], name), layout::encode(&due));
+        let is_wait = matches!(timer.action, Action::Resume(..)) && name != Chore::Expiry.name();
+        let record = match is_wait {
+            true => layout::encode(&(due, self.limit_wait(name, due))),
+            false => layout::encode(&due),
+        };
+        self.store.set(Space::TimerNames.key(&[], name), record);
         self.store.set(Space::Timers.key(&[due], name), layout::encode(timer));
     }
 
     pub(crate) fn disarm(&mut self, name: &[u8]) -> bool {
         let Some(due) = self.due(name) else { return false };
+        if let Some(limit) = self.limit_of(name) {
+            self.drop_limit(name, limit);
+        }
         self.ledger.timers = self.one_less(self.ledger.timers);
         self.store.remove(Space::TimerNames.key(&[], name));
         self.store.remove(Space::Timers.key(&[due], name));
@@ -123,7 +131,18 @@ impl Context<'_> {
     }
 
     pub(crate) fn next_timer(&self) -> Option<u64> {
-        Space::Timers.split(self.earliest()?.0).map(|(due, _)| due)
+        let (due, _) = Space::Timers.split(self.earliest()?.0)?;
+        Some(self.next_limit().map_or(due, |limit| limit.min(due)))
+    }
+
+    /// The key of a timer that is due, or has reached its limit.
+    fn first_due(&mut self) -> Option<Bytes> {
+        let (key, _) = self.earliest()?;
+        if Space::Timers.split(key)?.0 <= self.env.wall_ms {
+            return Some(Bytes::copy_from_slice(key));
+        }
+        let name = self.overdue()?;
+        Some(Space::Timers.key(&[self.due(&name)?], &name))
     }
 
     fn earliest(&self) -> Option<(&[u8], &Bytes)> {
@@ -135,12 +154,9 @@ impl Context<'_> {
 impl Runner<'_> {
     /// Fires the earliest timer, if it is due.
     pub(crate) fn fire(&mut self) {
-        let Some((key, timer)) = self.cx.earliest() else { return };
-        let (key, timer) = (Bytes::copy_from_slice(key), self.cx.decode::<Timer>(timer));
+        let Some(key) = self.cx.first_due() else { return };
+        let timer = self.cx.decode::<Timer>(self.cx.store.get(&key).map_or(&[], |it| it));
         let Some((due, name)) = Space::Timers.split(&key) else { return };
-        if due > self.cx.env.wall_ms {
-            return;
-        }
         self.cx.assert(self.cx.due(name) == Some(due), "a timer is found by its name");
         self.cx.disarm(name);
         let Some(timer) = timer else { return };

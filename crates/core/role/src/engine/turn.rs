@@ -29,6 +29,9 @@ impl<'a> Runner<'a> {
 
     pub(crate) fn run(mut self, input: Input) -> Turn {
         if matches!(input, Input::Start) {
+            if self.cx.ledger.format == layout::FORMAT {
+                self.cx.take_over_waits();
+            }
             self.start();
         }
         let is_call = matches!(input, Input::Call { .. });

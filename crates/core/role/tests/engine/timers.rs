@@ -1,7 +1,7 @@
 //! Timers follow the role, fire once and outlast their method's failures.
 
 use crate::world::{World, id};
-use selvedge_role::{Context, Registry, Result, ensure, role};
+use selvedge_role::{Context, Flow, Input, Registry, Result, ensure, role};
 use selvedge_types::Duration;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,10 @@ impl Clock {
     pub fn set(&mut self, cx: &mut Context, name: String, seconds: u64, at: String, ticks: u64) {
         let ring = Clock::at(at).ring(format!("{name}{seconds}"), ticks);
         cx.set_timer(&name, Duration::from_secs(seconds), ring);
+    }
+
+    pub async fn doze(cx: Flow<'_, Self>, seconds: u64) -> Result {
+        cx.sleep(Duration::from_secs(seconds)).await
     }
 
     pub fn cancel(&mut self, cx: &mut Context, name: String) -> bool {
@@ -77,4 +81,70 @@ fn a_timer_whose_method_fails_tries_again() {
     world.run(60_000);
     assert_eq!(world.call(Clock::at("a").read()), Ok((6, "x1".into())));
     assert_eq!(world.warnings, [r#"clock/a: the timer "x" failed: too early"#; 4]);
+}
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+/// How many seconds a sleep of 600 s lasts. `each_second` may change the clock or the owner.
+fn slept(clock_error: i64, each_second: impl Fn(&mut World, u64)) -> u64 {
+    let mut world = world();
+    world.clock_error = clock_error;
+    let call = world.fresh_id();
+    world.send(&call, Clock::at("a").doze(600));
+    let seconds = (1..3600).find(|&second| {
+        each_second(&mut world, second);
+        // An owner looks at its timers now and then, in case its clock has jumped.
+        world.turn(&id("clock/a"), Input::Timer);
+        world.run(1000);
+        world.result::<()>(&call).is_some()
+    });
+    let seconds = seconds.expect("the call still sleeps");
+    assert!(world.roles[&id("clock/a")].state.keys().all(|key| key[0] != b'm'), "a limit is left");
+    seconds
+}
+
+#[test]
+fn a_sleep_ends_in_time_although_its_clock_was_ahead() {
+    assert_eq!(slept(YEAR_MS, |_, _| ()), 600);
+    assert_eq!(slept(YEAR_MS, |world, _| world.clock_error = 0), 601);
+}
+
+#[test]
+fn owners_that_change_add_up_their_time_asleep() {
+    let seconds = slept(YEAR_MS, |world, second| {
+        world.clock_error = 0;
+        if second % 200 == 0 {
+            world.fail_over(&id("clock/a"));
+        }
+    });
+    assert!((601..=601 + 3 * 60).contains(&seconds), "{seconds}");
+}
+
+#[test]
+fn a_clock_that_is_behind_for_a_while_ends_no_sleep_early() {
+    let seconds = slept(YEAR_MS, |world, second| {
+        world.clock_error = if (100..200).contains(&second) { 0 } else { YEAR_MS };
+        if second % 150 == 0 {
+            world.fail_over(&id("clock/a"));
+        }
+    });
+    assert_eq!(seconds, 600);
+}
+
+#[test]
+fn a_limit_that_an_older_build_has_left_behind_ends_no_wait() {
+    let seconds = slept(0, |world, second| {
+        if second == 1 {
+            // That build has set the timer anew, without a limit, and left one that is long past.
+            let state = &mut world.roles.get_mut(&id("clock/a")).unwrap().state;
+            let (mut key, limit) =
+                state.extract_if(.., |key, _| key[0] == b'm' && key.len() > 1).next().unwrap();
+            key[1..9].fill(0);
+            state.insert(key, limit);
+            let (_, record) = state.iter_mut().find(|(key, _)| key.starts_with(b"j\xff")).unwrap();
+            let (due, _) = postcard::from_bytes::<(u64, u64)>(record).unwrap();
+            *record = postcard::to_allocvec(&due).unwrap().into();
+        }
+    });
+    assert_eq!(seconds, 600);
 }
