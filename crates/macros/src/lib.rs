@@ -2,6 +2,7 @@
 
 mod likeness;
 mod method;
+mod steps;
 
 use method::Method;
 use proc_macro2::TokenStream;
@@ -44,8 +45,13 @@ pub fn role(
         Ok(())
     });
     syn::parse_macro_input!(attribute with parser);
-    let block = syn::parse_macro_input!(item as ItemImpl);
+    let mut block = syn::parse_macro_input!(item as ItemImpl);
     let generated = expand(&options, &block).unwrap_or_else(Error::into_compile_error);
+    for item in &mut block.items {
+        if let ImplItem::Fn(function) = item {
+            steps::compare_results(&options.root, function);
+        }
+    }
     quote!(#block #generated).into()
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The attribute does not see the role's type. It learns its fields from how the methods use them.
 
-use proc_macro2::{Delimiter, Ident, TokenStream, TokenTree};
+use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use std::collections::BTreeMap;
 use syn::{FnArg, ImplItem, ItemImpl, Path};
@@ -11,11 +11,8 @@ use syn::{FnArg, ImplItem, ItemImpl, Path};
 pub(crate) fn of_role(root: &Path, block: &ItemImpl) -> TokenStream {
     let mut fields = BTreeMap::new();
     for item in &block.items {
-        // These words may begin code that is not compiled, or in which a name means something else.
-        let is_unclear =
-            |word: &Ident| ["cfg", "impl", "trait", "macro_rules"].iter().any(|it| word == it);
         if let ImplItem::Fn(function) = item
-            && !has_word(function.to_token_stream(), &is_unclear)
+            && !is_unclear(function.to_token_stream())
         {
             let code = function.block.to_token_stream();
             match function.sig.inputs.first() {
@@ -27,10 +24,16 @@ pub(crate) fn of_role(root: &Path, block: &ItemImpl) -> TokenStream {
         }
     }
     let by_fields = of_fields(root, &fields.into_values().collect::<Vec<_>>());
+    let whole = of_value(root);
+    quote!(#whole.unwrap_or_else(|| #by_fields))
+}
+
+/// Gives `None` if the type allows no comparison.
+pub(crate) fn of_value(root: &Path) -> TokenStream {
     quote!({
         #[allow(unused_imports)]
         use #root::__private::{ByDebug as _, ByEq as _, ByNothing as _};
-        (&&&#root::__private::Pair(__a, __b)).compare().unwrap_or_else(|| #by_fields)
+        (&&&#root::__private::Pair(__a, __b)).compare()
     })
 }
 
@@ -42,10 +45,13 @@ pub(crate) fn of_fields(root: &Path, fields: &[impl ToTokens]) -> TokenStream {
     })
 }
 
-fn has_word(code: TokenStream, is_wanted: &impl Fn(&Ident) -> bool) -> bool {
+/// Whether some of `code` may not be compiled, or a name may mean something else in it.
+pub(crate) fn is_unclear(code: TokenStream) -> bool {
     code.into_iter().any(|token| match token {
-        TokenTree::Ident(word) => is_wanted(&word),
-        TokenTree::Group(group) => has_word(group.stream(), is_wanted),
+        TokenTree::Ident(word) => {
+            ["cfg", "impl", "trait", "macro_rules"].iter().any(|it| word == it)
+        }
+        TokenTree::Group(group) => is_unclear(group.stream()),
         _ => false,
     })
 }
@@ -111,6 +117,6 @@ fn field_at(tokens: &[TokenTree]) -> Option<(String, TokenStream)> {
     }
 }
 
-fn is_sign(token: Option<&TokenTree>, sign: char) -> bool {
+pub(crate) fn is_sign(token: Option<&TokenTree>, sign: char) -> bool {
     matches!(token, Some(TokenTree::Punct(it)) if it.as_char() == sign)
 }

@@ -1,6 +1,7 @@
 //! What an async method may do.
 
 use super::error::within;
+use super::likeness::is_same_variant;
 use super::{json, role, skew};
 use crate::engine::messages::Subject;
 use crate::{Call, Context, Effect, Error, Result, Role, limits};
@@ -73,11 +74,28 @@ impl<'a, R: Role> Flow<'a, R> {
         name: &str,
         work: impl FnOnce(&mut R, &mut Context) -> Result<T>,
     ) -> Result<T> {
+        self.step_compared(is_same_variant, name, work)
+    }
+
+    /// What `#[role]` makes of a step. `is_alike` compares its result with what is read back.
+    #[doc(hidden)]
+    pub fn step_compared<T: Serialize + DeserializeOwned>(
+        &self,
+        is_alike: fn(&T, &T) -> bool,
+        name: &str,
+        work: impl FnOnce(&mut R, &mut Context) -> Result<T>,
+    ) -> Result<T> {
         let mut work = Some(work);
         let mut once = |cx: &mut Context| {
             let work = work.take().expect("a step runs at most once");
             role::change(cx, true, |role, cx| {
-                json::encode_exactly("the step's result", &work(role, cx)?, limits::MESSAGE_BYTES)
+                let (what, result) = ("the step's result", work(role, cx)?);
+                cx.understand(json::encode_compared(
+                    what,
+                    &result,
+                    limits::MESSAGE_BYTES,
+                    is_alike,
+                )?)
             })
         };
         let result = self.host.step(&["step", name], &mut once)?;

@@ -2,7 +2,6 @@
 
 use super::error::within;
 use super::fingerprint::fingerprint;
-use super::likeness::is_same_variant;
 use crate::{Error, Result, limits};
 use alloc::{format, vec::Vec};
 use core::fmt::Display;
@@ -33,14 +32,8 @@ pub(crate) fn encode_message<T: Serialize + ?Sized>(what: &str, message: &T) -> 
 }
 
 /// Writes something that a `T` will be read from, and refuses it unless that gives the same value.
-pub(crate) fn encode_exactly<T>(what: &str, value: &T, limit: usize) -> Result<Bytes>
-where
-    T: Serialize + DeserializeOwned,
-{
-    encode_compared(what, value, limit, is_same_variant)?
-}
-
-/// The same, where `is_alike` sees more of the value and of what is read back than serde shows.
+///
+/// `is_alike` sees more of the value and of what is read back than serde shows.
 /// The inner error is its verdict. No input is at fault then, and a mended build can take the turn.
 pub(crate) fn encode_compared<T: Serialize + DeserializeOwned>(
     what: &str,

@@ -1,0 +1,98 @@
+//! Gives each step of an async method a comparison for its result.
+//!
+//! The comparison is chosen by the result's type, which may be inferred only from later code. So it
+//! is written after the method's body, in a loop that runs it first.
+
+use crate::likeness::{self, is_sign, is_unclear};
+use proc_macro2::{Delimiter, Group, Ident, Span, TokenStream, TokenTree};
+use quote::{ToTokens, format_ident, quote};
+use syn::{Expr, FnArg, ImplItemFn, Pat, Path, ReturnType, Stmt};
+
+/// Rewrites each `flow.step(..)` in `function`, if it is an async method.
+pub(crate) fn compare_results(root: &Path, function: &mut ImplItemFn) -> Option<()> {
+    let FnArg::Typed(flow) = function.sig.asyncness.and(function.sig.inputs.first())? else {
+        return None;
+    };
+    let Pat::Ident(flow) = &*flow.pat else { return None };
+    let (statements, mut comparisons) = (&function.block.stmts, Vec::new());
+    let body = rewrite(quote!(#(#statements)*), &flow.ident, &mut comparisons)?;
+    if comparisons.is_empty() || is_unclear(body.clone()) {
+        return None;
+    }
+    let reply = match &function.sig.output {
+        ReturnType::Default => quote!(()),
+        ReturnType::Type(_, ty) => ty.to_token_stream(),
+    };
+    let is_alike = likeness::of_value(root);
+    let code = quote! {
+        #(let mut #comparisons: fn(&_, &_) -> bool = |_, _| true;)*
+        let mut __is_ready = false;
+        loop {
+            if __is_ready {
+                let __reply: #reply = { #body };
+                #[allow(unreachable_code)]
+                return __reply;
+            }
+            #(#comparisons = |__a, __b| #is_alike.unwrap_or(true);)*
+            __is_ready = true;
+        }
+    };
+    function.block.stmts = vec![Stmt::Expr(Expr::Verbatim(code), None)];
+    Some(())
+}
+
+/// Names a new comparison in each step. Gives `None` if `flow` may come to mean something else.
+fn rewrite(code: TokenStream, flow: &Ident, comparisons: &mut Vec<Ident>) -> Option<TokenStream> {
+    let (mut tokens, mut place): (Vec<_>, _) = (code.into_iter().collect(), 0);
+    while place < tokens.len() {
+        let is_flow = matches!(&tokens[place], TokenTree::Ident(word) if word == flow)
+            && !(place > 0 && is_sign(tokens.get(place - 1), '.'));
+        if is_flow && is_bound(tokens.get(place + 1)) {
+            return None;
+        }
+        if is_flow && let Some((distance, arguments)) = step_at(&tokens[place + 1..]) {
+            let name = format_ident!("__alike_{}", comparisons.len(), span = Span::mixed_site());
+            let given = arguments.stream();
+            let arguments = refilled(arguments, quote!(#name, #given));
+            tokens[place + 2] = Ident::new("step_compared", tokens[place + 2].span()).into();
+            place += 1 + distance;
+            tokens[place] = arguments;
+            comparisons.push(name);
+        } else if let TokenTree::Group(group) = &tokens[place] {
+            tokens[place] = refilled(group, rewrite(group.stream(), flow, comparisons)?);
+        }
+        place += 1;
+    }
+    Some(tokens.into_iter().collect())
+}
+
+/// Whether a name that `next` follows may be a new variable.
+fn is_bound(next: Option<&TokenTree>) -> bool {
+    next.is_some_and(|it| {
+        !matches!(it, TokenTree::Group(_)) && ["=", ":", "|", "in"].contains(&&*it.to_string())
+    })
+}
+
+/// The arguments and their place, if `tokens` begin with `.step(..)` or `.step::<T>(..)`.
+fn step_at(tokens: &[TokenTree]) -> Option<(usize, &Group)> {
+    let TokenTree::Ident(method) = tokens.get(1)? else { return None };
+    (is_sign(tokens.first(), '.') && method == "step").then_some(())?;
+    let mut depth = 0;
+    for (place, token) in tokens.iter().enumerate().skip(2) {
+        match token {
+            TokenTree::Group(group) if depth == 0 => {
+                return (group.delimiter() == Delimiter::Parenthesis).then_some((place, group));
+            }
+            _ if is_sign(Some(token), '<') => depth += 1,
+            _ if is_sign(Some(token), '>') => depth -= 1,
+            _ => {}
+        }
+    }
+    None
+}
+
+fn refilled(group: &Group, code: TokenStream) -> TokenTree {
+    let mut new = Group::new(group.delimiter(), code);
+    new.set_span(group.span());
+    new.into()
+}
