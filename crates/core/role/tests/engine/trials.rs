@@ -1,7 +1,7 @@
 //! An old build tries a turn on altered records, to see which of them it edits.
 
 use crate::world::{World, id};
-use selvedge_role::{Call, Context, Input, Map, Registry, Result, Value, reject, role};
+use selvedge_role::{Call, Context, Flow, Input, Map, Registry, Result, Value, reject, role};
 use selvedge_types::operation::Runaway;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -16,7 +16,7 @@ thread_local! {
 
 macro_rules! build {
     ($module:ident $(, $paid:ident)?) => {
-        #[allow(clippy::needless_update)]
+        #[allow(clippy::needless_update, clippy::unit_arg)]
         mod $module {
             use super::*;
 
@@ -36,6 +36,7 @@ macro_rules! build {
                 left: Bed,
                 right: Bed,
                 row: Vec<Bed>,
+                floors: Vec<(u8, Vec<Bed>)>,
             }
 
             #[role(kind = "inn", crate = selvedge_role)]
@@ -43,6 +44,7 @@ macro_rules! build {
                 pub fn fill(&mut self, cx: &mut Context, beds: Vec<Bed>) {
                     (self.left, self.right) = (beds[0].clone(), beds[1].clone());
                     self.row = beds.clone();
+                    self.floors = (0..).zip(beds.chunks(2).map(Vec::from)).collect();
                     (0..).zip(beds).for_each(|(key, bed)| BEDS.insert(cx, &key, &bed));
                 }
 
@@ -62,6 +64,31 @@ macro_rules! build {
 
                 pub fn reverse(&mut self) {
                     self.row.reverse();
+                }
+
+                pub fn exchange(&mut self, one: usize, other: usize, on_floors: bool) {
+                    let mut beds: Vec<_> = match on_floors {
+                        true => self.floors.iter_mut().flat_map(|it| &mut it.1).collect(),
+                        false => self.row.iter_mut().collect(),
+                    };
+                    if let Ok([one, other]) = beds.get_disjoint_mut([one, other]) {
+                        std::mem::swap(*one, *other);
+                    }
+                }
+
+                pub fn rank(&mut self) {
+                    self.row.sort_by_key(|it| (it.room.clone(), it.guest.clone(), it.turn));
+                    self.row.reverse();
+                }
+
+                pub fn add(&mut self, place: usize, turn: u8) {
+                    self.row.insert(place, Bed { turn, ..Bed::default() });
+                }
+
+                /// It writes the list twice in one turn.
+                pub async fn shift_and_exchange(cx: Flow<'_, Self>) -> Result {
+                    cx.step("shift", |me, _| Ok(me.add(0, 7)))?;
+                    cx.step("exchange", |me, _| Ok(me.exchange(1, 2, false)))
                 }
 
                 /// Each bed goes `by` keys on.
@@ -177,10 +204,29 @@ fn known_issue_a_new_record_that_copies_some_text_of_the_old_inherits_its_fields
 }
 
 #[test]
-#[should_panic(expected = "a sum is another's")]
-fn known_issue_records_that_look_alike_change_places_in_a_list_unseen() {
+fn records_that_look_alike_do_not_change_places_in_a_list_unseen() {
     assert!(is_taken(&turns([1, 2]), Inn::at(0).reverse()));
     is_taken(&turns([1, 1]), Inn::at(0).reverse());
+}
+
+#[test]
+fn of_many_that_look_alike_no_two_change_places() {
+    let inn = Inn::at(0);
+    for (one, other) in (0..6).flat_map(|one| (0..6).map(move |other| (one, other))) {
+        assert_eq!(is_taken(&turns([1; 6]), inn.exchange(one, other, false)), one == other);
+        assert_eq!(is_taken(&turns([1; 6]), inn.exchange(one, other, true)), one == other);
+    }
+    assert!(!is_taken(&turns([1, 1]), inn.rank()));
+    assert!(!is_taken(&turns([1, 1]), inn.shift_and_exchange()));
+}
+
+#[test]
+fn a_new_record_takes_no_fields_from_its_like_further_down_the_list() {
+    for place in 0..3 {
+        assert_eq!(is_taken(&turns([1, 2]), Inn::at(0).add(place, 1)), place > 0);
+        assert_eq!(is_taken(&turns([1, 1]), Inn::at(0).add(place, 1)), place == 2);
+        assert!(is_taken(&turns([1, 1]), Inn::at(0).add(place, 7)));
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! and a record that was made afresh does not. Nothing that a trial writes is kept.
 
 use super::trial::{Trial, alter, places};
+use super::twins::{self, Twin};
 use super::unknown::first_name;
 use super::{Place, refusal};
 use crate::api::fingerprint::mix;
@@ -12,7 +13,7 @@ use crate::api::tree::{Node, hash};
 use crate::{Error, Result, State};
 use alloc::collections::BTreeMap;
 use alloc::{string::String, vec, vec::Vec};
-use core::cell::{Cell, RefCell};
+use core::cell::{Cell, LazyCell, RefCell};
 use selvedge_types::Bytes;
 
 /// The most alterations that are tried for one turn.
@@ -56,6 +57,8 @@ struct Doubt {
     is_suspect: bool,
     /// For a list, how many of its elements look new, by their contents.
     newcomers: Option<BTreeMap<u64, usize>>,
+    /// The one record of that list that this is about, if any.
+    twin: Option<Twin>,
     /// A hash of its unknown fields.
     owed: u64,
     /// It differs for two records of a trial if one must not be taken for the other.
@@ -85,8 +88,16 @@ impl Edits {
         let old = places(old);
         for (path, new) in places(new) {
             let Some((old, unknown)) = old.get(&path).zip(first_name(new)) else { continue };
+            let doubt = |trials, is_suspect, owed| {
+                let (write, unknown, newcomers, twin) = (write.clone(), unknown.into(), None, None);
+                Doubt { write, path, unknown, trials, is_suspect, newcomers, twin, owed, rank: 0 }
+            };
             let mut newcomers = BTreeMap::new();
             let (trials, is_suspect) = if new.is_array() {
+                for (twin, record) in twins::find(old, new, path) {
+                    let doubt = doubt(Trial::all_of(record, record), true, twin.stored);
+                    self.doubts.borrow_mut().push(Doubt { twin: Some(twin), ..doubt });
+                }
                 let plain = new.parts.iter().filter(|it| !it.is_edited());
                 plain.for_each(|it| *newcomers.entry(it.digest()).or_default() += 1);
                 let heir = new.parts.iter().find(|it| it.is_edited());
@@ -96,7 +107,6 @@ impl Edits {
             } else {
                 (Trial::all_of(old, new), old.digest() != new.digest())
             };
-            let (write, unknown) = (write.clone(), unknown.into());
             let newcomers = new.is_array().then_some(newcomers);
             let mut owed = 0;
             new.each(&mut |record| {
@@ -104,9 +114,7 @@ impl Edits {
                     |all, &(name, value): &(&str, &str)| mix(mix(all, hash(name)), hash(value));
                 owed = record.added.iter().fold(owed, add);
             });
-            let doubt =
-                Doubt { write, path, unknown, trials, is_suspect, newcomers, owed, rank: 0 };
-            self.doubts.borrow_mut().push(doubt);
+            self.doubts.borrow_mut().push(Doubt { newcomers, ..doubt(trials, is_suspect, owed) });
         }
     }
 
@@ -162,7 +170,8 @@ impl Edits {
                     continue;
                 }
                 // Any field shows the same of a list.
-                let is_settled = is_edit.is_some() && doubt.newcomers.is_some();
+                let is_settled =
+                    is_edit.is_some() && (doubt.newcomers.is_some() || doubt.twin.is_some());
                 doubt.trials.retain(|it| it.id != trial && !is_settled);
                 doubt.is_suspect |= is_edit.is_some();
                 open.push(doubt);
@@ -180,7 +189,21 @@ impl Edits {
         let values: Vec<_> =
             texts.iter().map(|it| Node::parse(it.as_bytes())).collect::<Option<_>>()?;
         let values: Vec<_> = values.iter().map(places).collect();
+        let listed = values.iter().map(|places| {
+            LazyCell::new(|| {
+                let lists = places.iter().filter(|(_, it)| it.is_array());
+                lists.flat_map(|(path, it)| twins::records(it, *path)).collect::<BTreeMap<_, _>>()
+            })
+        });
+        let listed: Vec<_> = listed.collect();
         let verdicts = doubts.iter().map(|doubt| {
+            if let Some(Twin { path, .. }) = &doubt.twin {
+                // This build may have read the altered field as it was.
+                let [old, other_old] = [0, 2].map(|it| Some(values[it].get(&doubt.path)?.text));
+                let (new, other_new) = (listed[1].get(path)?, listed[3].get(path)?);
+                let field = doubt.field_of(trial).filter(|_| old != other_old)?;
+                return twins::has_stayed(new, other_new, field);
+            }
             let found = values.iter().filter_map(|places| places.get(&doubt.path).copied());
             doubt.is_edit(found.collect::<Vec<_>>().try_into().ok()?, trial)
         });
@@ -200,6 +223,10 @@ fn rank(doubts: &mut [Doubt]) -> usize {
 }
 
 impl Doubt {
+    fn field_of(&self, trial: u64) -> Option<&str> {
+        self.trials.iter().find(|it| it.id == trial).map(|it| &*it.field)
+    }
+
     /// Takes the record before and after the turn, and before and after its trial. Gives `None` if
     /// they show nothing.
     fn is_edit(&self, [old, new, other_old, other_new]: [&Node; 4], trial: u64) -> Option<bool> {
@@ -216,7 +243,7 @@ impl Doubt {
             let mut elements = new.parts.iter().map(Node::digest);
             return Some(!elements.any(|it| made.get(&it).is_some_and(|n| *n > known(it))));
         }
-        let Trial { field, .. } = self.trials.iter().find(|it| it.id == trial)?;
+        let field = self.field_of(trial)?;
         let versions = [old, new, other_old, other_new].map(Node::by_name);
         let digests = |name: &str| versions.each_ref().map(|it| it.get(name).map(|it| it.digest()));
         // A trial that leaves out a change has taken another branch.
@@ -224,7 +251,7 @@ impl Doubt {
         let is_same_branch = fields.all(|[a, b, c, d]| a == b || c != d);
         let [before, after, other_before, other_after] = digests(field);
         // So may one that does something else to the field, as far as that can be seen.
-        let numbers = versions.each_ref().map(|it| it.get(&**field)?.text.parse::<i128>().ok());
+        let numbers = versions.each_ref().map(|it| it.get(field)?.text.parse::<i128>().ok());
         let is_same_change = match numbers {
             [Some(a), Some(b), Some(c), Some(d)] => b.wrapping_sub(a) == d.wrapping_sub(c),
             _ => before != after || other_before == other_after,
@@ -238,7 +265,10 @@ fn altered(state: &State, doubts: &[Doubt], trial: u64) -> Vec<(Bytes, Bytes)> {
     let mut trials = BTreeMap::<&Bytes, Vec<_>>::new();
     for doubt in doubts {
         let fields = doubt.trials.iter().filter(|it| it.id == trial);
-        trials.entry(&doubt.write.0).or_default().extend(fields.map(|it| (doubt.path, it)));
+        trials
+            .entry(&doubt.write.0)
+            .or_default()
+            .extend(fields.map(|it| (doubt.path, doubt.twin, it)));
     }
     let entries = trials.into_iter().filter_map(|(key, trials)| {
         Some((key.clone(), alter(state.get(&key[..])?, &trials)?.into()))

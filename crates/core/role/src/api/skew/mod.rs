@@ -8,6 +8,7 @@ mod edits;
 mod identity;
 mod moves;
 mod trial;
+mod twins;
 mod unknown;
 mod watch;
 

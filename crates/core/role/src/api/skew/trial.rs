@@ -2,11 +2,11 @@
 //!
 //! The field's type is not known. A guess that does not fit it only wastes the trial.
 
+use super::twins::{self, Twin};
 use crate::Value;
 use crate::api::fingerprint::mix;
 use crate::api::tree::{Node, hash};
 use alloc::{collections::BTreeMap, format, string::String, string::ToString, vec::Vec};
-use core::slice;
 
 /// What is added to a number. The first fits any type, and may be just what the method adds too.
 const STEPS: [u8; 2] = [1, 37];
@@ -59,13 +59,21 @@ pub(super) fn places<'n, 'a>(value: &'n Node<'a>) -> BTreeMap<u64, &'n Node<'a>>
     found
 }
 
-/// Applies each trial to the record at its path in `stored`, or to all of the list there.
-pub(super) fn alter(stored: &[u8], trials: &[(u64, &Trial)]) -> Option<String> {
+/// Applies each trial to the record at its path in `stored`. Of a list there, it alters all the
+/// elements, or else the records like the twin.
+pub(super) fn alter(stored: &[u8], trials: &[(u64, Option<Twin>, &Trial)]) -> Option<String> {
     let mut value = Node::parse(stored)?;
-    let (places, mut texts) = (places(&value), BTreeMap::new());
-    for (path, trial) in trials {
+    let (places, mut texts, mut lists) = (places(&value), BTreeMap::new(), BTreeMap::new());
+    for (path, twin, trial) in trials {
         let Some(&place) = places.get(path) else { continue };
-        let records = if place.is_array() { &place.parts[..] } else { slice::from_ref(place) };
+        let records = match twin {
+            Some(twin) => {
+                let list = lists.entry(path).or_insert_with(|| twins::by_digest(place));
+                list.remove(&twin.stored).unwrap_or_default()
+            }
+            None if place.is_array() => place.parts.iter().collect(),
+            None => alloc::vec![place],
+        };
         for field in records.iter().flat_map(|it| &it.parts).filter(|it| it.name == trial.field) {
             match pick(field) {
                 Some(leaf) => texts.insert(leaf.text.as_ptr(), nudge(leaf.text, trial.step)),
