@@ -9,7 +9,7 @@ So of any two, each is once altered without the other, and a record is an edit o
 Records that look untouched were at first ranked only among lookalikes. But `Bed { turn: right.turn + 1, ..right }` can look just like the record that it replaces, and kept that one's fields.
 
 Cost, only on a build that lacks some fields: about 2 log2(n) runs in place of one, for n written records whose unknown fields all differ.
-The elements of one list are still altered together, so lookalikes that change places there go unseen.
+The elements of one list were still altered together, so [lookalikes changed places there unseen](lookalikes-kept-their-order.md).
 
 ## A trial that does not end
 
@@ -20,4 +20,4 @@ Trials now run under the name `$trial`, so that is what the watchdog sets aside.
 Text is altered before numbers, since it seldom steers a loop. The restart remains, once for each such role. A thread of its own would not save it, since a thread that is stopped keeps its memory.
 Doing without trials would hand fields to other records in silence, which is worse.
 
-Tests: `trials.rs` in the engine's tests. Three are known issues: the restart, the lookalikes in a list, and a new record that copies a field of the old one.
+Tests: `trials.rs` in the engine's tests. Two are known issues: the restart, and a new record that copies a field of the old one.

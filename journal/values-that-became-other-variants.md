@@ -9,7 +9,7 @@ A map's values are compared too. Generic code can't ask whether a type has a tra
 
 That refused sound values for good: a NaN that is stored by its bits never equals itself, and some types print their address. So a difference counts only if two readings of the same JSON are alike.
 
-Step results, and types with neither trait, are compared only by their discriminant. A serializer sees nested values as `?Sized`, which have no discriminant. A struct's size betrays a skipped field, but not its value, and reading its bytes would also read padding and pointers.
+[Step results came later](steps-results-read-back-as-others.md). Types with neither trait are compared only by their discriminant. A serializer sees nested values as `?Sized`, which have no discriminant. A struct's size betrays a skipped field, but not its value, and reading its bytes would also read padding and pointers.
 
 Tests: `read_back.rs` in the engine's tests, which expects a type with neither trait to fail. Cost: a comparison for each `insert` and typed call. No format changes.
 

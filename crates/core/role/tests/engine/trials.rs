@@ -44,8 +44,8 @@ macro_rules! build {
                 pub fn fill(&mut self, cx: &mut Context, beds: Vec<Bed>) {
                     (self.left, self.right) = (beds[0].clone(), beds[1].clone());
                     self.row = beds.clone();
-                    self.floors = (0..).zip(beds.chunks(2).map(Vec::from)).collect();
-                    (0..).zip(beds).for_each(|(key, bed)| BEDS.insert(cx, &key, &bed));
+                    self.floors = (0..20).zip(beds.chunks(2).map(Vec::from)).collect();
+                    (0..20).zip(beds).for_each(|(key, bed)| BEDS.insert(cx, &key, &bed));
                 }
 
                 pub fn copy(&mut self) {
@@ -218,6 +218,12 @@ fn of_many_that_look_alike_no_two_change_places() {
     }
     assert!(!is_taken(&turns([1, 1]), inn.rank()));
     assert!(!is_taken(&turns([1, 1]), inn.shift_and_exchange()));
+}
+
+#[test]
+fn a_turn_waits_if_trying_them_apart_would_stall_the_peer() {
+    assert!(is_taken(&turns([1; 1000]), Inn::at(0).exchange(0, 0, false)));
+    assert!(!is_taken(&turns([1; 8000]), Inn::at(0).exchange(0, 0, false)));
 }
 
 #[test]

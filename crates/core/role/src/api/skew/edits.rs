@@ -10,7 +10,7 @@ use super::unknown::first_name;
 use super::{Place, refusal};
 use crate::api::fingerprint::mix;
 use crate::api::tree::{Node, hash};
-use crate::{Error, Result, State};
+use crate::{Error, Result, State, limits};
 use alloc::collections::BTreeMap;
 use alloc::{string::String, vec, vec::Vec};
 use core::cell::{Cell, LazyCell, RefCell};
@@ -21,6 +21,9 @@ const TRIALS: usize = 32;
 
 /// How many more entries a trial may read than twice the turn's. An altered link may close a loop.
 const SPARE_READS: u64 = 1024;
+
+/// The most bytes of one value that all the runs which tell its twins apart may write.
+const TWIN_BYTES: usize = 2 * limits::VALUE_BYTES;
 
 /// A key, and how often the run had overwritten it before.
 type WriteId = (Bytes, usize);
@@ -85,7 +88,7 @@ impl Edits {
 
     /// Notes which records of that write have got those fields.
     pub(super) fn note_heirs(&self, write: &WriteId, old: &Node, new: &Node, place: Place) {
-        let old = places(old);
+        let (old, size, mut twins) = (places(old), new.text.len(), Vec::new());
         for (path, new) in places(new) {
             let Some((old, unknown)) = old.get(&path).zip(first_name(new)) else { continue };
             let doubt = |trials, is_suspect, owed| {
@@ -95,8 +98,8 @@ impl Edits {
             let mut newcomers = BTreeMap::new();
             let (trials, is_suspect) = if new.is_array() {
                 for (twin, record) in twins::find(old, new, path) {
-                    let doubt = doubt(Trial::all_of(record, record), true, twin.stored);
-                    self.doubts.borrow_mut().push(Doubt { twin: Some(twin), ..doubt });
+                    let doubt = doubt(Vec::new(), true, twin.stored);
+                    twins.push((Doubt { twin: Some(twin), ..doubt }, record));
                 }
                 let plain = new.parts.iter().filter(|it| !it.is_edited());
                 plain.for_each(|it| *newcomers.entry(it.digest()).or_default() += 1);
@@ -115,6 +118,13 @@ impl Edits {
                 owed = record.added.iter().fold(owed, add);
             });
             self.doubts.borrow_mut().push(Doubt { newcomers, ..doubt(trials, is_suspect, owed) });
+        }
+        let runs = 2 * twins.len().next_power_of_two().ilog2() as usize;
+        for (mut doubt, record) in twins {
+            if runs * size <= TWIN_BYTES {
+                doubt.trials = Trial::all_of(record, record);
+            }
+            self.doubts.borrow_mut().push(doubt);
         }
     }
 
