@@ -1,6 +1,6 @@
 # A sleep lasted as much longer as its clock had been ahead
 
-A call read a chunk and slept for 300 ms while its owner's clock was an hour ahead. The clock was then set right, so the call slept for an hour and kept the bytes through a takedown. A simulated run with a clock jump found it.
+A call read a chunk and slept for 300 ms while its owner's clock was an hour ahead. The clock was then set right, so the call slept for an hour and kept the bytes through a takedown. The simulator showed it under a clock jump.
 
 A timer was due only by the wall clock, since no other runs while a role has no owner. An async call's wait, and the pause before it is tried again, now also has a *limit* on a clock that adds up what the owners' steady clocks measure.
 Whichever comes first ends the wait. That clock can only miss time, so it ends nothing early. An owner stores its reading once a minute, and only while the wall clock lags the limit.
