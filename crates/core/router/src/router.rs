@@ -74,7 +74,7 @@ pub struct Router {
     next_sweep: Time,
     wants_view_until: Time,
     majority: bool,
-    /// The newest view in which one of its orders was found. Its own may be older.
+    /// The newest view that the answer to one of its orders has named. Its own may be older.
     ordered: ViewVersion,
     health: Health,
     retry_budget: RetryBudget,

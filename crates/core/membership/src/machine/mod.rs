@@ -294,6 +294,11 @@ impl Membership {
         self.pending.declared.of_peer(peer)
     }
 
+    /// Whether the caller of `order`, who had `seen` that view, may have had its answer and undone it.
+    pub fn may_be_over(&self, order: &Order, seen: ViewVersion) -> bool {
+        self.pending.verdicts.may_be_over(order, seen)
+    }
+
     /// The recent view that has carried out this very order to declare a peer lost.
     pub fn carried_out(&self, id: OrderId) -> Option<ViewVersion> {
         self.pending.declared.of_order(id)

@@ -82,6 +82,81 @@ fn a_peer_that_hears_nothing_does_not_have_its_order_applied_again_after_a_rever
     assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
 }
 
+/// Runs `steps`. The first one's first attempt reaches its peer only after the last has been answered.
+fn hold_an_attempt_through(fabric: &mut Fabric, steps: &[Order]) -> Vec<bool> {
+    let held = Rc::<RefCell<Option<Packet>>>::default();
+    let slot = held.clone();
+    fabric.net.loses = Box::new(move |packet| {
+        let envelope = packet.frame.open().unwrap();
+        let is_order = envelope.protocol == Protocol::Request
+            && matches!(envelope.message(), Ok(Request { kind: RequestKind::Order(_), .. }));
+        let is_first = is_order && slot.borrow().is_none();
+        is_first && slot.replace(Some(packet.clone())).is_none()
+    });
+    let mut outcomes = Vec::new();
+    for order in steps {
+        let op = fabric.submit(Operation::Order(order.clone()));
+        while fabric.outcome(op).is_none() {
+            fabric.wait(1);
+        }
+        outcomes.push(fabric.outcome(op).unwrap().is_ok());
+    }
+    fabric.net.loses = Box::new(|_| false);
+    fabric.deliver(held.take().unwrap());
+    fabric.wait(5);
+    outcomes
+}
+
+#[test]
+fn an_attempt_that_arrives_after_its_order_was_answered_and_undone_does_nothing() {
+    let [drain, undrain] =
+        [Order::Drain, Order::Undrain].map(|it| move |name: &str| it(name.into()));
+    let declare = |count| Order::DeclareRoles { kind: "list".into(), count };
+    for bug in [None, Some("order-outlives-its-answer")] {
+        for steps in
+            [[declare(5), declare(3)], [drain("p3"), undrain("p3")], [undrain("p3"), drain("p3")]]
+        {
+            let mut fabric = running(bug);
+            assert_eq!(hold_an_attempt_through(&mut fabric, &steps), [true; 2], "{steps:?}");
+            let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+            assert_eq!(view.has_order(&steps[1]) == Ok(true), bug.is_none(), "{steps:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_whose_order_was_refused() {
+    for bug in [None, Some("order-outlives-its-answer")] {
+        let mut fabric = running(bug);
+        fabric.submit(Operation::Order(Order::Drain("p2".into())));
+        fabric.wait(2);
+        let steps = [Order::Drain("p3".into()), Order::Undrain("p2".into())];
+        assert_eq!(hold_an_attempt_through(&mut fabric, &steps), [false, true]);
+        let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+        assert_eq!(view.member(PeerId(3)).unwrap().draining, bug.is_some());
+    }
+}
+
+#[test]
+fn nor_does_an_older_clients_bring_back_a_dropped_pin() {
+    for bug in [None, Some("order-outlives-its-answer")] {
+        let mut fabric = running(bug);
+        let view = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().clone();
+        let create = Order::CreatePin { name: "a".into(), fence: None };
+        let request = Request::new(OpId(1), RequestKind::Order(create));
+        let request = Request { epoch: view(&fabric).version(), ..request };
+        let frame = Frame::new(Default::default(), &request, Bytes::new());
+        fabric.receive(1, endpoint(CLIENT), Access::Admin, frame.clone());
+        fabric.wait(2);
+        let pin = view(&fabric).find_pin(None, "a").unwrap();
+        fabric.submit(Operation::Order(Order::DropPin { pin, fence: None }));
+        fabric.wait(2);
+        fabric.receive(2, endpoint(CLIENT), Access::Admin, frame);
+        fabric.wait(2);
+        assert_eq!(view(&fabric).find_pin(None, "a").is_some(), bug.is_some());
+    }
+}
+
 fn declare_p3_lost() -> Operation {
     Operation::Order(Order::DeclareLost("p3".into()))
 }
