@@ -31,4 +31,3 @@ None gives a wrong answer. Each would change what a quorum or a move proves, or 
 | A slot that misses three holders waits for a stand-in that is cut off | A list of missing holders with room for a fourth. The slot would take chunks sooner, but its roles would wait for that fourth (`a_slot_that_misses_three_holders_waits_for_its_stand_ins`). |
 | A role waits while one holder is down and another copies it | [Logging records](copying-roles.md#what-is-left) without the state beneath them (`a_role_waits_for_a_holders_copy_only_while_another_holder_is_down`). |
 | Views wait for a slow disk while two other peers both lead | [Timeouts that follow the voters' disks](one-slow-voter-and-fast-helpers.md#what-is-left), and not the proposer's own. |
-| A joiner that has a view is stranded when the last open peer goes | Members that dial those who have fetched a view. That peer must go in the round trip before the joiner's request reaches a proposer (`known_issue_a_joiner_that_has_a_view_is_stranded_when_the_last_open_peer_goes`). |

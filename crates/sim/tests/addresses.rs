@@ -80,8 +80,7 @@ fn a_peer_behind_nat_asks_the_seeds_when_all_others_have_moved() {
 
 /// Two of five are dead, so no view can list the new addresses that relays would need.
 #[test]
-#[should_panic(expected = "could not read back the chunk")]
-fn known_issue_holders_behind_nat_that_move_while_views_wait_serve_no_other_site() {
+fn holders_behind_nat_that_move_while_views_wait_serve_other_sites() {
     let scenario = "
         name = 'moved-while-views-wait'
         duration = '6s'

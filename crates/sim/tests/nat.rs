@@ -74,10 +74,9 @@ fn a_peer_behind_nat_restarts_and_a_site_of_relays_is_lost() {
     }
 }
 
-/// The second joiner is open to dials, but no member has heard of it if its request was lost.
+/// The second joiner is open to dials, and its request may be lost with the only peer that it can dial.
 #[test]
-#[should_panic(expected = "the joiner got no further than its first view")]
-fn known_issue_a_joiner_that_has_a_view_is_stranded_when_the_last_open_peer_goes() {
+fn a_joiner_that_has_a_view_is_not_stranded_when_the_last_open_peer_goes() {
     for at in (1000..2600).step_by(30) {
         let text = format!(
             "name = 'nat'

@@ -1,7 +1,7 @@
 //! What is said in order to find a path, to watch it and to use it.
 
 use crate::Listing;
-use alloc::vec::Vec;
+use alloc::{string::ToString, vec::Vec};
 use selvedge_types::net::{
     Access, Endpoint, Envelope, Frame, Lane, Message, Outgoing, Protocol, Sender, SocketAddr,
 };
@@ -35,7 +35,7 @@ pub enum PathMessage {
     Dialled { connected: bool },
     /// How peers behind NAT are reached.
     Listings(Vec<Listing>),
-    /// A sum of all the sender's listings.
+    /// A sum of all the sender's listings. Its body may be the address of a newcomer.
     Digest(u64),
     /// Asks for all of them.
     Fetch,
@@ -48,6 +48,14 @@ impl Message for PathMessage {
 }
 
 impl PathMessage {
+    pub(crate) fn newcomer_body(address: SocketAddr) -> Bytes {
+        address.to_string().into_bytes().into()
+    }
+
+    pub(crate) fn newcomer_in(body: &[u8]) -> Option<SocketAddr> {
+        core::str::from_utf8(body).ok()?.parse().ok()
+    }
+
     /// Whether `envelope` holds a report, which finds its way like any other protocol's frame.
     pub(crate) fn is_report(envelope: &Envelope) -> bool {
         // The variant's index comes first, so a forwarded head is not decoded for this.

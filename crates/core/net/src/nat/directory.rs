@@ -6,7 +6,7 @@ use crate::links::Links;
 use alloc::{collections::BTreeMap, vec::Vec};
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Cx, Duration, PeerId, Rng, Time};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Rng, Time};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 
@@ -118,8 +118,12 @@ impl Directory {
     }
 
     pub fn send_digest(&self, cx: &mut Cx, to: Endpoint) {
+        self.send_digest_with(cx, to, Bytes::new());
+    }
+
+    pub fn send_digest_with(&self, cx: &mut Cx, to: Endpoint, body: Bytes) {
         if !self.is_empty() {
-            cx.send(to, Lane::Control, &PathMessage::Digest(self.digest));
+            cx.send_with(to, Lane::Control, &PathMessage::Digest(self.digest), body);
         }
     }
 

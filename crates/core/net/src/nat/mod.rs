@@ -2,8 +2,10 @@
 
 mod dialback;
 mod directory;
+mod newcomers;
 mod relays;
 
 pub use dialback::{DialBack, Finding, dial_timeout};
 pub use directory::{Directory, Listing};
+pub use newcomers::Newcomers;
 pub use relays::{RelayCx, Relays};

@@ -35,7 +35,9 @@ impl Paths {
         }
         let Some(view) = &self.view else { return };
         let named = sender.peer.filter(|&peer| view.endpoint(peer) == Some(link));
-        let Some(peer) = named.or_else(|| view.peer_at(link)) else { return };
+        let Some(peer) = named.or_else(|| view.peer_at(link)) else {
+            return self.on_newcomer(cx, link);
+        };
         self.ends.heard(cx.now, peer, sender);
         self.ends.note_transport(cx.now, peer, quality.lacks_quic);
         if quality.is_lossless
@@ -63,11 +65,12 @@ impl Paths {
             self.on_listings(cx, listings);
         }
         if let (PathMessage::Moved(all), Endpoint::Client(_)) = (&message, self.own) {
-            self.set_moved(cx.now, all.iter().copied());
+            self.set_moved(cx, all.iter().copied());
         }
         let view = self.view.clone()?;
         match (message, link) {
             (PathMessage::Forward(forward), _) => {
+                let view = self.moved.view_for(&view, forward.to).clone();
                 return self.on_forward(cx, &view, outer, forward);
             }
             (PathMessage::Ping { stamp, trunk }, _) => self.on_ping(cx, &view, link, stamp, trunk),
@@ -102,6 +105,9 @@ impl Paths {
                 self.on_dial_report(cx, &view, link, connected)
             }
             (PathMessage::Digest(digest), Endpoint::Peer(_)) => {
+                if let Some(address) = PathMessage::newcomer_in(&outer.frame.body) {
+                    self.newcomers.on_introduced(cx.now, address);
+                }
                 self.directory.on_digest(cx, link, digest)
             }
             (PathMessage::Fetch, _) => self.directory.send_all(cx, link),

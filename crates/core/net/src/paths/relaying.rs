@@ -75,6 +75,7 @@ impl Paths {
             return;
         };
         for send in cx.out.sends.split_off(first) {
+            let view = self.moved.view_for(&view, send.to).clone();
             let listing = view.peer_at(send.to).and_then(|peer| self.unlinked(cx.now, &view, peer));
             let Some(relays) = listing.map(|listing| listing.relays.clone()) else {
                 cx.out.sends.push(send);
@@ -151,6 +152,17 @@ impl Paths {
         }
     }
 
+    /// A frame has come on a `link` that is no member's.
+    pub(super) fn on_newcomer(&mut self, cx: &mut Cx, link: Endpoint) {
+        let is_open = self.me.is_some_and(|me| self.directory.hidden(me).is_none());
+        if let (Some(view), Endpoint::Peer(address)) = (&self.view, link)
+            && is_open
+            && self.directory.hidden_count() > 0
+        {
+            self.newcomers.introduce(cx, view, &self.links, &self.directory, address);
+        }
+    }
+
     pub(super) fn on_dial_me(
         &mut self,
         cx: &mut Cx,
@@ -174,15 +186,16 @@ impl Paths {
     }
 
     /// Brings this peer's own listing up to date. Until it has a finding of its own, that of its
-    /// last process stands, so a restart leaves no time in which it can't be reached.
+    /// last process stands, so a restart leaves no time in which it can't be reached. One that has
+    /// moved leaves that listing alone, since it may be a second copy.
     pub(super) fn publish(&mut self, cx: &mut Cx) {
         let Some((peer, dial_back)) = self.me.zip(self.dial_back.as_ref()) else { return };
         let (is_behind_nat, is_open_to_site) =
             match (dial_back.finding, self.directory.hidden(peer)) {
                 (Some(Finding::Dialable), _) => (false, false),
                 (Some(Finding::BehindNat { is_open_to_site }), _) => (true, is_open_to_site),
-                (None, Some(listed)) => (true, listed.is_open_to_site),
-                (None, None) => return,
+                (None, Some(listed)) if !self.moved.has(peer) => (true, listed.is_open_to_site),
+                (None, _) => return,
             };
         if is_behind_nat && self.relays.is_none() {
             cx.mark("found-behind-nat");
@@ -215,6 +228,9 @@ impl Paths {
             );
             self.publish(cx);
         }
+        if cx.now >= self.newcomers.deadline() {
+            self.newcomers.dial(cx, view);
+        }
         if cx.now >= self.directory.deadline() {
             self.directory.gossip(cx, view, &self.links);
         }
@@ -223,7 +239,8 @@ impl Paths {
     pub(super) fn nat_deadline(&self) -> Time {
         let dial_back = self.dial_back.as_ref().map_or(Time::NEVER, DialBack::deadline);
         let relays = self.relays.as_ref().map_or(Time::NEVER, |relays| relays.due);
-        self.me.map_or(Time::NEVER, |_| dial_back.min(relays).min(self.directory.deadline()))
+        let gossip = self.directory.deadline().min(self.newcomers.deadline());
+        self.me.map_or(Time::NEVER, |_| dial_back.min(relays).min(gossip))
     }
 
     /// Replaces a relay that has failed, without waiting for the next round.

@@ -121,6 +121,15 @@ impl View {
         there.copied().max_by_key(|&peer| self.member(peer).map(|it| (it.is_up(), it.admitted)))
     }
 
+    /// This view with some members at other addresses. It serves only to find paths, and is no view of the chain.
+    pub fn with_addresses(&self, moved: impl IntoIterator<Item = (PeerId, SocketAddr)>) -> View {
+        let mut body = Body { layout: Default::default(), ..self.body.clone() };
+        for (peer, address) in moved.into_iter().filter(|(peer, _)| self.member(*peer).is_some()) {
+            body.members.get_mut(peer.0).address = address;
+        }
+        body.seal(None)
+    }
+
     /// The member that is up at `address`, unless it is called `name`.
     pub fn rival_at(&self, address: SocketAddr, name: &str) -> Option<(PeerId, &Member)> {
         let peer = self.peer_at(Endpoint::Peer(address))?;
