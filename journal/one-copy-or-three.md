@@ -13,7 +13,7 @@ Neither wins everywhere, so both stay, in `router/op/put.rs`. A writer sends one
 With that rule and the site cache, the second row is 126 ms. The first rule went by a chunk's size and by congestion. Among equal sites that saves nothing, since a holder's line is as thin as the writer's.
 
 The holder that is spreading the fewest of the writer's chunks gets the next, and says now and then that it is still at work. If it stands still for 5 s, the writer
-sends three copies. Falling back after 1 to 3 s sent up to six times the file at 1 Mbit/s.
+sends three copies. Falling back after 1 to 3 s sent up to six times the file at 1 Mbit/s. A holder that only keeps the chunk in a queue is [passed over](writes-waited-for-a-thin-holder.md).
 
 With one of three holders at 5 Mbit/s, live writes of 4 KiB to 1 MiB had a p99 of 155 ms, against 78 ms with it dead and 68 ms with it sound.
 That is one run on a busy machine.

@@ -125,7 +125,7 @@ None of the three has a test, and no cause was traced. The first two scenes then
 - **Roles waited in a full fabric.** With four of five peers full, at sizes of 64 and 96 MiB, calls of 6 of 160 roles failed. Those that were looked at waited 10 s and got 503 for one peer's full disk. The fabric was healthy 12 s after a pin was dropped.
   That peer may have used up its reserve, which P57 allows. Starvation does not explain such a refusal, though it may have shaped how the disks filled. The three further runs held on each of edbfe6c9, 0f83492 and 020da4d. It was [traced later](roles-refused-in-a-full-fabric.md).
 - **A removal took 90 s, where 60 are allowed.** One of four peers left over lossy distant links, after a cut and two restarts. Views kept coming, with gaps of up to 10 s. Calls took about 40 ms meanwhile, so starvation is unlikely.
-  In the further runs that removal took 16, 24 and 27 s at edbfe6c9; 4, 6 and 8 s at 0f83492; and 12, 21 and over 60 s at 020da4d. So 020da4d has the stall too, and 0f83492 was quicker. A guess is [repair's stricter pacing](repair-excused-its-own-queue.md).
+  In the further runs that removal took 16, 24 and 27 s at edbfe6c9; 4, 6 and 8 s at 0f83492; and 12, 21 and over 60 s at 020da4d. So 020da4d has the stall too, and 0f83492 was quicker. It was later traced to [a route that had become longer](repair-remembered-a-shorter-route.md).
 - **Two calls of one busy role got 504 in the calm,** within 0.4 s of its start. The check counts each twice, as a call and as a chunk's write. That role's calls had queued for 9 to 10 s since before the calm, and the queue then shrank.
   Starvation can explain it: 25 peers shared two cores, and the run noted two stalls of the machine. It was not run again.
   To try for it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=25 --seed=930318 --rate=60 --calm=5 --faults turmoil old-turmoil`.

@@ -77,8 +77,7 @@ fn a_move_that_takes_ten_minutes_at_the_speed_of_its_line_has_not_stalled() {
 
 /// The holder that is to spread them says all the while that they are moving.
 #[test]
-#[should_panic(expected = "could not preload")]
-fn known_issue_a_sites_writes_can_all_wait_for_a_minute_beside_a_holder_on_a_thin_line() {
+fn no_sites_writes_wait_for_a_holder_on_a_thin_line() {
     let text = "name = 'x'
         duration = '1s'
         fabric = { peers = 4, sites = 4, roles = 1, slots = 1, wan_rtt = '40ms' }

@@ -265,6 +265,16 @@ mod tests {
     /// Fetches bodies over an empty line, and counts the round trips. Each body was asked for once
     /// before, if `first_try` says how that ended.
     fn round_trips(bodies: u8, size: u32, first_try: Option<fn(&mut Downloads, &Hash)>) -> u32 {
+        round_trips_of(|_| ROUND_TRIP, bodies, size, first_try)
+    }
+
+    /// The same on a route where each round `trip` has a time of its own.
+    fn round_trips_of(
+        trip: impl Fn(u32) -> Duration,
+        bodies: u8,
+        size: u32,
+        first_try: Option<fn(&mut Downloads, &Hash)>,
+    ) -> u32 {
         let (mut downloads, mut rng) = (Downloads::new(UNIT_BYTES), Rng::new(1));
         let (probe, mut out) = (Probe::default(), Outputs::default());
         let (now, sender, rng) = (Time(0), Sender::default(), &mut rng);
@@ -281,7 +291,7 @@ mod tests {
         let mut trips = 0;
         while !downloads.by_name.is_empty() {
             downloads.ask(cx);
-            (cx.now, trips) = (cx.now + ROUND_TRIP, trips + 1);
+            (cx.now, trips) = (cx.now + trip(trips), trips + 1);
             for sent in core::mem::take(&mut cx.out.sends) {
                 let parts = match sent.frame.open().unwrap().message() {
                     Ok(RepairMessage::Fetch(parts)) => parts,
@@ -321,6 +331,14 @@ mod tests {
             |downloads: &mut Downloads, name: &Hash| downloads.on_refused(name, source().link);
         let (fresh, again) = (round_trips(250, 8000, None), round_trips(250, 8000, Some(refuse)));
         assert!(again <= fresh + 2, "{again} round trips, and {fresh} at the first try");
+    }
+
+    /// As when a cut heals, and its detour was shorter than the direct way.
+    #[test]
+    fn the_window_opens_again_on_a_route_that_has_become_longer() {
+        let trip = |number| if number < 6 { ROUND_TRIP } else { 2 * ROUND_TRIP };
+        let taken = 2 * ROUND_TRIP * round_trips_of(trip, 64, 1 << 20, None);
+        assert!(taken < Duration::from_secs(25), "{taken:?}");
     }
 
     #[test]

@@ -56,6 +56,12 @@ impl Baseline {
         }
     }
 
+    /// Forgets the times below `distance`, which were of another route.
+    pub(super) fn raise(&mut self, distance: Duration) {
+        let all = [&mut self.recent.least[..], &mut self.confirmed.least, &mut self.rounds];
+        all.into_iter().flatten().for_each(|time| *time = distance.max(*time));
+    }
+
     /// Takes the time of an answer to something that was `sent` then, and gives the baseline.
     pub fn update(&mut self, now: Time, sent: Time, taken: Duration) -> Duration {
         if sent >= self.round_began && now > self.round_began {

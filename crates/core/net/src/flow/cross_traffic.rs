@@ -6,6 +6,7 @@
 
 use super::Class;
 use super::baseline::Baseline;
+use super::plateau::Plateau;
 use selvedge_types::{Duration, Time};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(40);
@@ -19,7 +20,7 @@ const JITTER_SPREAD: u32 = 3;
 /// In each round trip the limit falls by the first of these parts, or grows by the second. If a fall
 /// was not enough, the next is by half.
 const CUT_PARTS: u64 = 4;
-const GROWTH_PARTS: u64 = 8;
+const GROWTH_PARTS: u64 = 7;
 /// A buffer that is always full looks like no queue. So a window that the limit has not cut for
 /// this long, and is far from holding back, is halved, which lets the baseline see the difference.
 const LONGEST_CALM: Duration = Duration::from_secs(2);
@@ -28,6 +29,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug)]
 pub(super) struct CrossTraffic {
     baseline: Baseline,
+    plateau: Plateau,
     next_probe: Time,
     /// What the last probe took, the average, and the average fall from one to the next.
     last: Duration,
@@ -45,14 +47,15 @@ pub(super) struct CrossTraffic {
 impl CrossTraffic {
     pub fn new(now: Time) -> CrossTraffic {
         CrossTraffic {
-            // Its memory is short, so that a longer route holds the work up only briefly.
-            baseline: Baseline::new(Class::Foreground),
+            // Its memory is long, or a queue that stands would soon pass for the distance.
+            baseline: Baseline::new(Class::Background),
+            plateau: Plateau::new(now),
             next_probe: now,
             last: Duration::ZERO,
             smoothed: Duration::ZERO,
             jitter: Duration::ZERO,
             averaged: 0,
-            // This one is long, since work that has crowded a download out never sees a calm line.
+            // So is this one, since work that has crowded a download out never sees a calm line.
             least_jitter: Baseline::new(Class::Background),
             limit: u64::MAX,
             changed: now,
@@ -68,6 +71,11 @@ impl CrossTraffic {
         let is_due = now >= self.next_probe;
         self.next_probe = if is_due { now + PROBE_INTERVAL } else { self.next_probe };
         is_due
+    }
+
+    /// Gives the length of the route, if the answer to a probe that was `sent` then settles it.
+    pub fn find_distance(&mut self, now: Time, sent: Time) -> Option<Duration> {
+        self.plateau.update(now, now - sent).inspect(|&distance| self.baseline.raise(distance))
     }
 
     /// Takes the answer to a probe that was `sent` then, on a path that has this `window`.

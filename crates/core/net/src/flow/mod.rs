@@ -11,6 +11,7 @@ mod bottleneck;
 mod cross_traffic;
 mod destination;
 mod laggards;
+mod plateau;
 mod queues;
 mod recent;
 mod window;

@@ -95,10 +95,11 @@ impl Put {
         }
     }
 
-    /// `peer` has spread the chunk. If that is late, asking the holders is still cheaper than copies.
-    pub fn on_spread(&mut self, run: &mut Run, peer: PeerId) {
+    /// A holder has spread the chunk. If that is late, asking the holders is still cheaper than copies.
+    pub fn on_spread(&mut self, run: &mut Run) {
         let is_late = matches!(self.plan, Plan::Direct { .. }) && !self.is_stored;
-        if self.plan == Plan::Through(peer) || is_late {
+        // A holder that the write has turned away from may yet be the first.
+        if matches!(self.plan, Plan::Through(_)) || is_late {
             self.plan = Plan::Spread;
             self.is_stored |= run.cx.bug("router-trusts-spread");
             for peer in self.needy.drain(..) {
@@ -174,7 +175,7 @@ impl Put {
     }
 
     fn choose(&mut self, run: &mut Run, config: &SlotConfig) {
-        let (direct, me) = (Plan::Direct { asks_first: None }, run.cx.sender.peer);
+        let direct = Plan::Direct { asks_first: None };
         self.plan = match self.plan {
             Plan::Undecided => {
                 let unstored = run.flows.unstored_bytes;
@@ -188,16 +189,13 @@ impl Put {
             }
             Plan::Asking => {
                 let is_settled = !config.up.iter().any(|&it| run.is_awaited(it) && !run.rank(it).1);
-                let fit = self.needy.iter().copied().filter(|&peer| Some(peer) != me);
-                let fit = fit.filter(|peer| config.up.contains(peer));
-                // Spreading takes twice the chunk's bytes of that holder's own line.
-                let load = |peer| (run.is_slow_to_spread(peer), run.flows.spreads_at(peer));
-                match fit.min_by_key(|&peer| load(peer)) {
-                    Some(via) if is_settled || load(via) == (false, 0) => Plan::Through(via),
+                match self.fit(run, config).min_by_key(|&peer| load(run, peer)) {
+                    Some(via) if is_settled || load(run, via) == (false, 0) => Plan::Through(via),
                     _ => Plan::Asking,
                 }
             }
             Plan::Through(via) if !config.up.contains(&via) || !may_answer(run, via) => direct,
+            Plan::Through(via) => Plan::Through(self.successor(run, config, via).unwrap_or(via)),
             Plan::Spread => {
                 let mut hopeful = config.up.clone();
                 hopeful.retain(|&mut it| !self.needy.contains(&it) && is_hopeful(run, config, it));
@@ -206,6 +204,29 @@ impl Put {
             Plan::Sounding => direct,
             plan => plan,
         };
+    }
+
+    /// The holders that could be given the one copy.
+    fn fit(&self, run: &Run, config: &SlotConfig) -> impl Iterator<Item = PeerId> {
+        let needy = self.needy.iter().copied();
+        needy.filter(|peer| Some(*peer) != run.cx.sender.peer && config.up.contains(peer))
+    }
+
+    /// The holder to turn to, if `via` keeps the write waiting and the way to that one is clear.
+    fn successor(&self, run: &mut Run, config: &SlotConfig, via: PeerId) -> Option<PeerId> {
+        if !config.is_quorum(|peer| peer != via && config.up.contains(&peer))
+            || !run.is_worth_another_copy(via, &self.bytes)
+        {
+            return None;
+        }
+        let is_clear = |&peer: &PeerId| {
+            peer != via && !run.has_queue(peer) && run.acked(peer, config.epoch).is_none()
+        };
+        let others = self.fit(run, config).filter(is_clear);
+        let other = others.min_by_key(|&peer| (run.is_spreading(peer), load(run, peer)))?;
+        run.cx.mark("router-changes-spreader");
+        run.begin_turn();
+        Some(other)
     }
 
     /// Whether a small chunk's copy for `peer` is left to repair, because it has a backlog of them.
@@ -257,6 +278,11 @@ impl Put {
         }
         is_sending
     }
+}
+
+/// The least is best. Spreading takes twice the chunk's bytes of that holder's own line.
+fn load(run: &Run, peer: PeerId) -> (bool, u32) {
+    (run.is_slow_to_spread(peer), run.flows.spreads_at(peer))
 }
 
 fn is_hopeful(run: &mut Run, config: &SlotConfig, peer: PeerId) -> bool {

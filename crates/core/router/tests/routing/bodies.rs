@@ -261,6 +261,78 @@ fn a_read_that_was_refused_many_times_outlasts_its_budget_once_it_moves() {
 }
 
 #[test]
+fn a_read_that_is_refused_many_times_midway_outlasts_its_budget_once_it_moves_again() {
+    assert_all_are_read(&[chunk()], |waited, _| (1..8).contains(&waited.as_secs()));
+}
+
+#[test]
+fn a_read_may_wait_in_a_moving_queue_while_a_holder_of_its_site_keeps_refusing_it() {
+    let (mut caller, chunk) = (Caller::new(3, 3, 1), chunk().slice(..96 << 10));
+    let (began, read) = (caller.now, || Operation::GetHeld(Hash::of(&chunk)));
+    caller.submit(read());
+    let [first] = caller.sent();
+    caller.answer_with(&first, Response::Chunk, chunk.clone());
+    assert!(caller.outcome().is_some());
+    (0..100).for_each(|_| caller.submit(read()));
+    let (mut line, mut left) = (VecDeque::new(), 100);
+    while left > 0 {
+        for _ in 0..chunk.len() / BYTES_PER_MS / 10 {
+            for sent in caller.drain() {
+                let bytes = chunk.len() as u32;
+                let sending = Response::Sending { offset: 0, bytes, total: bytes, held_ms: 0 };
+                match sent.to == PeerId(0) {
+                    true => caller.answer(&sent, Response::Refused(Refusal::CatchingUp)),
+                    false => caller.answer(&sent, sending),
+                }
+                line.extend((sent.to != PeerId(0)).then_some(sent));
+            }
+            caller.wait(10);
+        }
+        line.pop_front().inspect(|sent| caller.answer_with(sent, Response::Chunk, chunk.clone()));
+        while let Some(outcome) = caller.outcome() {
+            assert_eq!(outcome.err(), None, "after {:?}", caller.now - began);
+            left -= 1;
+        }
+    }
+}
+
+#[test]
+fn a_write_turns_to_another_holder_if_the_first_keeps_it_far_longer_than_a_copy_takes() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Put { bytes: chunk(), fence: None });
+    let lack = Response::Refused(Refusal::NeedBody);
+    let mut asked = caller.sent::<3>();
+    asked.sort_by_key(|sent| sent.to);
+    asked.iter().rev().for_each(|sent| caller.answer(sent, lack.clone()));
+    let receive = |caller: &mut Caller| {
+        let mut last = None;
+        while let parts @ [.., sent] = &caller.drain()[..] {
+            caller.wait(40);
+            for part in parts {
+                assert_eq!(part.to, sent.to);
+                caller.answer(part, Response::Received { offset: part.request.portion.offset() });
+            }
+            last = Some(sent.clone());
+        }
+        last
+    };
+    let first = receive(&mut caller).unwrap();
+    let second = (0..10).find_map(|_| {
+        caller.answer(&first, Response::Coming { idle_ms: 0 });
+        caller.wait(1000);
+        receive(&mut caller)
+    });
+    let second = second.expect("the write still waits for the first holder");
+    assert_ne!(second.to, first.to);
+    caller.answer(&second, Response::Spread);
+    let asked = caller.sent::<3>();
+    caller.answer(&asked[0], Response::Stored);
+    assert!(caller.outcome().is_none());
+    caller.answer(&asked[1], Response::Stored);
+    assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
+}
+
+#[test]
 fn chunks_that_are_on_their_way_may_queue_on_a_link_as_long_as_it_moves() {
     let (mut caller, chunk) = (Caller::warm(3, 3, 1), chunk().slice(..32 << 10));
     let (began, bytes) = (caller.now, chunk.len() as u32);

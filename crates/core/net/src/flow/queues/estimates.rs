@@ -1,5 +1,6 @@
 //! What the windows say of the paths, for those who choose among them.
 
+use super::flights::SLOWEST_BYTE;
 use super::{DELAY_COUNTS_FOR, Flow};
 use crate::flow::destination::{Destination, FAR};
 use selvedge_types::{Duration, Time};
@@ -45,6 +46,18 @@ impl Flow {
     pub fn is_line_slow(&self, now: Time) -> bool {
         let [local, far] = self.lines.each_ref().map(|line| &line.window);
         far.is_congested(now) && far.size() < local.size() / 2
+    }
+
+    /// Whether any transfer waits for `to`.
+    pub fn has_queue_for(&self, to: Destination) -> bool {
+        self.paths.get(&to).is_some_and(|path| path.waiting.iter().any(|it| !it.is_empty()))
+    }
+
+    /// About how long the line to other sites needs for `bytes`.
+    pub fn time_on_line(&self, bytes: u32) -> Duration {
+        let window = &self.lines[FAR].window;
+        let windows = f64::from(bytes) / window.size().max(1) as f64;
+        window.taken().map_or(SLOWEST_BYTE * bytes, |taken| taken.mul_f64(windows))
     }
 
     /// Whether the line is known to take `bytes` without a queue.

@@ -10,7 +10,7 @@ use selvedge_types::{Duration, PeerId, Time};
 const LEAST_STALL: Duration = Duration::from_millis(500);
 pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(5);
 /// Until a path is measured, it is given the time that 1 Mbit/s needs.
-const SLOWEST_BYTE: Duration = Duration::from_micros(8);
+pub(super) const SLOWEST_BYTE: Duration = Duration::from_micros(8);
 /// Unless a small chunk is announced, so much of its time is put down to its disk.
 const DISK_TIME: Duration = Duration::from_millis(300);
 /// A part that is this old won't be answered.
@@ -33,6 +33,7 @@ impl Flow {
         overdue: Time,
     ) {
         self.forget(id);
+        self.take_pass(now, to, stage);
         let bytes = u64::from(bytes);
         let totals = [self.path(to).account.total() + bytes, self.lines[to.line()].total() + bytes];
         let (charged, held) = ([Some(overdue); 2], Some(Duration::ZERO));
@@ -155,7 +156,10 @@ impl Flow {
 
     /// A probe that was `sent` then has been answered.
     pub fn on_probe(&mut self, now: Time, from: Destination, sent: Time) {
-        if let Some(Path { cross_traffic: Some(it), account, .. }) = self.paths.get_mut(&from) {
+        if let Some(Path { cross_traffic: Some(it), account, baseline, .. }) =
+            self.paths.get_mut(&from)
+        {
+            it.find_distance(now, sent).into_iter().for_each(|distance| baseline.raise(distance));
             it.on_probe(now, sent, account.window.size());
             account.window.limit(it.limit(now));
         }

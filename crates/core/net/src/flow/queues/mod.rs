@@ -120,6 +120,8 @@ pub struct Flow {
     /// When a part last arrived, and when the latest that has arrived was sent.
     line_moved: Time,
     latest_arrived: Time,
+    /// When each line's window next lets an idle destination past.
+    next_pass: [Time; 2],
     paths: Table<Destination, Path>,
     /// The destinations that have a queue.
     queued: BTreeSet<Destination>,
@@ -142,6 +144,7 @@ impl Flow {
             delivered: [0; 2],
             line_moved,
             latest_arrived: Time(0),
+            next_pass: [Time(0); 2],
             paths,
             queued,
             flights,

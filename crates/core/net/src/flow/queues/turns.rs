@@ -1,14 +1,36 @@
 //! Which waiting transfer goes next, and which is refused.
 
-use super::{DELAY_COUNTS_FOR, Flight, Flow, Stage};
+use super::{DELAY_COUNTS_FOR, Flight, Flow, Path, Stage};
 use crate::flow::backlog::Waiter;
 use crate::flow::destination::{Destination, FAR};
+use crate::flow::window::Class;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Duration, Time};
 
 impl Flow {
     fn has_room(&self, now: Time, to: Destination, stage: Stage) -> bool {
+        self.fits(now, to, stage) || self.is_due_a_pass(now, to)
+    }
+
+    fn fits(&self, now: Time, to: Destination, stage: Stage) -> bool {
         self.accounts(to).all(|it| it.has_room(now, stage, self.backlog.is_overloaded(now)))
+    }
+
+    /// A line that carries only one slow destination's parts seems as slow, and that destination's
+    /// older transfers then take all its room. So now and then an idle one may show that it is not.
+    fn is_due_a_pass(&self, now: Time, to: Destination) -> bool {
+        let is_idle = |it: &Path| it.account.total() == 0 && now - it.arrived >= DELAY_COUNTS_FOR;
+        self.class == Class::Foreground
+            && now >= self.next_pass[to.line()]
+            && now - self.line_moved < DELAY_COUNTS_FOR
+            && self.paths.get(&to).is_none_or(is_idle)
+    }
+
+    /// A part is about to go to `to`, which uses up the pass if it needs that.
+    pub(super) fn take_pass(&mut self, now: Time, to: Destination, stage: Stage) {
+        if !self.fits(now, to, stage) && self.is_due_a_pass(now, to) {
+            self.next_pass[to.line()] = now + DELAY_COUNTS_FOR;
+        }
     }
 
     /// Whether transfer `id`, which has waited since `began`, may send a part now. If not, it is queued, and

@@ -9,6 +9,9 @@ use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, Time, ViewVersion};
 
 /// For how long an upload that has begun to move may stand still.
 const STORING: Duration = Duration::from_secs(5);
+/// A holder on a line like the writer's takes twice as long to spread a chunk as to get it. It is
+/// given twice that.
+const WAITS_PER_COPY: u32 = 4;
 /// An operation that waits for room looks this often whether the queue is moving.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
@@ -101,6 +104,29 @@ impl Run<'_, '_> {
         })
     }
 
+    /// Whether a write has sent nothing for so long that another copy of `body` is cheap beside that.
+    /// Its holder may be spreading a whole queue of chunks, or be behind one at this end.
+    /// While parts are on their way to `via`, the upload goes on or is resumed like any other.
+    pub fn is_worth_another_copy(&mut self, via: PeerId, body: &Bytes) -> bool {
+        if self.progress(via).is_some_and(|(op, _)| self.flows.up.is_owed(op.0, via)) {
+            return false;
+        }
+        let cost = self.flows.up.time_on_line(self.cx.probe.size_of(body));
+        // The line may yet turn out to be quicker, and another holder's queue may end.
+        self.wake = self.wake.min(self.cx.now + LOOK_AGAIN);
+        self.reached(self.contacts.had_turn + STORING + WAITS_PER_COPY * cost)
+    }
+
+    /// The write turns to another holder, which gets as long as the last.
+    pub fn begin_turn(&mut self) {
+        self.contacts.had_turn = self.cx.now;
+    }
+
+    /// Whether writes wait for room on the way to `peer`.
+    pub fn has_queue(&self, peer: PeerId) -> bool {
+        self.flows.up.has_queue_for(self.destination(peer))
+    }
+
     /// Whether as many operations wait for lines as may.
     pub fn is_full(&self) -> bool {
         self.flows.waiting >= self.tuning.max_queued
@@ -113,6 +139,7 @@ impl Run<'_, '_> {
         self.contacts.precedence.is_in_line = true;
         if self.flow().admit(now, to, stage, id, began) {
             self.contacts.queued_since.take_if(|_| stage == Stage::Opening);
+            self.contacts.had_turn = now;
             return true;
         }
         self.cx.mark("router-awaits-window");
@@ -178,6 +205,7 @@ impl Run<'_, '_> {
         if takes_over && self.contacts.download.as_ref().is_none_or(|it| it.parts.total() != total)
         {
             let download = Assembly::new(total).map(|parts| Download { parts, source: peer });
+            self.contacts.has_read_in_vain |= self.contacts.download.is_some();
             self.contacts.download = download.map(Into::into);
         }
         let download = self.contacts.download.as_mut().filter(|it| it.parts.total() == total)?;
@@ -190,6 +218,8 @@ impl Run<'_, '_> {
             // An earlier refusal is no longer what keeps it.
             self.contacts.obstacle = None;
         }
+        // If the read goes on after this, the whole was not the chunk.
+        self.contacts.has_read_in_vain |= whole.is_some();
         self.contacts.download.take_if(|_| whole.is_some());
         whole
     }

@@ -75,15 +75,19 @@ pub(crate) struct Contacts {
     pub precedence: Precedence,
     /// When its body began to wait for a window. Time that it spent at a cache is no backlog.
     queued_since: Option<Time>,
+    /// When a window last had room for it, or else when it began.
+    had_turn: Time,
     /// When its body last moved, or else when it began, plus its time in moving queues since.
     pub moved: Time,
     /// Up to when its present wait in a queue has been added to `moved`.
-    pub waited_until: Option<Time>,
+    waited_until: Option<Time>,
     /// The same for its waits behind other bodies on a holder's link.
     followed_until: Time,
     /// How many requests it had made when its body began to move.
     moved_after: Option<u8>,
     download: Option<Box<Download>>,
+    /// Whether it has thrown away parts that it had read.
+    has_read_in_vain: bool,
     /// What it has taken of the router's retry budget.
     pub taken: u8,
 }
@@ -99,7 +103,12 @@ impl Contacts {
     }
 
     pub fn new(id: u64, now: Time) -> Contacts {
-        Contacts { precedence: Precedence::new(id), moved: now, ..Contacts::default() }
+        Contacts {
+            precedence: Precedence::new(id),
+            moved: now,
+            had_turn: now,
+            ..Contacts::default()
+        }
     }
 
     /// A part of its body has arrived. That is no progress once it keeps beginning again.
@@ -113,7 +122,10 @@ impl Contacts {
     /// Whether its body has begun to move, and does not keep beginning again.
     fn is_advancing(&self) -> bool {
         let is_counted = self.attempts < LAST_ATTEMPT;
-        self.moved_after.is_some_and(|first| is_counted && self.attempts - first <= MOVING_ATTEMPTS)
+        // A read keeps its parts whoever refuses it, so its requests say nothing of that.
+        let is_kept = self.download.is_some() && !self.has_read_in_vain;
+        self.moved_after
+            .is_some_and(|first| is_kept || is_counted && self.attempts - first <= MOVING_ATTEMPTS)
     }
 
     /// Time in a queue that moves costs none of its budget, and gives none back.
@@ -121,6 +133,15 @@ impl Contacts {
         let from = self.waited_until.unwrap_or(now).max(self.moved);
         let until = queue_moved.max(from);
         (self.moved, self.waited_until) = (self.moved + (until - from), Some(until));
+    }
+
+    /// It is in no queue now. Its wait goes on, though, while it has nothing of its body and only
+    /// tries again where it has failed.
+    pub fn leave_queue(&mut self) {
+        let is_first_try = |it: &Contact| it.heard == Heard::Nothing && it.tries <= 1;
+        if self.has_moved() || self.list.iter().any(is_first_try) {
+            self.waited_until = None;
+        }
     }
 
     /// Nor does the time from when a part was `asked` for until the link that has it last moved.
