@@ -30,6 +30,8 @@ pub(crate) struct Presence {
     /// Whether the view lists this very process.
     pub is_listed: bool,
     pub was_admitted: bool,
+    /// Whether a view has listed an earlier process of its peer.
+    pub has_restarted: bool,
     /// Whether it has learnt that the fabric removed its peer.
     pub was_removed: bool,
     /// The last word on the disk, which holds however many views there are.
@@ -50,6 +52,7 @@ impl Presence {
             id: None,
             is_listed: false,
             was_admitted: false,
+            has_restarted: false,
             was_removed: false,
             is_stalled: false,
             ending: Ending::No,
@@ -85,6 +88,7 @@ impl Presence {
         let is_mine = member.is_some_and(|member| member.incarnation == Some(self.incarnation));
         self.is_listed = is_mine && member.is_some_and(|member| member.is_listed());
         let Some(member) = member else { return Ok(()) };
+        self.has_restarted |= !is_mine && member.incarnation.is_some();
         // One that helped to decide its own removal stays until another has that view on disk.
         let stays = is_mine || has_helped && member.since == view.version();
         if !member.is_listed() && !stays {

@@ -73,6 +73,8 @@ pub enum Edit {
     Shift { slot: SlotId, placed: ViewVersion },
     /// An order to declare a peer lost, as rules 3 carry it.
     Lose(Loss),
+    /// No pin gets an id that a forgotten history may have used. This number moves the count on.
+    SkipPins(u32),
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.

@@ -3,11 +3,14 @@
 use super::ProposerCx;
 use crate::requests::ChangeRequest;
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::Cx;
-use selvedge_view::{Change, Edit, MemberRequest, View};
+use selvedge_types::{Cx, ViewVersion, operation::Order};
+use selvedge_view::{Change, Edit, Member, MemberRequest, View};
 
 /// The most requests that one view takes, which keeps a change well within a frame.
 const REQUESTS_PER_VIEW: usize = 1 << 14;
+
+/// The view that admits a fabric's first processes.
+const FIRST_START: ViewVersion = ViewVersion(2);
 
 /// How many may join while `alive` members stay a majority without them. A view counts a member
 /// as up for seconds after it vanishes, so only those who have just voted are taken as alive.
@@ -26,6 +29,26 @@ pub(super) fn joiners(pcx: &ProposerCx) -> usize {
 fn is_joiner(view: &View, request: &ChangeRequest) -> bool {
     matches!(request, ChangeRequest::Admit { applicant, predecessor: None, .. }
         if view.find(&applicant.name).is_none())
+}
+
+/// Whether a history that a restore has undone may have used the next pin's id. No process outlives
+/// a restore, but the view may still list some that are gone, so a restart of this one is enough.
+fn may_reuse_pins(pcx: &ProposerCx) -> bool {
+    let (view, skipped) = (pcx.view, pcx.view.pins_skipped_in());
+    let admitted = pcx.me.and_then(|me| view.member(me)).map(|member| member.admitted);
+    let is_older = |member: &Member| member.is_up() && member.admitted <= skipped.max(FIRST_START);
+    pcx.has_restarted && admitted.is_none_or(|admitted| admitted > skipped)
+        || !view.members().any(|(_, member)| is_older(member))
+}
+
+fn makes_pin(view: &View, edit: &Edit) -> bool {
+    let Edit::Order(Order::CreatePin { name, fence } | Order::CreatePinSince { name, fence, .. }) =
+        edit
+    else {
+        return false;
+    };
+    view.find_pin(fence.as_ref().map(|fence| &fence.role), name).is_none()
+        && view.check(edit).is_ok()
 }
 
 /// The change that meets as many requests as the view allows, with at most `room` joiners.
@@ -73,6 +96,10 @@ pub(super) fn compose(
         if is_ready && edits.len() < REQUESTS_PER_VIEW {
             edits.extend(pending.edit(view, &dated.request));
         }
+    }
+    let view = pcx.view;
+    if edits.iter().any(|edit| makes_pin(view, edit)) && may_reuse_pins(pcx) {
+        edits.insert(0, Edit::SkipPins(pcx.incarnation.0 as u32));
     }
     edits.extend_from_slice(planned);
     let change = (must_conclude || !edits.is_empty()).then(|| view.prepare(edits).0);

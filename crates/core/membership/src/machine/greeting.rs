@@ -18,6 +18,8 @@ const ADRIFT_PER_MEMBER: Duration = Duration::from_millis(20);
 
 /// How far the greeting of seeds has come.
 pub(super) struct Greetings {
+    pub began: Time,
+    pub call_eldest_at: Time,
     next: Time,
     sent: usize,
     referrals: usize,
@@ -26,8 +28,14 @@ pub(super) struct Greetings {
 }
 
 impl Greetings {
-    pub const NOT_BEGUN: Greetings =
-        Greetings { next: Time::NEVER, sent: 0, referrals: 0, adrift_since: None };
+    pub const NOT_BEGUN: Greetings = Greetings {
+        began: Time(0),
+        call_eldest_at: Time(0),
+        next: Time::NEVER,
+        sent: 0,
+        referrals: 0,
+        adrift_since: None,
+    };
 }
 
 impl Membership {
@@ -36,16 +44,16 @@ impl Membership {
         let identity = &mut self.presence.identity;
         identity.seeds.retain(|&seed| seed != identity.address);
         cx.rng.shuffle(&mut identity.seeds);
-        self.greetings.next = cx.now;
+        (self.greetings.began, self.greetings.next) = (cx.now, cx.now);
     }
 
-    /// Greets a seed while this peer has no view, or nobody in its view answers.
+    /// Greets a seed while this peer has no view, or nobody in its view answers, or it listens.
     pub(super) fn greet(&mut self, cx: &mut Cx) -> Time {
         if self.presence.identity.seeds.is_empty() {
             return Time::NEVER;
         }
         let lost_at = self.lost_at(cx.now);
-        if cx.now < lost_at {
+        if cx.now < lost_at && self.listens_until(cx).is_none() {
             return lost_at;
         }
         let (seeds, Greetings { next, sent, .. }) =

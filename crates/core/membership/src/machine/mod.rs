@@ -1,6 +1,7 @@
 //! The machine that a peer holds, and its public face.
 
 mod adoption;
+mod alone;
 mod forgetting;
 mod frames;
 mod grace;

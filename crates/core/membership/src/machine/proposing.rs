@@ -41,6 +41,7 @@ impl Membership {
             tuning: &self.tuning,
             incarnation: self.presence.incarnation,
             me: self.presence.me(),
+            has_restarted: self.presence.has_restarted,
             promised: self.voter.acceptor.promised(),
             called_at: self.voter.called_at,
             is_helper: !is_first,

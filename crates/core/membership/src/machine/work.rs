@@ -110,7 +110,8 @@ impl Membership {
                 &self.tuning,
                 timeout_slack,
             );
-            due = due.min(self.press_decisions(cx)).min(self.propose(cx, &view));
+            due = due.min(self.press_decisions(cx)).min(self.call_eldest(cx, &view));
+            due = due.min(self.listens_until(cx).unwrap_or_else(|| self.propose(cx, &view)));
             due = due.min(self.delegate.deadline()).min(self.pending.sweep_at);
             due = due.min(self.proposer_client.deadline()).min(self.keep_clocks(cx, &view));
         }

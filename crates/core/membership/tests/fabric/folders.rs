@@ -320,3 +320,49 @@ fn a_snapshot_that_is_larger_than_the_backlog_is_not_written_again_and_again() {
     make_views(&mut world, 200);
     assert_eq!(last_file(&world), before, "each checkpoint begins a file");
 }
+
+/// A fabric of one that has grown to four, and a copy of its folder from before that.
+fn grown_from_one(has_seeds: bool) -> (World, Disk) {
+    let mut world = World::founded(1, 1, 3);
+    world.hosts[0].identity.seeds.retain(|_| has_seeds);
+    world.start(0);
+    world.run(ms(3000));
+    let copy = world.hosts[0].bench.disk.clone();
+    for _ in 0..3 {
+        let joiner = world.add_host();
+        world.start(joiner);
+        world.converge(ms(10_000));
+    }
+    world.kill(0);
+    world.run(ms(120_000));
+    (world, copy)
+}
+
+#[test]
+fn a_copy_from_when_a_peer_was_alone_decides_nothing_and_rejoins() {
+    for has_seeds in [true, false] {
+        let (mut world, copy) = grown_from_one(has_seeds);
+        world.restart_from(0, copy);
+        world.run(ms(10_000));
+        world.converge(ms(5000));
+        assert_eq!((&world.hosts[0].fatal, world.view(0).up_count()), (&None, 4));
+    }
+}
+
+#[test]
+fn a_peer_that_is_still_alone_starts_after_listening() {
+    let mut world = World::running(1, 1, 1);
+    world.cut_power(0);
+    world.start(0);
+    world.run(ms(3500));
+    assert_eq!(world.hosts[0].trust_level, Some(TrustLevel::Doubted));
+}
+
+#[test]
+#[should_panic(expected = "the chain forks")]
+fn known_issue_a_copy_from_when_a_peer_was_alone_forks_the_views_if_it_is_cut_off() {
+    let (mut world, copy) = grown_from_one(true);
+    world.net.partition(&[0]);
+    world.restart_from(0, copy);
+    world.run(ms(10_000));
+}

@@ -485,13 +485,20 @@ fn a_roles_first_effect_does_not_pass_for_the_only_forgotten_one() {
 }
 
 #[test]
-#[should_panic(expected = "the id is used again")]
-fn known_issue_a_restore_without_a_mark_gives_a_pin_a_forgotten_id() {
+fn no_restore_without_a_mark_gives_a_pin_a_forgotten_id() {
     let mut world = World::new();
-    let backup = world.fabric.disks.clone();
-    let forgotten = world.pin();
-    world.restore(&backup, None);
-    assert_ne!(world.pin(), forgotten, "the id is used again");
+    let mut backups = vec![world.fabric.disks.clone()];
+    let mut pins = vec![world.pin()];
+    for backup in [0, 0, 1, 1, 3, 0, 4] {
+        backups.push(world.fabric.disks.clone());
+        world.restore(&backups[backup], None);
+        let pin = world.pin();
+        assert!(pins.iter().all(|used| pin.abs_diff(*used) > 1000), "{pin} and {pins:?}");
+        pins.push(pin);
+        // The ids skip once for each start.
+        world.seed += 100;
+        assert_eq!(world.pin(), pin + 1);
+    }
 }
 
 /// Draws bookings, faults and perhaps restores. Gives the bookings that the role remembers, and the

@@ -135,6 +135,11 @@ impl View {
         pin <= self.body.deletions.last_pin
     }
 
+    /// The version in which the pins' ids last skipped, or 0.
+    pub fn pins_skipped_in(&self) -> ViewVersion {
+        ViewVersion(self.body.deletions.last_pin.0 / PINS_PER_VERSION)
+    }
+
     /// How many pins have been dropped.
     pub fn dropped_count(&self) -> u64 {
         self.body.deletions.last_pin.0 - self.pins().len() as u64
@@ -261,11 +266,9 @@ impl Draft<'_> {
 
     /// Counts the ids that may have been used before `version` as those of pins that were dropped.
     ///
-    /// Two restores may skip to one version, so the count goes on by chance too. That comes from the
-    /// link, which covers the random incarnations of this restore's processes.
-    pub fn skip_pins(&mut self, version: ViewVersion) {
+    /// Two restores may skip to one version, so the count goes on by `chance` too.
+    pub fn skip_pins(&mut self, version: ViewVersion, chance: u64) {
         let skipped = version.0 - self.base.version().0;
-        let chance = self.body.header.link.0.first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
         let last = &mut self.deletions().last_pin.0;
         *last =
             (*last + skipped).max(version.0 * PINS_PER_VERSION) + chance % (PINS_PER_VERSION / 2);

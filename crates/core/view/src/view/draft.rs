@@ -120,6 +120,14 @@ impl<'a> Draft<'a> {
             Edit::Recall(ref recall) => self.recall(recall),
             Edit::ForgetTakedowns(count) => self.forget_takedowns(count),
             Edit::Skip(version) => self.skip(version),
+            Edit::SkipPins(chance) => {
+                require(
+                    self.body.header.rules >= 3,
+                    "the fabric's rules are too old for this edit",
+                )?;
+                self.skip_pins(self.version(), chance.into());
+                Ok(())
+            }
             Edit::Evict(peer) => self.evict(peer),
             Edit::Excuse { slot, placed, ref peers } => self.excuse(slot, placed, peers),
         }
@@ -193,7 +201,9 @@ impl<'a> Draft<'a> {
         self.body.header.proposer = self.body.choose_proposer();
         // As if views with no edits followed. Whoever adopts it has then missed some.
         if let Some(version) = self.skips_to {
-            self.skip_pins(version);
+            // The link covers the random incarnations of this restore's processes.
+            let chance = self.body.header.link.0.first_chunk().map(|it| u64::from_le_bytes(*it));
+            self.skip_pins(version, chance.unwrap_or(0));
             self.body.header.version = version;
             return self.body.seal(None);
         }
