@@ -12,7 +12,4 @@
 
 **Also found.** A helper that had just bid again named every member as missing, itself included. Only a call that is 2 s old now names any (`a_view_that_waits_keeps_naming_the_dead_voter_while_proposers_outbid_each_other`).
 
-## What is left
-
-Two peers that both hold themselves for the first in rank give each other 3 s at most, unless their own disks are slow: `known_issue_two_peers_that_both_lead_outbid_each_other_faster_than_a_slow_disk_votes`.
-A longer time would also be given to a rival that has died.
+Two peers that both lead needed [one more rule](two-leaders-outran-a-slow-disk.md).

@@ -58,7 +58,8 @@ pub enum MembershipMessage {
     Decided { version: ViewVersion, hop: Hop },
     /// A delegate has passed a decision on, or an overloaded member has only now come to it.
     Spread { version: ViewVersion },
-    /// Says nothing but the version in its envelope, to a peer that is behind.
+    /// Says nothing but the version in its envelope, to a peer that is behind. In answer to
+    /// `Deferring`, its body has the version and ballot, which the sender still presses.
     Nudge,
     /// Asks which process is at this address.
     DuplicateCheck,

@@ -13,6 +13,9 @@ const MOST_DOUBLINGS: u32 = 2;
 /// The same for the time that a call has without helpers.
 const MOST_DOUBLINGS_ALONE: u32 = 4;
 
+/// After being outbid this often, the usual wait has stopped growing and was still too short.
+const LONG_CONTEST: u32 = 2 * MOST_DOUBLINGS;
+
 /// The longest that a large roster is given for one phase before another proposer tries.
 pub(crate) const LONGEST_GRACE: Duration = Duration::from_secs(60);
 
@@ -37,6 +40,7 @@ impl Lead {
         let not_before = self.not_before.min(self.outbid_at + self.grace(pcx));
         let not_before = if self.outbid_by > self.ceded { not_before } else { Time(0) };
         let due = due.max(not_before).max(pcx.rest_end()).max(quiet.unwrap_or_default());
+        let due = due.max(self.pressed_until(pcx));
         if due == Time::NEVER || pcx.is_first_in_rank || !pcx.pending.is_patient(pcx.view) {
             return due;
         }
@@ -50,7 +54,9 @@ impl Lead {
     /// stopped may have been lost. Returns when to look again.
     pub fn inquire(&mut self, cx: &mut Cx, pcx: &ProposerCx) -> Time {
         let (due, every) = (self.deadline(pcx), pcx.tuning.stuck_after);
-        let is_long = self.fanout.is_none() && due != Time::NEVER && due > cx.now + every;
+        let is_long = self.fanout.is_none()
+            && due != Time::NEVER
+            && (due > cx.now + every || self.losses >= LONG_CONTEST);
         let is_rivals = |ballot: &Ballot| ballot.owner != pcx.incarnation;
         let highest = self.outbid_by.max(pcx.promised).filter(is_rivals);
         let Some(ballot) = highest.filter(|_| is_long && highest > self.ceded) else {
@@ -64,6 +70,18 @@ impl Lead {
             }
         }
         self.inquired_at + every
+    }
+
+    /// In a long contest a voter may have a slow disk, so a rival gets the time that this peer would
+    /// have alone. That lasts only while it says that it still calls, so a dead one gets no more.
+    fn pressed_until(&self, pcx: &ProposerCx) -> Time {
+        // An operator's order may be what the rival's ballot lacks.
+        let waits = self.losses >= LONG_CONTEST && pcx.pending.declared_losses().next().is_none();
+        let highest = self.outbid_by.max(pcx.promised).filter(|&it| waits && Some(it) > self.ceded);
+        self.pressed.filter(|it| Some(it.0) == highest).map_or(Time(0), |(_, at)| {
+            let stirred = self.outbid_at.max(pcx.called_at.unwrap_or_default());
+            (stirred + self.time_alone(pcx.tuning)).min(at + self.grace(pcx))
+        })
     }
 
     /// How long one phase of a rival's ballot may take.

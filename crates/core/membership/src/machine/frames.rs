@@ -130,13 +130,18 @@ impl Membership {
                 if ballot.owner != self.presence.incarnation || self.lead.waiting_since.is_none() {
                     cx.mark("member-cedes-when-asked");
                     Message::Ceded { version, ballot }.send(cx, from);
+                } else if self.lead.presses(ballot) {
+                    Message::Nudge.send_with(cx, from, &dating::encode(&[], &(version, ballot)));
+                }
+            }
+            Message::Nudge => {
+                let pressed = dating::decode::<(ViewVersion, _)>(&body);
+                if let Some((_, ballot)) = pressed.filter(|it| it.0 == self.next_version()) {
+                    self.lead.on_pressed(cx.now, ballot);
                 }
             }
             Message::AskToForget => self.on_ask_to_forget(cx, from),
-            Message::MayForget(_)
-            | Message::Nudge
-            | Message::Ceded { .. }
-            | Message::Deferring { .. } => {}
+            Message::MayForget(_) | Message::Ceded { .. } | Message::Deferring { .. } => {}
             Message::Addresses { sightings, is_reply } => {
                 if !is_reply {
                     self.addresses.share(cx, from, true);

@@ -206,8 +206,7 @@ fn one_slow_disk_whose_vote_is_needed_holds_no_view_up_for_long() {
 }
 
 #[test]
-#[should_panic(expected = "not within 200s")]
-fn known_issue_two_peers_that_both_lead_outbid_each_other_faster_than_a_slow_disk_votes() {
+fn two_peers_that_both_lead_leave_a_slow_disk_time_to_vote() {
     (0..400).for_each(|seed| mark_a_peer_down_beside_one_slow_disk(seed, 4000, 200_000));
 }
 
