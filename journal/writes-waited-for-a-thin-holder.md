@@ -25,3 +25,5 @@ Once a second, a line's window lets one part go to an idle destination. A read's
 - Leaving a third copy to repair once it had waited 5 s. Half of the seeds still stalled, and repair took longer.
 - Turning to another holder while parts were still under way. In `thin-writers.toml` a write gave up most of an upload, and then failed.
 - Sending third copies after all other writes was not built. On a line that stays full, chunks would be left with two copies.
+
+**Still open.** No write stalls in seeds 1 to 44 of that scenario, but in seed 24 a chunk is refused when it is read back. That was not traced.
