@@ -191,6 +191,23 @@ fn either_file_of_a_finalised_segment_keeps_its_names() {
 }
 
 #[test]
+fn a_segment_that_is_cut_short_is_not_found_to_its_end_with_or_without_an_index() {
+    for (segment_names, left) in [(2, Presence::Wanted), (100, Presence::Absent)] {
+        let mut rig = Rig::new(1, Tuning { segment_names, ..Tuning::default() });
+        assert!(rig.keep(1));
+        let (name, kept) = rig.bench.disk.files().next().unwrap();
+        let (name, kept, extent) = (name.clone(), kept.to_vec(), rig.store.extent());
+        assert!((2..4).all(|number| rig.keep(number)));
+        let end = rig.store.ends().next().unwrap();
+        rig.bench.disk.insert(&name, &[kept.into()]);
+        rig.reopen();
+        assert_eq!(rig.lookup(2), left);
+        assert!(!rig.store.was_found_to(end) && rig.store.was_torn_within(end));
+        assert_eq!(rig.store.was_found_to(extent), left == Presence::Absent);
+    }
+}
+
+#[test]
 fn a_failed_sync_is_never_retried_into_a_success() {
     for seed in 0..20 {
         let mut rig = Rig::new(seed, Tuning::default());

@@ -6,7 +6,7 @@ use super::record::{Pos, Record};
 use alloc::{borrow::Cow, format, string::String, vec::Vec};
 use selvedge_store::Extent;
 use selvedge_types::{Bytes, Fence, Generation, Incarnation, RoleId, SlotId, ViewVersion};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of every record.
 const FORMAT: u8 = 1;
@@ -30,7 +30,7 @@ pub enum Entry<'a> {
     Marks { blank: bool, caught_up_in: Vec<(SlotId, ViewVersion)>, chunks: Extent },
     /// Ends the orderly stop of the process `by`, with the slots that were trusted and complete.
     Closed { by: Incarnation, trusted: Vec<SlotId> },
-    /// The segments that held anything at an orderly stop.
+    /// The segments that held anything at an orderly stop. The record's tail has every segment's end.
     Segments(Vec<u32>),
     /// Part of a checkpoint's copy of a role, which may change between one part and the next.
     Copy { role: RoleId, page: Page },
@@ -49,8 +49,18 @@ pub struct Heeded {
 
 impl Entry<'_> {
     pub fn encode(&self) -> Bytes {
-        let bytes = postcard::to_extend(&(FORMAT, self), Vec::with_capacity(256));
+        self.encode_with(())
+    }
+
+    /// The same with a `tail`, which older releases ignore.
+    pub fn encode_with(&self, tail: impl Serialize) -> Bytes {
+        let bytes = postcard::to_extend(&(FORMAT, self, tail), Vec::with_capacity(256));
         bytes.expect("entries have only encodable fields").into()
+    }
+
+    /// A record's tail, if its writer gave it one.
+    pub fn tail<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+        postcard::from_bytes(bytes).ok().map(|(_, _, tail): (u8, Entry, T)| tail)
     }
 
     /// The journal has verified the record's checksum, so a failure means another release.

@@ -9,7 +9,7 @@ use super::replicas::Replicas;
 use alloc::collections::BTreeSet;
 use alloc::{string::String, vec::Vec};
 use selvedge_role::State;
-use selvedge_store::Lsn;
+use selvedge_store::{Extent, Lsn};
 use selvedge_types::{Incarnation, RoleId, SlotId};
 
 #[derive(Default)]
@@ -22,22 +22,25 @@ pub struct Recovery {
     closed: Option<(Incarnation, BTreeSet<SlotId>)>,
     /// The segments at the last orderly stop, if nothing was written after it.
     pub segments: Vec<u32>,
+    /// How far each of them was durable. Older releases did not say.
+    pub ends: Option<Vec<Extent>>,
     pub coverage: Coverage,
 }
 
 impl Recovery {
     /// The slots that the process `by` left trusted. Another's list may be from any time before:
     /// a process that stops while it still loads the disk leaves a token, but no list.
+    /// A list without the segments' ends can't tell whether they are whole.
     pub fn left_trusted(self, by: Option<Incarnation>) -> BTreeSet<SlotId> {
         self.closed
-            .filter(|closed| Some(closed.0) == by)
+            .filter(|closed| Some(closed.0) == by && self.ends.is_some())
             .map(|(_, slots)| slots)
             .unwrap_or_default()
     }
 
     pub fn replay(&mut self, replicas: &mut Replicas, record: &[u8]) -> Result<(), String> {
         self.closed = None;
-        let segments = core::mem::take(&mut self.segments);
+        let (segments, ends) = (core::mem::take(&mut self.segments), self.ends.take());
         let earlier_pages = self.snapshot.take();
         let entry = Entry::decode(record)?;
         replicas.carried.note_replayed(&entry);
@@ -102,12 +105,15 @@ impl Recovery {
                 replicas.set_marks(blank, caught_up_in, chunks)
             }
             Entry::Closed { by, trusted } => {
-                (self.closed, self.segments) = (Some((by, trusted.into_iter().collect())), segments)
+                self.closed = Some((by, trusted.into_iter().collect()));
+                (self.segments, self.ends) = (segments, ends);
             }
             Entry::Takedowns { heeded, chunks } => {
                 (replicas.takedowns, replicas.caught_up_chunks) = (heeded, chunks)
             }
-            Entry::Segments(segments) => self.segments = segments,
+            Entry::Segments(segments) => {
+                (self.segments, self.ends) = (segments, Entry::tail(record))
+            }
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use selvedge_peer::Input;
 use selvedge_store::testing::Disk;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation};
+use selvedge_types::{Bytes, Hash};
 
 fn stop(fabric: &mut Fabric, node: usize) {
     fabric.give(node, Input::Stop);
@@ -74,4 +75,52 @@ fn a_role_journal_that_ends_at_an_earlier_stop_is_not_trusted() {
         let lost = names.iter().filter(|name| name.starts_with("roles-") && is_new(name));
         lost.for_each(|name| disk.remove(name));
     });
+}
+
+/// One of the two holders of a chunk is stopped, `damage` cuts its segments, given their length
+/// before that chunk, and its machine reboots. It and the third holder must not deny the chunk while the other is away.
+fn the_chunk_is_never_denied(damage: impl Fn(usize) -> usize) {
+    let mut fabric = Fabric::new(1);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    (0..4).for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    let slot_of = |bytes: &Bytes| Hash::of(bytes).slot(view.slot_count());
+    let bytes = Bytes::from(vec![0; 3000]);
+    let earlier =
+        (1..).map(|it| Bytes::from(vec![it; 3000])).find(|it| slot_of(it) == slot_of(&bytes));
+    let holders = view.slot(slot_of(&bytes)).holders;
+    let [loser, keeper, behind] = [0, 1, 2].map(|it| holders[it].0 as usize);
+    fabric.submit(Operation::Put { bytes: earlier.unwrap(), fence: None });
+    fabric.wait(2);
+    stop(&mut fabric, behind);
+    let before = fabric.disks[loser].clone();
+    let put = fabric.submit(Operation::Put { bytes: bytes.clone(), fence: None });
+    fabric.wait(2);
+    assert!(matches!(fabric.outcome(put), Some(Ok(_))));
+    stop(&mut fabric, keeper);
+    fabric.peers[keeper] = None;
+    stop(&mut fabric, loser);
+    for (name, file) in fabric.disks[loser].clone().files().filter(|it| it.0.ends_with(".seg")) {
+        let old = before.files().find(|it| it.0 == name).map_or(0, |it| it.1.len());
+        let kept = Bytes::copy_from_slice(&file[..damage(old)]);
+        fabric.disks[loser].insert(name, &[kept]);
+    }
+    [loser, behind].into_iter().for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    let get = fabric.submit(Operation::Get(Hash::of(&bytes)));
+    fabric.wait(15);
+    assert_ne!(fabric.outcome(get), Some(&Ok(Done::Absent)));
+    fabric.start(keeper);
+    fabric.wait(30);
+    for node in [loser, keeper, behind] {
+        assert!(fabric.peers[node].as_ref().unwrap().holds(&Hash::of(&bytes)), "p{node} lacks it");
+    }
+}
+
+#[test]
+fn a_segment_that_is_shorter_than_an_orderly_stop_left_it_is_not_trusted() {
+    the_chunk_is_never_denied(|_| 0);
+    the_chunk_is_never_denied(|old| old);
+    the_chunk_is_never_denied(|old| old.saturating_sub(1000));
 }

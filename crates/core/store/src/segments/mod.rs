@@ -275,10 +275,10 @@ impl<T> Segments<T> {
         Extent { segment: self.writer.segment, size: self.writer.size.into() }
     }
 
-    /// Whether the unreadable bytes begin within an earlier process's [`extent`](Segments::extent).
+    /// Whether a segment ends, or unreadable bytes begin, within an earlier process's [`extent`](Segments::extent).
     /// No crash does that, unless it came before an older tear had been finalised.
     pub fn was_torn_within(&self, extent: Extent) -> bool {
-        self.torn.iter().any(|&sound| sound < extent)
+        self.torn.iter().copied().chain(self.find(extent.segment)).any(|sound| sound < extent)
     }
 
     /// Says that no later start needs to hear of the damage or the torn end. Until then every
@@ -584,7 +584,7 @@ impl<T> Segments<T> {
         self.holdings = recovery.finish(self.slots, core::mem::take(&mut self.holdings.dropped));
         self.found = self.ends().collect();
         let mut segments = self.holdings.counts.segments.values();
-        self.has_torn_body = segments.any(|segment| segment.size == 0 && segment.names > 0);
+        self.has_torn_body = segments.any(|it| (it.size == 0 || it.sound == 0) && it.names > 0);
         self.on_vanished(cx, &vanished);
         self.upkeep.salvage_by(cx.now);
         self.measure_segments();

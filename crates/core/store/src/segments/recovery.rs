@@ -1,6 +1,6 @@
 //! Finding every name again at a start: from index files, or else from the segments themselves.
 
-use super::format::{self, Batch, File, Listed, Place};
+use super::format::{self, Batch, BodyRange, File, Listed, Place};
 use super::holdings::{Finalising, Holdings, Segment, fingerprint};
 use super::index::{Builder, Label, Surplus};
 use super::{Extent, Job, Jobs};
@@ -250,7 +250,10 @@ impl Recovery {
         let has_unlisted_bytes = scan.has_unlisted_bytes || scan.gap || is_unread;
         let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
-        for Listed { name, body, pins } in proven {
+        let mut is_cut = false;
+        for Listed { name, mut body, pins } in proven {
+            let is_past = |size, it: &BodyRange| u64::from(it.offset) + u64::from(it.len) > size;
+            is_cut |= body.take_if(|it| data_size.is_some_and(|size| is_past(size, it))).is_some();
             self.entries.push(name, place(body), pins);
         }
         self.unproven.extend(last.into_iter().map(|it| (it.name, place(it.body), it.pins)));
@@ -260,7 +263,7 @@ impl Recovery {
         }
         let size = data_size.unwrap_or(0);
         let is_indexed = index_size.is_some() && matches!(finalising, Finalising::Done) && !gap;
-        let sound = if is_indexed { u32::MAX } else { sound.min(size) as u32 };
+        let sound = if is_indexed && !is_cut { u32::MAX } else { sound.min(size) as u32 };
         self.segments.insert(
             segment,
             Segment { size, sound, finalising, has_unlisted_bytes, ..Segment::default() },
