@@ -26,6 +26,6 @@ In two of four tries, that build did not found this fabric in the runner's 60 s,
 
 In the first run, the verdicts were not what was late. A proposer had them, and was waiting for votes, within 14 s of the kill. Its ballot then took 12 s more.
 With every process runnable, the proposer and each group's delegate get a 240th of the core, and their frames waited over a second at each hop. Backing off can't give them more, and no bound holds on an arbitrarily slow host.
-In the simulator, such a host also has starved peers marked down one by one. `known_issue_a_saturated_host_takes_over_30_s_to_one_view` shows that.
+In the simulator, such a host also had starved peers marked down one by one. [That is mended](work-that-could-wait.md).
 
 A fabric in which only some hosts are starved [comes to one view sooner](a-view-for-each-starved-peer.md).

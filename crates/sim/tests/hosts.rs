@@ -105,10 +105,9 @@ fn hosts_that_are_starved_by_handshakes_come_to_one_view_with_time_to_spare() {
     assert!(mean < 22_500.0, "{mean} ms");
 }
 
-/// The calm load already takes the whole core. One view comes late, or not before the run ends.
+/// The calm load already takes the whole core.
 #[test]
-#[should_panic(expected = "did not hold one view within 30s")]
-fn known_issue_a_saturated_host_takes_over_30_s_to_one_view() {
+fn a_saturated_host_comes_to_one_view_within_30_s() {
     let text = r#"
         name = "saturated"
         duration = "40s"

@@ -10,7 +10,7 @@ pub struct Scale {
     pub sparing_groups: usize,
     /// With more peers up, each heartbeat goes to half of the neighbours, in turn.
     pub alternate_beats: usize,
-    /// With more members, searches for detours could keep an overloaded host busy with handshakes.
+    /// With more members, searches for detours, levelling and views could keep an overloaded host so.
     pub thrifty_searches: usize,
     /// With more members, silence more likely means overload than death.
     pub patient: usize,

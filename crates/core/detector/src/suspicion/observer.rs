@@ -33,6 +33,8 @@ struct Subject {
     silent_from: Time,
     /// Whether it has been pinged since it was last heard.
     pinged: bool,
+    /// Whether its last frame said that it is overloaded.
+    is_overloaded: bool,
     refused: bool,
     redials: u8,
     suspicions: u32,
@@ -47,6 +49,7 @@ impl Subject {
             heard: None,
             silent_from: now,
             pinged: false,
+            is_overloaded: false,
             refused: false,
             redials: 0,
             suspicions: 0,
@@ -61,7 +64,9 @@ impl Subject {
     fn due(&self, dcx: &DetectorCx) -> Time {
         let expected =
             if self.neighbour && self.heard.is_some() { period(dcx) } else { dcx.tuning.beat };
-        let limit = self.silent_from + expected + dcx.tuning.longest_pause + dcx.timeout_slack();
+        // Marking a late peer down, and up again, would cost its host two more views.
+        let pause = dcx.tuning.longest_pause * if self.is_overloaded { 2 } else { 1 };
+        let limit = self.silent_from + expected + pause + dcx.timeout_slack();
         if self.refused { self.next_suspicion } else { limit.max(self.next_suspicion) }
     }
 }
@@ -144,6 +149,10 @@ impl Observer {
             }
             _ => self.check_on(cx, dcx, peer),
         }
+    }
+
+    pub fn on_load(&mut self, peer: PeerId, is_overloaded: bool) {
+        self.subjects.entry(peer).and_modify(|subject| subject.is_overloaded = is_overloaded);
     }
 
     /// An answer to a poll or a site monitor is left out. It would put off the conviction by the

@@ -66,6 +66,9 @@ impl Membership {
             }
             return;
         }
+        if sender.is_overloaded() && sender.peer.is_some() {
+            self.laggard_at = Some(cx.now);
+        }
         // Nobody sends to a process that is down or replaced, so it would never find out.
         let member = self.view.as_ref().zip(sender.peer).and_then(|(view, peer)| view.member(peer));
         if member.is_some_and(|member| member.since > sender.view)

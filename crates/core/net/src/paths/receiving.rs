@@ -237,7 +237,9 @@ impl Paths {
         if envelope.protocol != Protocol::Path {
             // An overloaded peer counts on each caller's packets coming on that caller's own link.
             if envelope.sender.is_overloaded()
-                && view.peer_at(from).is_some_and(|peer| self.is_link_cheap(cx, view, peer))
+                && view
+                    .peer_at(from)
+                    .is_some_and(|peer| self.is_link_cheap(cx, view, peer, Some(envelope.protocol)))
             {
                 self.bypass(cx.now, view, from);
             }

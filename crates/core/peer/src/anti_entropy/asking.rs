@@ -31,6 +31,11 @@ const FULL_INTERVAL_ROSTER: u32 = 32;
 /// probes it for being late, and each probe makes it later.
 const STRAINED_PROBES: Backoff = Backoff::new(Duration::from_secs(5), 2);
 
+/// The time between the turns of all fellows that are overloaded, or of all if this peer is, and how
+/// many times longer it is while the peer recovers.
+const STRAINED_TURNS: Duration = Duration::from_secs(1);
+const STRAINED_RECOVERY_SLOWDOWN: u32 = 4;
+
 /// The time between one fellow's turn and the next.
 pub(super) fn interval(store: &LocalStore) -> Duration {
     let members = (store.view.roster_len() as u32).min(FULL_INTERVAL_ROSTER);
@@ -158,11 +163,23 @@ impl AntiEntropy {
         let slowdown =
             if is_recovering { RECOVERY_SLOWDOWN } else { for_size.min(RECOVERY_SLOWDOWN) };
         let interval = interval(store) * slowdown;
-        while let Some(fellow) = self.queue.turn(cx.now, store.me().unwrap_or(PeerId(0))) {
+        let me = store.me().unwrap_or(PeerId(0));
+        let rest = STRAINED_TURNS * if is_recovering { STRAINED_RECOVERY_SLOWDOWN } else { 1 };
+        let is_strained = |fellow| self.strain.covers(cx, &store.view, fellow);
+        if let Some(fellow) = self.queue.deferred_turn(cx.now, rest, me, is_strained) {
+            self.ask_all(cx, fellow, interval);
+        }
+        while let Some(fellow) = self.queue.turn(cx.now, me) {
+            if self.strain.covers(cx, &store.view, fellow) {
+                cx.mark("level-spares-overloaded");
+                self.queue.defer(cx.now, rest, fellow);
+                continue;
+            }
             self.ask_all(cx, fellow, interval);
             let site_of = |peer| store.view.member(peer).map(|member| member.site);
             if site_of(fellow) != store.me().and_then(site_of) {
                 let mates = self.queue.fellows().filter(|&it| site_of(it) == site_of(fellow));
+                let mates = mates.filter(|&it| !self.strain.covers(cx, &store.view, it));
                 for mate in Vec::from_iter(mates.take(MATES_PER_TURN)) {
                     self.ask_all(cx, mate, interval);
                 }

@@ -19,6 +19,10 @@ pub struct QuestionQueue {
     /// own, so they don't all turn to the same fellow.
     next: Option<PeerId>,
     turns: RateLimit,
+    /// Questions that were put off for an overload, with the next fellow of those and its turn.
+    deferred: BTreeMap<PeerId, BTreeSet<SlotId>>,
+    next_deferred: Option<PeerId>,
+    deferred_at: Time,
 }
 
 impl QuestionQueue {
@@ -29,20 +33,49 @@ impl QuestionQueue {
     /// What there is to ask of `fellow`, in its turn or out of it. That puts the next off by
     /// `interval`.
     pub fn take(&mut self, now: Time, interval: Duration, fellow: PeerId) -> BTreeSet<SlotId> {
-        let Some(slots) = self.slots.remove(&fellow) else { return BTreeSet::new() };
+        let mut deferred = self.deferred.remove(&fellow).unwrap_or_default();
+        let Some(mut slots) = self.slots.remove(&fellow) else { return deferred };
         self.turns.charge(now.before(interval * BURST), interval);
+        slots.append(&mut deferred);
         slots
+    }
+
+    /// Leaves what there is to ask of `fellow` to [`QuestionQueue::deferred_turn`].
+    pub fn defer(&mut self, now: Time, rest: Duration, fellow: PeerId) {
+        if self.deferred.is_empty() {
+            self.deferred_at = now + rest;
+        }
+        self.deferred
+            .entry(fellow)
+            .or_default()
+            .extend(self.slots.remove(&fellow).unwrap_or_default());
+    }
+
+    /// Once in each `rest`, gives the usual turns back to the deferred fellows that are no longer
+    /// `strained`, and names one of the others.
+    pub fn deferred_turn(
+        &mut self,
+        now: Time,
+        rest: Duration,
+        me: PeerId,
+        is_strained: impl Fn(PeerId) -> bool,
+    ) -> Option<PeerId> {
+        if now < self.deferred_at {
+            return None;
+        }
+        self.deferred_at = now + rest;
+        for (fellow, slots) in self.deferred.extract_if(.., |&fellow, _| !is_strained(fellow)) {
+            self.slots.entry(fellow).or_default().extend(slots);
+        }
+        in_turn(&self.deferred, &mut self.next_deferred, me)
     }
 
     /// Whose turn it is, if one is due.
     pub fn turn(&mut self, now: Time, me: PeerId) -> Option<PeerId> {
-        if now < self.next_turn() {
+        if now < self.turns.paid_until() {
             return None;
         }
-        let later = self.slots.range(self.next.unwrap_or(me)..).next();
-        let (&fellow, _) = later.or(self.slots.first_key_value())?;
-        self.next = Some(PeerId(fellow.0.wrapping_add(1)));
-        Some(fellow)
+        in_turn(&self.slots, &mut self.next, me)
     }
 
     /// The fellows for which there are questions.
@@ -51,12 +84,24 @@ impl QuestionQueue {
     }
 
     pub fn next_turn(&self) -> Time {
-        if self.slots.is_empty() { Time::NEVER } else { self.turns.paid_until() }
+        let usual = if self.slots.is_empty() { Time::NEVER } else { self.turns.paid_until() };
+        if self.deferred.is_empty() { usual } else { usual.min(self.deferred_at) }
     }
 
     pub fn deadline(&self) -> Time {
         self.next_turn() + RIDE
     }
+}
+
+fn in_turn<T>(
+    fellows: &BTreeMap<PeerId, T>,
+    next: &mut Option<PeerId>,
+    me: PeerId,
+) -> Option<PeerId> {
+    let later = fellows.range(next.unwrap_or(me)..).next();
+    let (&fellow, _) = later.or(fellows.first_key_value())?;
+    *next = Some(PeerId(fellow.0.wrapping_add(1)));
+    Some(fellow)
 }
 
 #[cfg(test)]

@@ -25,7 +25,7 @@ pub struct Sparing {
 impl Sparing {
     /// Asks the fellows while the store can't open, and tells it what they have said.
     pub fn flush(&mut self, cx: &mut Cx, store: &mut LocalStore, me: Option<PeerId>) {
-        if store.is_open() || store.stalled_since().is_none() || cx.now < self.ask_at {
+        if store.is_open() || !store.fails_to_read() || cx.now < self.ask_at {
             return;
         }
         self.ask_at = cx.now + ASK_EVERY;

@@ -62,6 +62,11 @@ impl LocalStore {
         others.into_iter().chain([journal]).flatten().min()
     }
 
+    /// Whether the start has met a file that it can't read. A disk that is only slow has none.
+    pub fn fails_to_read(&self) -> bool {
+        self.replicas.journal.is_failing() || self.chunks.store().unreadable_since().is_some()
+    }
+
     /// Whether role records can't be written, and no checkpoint is about to change that.
     pub fn refuses_records(&self) -> bool {
         self.replicas.journal.is_failing() || self.gauge.exhausted_since.is_some()
