@@ -9,7 +9,7 @@ The manual has each of these. Most were written after a failing run, so each was
 | A frozen minority acknowledges writes for 3 s after it wakes | [Its inputs are those of a majority](a-minority-went-on-acting.md#what-no-protocol-can-do-cheaply), unless each write waits for a round of the roster. |
 | A frozen peer gives its old verdict on health | The same. A round of the roster for each question would end it, but any verdict is old by the time it is read. |
 | A peer that is cut off serves a chunk that was taken down | A minority must serve what it holds, and can't hear of the takedown. |
-| A saturated host takes over 30 s to one view | [No bound holds](lateness-feeds-itself.md#what-is-left) on an arbitrarily slow host. How slow it must be is a matter of speed. |
+| Roles on a saturated machine wait over 30 s for an owner | [No bound holds](lateness-feeds-itself.md#what-is-left) on an arbitrarily slow host. How slow it must be is a matter of speed. |
 | A move waits for a disk that can't be read | Beside a holder in doubt, a chunk that was never acknowledged and one whose only copy is there [look alike](../docs/safety.md#giving-a-name-up). |
 | A start waits for a file that can't be read, while another holder is down | The file may have the only copy of something. |
 | Views wait while half of the disks are dead | A vote that is not on disk can be given twice. |

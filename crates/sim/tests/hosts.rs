@@ -125,3 +125,24 @@ fn a_saturated_host_comes_to_one_view_within_30_s() {
     assert!(is_in_time, "the peers did not hold one view within 30s");
     assert!(report.ok, "{report}");
 }
+
+/// The calm load is more than the whole machine can serve.
+#[test]
+#[should_panic(expected = "a role waited for over 30 s")]
+fn known_issue_roles_on_a_saturated_machine_wait_over_30_s_for_an_owner() {
+    let text = r#"
+        name = "saturated"
+        duration = "50s"
+        fabric = { peers = 120, sites = 8, largest_site = 30, roles = 360, slots = 1024, wan_rtt = ["10ms", "120ms"] }
+        load = { rate = 500, preload_chunks = 50 }
+        fault = [{ at = "10s", kind = "kill", who = "site:0", lasts = ["5s", "7s"] }]
+        sim.cpu_cost_percent = 3600
+        sim.host = { machine_cores = 4, packet_us = 300, handshake_us = 7200 }
+    "#;
+    let (scenario, options) = (Scenario::parse(text).unwrap(), Options::default());
+    let report = Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap().report;
+    let is_late = |it: &Violation| matches!(it.promise, Promise::Convergence | Promise::Liveness);
+    assert!(report.violations.iter().all(is_late), "an answer was wrong");
+    assert!(report.longest_role_gap_ms <= 30_000.0, "a role waited for over 30 s");
+    assert!(report.ok, "{report}");
+}
