@@ -25,5 +25,12 @@ Calling a peer overloaded from 60 ms of lateness did a little better here, but s
 
 ## What is left
 
-Roles still wait where the whole machine is saturated. In one run of a dev build, with 240 live peers on one core and a calm p99 of 10 s, one view took 10 s, and roles had no owner for 90 s. Nothing was lost.
-We take the cause to be [the one traced before](lateness-feeds-itself.md#what-is-left): three round trips must fit in a proof's 2.8 s. `known_issue_roles_on_a_saturated_machine_wait_over_30_s_for_an_owner` shows the wait in the simulator.
+Roles still wait where the whole machine is saturated. These are dev builds, with 240 live peers on one core of a busy machine, and the loss of 60. The first pair ran one after the other, and the second side by side.
+
+| | Calm p99 | One view | Without an owner |
+|---|---|---|---|
+| Before | 2.4 and 1.7 s | 19 and 22 s | 72 and 82 s |
+| After | 10 and 1.4 s | 10 and 9 s | 90 and 64 s |
+
+So one view comes sooner, and the roles show no clear change. We did not trace the one calm p99 of 10 s.
+We take the cause to be [the one traced before](lateness-feeds-itself.md#what-is-left): three round trips must fit in a proof's 2.8 s. `known_issue_roles_on_a_saturated_machine_wait_over_30_s_for_an_owner` shows the wait in the simulator: 48 s before these changes, and 53 s after.
