@@ -38,6 +38,9 @@ def proxy(answer: Callable[[str], Answer]) -> Iterator[Client]:
         def do_POST(self) -> None:
             self.do_GET()
 
+        def do_PUT(self) -> None:
+            self.do_GET()
+
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         try:
@@ -161,3 +164,21 @@ def test_a_missing_method_or_unfit_argument_settles_a_call_only_if_the_role_said
     expected = RequestError if is_final else UnknownOutcomeError
     with proxy(lambda _: next(answers)) as client, pytest.raises(expected):
         client.call("list/0", "pop")
+
+
+@pytest.mark.parametrize("status", [408, 429, 500, 520])
+def test_a_proxys_own_failure_is_retried(status: int) -> None:
+    reply: Answer = 200, {"Selvedge-Generation": "7"}, b"1"
+    answers: Iterator[Answer] = iter([(status, {}, b"<html>"), reply])
+    with proxy(lambda _: next(answers)) as client:
+        assert client.call("list/0", "append").value == 1
+
+
+@pytest.mark.parametrize("status", [200, 302, 403, 404])
+def test_only_a_gateway_settles_a_write(status: int) -> None:
+    with proxy(lambda _: (status, {}, b"<html>")) as client:
+        with pytest.raises(UnknownOutcomeError) as raised:
+            client.call("list/0", "append", key="k")
+        assert raised.value.key == "k"
+        with pytest.raises(UnknownOutcomeError):
+            client.take_down("0" * 64)

@@ -29,6 +29,8 @@ SLOWEST_BYTES_PER_S = 125_000
 # `timeout` applies to the sending of each block.
 BLOCK_BYTES = 1 << 16
 TRANSIENT = (HTTPStatus.BAD_GATEWAY, HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GATEWAY_TIMEOUT)
+# The code of an answer that is not a gateway's. It does not say whether the request ran.
+FOREIGN = "http"
 
 
 class Transport:
@@ -107,12 +109,14 @@ class Transport:
                     timeout=timeout,
                     preload_content=not stream,
                 )
-                if response.status < HTTPStatus.MULTIPLE_CHOICES:
+                if _is_success(method, key, response):
                     return response
                 error = _error_of(response)
                 cause = f"{peer}: {error}"
-                if response.status not in TRANSIENT:
-                    if key and may_have_run and not _speaks_for_the_key(response, error):
+                if not _is_transient(error):
+                    if (error.code == FOREIGN and method != "GET") or (
+                        key and may_have_run and not _speaks_for_the_key(response, error)
+                    ):
                         raise UnknownOutcomeError(cause, key) from error
                     raise error
                 may_have_run |= error.code != "refused"
@@ -158,6 +162,25 @@ def _retry_after(response: urllib3.BaseHTTPResponse) -> float:
     return 0
 
 
+def _is_success(method: str, key: str | None, response: urllib3.BaseHTTPResponse) -> bool:
+    """A proxy's own page, such as one to log in, must not acknowledge a write."""
+    if response.status >= HTTPStatus.MULTIPLE_CHOICES:
+        return False
+    if key is not None:
+        return "Selvedge-Generation" in response.headers
+    try:
+        return method == "GET" or isinstance(response.json(), dict)
+    except ValueError:
+        return False
+
+
+def _is_transient(error: RequestError) -> bool:
+    if error.code != FOREIGN:
+        return error.status in TRANSIENT
+    is_busy = error.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+    return is_busy or error.status >= HTTPStatus.INTERNAL_SERVER_ERROR
+
+
 def _speaks_for_the_key(response: urllib3.BaseHTTPResponse, error: RequestError) -> bool:
     """Only the role's own answer holds for a call's earlier attempts too.
 
@@ -179,4 +202,4 @@ def _error_of(response: urllib3.BaseHTTPResponse) -> RequestError:
         return RequestError(response.status, answer["error"], answer["cause"])
     except (ValueError, KeyError, TypeError):
         # Something in between has answered, such as a proxy.
-        return RequestError(response.status, "http", repr(response.data[:200]))
+        return RequestError(response.status, FOREIGN, repr(response.data[:200]))
