@@ -67,24 +67,28 @@ impl Runner<'_> {
             })
         };
         let request = digest(usual_spelling(args));
+        // Running a read-only method twice does no harm, so it is not remembered.
+        let handler = self.kind.handler(role, method, true);
+        let is_read = matches!(handler, Ok(Handler::Read(_)));
         let seen = self.cx.store.get(&key).and_then(|it| self.cx.unpack::<Seen>(it));
         if let Some((seen, result)) = seen
             && seen.place_of(id) != Some(Ordering::Greater)
             && !self.cx.env.probe.bug("role-forgets-call-id")
         {
-            self.turn.mark = Some("role-call-repeated");
             // The first release remembered each call as it was spelt.
-            return Ok(match seen.request == request || seen.request == digest(args) {
-                true => seen.ended_in.map(|generation| (generation, result)),
-                false => Some((generation, Err(Error::KeyReused))),
-            });
+            let is_same = seen.request == request || seen.request == digest(args);
+            // A read is the same call only if an earlier build's method of that name wrote.
+            if is_same || !is_read {
+                self.turn.mark = Some("role-call-repeated");
+                return Ok(match is_same {
+                    true => seen.ended_in.map(|generation| (generation, result)),
+                    false => Some((generation, Err(Error::KeyReused))),
+                });
+            }
         }
-        if matches!(id, CallId::Key(_)) && self.cx.is_packed(&key) {
+        if !is_read && matches!(id, CallId::Key(_)) && self.cx.is_packed(&key) {
             return Ok(Some((generation, Err(answer_is_gone()))));
         }
-        // Running a read-only method twice does no harm, so it is not remembered.
-        let handler = self.kind.handler(role, method, true);
-        let is_read = matches!(handler, Ok(Handler::Read(_)));
         let control = Control::named(method);
         if control.is_none() {
             self.cx.may_take(method)?;

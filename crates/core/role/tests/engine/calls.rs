@@ -125,6 +125,13 @@ fn a_repeat_gives_the_first_result_across_failover() {
 }
 
 #[test]
+fn a_read_only_method_ignores_its_key() {
+    let (mut world, key) = (world(Tuning::default()), CallId::Key("k".into()));
+    world.send(&key, Counter::at("a").add(1));
+    assert_eq!(world.send(&key, Counter::at("a").total()).unwrap().unwrap().1, Ok("1".into()));
+}
+
+#[test]
 fn no_call_runs_twice_however_the_clocks_jump_and_the_memory_stays_bounded() {
     for seed in 0..8 {
         let tuning = Tuning { session_bytes: 64 << 10, forget_batch: 2, ..Tuning::default() };

@@ -119,6 +119,8 @@ fn no_retry_runs_again_across_a_deletion_however_short_memory_is() {
     assert!(keys.clone().all(|key| matches!(print(&mut world, key, 200), Err(Error::TooLarge(_)))));
     print(&mut world, keys.end, 200).unwrap();
     assert_eq!(world.call(Press::at("a").runs()), Ok(1));
+    let read = world.send(&CallId::Key("0".into()), Press::at("a").runs());
+    assert_eq!(read.unwrap().unwrap().1, Ok("1".into()));
 }
 
 #[test]
