@@ -1,10 +1,11 @@
 //! A site fetches a file once, and its cache costs only time when it fails.
 
 use futures_util::future::try_join_all;
-use selvedge_role::Registry;
+use selvedge_role::{Flow, Registry, Result, role};
 use selvedge_sim::{Run, Scenario, Simulator, User, Verdict, Workload};
 use selvedge_types::file::{ListBuilder, PART_BYTES, Part};
 use selvedge_types::{Duration, Hash, Rng};
+use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 
 const FILE_BYTES: usize = 16 * PART_BYTES;
@@ -49,7 +50,41 @@ impl Workload for Downloads {
     }
 }
 
-fn run(downloads: Downloads, more: &str) -> Run {
+#[derive(Default, Serialize, Deserialize)]
+struct Auditor;
+
+#[role(kind = "auditor", crate = selvedge_role)]
+impl Auditor {
+    pub async fn is_stored(cx: Flow<'_, Self>, hash: Hash) -> Result<bool> {
+        Ok(cx.get(hash).await?.is_some())
+    }
+}
+
+/// A role reads each part of the file three times.
+struct Audits;
+
+impl Workload for Audits {
+    type Record = ();
+
+    async fn prepare(&self, user: User) -> Verdict {
+        Downloads(&[], Duration::ZERO).prepare(user).await
+    }
+
+    async fn run(&self, user: User) -> Verdict {
+        for part in FILE.1.chunks(PART_BYTES).filter(|_| user.site() == 1) {
+            for _ in 0..3 {
+                assert!(user.call(Auditor::at(0).is_stored(Hash::of(part))).await?);
+            }
+        }
+        Ok(())
+    }
+
+    async fn check(&self, _: User, _: Vec<()>) -> Verdict {
+        Ok(())
+    }
+}
+
+fn run(workload: impl Workload, more: &str) -> Run {
     let text = format!(
         "name = 'downloads'
         duration = '20s'
@@ -57,7 +92,7 @@ fn run(downloads: Downloads, more: &str) -> Run {
         load = {{ rate = 10, mix = {{ chunk_get = 1 }} }}
         {more}"
     );
-    let simulator = Simulator::new(Registry::stock()).workload(downloads);
+    let simulator = Simulator::new(Registry::stock().with_role::<Auditor>()).workload(workload);
     let run = simulator.run(&Scenario::parse(&text).unwrap(), 1).unwrap();
     assert!(run.report.ok, "{}", run.report);
     run
@@ -90,4 +125,12 @@ fn homes_that_fail_cost_only_time() {
         let fault = format!("fault = [{{ kind = '{kind}', {at} }}]");
         run(Downloads(&[1, 1], Duration::from_secs(2)), &fault);
     }
+}
+
+/// A role acts for good on what it reads, and a cached chunk may be stored nowhere.
+#[test]
+fn a_role_reads_from_the_holders() {
+    let [cached, uncached] = ["", "sim.cache_kib = 0"]
+        .map(|more| run(Audits, more).report.wan_bytes as f64 / FILE_BYTES as f64);
+    assert!(uncached - cached < 0.5, "{cached} {uncached}");
 }

@@ -202,7 +202,8 @@ impl Activation {
                 }
                 Effect::Get(hash) => {
                     shared.intake.ask(cx, ocx.store, &self.role);
-                    ocx.upcalls.submit(Operation::Get(hash))
+                    // A role acts for good on what it reads, and a cached chunk may be stored nowhere.
+                    ocx.upcalls.submit(Operation::GetHeld(hash))
                 }
                 Effect::Outside { resource, seq, payload } => {
                     let (op, lift) = (ocx.upcalls.new_op(), lift(ocx.store, &self.role, &resource));

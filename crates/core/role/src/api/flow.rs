@@ -160,7 +160,7 @@ impl<'a, R: Role> Flow<'a, R> {
         })
     }
 
-    /// Reads a chunk. `None` means that it is certainly absent, or taken down.
+    /// Reads a chunk from its holders. `None` means that it is certainly absent, or taken down.
     pub fn get(&self, hash: Hash) -> Pending<'a, Option<Bytes>> {
         self.pending(self.effect("get", Effect::Get(hash)), |chunk| match chunk {
             Err(Error::Rejected(_)) => Ok(None),
