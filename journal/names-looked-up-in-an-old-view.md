@@ -10,4 +10,4 @@
 
 **Test.** `a_name_is_not_looked_up_in_the_old_view_of_a_seed`.
 
-**Cost.** A round of confirmation for each such command. Older peers drop the request, so it goes [only to newer ones](old-peer-answered-for-a-pin.md), if any is up. Lists, such as `pin list`, still show the view that they were given.
+**Cost.** A round of confirmation for each such command. Older peers drop the request, so it goes [only to newer ones](old-peer-answered-for-a-pin.md), if any is up. Lists of pins [were confirmed later](mesh-set-up-from-an-old-view.md).

@@ -7,7 +7,7 @@ use selvedge_view::{LENT_TIMES, SpaceReport};
 use tokio::time::{Sleep, sleep};
 
 impl Client {
-    /// Makes a pin, or finds the live one with this name. [`Client::view`] lists them.
+    /// Makes a pin, or finds the live one with this name. [`Client::current_view`] lists them.
     pub async fn create_pin(&self, name: &str) -> Result<PinId, Failure> {
         let order = Order::CreatePin { name: name.into(), fence: None };
         self.execute(Operation::Order(order)).await?.into_pin()
@@ -43,8 +43,10 @@ impl Client {
         view.find_lent(|operation| self.execute(operation), times).await
     }
 
-    /// Asks every peer that is up what its chunks take. `None` until the client has a view.
+    /// Asks every peer that is up what its chunks take. `None` if no view can be confirmed.
     pub async fn space(&self) -> Option<SpaceReport> {
-        Some(self.view()?.report_space(|operation| self.execute(operation)).await)
+        Some(
+            self.current_view().await.ok()?.report_space(|operation| self.execute(operation)).await,
+        )
     }
 }

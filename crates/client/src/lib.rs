@@ -181,7 +181,8 @@ impl Client {
         listing::list(view.informants()?, selection, |operation| self.execute(operation)).await
     }
 
-    /// The newest view that the client has. It is `Some` after [`Client::connect`].
+    /// The newest view that the client has. It is `Some` after [`Client::connect`]. It may be of
+    /// any age, so decide from [`Client::current_view`].
     pub fn view(&self) -> Option<Arc<View>> {
         self.connecting.borrow().view.clone()
     }

@@ -224,19 +224,62 @@ fn a_name_is_not_looked_up_in_the_old_view_of_a_seed() {
     for [action, name] in [["drop", "release"], ["create", "release"], ["create", "new"]] {
         fabric.json(&["pin", action, name]);
     }
-    (0..2).for_each(|peer| fabric.pause(peer));
-    fabric.restart(2);
-    eventually("the old view", || {
-        fabric.get(2, "/v1/pins").is_some_and(|it| it.contains("release"))
-    });
-    let seed = fabric.peer(2)["address"].as_str().unwrap();
+    fabric.restart_behind();
     let commands = [&["pin", "drop", "release"][..], &["put", "/dev/null", "--pin", "new"]];
-    let children = commands.map(|it| fabric.command(it).args(["--seed", seed]).spawn().unwrap());
-    // Without this, the seed might catch up before it is asked.
-    std::thread::sleep(std::time::Duration::from_millis(500));
-    (0..2).for_each(|peer| fabric.signal(peer, "CONT"));
-    let [dropped, put] = children.map(|mut child| child.wait().unwrap().code().unwrap());
+    let [dropped, put] = fabric.run_behind(commands).map(|it| it.status.code().unwrap());
     // On a busy machine either may run out of time, and then says so with 1.
     assert_ne!(put, 2);
     assert!(dropped == 1 || fabric.json(&["pin", "create", "release"])["id"] == 4);
+}
+
+#[test]
+fn pins_are_not_listed_from_an_old_view() {
+    let mut fabric = Fabric::up(PROGRAM, &["--peers", "3"]);
+    eventually("every peer", || fabric.status(2).is_some_and(|it| it["peers_up"] == 3));
+    fabric.stop(2);
+    fabric.json(&["pin", "create", "release"]);
+    fabric.restart_behind();
+    let answers = ["/v1/pins", "/v1/space"].map(|path| fabric.get(2, path).unwrap());
+    let outputs = fabric.run_behind([&["pin", "list"], &["space"]]);
+    let mut old = Vec::from_iter(answers.into_iter().filter(|it| !it.contains("\"error\"")));
+    let listed = outputs.into_iter().filter(|it| it.status.code() != Some(1));
+    old.extend(listed.map(|it| String::from_utf8(it.stdout).unwrap()));
+    old.retain(|it| !it.contains("release"));
+    assert!(old.is_empty(), "{old:#?}");
+}
+
+#[test]
+fn no_peer_site_or_kind_is_denied_from_a_view_that_is_not_confirmed() {
+    let mut fabric = Fabric::up(PROGRAM, &["--peers", "3"]);
+    eventually("every peer", || fabric.status(2).is_some_and(|it| it["peers_up"] == 3));
+    let commands = [
+        &["status", "new"][..],
+        &["peers", "--site", "new"],
+        &["roles", "--owner", "new"],
+        &["roles", "new"],
+        &["declare-lost", "new", "--accept-data-loss"],
+    ];
+    commands.iter().for_each(|command| fails(&fabric, command, 2, "new"));
+    fabric.stop(2);
+    fabric.restart_behind();
+    let seed = ["--seed", fabric.peer(2)["address"].as_str().unwrap()];
+    let children = commands.map(|it| fabric.command(it).args(seed).spawn().unwrap());
+    let codes = children.map(|mut child| child.wait().unwrap().code().unwrap());
+    (0..2).for_each(|peer| fabric.signal(peer, "CONT"));
+    assert_eq!(codes, [1; 5]);
+}
+
+#[test]
+fn get_writes_through_a_descriptor_and_leaves_its_file_in_place() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "1"]);
+    fs::write(fabric.path("in"), "got ").unwrap();
+    let stored = fabric.json(&["put", "in"]);
+    let get = format!("'{PROGRAM}' get {} --dir fabric -o", stored["hash"].as_str().unwrap());
+    let script = format!(
+        "{{ printf 'first '; {get} /dev/stdout; printf 'between '; }} > log
+        {get} /dev/stdout >> log; {get} /dev/stderr 2>> log; {get} /dev/fd/3 3>> log"
+    );
+    let mut shell = std::process::Command::new("sh");
+    assert!(shell.args(["-ec", &script]).current_dir(fabric.path("")).status().unwrap().success());
+    assert_eq!(fs::read_to_string(fabric.path("log")).unwrap(), "first got between got got got ");
 }

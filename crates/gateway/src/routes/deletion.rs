@@ -32,7 +32,7 @@ fn parse_pin(id: &str) -> Result<PinId, Error> {
 }
 
 pub async fn pins(gateway: &Gateway) -> Answer {
-    let view = gateway.view().await?;
+    let view = gateway.current_view().await?;
     let pins: Vec<_> = view.describe_pins().collect();
     Ok(reply::json(&json!({ "view": view.version(), "pins": pins })))
 }
@@ -73,6 +73,6 @@ pub async fn take_down(gateway: &Gateway, granted: Granted, hash: Hash, is_file:
 }
 
 pub async fn space(gateway: &Gateway) -> Answer {
-    let view = gateway.view().await?;
+    let view = gateway.current_view().await?;
     Ok(reply::json(&view.report_space(|operation| gateway.peer.execute(operation)).await))
 }

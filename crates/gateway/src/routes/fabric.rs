@@ -58,8 +58,7 @@ struct StoredPage {
 pub async fn stored_roles(gateway: &Gateway, head: &Parts) -> Answer {
     let StoredPage { kind, after, limit } = query(head)?;
     let selection = Selection { kind, after, limit: check_limit(limit)? };
-    gateway.peer.execute(Operation::ConfirmView).await?;
-    let view = gateway.view().await?;
+    let view = gateway.current_view().await?;
     let roles = listing::list(view.informants()?, selection, |it| gateway.peer.execute(it)).await?;
     Ok(reply::json(&json!({ "roles": roles })))
 }

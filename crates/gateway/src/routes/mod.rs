@@ -232,4 +232,10 @@ impl Gateway {
         let view = self.visit(|host| host.peer().view().cloned()).await?;
         view.ok_or_else(|| Error::refused("the peer has no view yet", Duration::ZERO))
     }
+
+    /// A view that has every order which was acknowledged before this call.
+    async fn current_view(&self) -> Result<Arc<View>, Error> {
+        self.peer.execute(Operation::ConfirmView).await?;
+        self.view().await
+    }
 }

@@ -151,9 +151,20 @@ fn read_local(path: &Path) -> Result<(ClientCredentials, Vec<SocketAddr>)> {
 }
 
 impl Session {
-    /// The newest view.
+    /// The newest view that the client has, which may be of any age.
     pub fn view(&self) -> Arc<View> {
         self.client.view().expect("a connected client has a view")
+    }
+
+    /// Finds something in a view. Only a confirmed view can deny it, but what an old one has is
+    /// given at once, so this does not suit what may have changed since.
+    pub async fn look_up<T>(&self, find: impl Fn(&Arc<View>) -> Result<T>) -> Result<T> {
+        let denial = match find(&self.view()) {
+            Ok(found) => return Ok(found),
+            Err(denial) => denial,
+        };
+        let view = self.client.current_view().await;
+        find(&view.with_context(|| format!("in a view that may be old, {denial}"))?)
     }
 
     /// What a peer says of itself, or `None` if it does not answer soon.

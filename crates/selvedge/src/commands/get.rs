@@ -7,11 +7,16 @@ use selvedge_client::Client;
 use selvedge_types::Hash;
 use selvedge_types::file::{ChunkList, Part};
 use serde_json::json;
+use std::fs::File;
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use tokio::io::AsyncWrite;
 use tokio::signal::unix::{SignalKind, signal};
+
+/// As many symbolic links as Linux follows.
+const MOST_LINKS: usize = 40;
 
 /// Fetch a file or a single chunk by its hash
 #[derive(clap::Args)]
@@ -58,6 +63,9 @@ pub fn run(Args { hash, output, raw, no_cache, fabric }: Args, _: &Program) -> R
 /// A file appears whole or not at all, so a failed fetch leaves what was there before.
 async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
     let cannot = || format!("can't write {}", path.display());
+    if let Some(sink) = open_descriptor(path).with_context(cannot)? {
+        return fetch(client, list, tokio::fs::File::from_std(sink)).await;
+    }
     let existing = path.metadata().ok();
     if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
         // A device or a pipe must be written to, not replaced.
@@ -80,6 +88,22 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
     }
     file.sync_all().await.with_context(cannot)?;
     draft.persist(path).map(drop).with_context(cannot)
+}
+
+/// If `path` leads to one of this process's descriptors, as `/dev/stdout` does, opens that. Whoever
+/// passed it on has chosen whether its file is emptied, and may write more to it.
+fn open_descriptor(path: &Path) -> std::io::Result<Option<File>> {
+    let Ok(descriptors) = Path::new("/dev/fd").canonicalize() else { return Ok(None) };
+    let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let mut links = std::iter::successors(std::path::absolute(path).ok(), follow).take(MOST_LINKS);
+    let is_listing = |folder: &Path| folder.canonicalize().is_ok_and(|it| it == descriptors);
+    let Some(link) = links.find(|it| it.parent().is_some_and(is_listing)) else { return Ok(None) };
+    // A duplicate shares the position too, but safe code can make one only of a standard stream.
+    Ok(Some(match link.file_name().and_then(|name| name.to_str()) {
+        Some("1") => std::io::stdout().as_fd().try_clone_to_owned()?.into(),
+        Some("2") => std::io::stderr().as_fd().try_clone_to_owned()?.into(),
+        _ => File::options().append(true).open(link)?,
+    }))
 }
 
 async fn fetch(client: &Client, list: &ChunkList, sink: impl AsyncWrite + Unpin) -> Result<()> {

@@ -135,8 +135,8 @@ pub(super) mod declare_lost {
         let (began, began_by_wall) = (Instant::now(), SystemTime::now());
         fabric.run(async |session| {
             let order = Order::DeclareLost(peer.as_str().into());
-            // A peer denies other orders only from a confirmed view, and this client's may be old.
-            session.view().has_order(&order).map_err(|why| anyhow!(why))?;
+            // Views may be stuck, and then no peer can deny a misspelt name. This still shows it.
+            session.look_up(|view| view.has_order(&order).map_err(|why| anyhow!(why))).await?;
             let waited = began.elapsed().max(began_by_wall.elapsed().unwrap_or_default());
             session.client.execute(Operation::LateOrder { order, waited }).await?;
             report(session, &peer, "declared lost")

@@ -46,10 +46,13 @@ struct Row {
 
 pub fn run(Args { site, down, all, fabric }: Args, _: &Program) -> Result<ExitCode> {
     fabric.run(async |session| {
-        let view = session.view();
-        if let Some(site) = &site {
-            ensure!(view.find_site(site).is_some(), "the fabric has no site named {site:?}");
-        }
+        let view = session.look_up(|view| {
+            if let Some(site) = &site {
+                ensure!(view.find_site(site).is_some(), "the fabric has no site named {site:?}");
+            }
+            Ok(view.clone())
+        });
+        let view = view.await?;
         let mut peers: Vec<_> = view.describe_all().filter(|peer| !(down && peer.up)).collect();
         peers.retain(|peer| site.as_ref().is_none_or(|site| *site == peer.site));
         let may_ask = all || peers.len() <= ASKED;

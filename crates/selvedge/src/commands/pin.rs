@@ -44,7 +44,7 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             session.output.print(&json!({ "id": id, "name": name }), || id.to_string())
         }),
         Action::List { fabric } => fabric.run(async |session| {
-            let view = session.view();
+            let view = session.client.current_view().await?;
             let pins: Vec<_> = view.describe_pins().collect();
             let rows = pins.iter().map(|pin| {
                 let role = pin.role.as_ref().map(ToString::to_string).unwrap_or_default();

@@ -53,13 +53,15 @@ pub fn run(
     _: &Program,
 ) -> Result<ExitCode> {
     fabric.run(async |session| {
-        let view = session.view();
-        let find =
-            |name: String| view.find(&name).with_context(|| format!("no peer is named {name:?}"));
-        let owner = owner.map(find).transpose()?;
-        if let Some(kind) = &kind {
-            ensure!(view.runs_kind(kind), "no peer runs roles of the kind {kind:?}");
-        }
+        let found = session.look_up(|view| {
+            let find = |name| view.find(name).with_context(|| format!("no peer is named {name:?}"));
+            let owner = owner.as_deref().map(find).transpose()?;
+            if let Some(kind) = &kind {
+                ensure!(view.runs_kind(kind), "no peer runs roles of the kind {kind:?}");
+            }
+            Ok((view.clone(), owner))
+        });
+        let (view, owner) = found.await?;
         if stored {
             let selection = Selection { kind: kind.map(Into::into), after, limit };
             let roles = session.client.roles(selection).await?;

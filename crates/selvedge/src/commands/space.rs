@@ -1,9 +1,9 @@
 //! `selvedge space`.
 
 use crate::Program;
-use crate::cli::Fabric;
 use crate::cli::output::{bytes, table};
-use anyhow::{Context, Result};
+use crate::cli::{Fabric, Session};
+use anyhow::Result;
 use selvedge_view::{PinSpace, SpaceReport, Taken};
 use std::process::ExitCode;
 
@@ -26,7 +26,8 @@ enum By {
 
 pub fn run(Args { by, fabric }: Args, _: &Program) -> Result<ExitCode> {
     fabric.run(async |session| {
-        let report = session.client.space().await.context("the client has no view")?;
+        let report = session.client.space().await;
+        let report = report.ok_or_else(|| Session::failed("no majority confirms the view"))?;
         session.output.print(&report, || describe(&report, by))
     })
 }

@@ -79,7 +79,8 @@ pub fn run(Args { peer, all, fabric }: Args, _: &Program) -> Result<ExitCode> {
 }
 
 async fn show_peer(session: &Session, name: &str) -> Result<()> {
-    let peer = session.view().find(name).with_context(|| format!("no peer is named {name:?}"))?;
+    let denial = || format!("no peer is named {name:?}");
+    let peer = session.look_up(|view| view.find(name).with_context(denial)).await?;
     let status = session.inspect(peer, Topic::Status).await;
     let status = status.ok_or_else(|| Session::failed(format!("{name} does not answer")))?;
     let fields = status.as_object().into_iter().flatten();

@@ -152,6 +152,26 @@ impl Fabric {
         eventually("the peer's end", || folder.try_lock().is_ok());
     }
 
+    /// Restarts the last of three peers while the others are paused, so that it keeps its old view.
+    pub fn restart_behind(&mut self) {
+        (0..2).for_each(|peer| self.pause(peer));
+        self.restart(2);
+        eventually("the old view", || self.get(2, "/v1/peers").is_some_and(|it| it.contains("up")));
+    }
+
+    /// Starts commands through the peer that is behind, and only then lets it catch up.
+    pub fn run_behind<const N: usize>(&self, commands: [&[&str]; N]) -> [Output; N] {
+        let seed = ["--seed", self.peer(2)["address"].as_str().unwrap()];
+        let children = commands.map(|arguments| {
+            let mut command = self.command(arguments);
+            command.args(seed).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        });
+        // Without this, the seed might catch up before it is asked.
+        std::thread::sleep(Duration::from_millis(1500));
+        (0..2).for_each(|peer| self.signal(peer, "CONT"));
+        children.map(|child| child.wait_with_output().unwrap())
+    }
+
     /// A peer's own `/v1/status`, if it is listening.
     pub fn status(&self, peer: usize) -> Option<Value> {
         serde_json::from_str(&self.get(peer, "/v1/status")?).ok()
