@@ -1,9 +1,11 @@
 //! Lanternway's own commands, beside Selvedge's.
 
 use crate::folder;
-use crate::roles::{KINDS, Mesh};
+use crate::roles::{Indexer, KINDS, Mesh};
 use anyhow::{Context, Result, ensure};
+use selvedge::RoleId;
 use selvedge::cli::{Fabric, Session};
+use selvedge::client::Control;
 use serde_json::json;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -11,6 +13,9 @@ use std::process::ExitCode;
 
 /// How long a relay has for one transfer.
 const LEASE_SECONDS: u64 = 3600;
+
+/// The name of the indexer that settles a new mesh's count. It has no datasets.
+const FOUNDER: &str = "founder";
 
 /// A community mesh that publishes, relays and audits public datasets
 #[derive(clap::Subcommand)]
@@ -65,17 +70,19 @@ impl Command {
         match self {
             Command::Setup { shards, fabric } => fabric.run(async |it| setup(it, shards).await),
             Command::Publish { dataset, folder, fabric } => fabric.run(async |it| {
-                let release = folder::publish(&it.client, mesh(it)?, &dataset, &folder).await?;
+                let release =
+                    folder::publish(&it.client, mesh(it).await?, &dataset, &folder).await?;
                 it.output.print(&release, || format!("published version {}", release.version))
             }),
             Command::Fetch { dataset, folder, fabric } => fabric.run(async |it| {
-                let release = it.client.invoke(mesh(it)?.indexer(&dataset).latest(dataset.clone()));
+                let release =
+                    it.client.invoke(mesh(it).await?.indexer(&dataset).latest(dataset.clone()));
                 let release = release.await?.with_context(|| format!("there is no {dataset:?}"))?;
-                folder::fetch(&it.client, mesh(it)?, &dataset, &release, &folder).await?;
+                folder::fetch(&it.client, mesh(it).await?, &dataset, &release, &folder).await?;
                 it.output.print(&release, || format!("fetched version {}", release.version))
             }),
             Command::Request { dataset, site, fabric } => fabric.run(async |it| {
-                let mesh = mesh(it)?;
+                let mesh = mesh(it).await?;
                 let transfer =
                     it.client.invoke(mesh.coordinator(&site).request(mesh, site, dataset)).await?;
                 it.output.print(&json!({ "transfer": transfer }), || format!("transfer {transfer}"))
@@ -84,7 +91,8 @@ impl Command {
                 fabric.run(async |it| relay(it, site, &folder).await)
             }
             Command::Audit { dataset, fabric } => fabric.run(async |it| {
-                let audit = it.client.invoke(mesh(it)?.scheduler(&dataset).report(dataset)).await?;
+                let audit =
+                    it.client.invoke(mesh(it).await?.scheduler(&dataset).report(dataset)).await?;
                 it.output.print(&audit, || {
                     let (checked, version) = (audit.checked, audit.audited);
                     format!(
@@ -97,28 +105,37 @@ impl Command {
     }
 }
 
-fn mesh(session: &Session) -> Result<Mesh> {
-    let view = session.view();
-    let declared = view.declared().iter().find(|(kind, _)| kind == KINDS[0]);
-    let shards = declared.and_then(|(_, count)| NonZeroU32::new(*count));
-    shards.map(Mesh).context("the mesh has no roles yet: run `lanternway setup`")
+/// The count never changes, so any view that has it is right.
+async fn mesh(session: &Session) -> Result<Mesh> {
+    let denial = "the mesh has no roles yet: run `lanternway setup`";
+    session.look_up(|view| declared(view.declared()).context(denial)).await
+}
+
+fn declared(kinds: &[(impl AsRef<str>, u32)]) -> Option<Mesh> {
+    let (_, count) = kinds.iter().find(|(kind, _)| kind.as_ref() == KINDS[0])?;
+    NonZeroU32::new(*count).map(Mesh)
 }
 
 async fn setup(session: &Session, shards: NonZeroU32) -> Result<()> {
-    if let Ok(Mesh(declared)) = mesh(session) {
-        ensure!(
-            declared == shards,
-            "the mesh has {declared} shards, and its datasets depend on that"
-        );
-    }
+    let client = &session.client;
+    let Mesh(fixed) = match declared(client.current_view().await?.declared()) {
+        Some(mesh) => mesh,
+        // Another setup may be under way, and a later declaration replaces an earlier one.
+        None => {
+            // This takes an admin's token, so nobody fixes a count who can't then declare it.
+            client.control(RoleId::new(KINDS[0], FOUNDER)?, Control::Resume).await?;
+            client.invoke(Indexer::at(FOUNDER).found(Mesh(shards))).await?
+        }
+    };
+    ensure!(fixed == shards, "the mesh has {fixed} shards, and its datasets depend on that");
     for declaration in Mesh(shards).declarations() {
-        session.client.execute(declaration).await?;
+        client.execute(declaration).await?;
     }
     session.output.print(&json!({ "shards": shards }), || format!("{shards} roles of each kind"))
 }
 
 async fn relay(session: &Session, site: String, folder: &Path) -> Result<()> {
-    let (client, mesh, mut done) = (&session.client, mesh(session)?, Vec::new());
+    let (client, mesh, mut done) = (&session.client, mesh(session).await?, Vec::new());
     let coordinator = mesh.coordinator(&site);
     while let Some(work) = client.invoke(coordinator.claim(site.clone(), LEASE_SECONDS)).await? {
         // The newest release stands in for one that was deleted while the transfer waited.
@@ -131,7 +148,10 @@ async fn relay(session: &Session, site: String, folder: &Path) -> Result<()> {
             None => client.invoke(indexer.latest(dataset.clone())).await?.unwrap_or(work.release),
         };
         let target = folder.join(dataset).join(release.version.to_string());
-        if !target.exists() {
+        if target.exists() {
+            // The relay that fetched it may have ended before this step.
+            folder::sync_name(&target)?;
+        } else {
             folder::fetch(client, mesh, dataset, &release, &target).await?;
         }
         client.invoke(coordinator.complete(work.lease)).await?;

@@ -5,6 +5,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use selvedge::client::Client;
 use selvedge::file::ChunkList;
+use std::fs::File;
+use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
 use std::path::Path;
 
 /// How many files move at a time.
@@ -27,7 +29,8 @@ pub async fn publish(client: &Client, mesh: Mesh, dataset: &str, folder: &Path) 
     Ok(client.invoke(mesh.indexer(dataset).publish(dataset.into(), manifest, pin)).await?)
 }
 
-/// Writes a release into `folder`, which must not exist. It appears whole or not at all.
+/// Writes a release into `folder`, which must not exist. It appears whole or not at all, and is
+/// on disk when this returns.
 pub async fn fetch(
     client: &Client,
     mesh: Mesh,
@@ -48,7 +51,22 @@ pub async fn fetch(
         let downloads = stream::iter(&page).map(|entry| download(client, entry, draft.path()));
         downloads.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
     }
-    Ok(std::fs::rename(draft.keep(), folder)?)
+    for found in walkdir::WalkDir::new(draft.path()) {
+        File::open(found?.path())?.sync_all()?;
+    }
+    std::fs::rename(draft.keep(), &folder)?;
+    sync_name(&folder)
+}
+
+/// Makes a loss of power keep `folder` at its path, any part of which may be new.
+pub fn sync_name(folder: &Path) -> Result<()> {
+    // No name was made in a folder that this user can't read, or that takes no writes.
+    let is_old = |kind| matches!(kind, PermissionDenied | ReadOnlyFilesystem | InvalidInput);
+    for above in folder.canonicalize()?.ancestors() {
+        let synced = File::open(above).and_then(|it| it.sync_all());
+        synced.or_else(|error| if is_old(error.kind()) { Ok(()) } else { Err(error) })?;
+    }
+    Ok(())
 }
 
 async fn download(client: &Client, Entry { path, hash }: &Entry, folder: &Path) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Maps datasets to chunks.
 
-use super::{Scheduler, is_name, is_relative_path};
+use super::{Mesh, Scheduler, is_name, is_relative_path};
 use selvedge::{Context, Duration, Flow, Hash, Map, PinId, Result, ensure, reject, role};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -50,9 +50,18 @@ const FILES: Map<(Hash, u32), Entry> = Map::new("files");
 const UPLOADS: Map<u64, String> = Map::new("uploads");
 /// How many releases have each manifest, beyond the first.
 const REPEATS: Map<Hash, u64> = Map::new("repeats");
+/// Its one entry is the mesh that was proposed first.
+const FOUNDED: Map<u8, Mesh> = Map::new("founded");
 
 #[role(kind = "indexer")]
 impl Indexer {
+    /// Proposes a mesh, and gives the first that was ever proposed here.
+    pub fn found(&mut self, cx: &mut Context, mesh: Mesh) -> Result<Mesh> {
+        let first = FOUNDED.get(cx, &0)?.unwrap_or(mesh);
+        FOUNDED.insert(cx, &0, &first);
+        Ok(first)
+    }
+
     /// Gives the pin under which to upload the dataset's next release.
     pub async fn begin(cx: Flow<'_, Self>, dataset: String) -> Result<PinId> {
         ensure!(is_name(&dataset), "{dataset:?} can't be a dataset's name");
