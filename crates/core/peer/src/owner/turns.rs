@@ -161,6 +161,10 @@ impl Activation {
                 earlier.inspect(|earlier| earlier.answer(cx, self.gate.epoch, Response::Deposed));
             }
         }
+        // A role that was declared while it was suspended could not come back then.
+        if Control::named(&method).is_some() {
+            self.revive_if_declared(cx, store, shared);
+        }
     }
 
     fn refusal(&self, store: &LocalStore, writes: bool) -> Option<Refusal> {
