@@ -245,7 +245,8 @@ fn mismatch(expected: &str) -> Failure {
     Failure::Invalid(alloc::format!("the operation was not {expected}"))
 }
 
-/// Why a method gave no reply. Its changes to the role's state were undone.
+/// Why a method gave no reply. Its changes to the role's state were undone, except that an async
+/// method's steps may stand after `Rejected` or `TooLarge`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum RoleError {
     /// The kind has no such method, or it is not read-only and was asked as a query.

@@ -85,7 +85,7 @@ impl Context<'_> {
     }
 
     /// Makes `call` once, after `delay`. It replaces any timer of the same name. If the call is
-    /// to this role and fails, the timer tries again later.
+    /// to this role and fails, the timer tries again later, unless an async method's work stands.
     pub fn set_timer<T>(&mut self, name: &str, delay: Duration, call: Call<T>) {
         if let Some(call) = self.require(check_name(name).and(self.check(call))) {
             self.skew.note_copy(&call.args);

@@ -1,5 +1,6 @@
 //! The life of an async call: begun, stored at each await, resumed and ended.
 
+use super::attempts::{Standing, Traces};
 use super::layout::{self, Space};
 use super::overlay::{Direction, Span};
 use super::replay::{self, Entry, Event};
@@ -13,6 +14,7 @@ use crate::api::role::{Begin, Handler};
 use crate::api::skew;
 use crate::{Context, Error, Guard, Result};
 use alloc::{format, vec::Vec};
+use selvedge_types::operation::Invocation;
 use selvedge_types::request::CallId;
 use selvedge_types::{Bytes, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
@@ -45,6 +47,7 @@ struct Stored {
     journal: Vec<Entry>,
     /// How many of the journal's entries are in the state.
     written: usize,
+    traces: Traces,
 }
 
 impl Runner<'_> {
@@ -61,12 +64,14 @@ impl Runner<'_> {
         }
         let id = self.cx.ledger.flows_begun + 1;
         let header = Header { method: method.into(), caller };
-        let mut flow = Stored { id, header, args: args.clone(), journal: Vec::new(), written: 0 };
+        let (journal, traces) = Default::default();
+        let mut flow = Stored { id, header, args: args.clone(), journal, written: 0, traces };
         let guard = self.guard;
         let ended = self.cx.undoably(|cx| {
             cx.ledger.flows_begun = id;
             flow.advance(cx, begin, guard)
         })?;
+        self.begun = Some(flow.standing());
         match ended {
             Some(_) => flow.cancel_sleeps(&mut self.cx),
             None => self.cx.ledger.flows_running += 1,
@@ -108,8 +113,13 @@ impl Runner<'_> {
         if !matches!(flow.header.caller, Caller::Client(_)) {
             self.note_argument(&flow.header.method, &flow.args);
         }
-        if let Some(result) = self.cx.undoably(|cx| flow.advance(cx, begin, guard))? {
-            self.end_flow(flow, result.map_err(shorten));
+        let ended = self.cx.undoably(|cx| flow.advance(cx, begin, guard))?;
+        let ended = ended.map(|result| result.map_err(shorten));
+        if matches!(flow.header.caller, Caller::Nobody) {
+            flow.follow_timer(&mut self.cx, ended.as_ref());
+        }
+        if let Some(result) = ended {
+            self.end_flow(flow, result);
         }
         Ok(())
     }
@@ -185,7 +195,22 @@ impl Stored {
         let mut records = cx.store.scan(span, Direction::Up).map(|(_, record)| record);
         let (header, args) = cx.unpack(records.next()?)?;
         let journal: Vec<Entry> = records.map(|it| cx.unpack(it)).collect::<Option<_>>()?;
-        Some(Stored { id, header, args: args.ok()?, written: journal.len(), journal })
+        let (written, traces) = (journal.len(), Traces::default());
+        Some(Stored { id, header, args: args.ok()?, written, journal, traces })
+    }
+
+    fn standing(&self) -> Standing {
+        let (has_written, has_acted) =
+            (self.traces.has_written, self.traces.has_acted(&self.journal));
+        Standing { flow: self.id, entries: self.journal.len(), has_written, has_acted }
+    }
+
+    /// Sees to the timer that began the call, if one did, after a later turn.
+    fn follow_timer(&self, cx: &mut Context, ended: Option<&Result<Bytes>>) {
+        let Some(result) = ended else { return cx.keep_tie(self.written, self.standing()) };
+        let (role, method) = (cx.env.role.clone(), self.header.method.clone());
+        let again = Invocation { role, method, args: self.args.clone() };
+        cx.end_tie(self.written, self.standing(), Some(again).zip(result.as_ref().err()));
     }
 
     /// Runs the method. Gives its result if it ends, and otherwise stores the new entries.
@@ -208,10 +233,10 @@ impl Stored {
         begin: Begin,
         guard: Guard,
     ) -> Result<Option<Result<Bytes>>, Stop> {
-        let Stored { id, header, args, journal, written } = self;
+        let Stored { id, header, args, journal, written, traces } = self;
         let start = cx.ledger;
         let ended = guarded(guard, cx.env.role, &header.method, || {
-            replay::run(cx, *id, journal, begin, args)
+            replay::run(cx, *id, journal, traces, begin, args)
         })??;
         let is_first = *written == 0;
         match ended {
@@ -221,6 +246,14 @@ impl Stored {
             }
             // Callers take that error to mean that nothing ran, but the method's steps stand.
             Some(Err(Error::Suspended(why))) => return Ok(Some(Err(Error::Rejected(why)))),
+            // So they do these, which it may only be passing on.
+            Some(Err(
+                error @ (Error::Crashed(_) | Error::BadArgument(_) | Error::NoSuchMethod(_)),
+            )) if !matches!(header.caller, Caller::Nobody)
+                && (traces.has_stepped || traces.has_acted(journal)) =>
+            {
+                return Ok(Some(Err(Error::Rejected(format!("{error}")))));
+            }
             Some(result) => {
                 if let (Ok(reply), Caller::Role(..)) = (&result, &header.caller) {
                     skew::check_reply(cx, reply);

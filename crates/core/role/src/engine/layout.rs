@@ -39,6 +39,8 @@ pub(crate) enum Space {
     Maps,
     /// (limit, name): when a wait ends at the latest. Alone: the clock that the limits are on.
     Limits,
+    /// A flow's number: the timer that began it. (0, a timer's name): that number.
+    Attempts,
     /// The [`Lifecycle`](crate::Lifecycle). It is next to the ledger, so that it needs no search.
     Lifecycle,
     /// The [`Ledger`].
@@ -47,7 +49,7 @@ pub(crate) enum Space {
 
 impl Space {
     pub(crate) fn prefix(self) -> &'static [u8] {
-        core::slice::from_ref(&b"abcdefghijklmyz"[self as usize])
+        core::slice::from_ref(&b"abcdefghijklmnyz"[self as usize])
     }
 
     pub(crate) fn span(self) -> Span {

@@ -1,5 +1,6 @@
 //! What a peer sees: turns over one ordered byte map.
 
+mod attempts;
 pub mod bodies;
 mod calls;
 mod expiry;

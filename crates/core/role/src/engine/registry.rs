@@ -135,6 +135,12 @@ impl Registry {
         self.kinds.get(role.kind()).map_or(Ok(()), |kind| kind.check_call(role, method, args))
     }
 
+    /// The code of a method of the role with this address, if this build has it.
+    pub(crate) fn handler_of(&self, role: &str, method: &str) -> Option<Handler> {
+        let role: RoleId = role.parse().ok()?;
+        Some(self.kinds.get(role.kind())?.method(method)?.handler)
+    }
+
     /// Takes one turn, with memory to spare and a wall clock that never jumps.
     pub fn turn(&self, state: &State, env: &Env, input: Input) -> Turn {
         self.turn_on(Machine::ideal(env), state, env, input)

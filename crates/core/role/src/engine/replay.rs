@@ -4,6 +4,7 @@
 //! A replay reveals one result at a time and lets the method run until it waits again, exactly
 //! as the original turns did. So a race between two operations has the same winner every time.
 
+use super::attempts::Traces;
 use super::layout;
 use super::room::too_many;
 use super::undo::Stop;
@@ -50,6 +51,7 @@ struct Progress<'r, 'a> {
     cx: &'r mut Context<'a>,
     flow: u64,
     journal: &'r mut Vec<Entry>,
+    traces: &'r mut Traces,
     /// How much of the journal the method has been through.
     cursor: usize,
     steps: usize,
@@ -74,11 +76,13 @@ pub(crate) fn run(
     cx: &mut Context,
     flow: u64,
     journal: &mut Vec<Entry>,
+    traces: &mut Traces,
     begin: Begin,
     args: &[u8],
 ) -> Result<Option<Result<Bytes>>, Stop> {
     let (role, open, results) = (cx.env.role, BTreeMap::new(), BTreeMap::new());
-    let progress = Progress { cx, flow, journal, cursor: 0, steps: 0, open, results, void: None };
+    let progress =
+        Progress { cx, flow, journal, traces, cursor: 0, steps: 0, open, results, void: None };
     let replay = Replay { role, progress: RefCell::new(progress) };
     let woken = Arc::new(Woken::default());
     let waker = Waker::from(woken.clone());
@@ -196,7 +200,12 @@ impl Host for Replay<'_, '_> {
         what: &[&str],
         work: &mut dyn FnMut(&mut Context) -> Result<Bytes>,
     ) -> Result<Bytes> {
-        self.progress().take(what, work)
+        let mut progress = self.progress();
+        let writes = progress.cx.store.len();
+        let result = progress.take(what, work);
+        progress.traces.has_stepped |= result.is_ok();
+        progress.traces.has_written |= progress.cx.store.len() > writes;
+        result
     }
 
     fn begin(&self, what: &[&str], start: &mut dyn FnMut(&mut Context, Waiter)) -> Result<u32> {
@@ -206,7 +215,9 @@ impl Host for Replay<'_, '_> {
             start(cx, waiter);
             Ok(Bytes::new())
         })?;
-        progress.open.insert(waiter.operation, None);
+        let Progress { cx, traces, open, .. } = &mut *progress;
+        traces.note_operation(cx, what, waiter.operation);
+        open.insert(waiter.operation, None);
         Ok(waiter.operation)
     }
 

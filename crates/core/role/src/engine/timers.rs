@@ -83,6 +83,9 @@ impl Context<'_> {
     }
 
     pub(crate) fn disarm(&mut self, name: &[u8]) -> bool {
+        if self.ledger.flows_running > 0 && name.first() != Some(&FLOW_TIMER) {
+            self.untie(name);
+        }
         let Some(due) = self.due(name) else { return false };
         if let Some(limit) = self.limit_of(name) {
             self.drop_limit(name, limit);
@@ -181,10 +184,15 @@ impl Runner<'_> {
                 }
             }
             Action::Once(call) => {
+                let running = self.cx.ledger.flows_running;
                 if let Err(stop) = self.ring(name, call) {
                     self.turn.mark = Some("role-timer-retried");
                     self.mark_waiting(&stop);
                     self.cx.retry(name, timer, &stop);
+                } else if let Some(call) = self.begun
+                    && self.cx.ledger.flows_running > running
+                {
+                    self.cx.tie(name, timer.failures, call);
                 }
             }
         }
@@ -199,7 +207,6 @@ impl Runner<'_> {
 
     /// Makes a timer's call, and says why if it took no effect.
     fn ring(&mut self, name: &[u8], call: &Invocation) -> Result<(), Stop> {
-        let writes = self.cx.store.len();
         let result = if call.role == *self.cx.env.role {
             self.invoke_for_role(&call.method, &call.args, Caller::Nobody).map(drop)
         } else {
@@ -209,6 +216,10 @@ impl Runner<'_> {
             self.warn(format_args!("the timer {:?} failed", String::from_utf8_lossy(name)), &error);
         }
         // The steps of an async method stand though it fails, and must not be taken twice.
-        if self.cx.store.len() > writes { Ok(()) } else { result }
+        if self.begun.is_some_and(|call| call.has_written || call.has_acted) {
+            Ok(())
+        } else {
+            result
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! One turn, from its input to its writes.
 
+use super::attempts::Standing;
 use super::flows::Caller;
 use super::layout::{self, Space};
 use super::pressure::Cause;
@@ -20,11 +21,13 @@ pub(crate) struct Runner<'a> {
     pub kind: &'a Kind,
     pub guard: Guard,
     pub turn: Turn,
+    /// The async call that this turn has begun last.
+    pub begun: Option<Standing>,
 }
 
 impl<'a> Runner<'a> {
     pub(crate) fn new(cx: Context<'a>, kind: &'a Kind, guard: Guard) -> Runner<'a> {
-        Runner { cx, kind, guard, turn: Turn::default() }
+        Runner { cx, kind, guard, turn: Turn::default(), begun: None }
     }
 
     pub(crate) fn run(mut self, input: Input) -> Turn {

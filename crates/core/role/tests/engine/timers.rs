@@ -1,7 +1,7 @@
 //! Timers follow the role, fire once and outlast their method's failures.
 
 use crate::world::{World, id};
-use selvedge_role::{Context, Flow, Input, Registry, Result, ensure, role};
+use selvedge_role::{Context, Error, Flow, Input, Registry, Result, ensure, role};
 use selvedge_types::Duration;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,30 @@ impl Clock {
 
     pub async fn doze(cx: Flow<'_, Self>, seconds: u64) -> Result {
         cx.sleep(Duration::from_secs(seconds)).await
+    }
+
+    pub fn errand_later(&mut self, cx: &mut Context, first: u8) {
+        cx.set_timer("errand", Duration::from_secs(1), Clock::at("a").errand(first));
+    }
+
+    /// Does something first, and then makes a call that fails until `clock/b` has 5 ticks.
+    async fn errand(cx: Flow<'_, Self>, first: u8) -> Result {
+        match first {
+            0 => {}
+            1 => _ = cx.step("look", |me, _| Ok(me.ticks))?,
+            2 => _ = cx.call(Clock::at("b").read()).await?,
+            3 => cx.step("ring", |me, _| me.ring("x".into(), 0))?,
+            4 => cx.call(Clock::at("a").ring("x".into(), 0)).await?,
+            _ => cx.call(Clock::at("a").ring_and_fail(0)).await?,
+        }
+        cx.sleep(Duration::from_secs(2)).await?;
+        cx.call(Clock::at("b").ring("done".into(), 5)).await
+    }
+
+    pub async fn ring_and_fail(cx: Flow<'_, Self>, error: u8) -> Result {
+        cx.step("ring", |me, _| me.ring("x".into(), 0))?;
+        let errors = [Error::Crashed, Error::BadArgument, Error::NoSuchMethod];
+        Err(errors[usize::from(error)]("boom".into()))
     }
 
     pub fn cancel(&mut self, cx: &mut Context, name: String) -> bool {
@@ -81,6 +105,41 @@ fn a_timer_whose_method_fails_tries_again() {
     world.run(60_000);
     assert_eq!(world.call(Clock::at("a").read()), Ok((6, "x1".into())));
     assert_eq!(world.warnings, [r#"clock/a: the timer "x" failed: too early"#; 4]);
+}
+
+/// What has rung at `clock/a` and `clock/b` a while after the errand's timer was set.
+fn after_errand(first: u8, meanwhile: impl FnOnce(&mut World)) -> [String; 2] {
+    let mut world = world();
+    world.call(Clock::at("a").errand_later(first)).unwrap();
+    world.run(2000);
+    meanwhile(&mut world);
+    world.run(600_000);
+    assert!(world.roles[&id("clock/a")].state.keys().all(|key| key[0] != b'n'), "a tie is left");
+    ["a", "b"].map(|name| world.call(Clock::at(name).read()).unwrap().1)
+}
+
+#[test]
+fn a_timer_whose_async_method_fails_tries_again_unless_something_stands() {
+    for first in 0..6 {
+        let expected = if first < 3 { ["", "done"] } else { ["x", ""] };
+        assert_eq!(after_errand(first, |_| ()), expected, "case {first}");
+    }
+}
+
+#[test]
+fn a_timer_that_is_cancelled_or_replaced_while_its_method_runs_is_not_tried_again() {
+    let a = Clock::at("a");
+    assert_eq!(after_errand(0, |it| drop(it.call(a.cancel("errand".into())))), ["", ""]);
+    let set = a.set("errand".into(), 0, "a".into(), 0);
+    assert_eq!(after_errand(0, |it| drop(it.call(set))), ["errand0", ""]);
+}
+
+#[test]
+fn no_error_of_an_async_method_says_that_its_steps_were_undone() {
+    for error in 0..3 {
+        let error = world().call(Clock::at("a").ring_and_fail(error)).unwrap_err();
+        assert!(matches!(&error, Error::Rejected(why) if why.contains("boom")), "{error:?}");
+    }
 }
 
 const YEAR_MS: i64 = 365 * 86_400_000;
