@@ -67,10 +67,15 @@ pub(super) fn compose(
     let is_plausible = convictions.count() * 2 < view.roster_len();
     let stalls = pending.heeded_stalls(cx.now, view, tuning);
     let (mut edits, mut must_conclude) = (Vec::new(), false);
-    // No two members are up at one address. One that has left it may not be listed anew yet.
+    // No two members are up at one address. One that has left it may not be listed anew yet, and
+    // one that an order gives up goes down in this very view.
+    let has_left = |rival| {
+        addresses.new_of(rival).is_some()
+            || planned.iter().any(|edit| matches!(*edit, Edit::Down { peer, .. } if peer == rival))
+    };
     let mut claims = BTreeMap::new();
     let mut is_free = |(name, address)| {
-        view.rival_at(address, name).is_none_or(|(rival, _)| addresses.new_of(rival).is_some())
+        view.rival_at(address, name).is_none_or(|(rival, _)| has_left(rival))
             && *claims.entry(address).or_insert(name) == name
     };
     for dated in pending.for_views().filter(|dated| dated.view <= view.version()) {

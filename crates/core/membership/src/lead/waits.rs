@@ -3,7 +3,7 @@
 use super::compose::room_for_joiners;
 use super::{Lead, ProposerCx};
 use crate::Tuning;
-use crate::paxos::{Ballot, Votes};
+use crate::paxos::{Ballot, Quorum, Votes};
 use crate::wire::MembershipMessage;
 use selvedge_types::{Backoff, Cx, Duration, Time, ViewVersion};
 
@@ -115,6 +115,14 @@ impl Lead {
             && room < self.joiners
             && now - self.called_at < limit
             && pcx.pending.arrivals.is_none_or(|arrivals| !arrivals.is_urgent)
+    }
+
+    /// Whether only an order makes the votes enough, and a duplicate check would keep a restarted
+    /// peer out of its view. The order ends with that view, so the next would wait again.
+    pub(super) fn awaits_checks(&self, now: Time, pcx: &ProposerCx, quorum: Quorum) -> bool {
+        let mut displaced = pcx.pending.for_views().filter_map(|it| it.request.displaced(pcx.view));
+        self.votes().is_some_and(|votes| !quorum.with_named(&[]).is_met(votes))
+            && displaced.any(|listed| !pcx.duplicate_checks.has_ended(now, listed, pcx.tuning))
     }
 
     /// Whether a large fabric is starting as a whole, and more of its peers keep asking to be

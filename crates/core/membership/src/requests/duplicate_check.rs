@@ -15,6 +15,18 @@ struct DuplicateCheck {
     is_refused: bool,
 }
 
+impl DuplicateCheck {
+    /// Time in which nobody asked, as when this peer was paused, is no evidence.
+    fn has_lapsed(&self, now: Time, tuning: &Tuning) -> bool {
+        now - self.asked > tuning.repeat * 2 + tuning.batch_limit
+    }
+
+    fn has_ended(&self, now: Time, tuning: &Tuning) -> bool {
+        !self.has_lapsed(now, tuning)
+            && (self.is_refused || now - self.began >= tuning.duplicate_check)
+    }
+}
+
 /// The listed processes that someone at another address wants to replace.
 #[derive(Default)]
 pub(crate) struct DuplicateChecks(BTreeMap<(SocketAddr, Incarnation), DuplicateCheck>);
@@ -30,16 +42,20 @@ impl DuplicateChecks {
     ) -> bool {
         let fresh = || DuplicateCheck { began: cx.now, asked: cx.now, is_refused: false };
         let call = self.0.entry((address, listed)).or_insert_with(fresh);
-        // Time in which nobody asked, as when this peer was paused, is no evidence.
-        if cx.now - call.asked > tuning.repeat * 2 + tuning.batch_limit {
+        if call.has_lapsed(cx.now, tuning) {
             *call = fresh();
         }
         call.asked = cx.now;
-        let is_gone = call.is_refused || cx.now - call.began >= tuning.duplicate_check;
+        let is_gone = call.has_ended(cx.now, tuning);
         if !is_gone {
             MembershipMessage::DuplicateCheck.send(cx, address);
         }
         is_gone
+    }
+
+    /// What [`DuplicateChecks::is_gone`] would say, without asking again.
+    pub fn has_ended(&self, now: Time, listed: (SocketAddr, Incarnation), tuning: &Tuning) -> bool {
+        self.0.get(&listed).is_some_and(|call| call.has_ended(now, tuning))
     }
 
     /// Notes which process is at `address`, if any. Returns whether a wait has ended.

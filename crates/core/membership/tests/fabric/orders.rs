@@ -3,7 +3,7 @@
 use crate::world::World;
 use selvedge_membership::{Membership, MembershipMessage};
 use selvedge_store::testing::Disk;
-use selvedge_testkit::{Packet, ms};
+use selvedge_testkit::{Packet, address, ms};
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::Order;
 use selvedge_types::{PeerId, SlotId};
@@ -410,4 +410,56 @@ fn restarts_of_peers_that_share_no_slot_with_the_named_one_do_not_end_an_order()
         dropped += usize::from(!is_lost(&world, idle[1], named.0));
     }
     assert_eq!(dropped, 0);
+}
+
+/// Starts the peer of host `from`, which is off, with its folder at the address of host `to`.
+fn restore(world: &mut World, from: usize, to: usize) {
+    world.hosts[to].identity.name = format!("p{from}").into();
+    world.hosts[to].identity.seeds = (0..world.hosts.len()).map(address).collect();
+    let disk = std::mem::replace(&mut world.hosts[from].bench.disk, Disk::new(0));
+    world.restart_from(to, disk);
+}
+
+/// All three die. Two come back at the hosts `to`, `gap` apart, and after `wait` one order is given.
+fn one_order_frees(to: [usize; 2], refuses: bool, gap: u64, wait: u64, taker: usize) -> bool {
+    let mut world = World::running(1, 3, 1);
+    for host in 0..3 {
+        if refuses {
+            world.kill(host)
+        } else {
+            world.cut_power(host)
+        }
+        world.add_host();
+    }
+    for (from, span) in [(0, gap), (1, wait)] {
+        restore(&mut world, from, to[from]);
+        world.run(ms(span));
+    }
+    take(&mut world, to[taker], Order::DeclareLost("p2".into()));
+    world.run(ms(30_000));
+    world.is_converged()
+}
+
+fn assert_one_order_frees(to: [usize; 2]) {
+    let mut stuck = Vec::new();
+    for (gap, wait) in
+        [0, 300, 3000].into_iter().flat_map(|gap| [200, 1500, 4000, 9000].map(|it| (gap, it)))
+    {
+        for (refuses, taker) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+            if !one_order_frees(to, refuses, gap, wait, taker) {
+                stuck.push((refuses, gap, wait, taker));
+            }
+        }
+    }
+    assert!(stuck.is_empty(), "views still wait at {to:?}: {stuck:?}");
+}
+
+#[test]
+fn an_orders_view_admits_the_voters_that_came_back_elsewhere() {
+    [[3, 4], [0, 4], [3, 1]].into_iter().for_each(assert_one_order_frees);
+}
+
+#[test]
+fn an_orders_view_admits_a_voter_at_the_lost_peers_address() {
+    [[0, 2], [2, 1], [3, 2], [2, 0]].into_iter().for_each(assert_one_order_frees);
 }
