@@ -71,6 +71,20 @@ def appending(fabric: Fabric, history: History, requests: list[Request]) -> Iter
         history.requests.append(request)
 
 
+@contextmanager
+def declaring_lost(fabric: Fabric, seed: int, peer: int) -> Iterator[None]:
+    """Gives the order from the spare host, and waits for the command at the end."""
+    host = fabric.hosts[seed]
+    words = ["declare-lost", fabric.name(peer), "--accept-data-loss"]
+    words += [f"--client={fabric.admin_file}", f"--seed={host.address}:{host.port}"]
+    line = [*fabric.hosts[fabric.spare()].enter, *TIED, str(fabric.binary), *words]
+    fabric.note(f"native declare-lost {peer}")
+    with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as order:
+        yield
+        output, _ = order.communicate()
+    fabric.note(f"the command exited with {order.returncode}: {output!r}")
+
+
 def round_trip(fabric: Fabric, host: int, data: bytes) -> list[str]:
     """Stores a file from a host, and reads it back there. Returns what went wrong."""
     seed = fabric.hosts[fabric.peers[0]]

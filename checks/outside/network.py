@@ -136,6 +136,25 @@ class Router:
         for n in hosts:
             command(*self.hosts[n].enter, "nft", "delete", "table", "ip", "nat_box")
 
+    @contextmanager
+    def stalled(self, n: int, seed: int) -> Iterator[None]:
+        """Lets a native client on this host get a view from its seed, and holds up all else.
+
+        What it sends waits in its kernel: to the seed from the first short TLS record on, and to
+        the others from the end of the handshake on.
+        """
+        address = self.hosts[seed].address
+        table = f"""table ip stall {{
+            chain frames {{
+                type filter hook forward priority 0
+                iifname "peer{n}" tcp dport 7000 @ih,0,8 0x17 @ih,24,16 < 128 drop
+                iifname "peer{n}" tcp dport 7000 ip daddr != {address} @ih,0,8 0x14 drop
+            }}
+        }}\n"""
+        command("nft", "-f", "-", stdin=table)
+        yield
+        command("nft", "delete", "table", "ip", "stall")
+
     def cut(self, pairs: Iterable[Pair], *, reset: bool = False, percent: int = 100) -> None:
         """Atomically replaces the last cut by one that stops each (sender, receiver) pair.
 

@@ -12,14 +12,19 @@ from . import (
     answers,
     budgets,
     builds,
+    clocks,
     combinations,
     cuts,
     deletion,
+    fields,
     forks,
+    formats,
+    fullness,
     interface,
     lookalikes,
     losses,
     operation,
+    orders,
     overlap,
     repair,
     roster,
@@ -52,6 +57,11 @@ AIMED: dict[str, Aimed] = (
     | turns.AIMED
     | sites.AIMED
     | operation.AIMED
+    | orders.AIMED
+    | fullness.AIMED
+    | fields.AIMED
+    | clocks.AIMED
+    | formats.AIMED
 )
 
 

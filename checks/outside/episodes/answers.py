@@ -121,6 +121,44 @@ def _read_by_a_role(on: Stage) -> None:
     _expect_erased(on, "a chunk that a role had read", body)
 
 
+def _lent_chunk(on: Stage) -> None:
+    """A call has a chunk that is taken down. Each takedown says so, until the call has ended."""
+    ask = on.probes.client.ask
+
+    def expect_named(role: str, kind: str, name: str, away: int = -1) -> None:
+        for peer in on.others(away):
+            status, answer = ask(peer, "PUT", f"/v1/takedowns/{kind}/{name}")
+            is_named = status == 410 and role.encode() in answer
+            on.expect(is_named, f"{role} has a chunk, whose takedown got {status} {answer!r}")
+
+    for n, kind in enumerate(["chunks", "files", "chunks"]):
+        role, body = f"clerk/borrower-{n}", on.rng.randbytes(2000).hex().encode()
+        part, name = (on.ask("POST", f"/v1/{it}", body)["hash"] for it in ("chunks", kind))
+        on.ask("POST", "/v1/roles/list/gate/$suspend")
+        with closing(Client(on.fabric, on.history, 2)) as hasty:
+            arguments = json.dumps({"hash": part}).encode()
+            hasty.ask(on.peers[0], "POST", f"/v1/roles/{role}/borrow", arguments)
+        owner, second, _ = on.probes.holders(on.peers[0], f"roles/{role}")
+        if n < 2:
+            expect_named(role, kind, name)
+        with on.away(owner):
+            on.until_up(len(on.peers) - 1, second)
+            expect_named(role, kind, name, owner)
+        on.probes.recover(settled=True)
+        on.return_wiped(second)
+        on.until_answers(second)
+        expect_named(role, kind, name, second)
+        on.probes.recover(settled=True)
+        on.cut_power(*on.peers)
+        on.fabric.start(*on.peers)
+        on.probes.recover()
+        expect_named(role, kind, name)
+        on.expect(ask(owner, "GET", f"/v1/chunks/{part}")[0] == 410, "a lent chunk is served")
+        on.ask("POST", f"/v1/roles/{role}/$delete" if n == 2 else "/v1/roles/list/gate/$resume")
+        on.ask("PUT", f"/v1/takedowns/{kind}/{name}")
+        _expect_erased(on, "a chunk whose call had ended", body)
+
+
 def _dropped_pin(on: Stage) -> None:
     """Two holders are cut off for a moment as a pin is dropped, and get a write under it."""
     with closing(Client(on.fabric, on.history, 0.2)) as hasty:
@@ -193,6 +231,7 @@ AIMED: dict[str, Aimed] = {
     "file-takedowns": Aimed(_file_takedowns, peers=8, slots=256),
     "halted-takedown": Aimed(_halted_takedown, peers=5, slots=256, grace_s=600),
     "read-by-a-role": Aimed(_read_by_a_role, peers=3, slots=64, needs="couriers"),
+    "lent-chunk": Aimed(_lent_chunk, peers=5, slots=64, needs="couriers"),
     "dropped-pin": Aimed(_dropped_pin, peers=7),
     "passed-call": Aimed(_passed_call, peers=4, slots=256),
     "uncommitted-suspension": Aimed(_uncommitted_suspension, peers=3, slots=64),

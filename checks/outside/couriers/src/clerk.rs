@@ -1,6 +1,6 @@
 //! A role for the promises that a list can't show: large replies, exact values, and a role's chunks.
 
-use selvedge::{Duration, Flow, Hash, Result, role};
+use selvedge::{Duration, Flow, Hash, List, Result, reject, role};
 use serde::{Deserialize, Serialize};
 
 /// Large enough for a gateway to count the reply against its budget.
@@ -38,6 +38,14 @@ impl Clerk {
         let bytes = cx.get(hash).await?;
         cx.sleep(Duration::from_millis(10)).await?;
         Ok(bytes.map_or(0, |bytes| bytes.len()))
+    }
+
+    /// Holds a chunk until `list/gate` has taken its length, which a suspension puts off.
+    pub async fn borrow(cx: Flow<'_, Self>, hash: Hash) -> Result<usize> {
+        let length = cx.get(hash).await?.map_or(0, |bytes| bytes.len());
+        let value = serde_json::value::to_raw_value(&length).map_err(reject)?;
+        cx.call(List::at("gate").append(value)).await?;
+        Ok(length)
     }
 
     /// Stores a chunk under the role's own pin.

@@ -4,9 +4,11 @@
 //! A courier answers as a `list` does. It also passes each value on in five ways: as a message, by
 //! a timer, in a call, as a fenced chunk, and to an outside resource.
 
+mod barn;
 mod clerk;
 mod releases;
 mod sentry;
+mod shelves;
 
 use selvedge::{Context, Duration, Flow, Hash, Json, List, Map, OutsideEffect, Page, Program};
 use selvedge::{Result, ensure, reject, role};
@@ -104,5 +106,6 @@ fn main() -> std::process::ExitCode {
     let ledger =
         |effect: &OutsideEffect| note(effect).map(|()| "null".into()).map_err(|e| e.to_string());
     let program = Program::new().role::<Courier>().role::<Runaway>().role::<clerk::Clerk>();
-    releases::add_to(program.role::<sentry::Sentry>()).resource("ledger", ledger).main()
+    let program = program.role::<sentry::Sentry>().role::<barn::Barn>();
+    shelves::add_to(releases::add_to(program)).resource("ledger", ledger).main()
 }
