@@ -46,6 +46,8 @@ class Founding:
     grace_s: int = GRACE_S
     # An older program that founds the fabric, and that every peer runs at first.
     program: Path | None = None
+    # Whether only the first host has a peer at first.
+    alone: bool = False
 
 
 def _sync(folder: Path) -> None:
@@ -72,7 +74,7 @@ class Fabric:
     ) -> None:
         self.hosts, self._disks = hosts, disks
         # Other threads read this list, so it is replaced and never changed.
-        self.peers = list(range(len(hosts) - 1))
+        self.peers = list(range(1 if founding.alone else len(hosts) - 1))
         count = len(self.peers)
         self.roles = [f"list/{n}" for n in range(_LISTS)]
         self.couriers = [f"courier/{n}" for n in range(_COURIERS * couriers)]

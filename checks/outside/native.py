@@ -71,18 +71,13 @@ def appending(fabric: Fabric, history: History, requests: list[Request]) -> Iter
         history.requests.append(request)
 
 
-@contextmanager
-def declaring_lost(fabric: Fabric, seed: int, peer: int) -> Iterator[None]:
-    """Gives the order from the spare host, and waits for the command at the end."""
+def begin(fabric: Fabric, seed: int, *words: str) -> subprocess.Popen[bytes]:
+    """Starts an admin's command on the spare host, and does not wait for it."""
     host = fabric.hosts[seed]
-    words = ["declare-lost", fabric.name(peer), "--accept-data-loss"]
-    words += [f"--client={fabric.admin_file}", f"--seed={host.address}:{host.port}"]
-    line = [*fabric.hosts[fabric.spare()].enter, *TIED, str(fabric.binary), *words]
-    fabric.note(f"native declare-lost {peer}")
-    with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as order:
-        yield
-        output, _ = order.communicate()
-    fabric.note(f"the command exited with {order.returncode}: {output!r}")
+    options = [f"--client={fabric.admin_file}", f"--seed={host.address}:{host.port}"]
+    line = [*fabric.hosts[fabric.spare()].enter, *TIED, str(fabric.binary), *words, *options]
+    fabric.note(f"native {' '.join(words)}")
+    return subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 def round_trip(fabric: Fabric, host: int, data: bytes) -> list[str]:

@@ -1,6 +1,6 @@
 """Aimed episodes in which voters have forgotten a view, and must not decide its number again."""
 
-from .stage import Aimed, Stage
+from .stage import UNTIL_MOVES_S, Aimed, Stage
 
 
 def _expect_pin(on: Stage, pin: int) -> None:
@@ -64,7 +64,37 @@ def _empty_folders(on: Stage) -> None:
     _expect_pin(on, pin)
 
 
+def _grow(on: Stage) -> None:
+    """Copies the folder of a fabric's only peer, and then adds three peers."""
+    [founder] = on.peers
+    on.ask("PUT", "/v1/pins/alone")
+    on.fabric.stop(founder)
+    on.fabric.copy_disk(founder)
+    on.fabric.start(founder)
+    for _ in range(3):
+        on.fabric.join()
+        on.until_up(len(on.peers), founder)
+    on.probes.recover(at_least_s=UNTIL_MOVES_S)
+
+
+def _copy_of_one(on: Stage) -> None:
+    """The founder returns on a copy in whose view it is the whole roster."""
+    founder = on.peers[0]
+    pin = on.ask("PUT", "/v1/pins/kept")["id"]
+    on.probes.recover(settled=True)
+    on.fabric.stop(founder)
+    on.sleep(5, 5)
+    on.fabric.roll_back(founder)
+    # docs/backup.md gives them 3 s to be heard.
+    on.fabric.pause(*on.others(founder))
+    on.fabric.start(founder)
+    on.sleep(1.5, 1.5)
+    on.fabric.resume(*on.others(founder))
+    _expect_pin(on, pin)
+
+
 AIMED: dict[str, Aimed] = {
+    "copy-of-one": Aimed(_copy_of_one, peers=4, slots=64, grace_s=600, alone=True, prelude=_grow),
     "forgetful-voters": Aimed(_forgetful_voters, peers=9, slots=256, grace_s=600),
     "named-voter": Aimed(_named_voter, peers=3, slots=16, grace_s=600),
     "empty-folders": Aimed(_empty_folders, peers=3, slots=16, grace_s=600),

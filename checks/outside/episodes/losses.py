@@ -3,9 +3,12 @@
 Each loses at most one disk of a slot, and names only a peer that has no only copy at that time.
 """
 
+import os
 from contextlib import closing
+from functools import partial
 from typing import Any
 
+from .. import native
 from ..client import Client
 from ..judge.views import RECOVERY_S
 from .stage import Aimed, Stage, between
@@ -21,6 +24,10 @@ def _watch(on: Stage, gateways: list[int], names: list[str], seconds: int) -> No
     for _ in range(seconds // 5):
         on.sleep(3, 3)
         on.probes.glance(gateways, names)
+
+
+def _slot(on: Stage, gateway: int) -> dict[str, Any]:
+    return dict(on.ask("GET", "/v1/explain/roles/list/0", through=gateway)["slot"])
 
 
 def _lone_holder(on: Stage) -> None:
@@ -149,9 +156,7 @@ def _absent_survivor(on: Stage) -> None:
     """Two dead holders are named while the slot moves off the third, which has everything."""
     first, second, survivor = on.rng.sample(on.hot_holders(), 3)
     gateways = on.others(first, second, survivor)
-
-    def slot() -> dict[str, Any]:
-        return dict(on.ask("GET", "/v1/explain/roles/list/0", through=gateways[0])["slot"])
+    slot = partial(_slot, on, gateways[0])
 
     def is_moving_off() -> bool:
         return bool(to := slot()["moving_to"]) and on.fabric.name(survivor) not in str(to)
@@ -221,6 +226,49 @@ def _missing_file(on: Stage) -> None:
     _watch(on, [robbed, full], names, 10)
     on.fabric.start(absent)
     on.give_up_if_awaited(robbed)
+
+
+def _short_segment(on: Stage) -> None:
+    """A holder's last chunk file is emptied between an orderly stop and a reboot."""
+    robbed, keeper, absent = on.rng.sample(on.hot_holders(), 3)
+    on.fabric.stop(absent)
+    on.sleep(2, 2)
+    names = on.probes.store([robbed, keeper])
+    on.fabric.stop(keeper)
+    on.sleep(1, 1)
+    on.fabric.stop(robbed)
+    on.fabric.erase_boot_record(robbed)
+    file = on.fabric.files(robbed, "chunks-*.seg")[-1]
+    on.fabric.note(f"empty {file.name}, which has {file.stat().st_size} bytes")
+    os.truncate(file, 0)
+    on.fabric.start(robbed, absent)
+    _watch(on, on.others(keeper), names, 15)
+    on.fabric.start(keeper)
+    on.give_up_if_awaited(robbed)
+
+
+def _drained_keeper(on: Stage) -> None:
+    """A refilled slot misses the only copies. Their disk is replaced once `drain --wait` ends."""
+    keeper, wiped, absent = on.rng.sample(on.hot_holders(), 3)
+    gateways = on.others(keeper, wiped, absent)
+    names = _outlive_on_one_disk(on, keeper, wiped, absent)
+    on.fabric.kill(keeper)
+    on.fabric.start(absent)
+    on.until("the slot was refilled", lambda: len(_slot(on, gateways[0])["missing"]) == 2)
+    drain = native.begin(on.fabric, gateways[0], "drain", on.fabric.name(keeper), "--wait")
+    on.sleep(5, 5)
+    if drain.poll() is None:
+        on.fabric.start(keeper)
+        on.until("the drain ended", lambda: drain.poll() is not None)
+        on.fabric.kill(keeper)
+    on.expect(drain.returncode == 0, f"`drain --wait` exited with {drain.returncode}")
+    if drain.returncode == 0:
+        on.fabric.wipe(keeper)
+    on.fabric.start(keeper, wiped)
+    for emptied in (wiped, keeper):
+        on.give_up_if_awaited(emptied)
+    on.probes.glance(gateways, names)
+    on.insist(gateways[0], keeper, "undrain")
 
 
 def _slow_joiners(on: Stage) -> None:
@@ -318,6 +366,8 @@ AIMED: dict[str, Aimed] = {
     "absent-survivor": Aimed(_absent_survivor, peers=9, grace_s=5),
     "waiting-order": Aimed(_waiting_order, peers=3, grace_s=600),
     "missing-file": Aimed(_missing_file, peers=3),
+    "short-segment": Aimed(_short_segment, peers=5, grace_s=600),
+    "drained-keeper": Aimed(_drained_keeper, peers=7, grace_s=6),
     "slow-joiners": Aimed(_slow_joiners, peers=7, slots=512, grace_s=600),
     "snapshot": Aimed(_snapshot, peers=5, slots=256),
     "restores": Aimed(_snapshot, peers=3, slots=64, needs="couriers", prelude=_restore_twice),

@@ -1,7 +1,8 @@
-"""Aimed episodes in which a `declare-lost` is late, or comes to a peer that is a view behind."""
+"""Aimed episodes in which an order is late, is reversed, or comes to a peer that is behind."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import closing
 
 from .. import native
 from ..client import Client
@@ -19,11 +20,14 @@ def _stalled_order(on: Stage) -> None:
     on.fabric.kill(named)
     on.until_up(len(on.peers) - 2, gateways[0])
     on.sleep(2, 2)
-    with ExitStack() as order, on.router.stalled(on.fabric.spare(), gateways[0]):
-        order.enter_context(native.declaring_lost(on.fabric, gateways[0], named))
+    with on.router.stalled(on.fabric.spare(), gateways[0]):
+        words = ["declare-lost", on.fabric.name(named), "--accept-data-loss"]
+        order = native.begin(on.fabric, gateways[0], *words)
         on.sleep(0.7, 0.7)
         on.return_wiped(wiped)
         on.sleep(1.8, 1.8)
+    on.until("the command ended", lambda: order.poll() is not None)
+    on.fabric.note(f"the command exited with {order.returncode}")
     on.fabric.start(absent)
     for _ in range(4):
         on.sleep(3, 3)
@@ -40,6 +44,9 @@ def _repeated_order(on: Stage) -> None:
     def view() -> int:
         return max(int(client.look(peer, "status").get("view", 0)) for peer in rest)
 
+    def are_healthy() -> bool:
+        return all(client.look(peer, "health").get("condition") == "healthy" for peer in rest)
+
     def repeat(through: int) -> int:
         with closing(Client(on.fabric, on.history)) as operator:
             return operator.order(through, name, "declare-lost")
@@ -48,31 +55,57 @@ def _repeated_order(on: Stage) -> None:
     on.until_up(len(rest), rest[0])
     on.insist(rest[0], lost, "declare-lost")
     for n in range(4):
-        on.until(
-            "the lost peer's slots had moved",
-            lambda: client.look(rest[0], "health").get("slots_short") == 0,
-        )
-        on.until_up(len(rest), rest[0])
+        on.until("the others were healthy", are_healthy)
         on.sleep(3, 3)
         behind, informed, rebooted, wiped = on.rng.sample(rest, len(rest))
-        with ThreadPoolExecutor(1) as pool:
-            with on.cut_off([behind]):
-                on.ask("PUT", f"/v1/pins/unseen-{n}", through=informed)
-                on.cut_power(rebooted, wiped)
-                on.fabric.wipe(wiped)
-                on.fabric.start(rebooted, wiped)
-                on.sleep(1, 1)
-                stuck_at, order = view(), pool.submit(repeat, behind)
-                on.sleep(0.1, 0.1)
+        with ThreadPoolExecutor(1) as pool, on.cut_off([behind]):
+            on.ask("PUT", f"/v1/pins/unseen-{n}", through=informed)
+            on.cut_power(rebooted, wiped)
+            on.fabric.wipe(wiped)
+            on.fabric.start(rebooted, wiped)
+            on.sleep(1, 1)
+            stuck_at, order = view(), pool.submit(repeat, behind)
+            on.sleep(0.1, 0.1)
         on.fabric.note(f"views wait at {stuck_at}, and the order got {order.result()}")
         if order.result() == 200:
             what = f"a view followed {stuck_at}, after an order that succeeded"
             on.expect_within(15, what, lambda at=stuck_at: view() > at)  # type: ignore[misc]
         on.insist(informed, lost, "declare-lost")
+        on.sleep(3, 3)
+        if on.fabric.name(wiped) in on.probes.awaited():
+            on.insist(informed, wiped, "declare-lost")
     on.fabric.start(lost)
 
 
+def _reversed_order(on: Stage) -> None:
+    """A paused peer gets an attempt at an order, which is answered and reversed before it wakes."""
+    named, *rest = on.rng.sample(on.peers, len(on.peers))
+    name, count = on.fabric.name(named), len(on.fabric.roles)
+    pairs = [
+        [("POST", f"/v1/peers/{name}/{order}", b"") for order in ("drain", "undrain")],
+        [("PUT", "/v1/roles/list", b'{"count": %d}' % n) for n in (count + 3, count)],
+    ]
+
+    def state(gateway: int) -> tuple[list[bool], int]:
+        peers = on.ask("GET", "/v1/peers", through=gateway)["peers"]
+        roles = on.ask("GET", "/v1/roles?kind=list", through=gateway)["roles"]
+        return [peer["draining"] for peer in peers], len(roles)
+
+    due = state(named)
+    # Each gateway asks some peer first, and each is paused in turn.
+    for pair, (gateway, paused) in itertools.product(pairs, itertools.permutations(rest, 2)):
+        on.fabric.pause(paused)
+        for request in pair:
+            on.ask(*request, through=gateway)
+        on.fabric.resume(paused)
+        on.sleep(0.8, 0.8)
+        if (seen := state(gateway)) != due:
+            on.expect(False, f"{pair} were answered, and left {seen}, not {due}")
+            on.ask(*pair[1], through=gateway)
+
+
 AIMED: dict[str, Aimed] = {
+    "reversed-order": Aimed(_reversed_order, peers=6, slots=64, grace_s=600),
     "stalled-order": Aimed(_stalled_order, peers=7, grace_s=600),
     "repeated-order": Aimed(_repeated_order, peers=5, slots=16, grace_s=5),
 }

@@ -330,5 +330,7 @@ class Aimed:
     wan: bool = False
     # The option that it needs: "couriers", or an older program that founds the fabric.
     needs: str = ""
+    # Whether one peer founds the fabric. The prelude then adds the others.
+    alone: bool = False
     # Runs before the load begins.
     prelude: Episode | None = None

@@ -11,7 +11,12 @@ RECOVERY_S = 60
 
 
 def one_placement(history: History) -> Iterator[str]:
-    """One view version has one placement, with three distinct holders that include the owner."""
+    """One view version has one placement, with three distinct holders that include the owner.
+
+    In a view whose roster has one peer, that is the only holder.
+    """
+    statuses = (it.answer for it in history.sightings if it.subject == "status")
+    of_one = {status["view"] for status in statuses if status.get("peers") == 1}
     known: dict[tuple[str, int], list[object]] = {}
     for sighting in history.sightings:
         answer = sighting.answer
@@ -23,9 +28,9 @@ def one_placement(history: History) -> Iterator[str]:
         if first != placement:
             yield f"another answer for this view was {first}: {sighting}"
         if sighting.subject != "status":
-            holders = answer["holders"]
-            if len(set(holders)) != 3 or answer.get("owner") not in (None, *holders):
-                yield f"these are not three holders, the owner among them: {sighting}"
+            holders, due = answer["holders"], 1 if answer["view"] in of_one else 3
+            if len(set(holders)) != due or answer.get("owner") not in (None, *holders):
+                yield f"these are not {due} holders, the owner among them: {sighting}"
 
 
 def one_view(history: History) -> Iterator[str]:

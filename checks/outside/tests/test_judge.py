@@ -242,6 +242,12 @@ class Views(Case):
         self.expect(seen(ROLE, first | {"holders": ["a", "a", "b"]}), "one-placement")
         self.expect(seen(ROLE, first, first))
 
+    def test_one_holder_only_in_a_view_of_one_peer(self) -> None:
+        for view, peers, broken in [(1, 1, False), (1, 3, True), (2, 1, True)]:
+            record = seen(ROLE, {"view": 1, "owner": "a", "holders": ["a"]})
+            record.sightings += seen("status", {"view": view, "peers": peers}).sightings
+            self.expect(record, *["one-placement"] * broken)
+
     def test_views_that_never_agree(self) -> None:
         self.expect(surveyed({1: [1, 2], 31: [2, 2]}), "one-view")
         self.expect(surveyed({1: [1, 2], 29: [2, 2], 31: [2, 2]}))
