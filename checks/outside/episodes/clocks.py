@@ -7,15 +7,19 @@ from contextlib import closing
 from pathlib import Path
 
 from ..client import Client
+from ..judge.views import RECOVERY_S
 from ..processes import SetupError
-from .stage import Aimed, Stage
+from .stage import Aimed, Stage, nothing
 
 # A role forgets no key while it has at most 100,000.
 _KEYS, _CALLERS = 101_000, 8
 
 
 def _wrong_clocks(on: Stage) -> None:
-    """A role has keys that it may forget after 24 hours. No jump of the clocks may hasten that."""
+    """A role has keys that it may forget after 24 hours. No jump of the clocks may hasten that.
+
+    This goes before the load, whose timers follow the wall clock, and would be days late.
+    """
     library = next(Path("/usr/lib").glob("**/faketime/libfaketimeMT.so.1"), None)
     if not library:
         raise SetupError("can't find libfaketime")
@@ -35,6 +39,7 @@ def _wrong_clocks(on: Stage) -> None:
 
                 on.until(f"the key {key} was answered", is_answered)
 
+    on.probes.is_well_within(RECOVERY_S)
     gateway = on.probes.holders(on.peers[0], "roles/runaway/keyed")[0]
     oldest, rest = [f"old-{n}" for n in range(20)], [str(n) for n in range(_KEYS)]
     call(oldest)
@@ -52,7 +57,8 @@ def _wrong_clocks(on: Stage) -> None:
             if n % 2 == 0:
                 on.fabric.kill(*on.peers)
                 on.fabric.start(*on.peers, under=faked)
-            on.probes.recover(at_least_s=3)
+            on.sleep(3, 3)
+            on.expect(on.probes.is_well_within(RECOVERY_S), f"the fabric is unwell at {days}")
             call([f"new-{n}-{m}" for m in range(20)] + oldest + rest[:20])
         on.fabric.stop(*on.peers)
     on.fabric.start(*on.peers)
@@ -62,5 +68,5 @@ def _wrong_clocks(on: Stage) -> None:
 
 
 AIMED: dict[str, Aimed] = {
-    "wrong-clocks": Aimed(_wrong_clocks, peers=3, slots=64, needs="couriers")
+    "wrong-clocks": Aimed(nothing, peers=3, slots=64, needs="couriers", prelude=_wrong_clocks)
 }
