@@ -378,6 +378,24 @@ fn a_start_on_a_full_disk_opens_only_if_the_disk_itself_has_the_last_batch() {
 }
 
 #[test]
+fn a_batch_that_was_written_again_after_a_failed_sync_is_proven_where_it_lies_now() {
+    let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+    let (mut journal, _) = open(&mut bench, &tuning);
+    bench.disk.failing_syncs = 1;
+    journal.append(record(1));
+    journal.flush(&mut bench.cx());
+    bench.step().expect("a commit begins");
+    open(&mut bench, &tuning);
+    let before = bench.disk.bytes();
+    let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "test", tuning.clone());
+    journal.set_spare(0);
+    settle(&mut bench, &mut journal);
+    assert_eq!(bench.disk.bytes(), before);
+    bench.crash();
+    assert_eq!(open(&mut bench, &tuning).1.records, [record(1)]);
+}
+
+#[test]
 fn a_checkpoint_can_be_resumed_in_a_file_that_was_never_synced() {
     for seed in 0..100 {
         let (mut bench, tuning) = (Bench::new(seed), Tuning::default());

@@ -34,6 +34,8 @@ pub struct Budget {
     pub is_copying: bool,
     /// What the journal of views grows by before it is compacted, besides what the floor covers.
     pub views: u64,
+    /// The size of a role's copy that has just found no room.
+    pub refused: Option<u64>,
 }
 
 impl Default for Budget {
@@ -50,6 +52,7 @@ impl Default for Budget {
             segment: 0,
             is_copying: false,
             views: 0,
+            refused: None,
         }
     }
 }
@@ -121,7 +124,10 @@ impl Budget {
 
     /// Whether a role journal of `bytes` should be compacted for the sake of space.
     pub fn wants_checkpoint(&self, bytes: u64) -> bool {
-        self.is_tight() && bytes > self.checkpoint + self.least_garbage()
+        let garbage = bytes.saturating_sub(self.checkpoint);
+        let after = Budget { free: self.free + garbage, ..*self };
+        self.is_tight() && garbage > self.least_garbage()
+            || self.refused.is_some_and(|it| after.takes_records(it) && !self.takes_records(it))
     }
 
     /// Whether the disk is full, or nearly.

@@ -268,6 +268,12 @@ impl Pulls {
         if store.slots.get(store.slot_of(role)).is_none() || is_dropped {
             return drop(self.stop(role));
         }
+        // A copy is written all at once, when it is whole.
+        if !store.takes_copy(pull.partial.bytes() + slice.bytes.len() as u64) {
+            cx.mark("replica-copy-waits-for-room");
+            let pull = self.stop(role).expect("it is running");
+            return self.orphan(cx, store, role, pull.partial);
+        }
         self.silent -= usize::from(core::mem::take(&mut pull.is_silent));
         (pull.heard_at, pull.probe_at) = (cx.now, cx.now + store.tuning.resend);
         self.deadline = self.deadline.min(pull.probe_at);

@@ -59,9 +59,10 @@ impl Replay {
             let payload = header.payload(&rest[skipped..]).map(|payload| bytes.slice_ref(payload));
             self.is_torn |= skipped > 0 || payload.is_none();
             has_block |= payload.is_some();
-            let before = self.last;
+            let is_whole = payload.is_some();
             self.follow(cx, header, payload, notices);
-            if self.last != before {
+            // A batch is written again where an earlier copy may not be on the disk.
+            if is_whole && self.unproven.as_ref().is_some_and(|it| it.header == header) {
                 self.place = (file, (at + skipped) as u64);
             }
             at = (at + skipped + HEADER).saturating_add(header.len as usize);
