@@ -9,11 +9,16 @@ That is the rule, and it stays, since deletion needs that room. The manual now g
 **A bug beside it.** Seven seconds after the drop, eight roles refused a call for a peer's *memory budget*. A replica says only that it has no room, and the owner guesses the reason from the view.
 The owner kept that word until the role's next turn, by when the view no longer called the disk full.
 
-**Fix.** The word of a holder that was full lasts only while the view calls it full. If it lacks memory too, its answer to the next record says so.
+Two other independent testers found more of it: 22 of 30 roles refused their first call long after a real shortage of memory, an owner with room was blamed for another holder's disk, and in an upgrade old owners blamed memory for a new holder's full disk.
 
-**Test.** `a_role_grows_at_the_first_call_after_its_replicas_have_room_again` in `peer`'s `wire/space.rs`.
+**Fix.** A holder says which of the two it lacks, and its word refuses calls for 1 s. After that the owner asks again, and tells the caller to wait. A refusal for a disk names a holder that is full.
+Before rules 3, a holder says nothing of its disk, since an old owner can only take that for memory.
 
-**Cost.** One call may grow a role beside a holder that lacks both. No format or protocol changes.
+**Tests.** `a_role_grows_at_the_first_call_after_its_replicas_have_room_again` and `a_role_stops_growing_when_its_replicas_are_full_though_its_owner_is_not` in `peer`'s `wire/space.rs`; `roles_grow_at_their_first_call_after_a_replica_has_memory_again` in `wire/memory.rs`.
+
+**Cost.** The first call after a shortage takes one more try. There is one new message, under rules 3. Until then a role can outgrow a full replica, which falls behind, as under 020da4d.
+
+**Wrong guess.** That it was enough to drop a full holder's word once the view called it sound. That left the same bug for memory.
 
 **Left as it is.** While a segment is being copied, the copy counts against the roles as well as the room that is kept for it. So roles near the limit were refused for 0.7 s, and callers try again.
 Crediting the copy would let roles take the room of the next compaction whenever chunks arrive during one.

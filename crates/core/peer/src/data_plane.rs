@@ -8,7 +8,7 @@ use crate::disk_report::DiskReport;
 use crate::health::Health;
 use crate::home::{Home, Reader};
 use crate::local_store::{Admitted, LocalStore, Pinned};
-use crate::owner::{OwnerCx, Owners, Report, Reported, Work};
+use crate::owner::{OwnerCx, Owners, Report, Reported, Resource, Work};
 use crate::parts::Uploads;
 use crate::replication::{self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step};
 use crate::serving::{Put, Serving};
@@ -247,7 +247,11 @@ impl DataPlane {
         let ReplicationMessage { role, epoch, step } = message;
         let DataPlane { store, pulls, exports, .. } = self;
         let claim = OwnerClaim { owner: from, role: &role, epoch };
-        let has_memory = !matches!(step, Step::State { has_memory: false, .. });
+        let lacks = match step {
+            Step::State { has_memory: false, .. } => Some(Resource::Memory),
+            Step::Full { .. } => Some(Resource::Disk),
+            _ => None,
+        };
         let is_crowded = matches!(step, Step::Crowded { .. });
         let stored = match step {
             Step::Seal(generation) => {
@@ -270,7 +274,9 @@ impl DataPlane {
             }
             Step::Fetch(fetch) => return exports.on_fetch(cx, store, from, role, fetch),
             Step::Slice(slice) => return pulls.on_slice(cx, store, from, &role, slice),
-            Step::State { seal, last, .. } | Step::Crowded { seal, last } => {
+            Step::State { seal, last, .. }
+            | Step::Crowded { seal, last }
+            | Step::Full { seal, last } => {
                 self.health.receipts.on_state(from, &role, last);
                 Some((seal, last))
             }
@@ -282,12 +288,7 @@ impl DataPlane {
             Step::Room(room) => return self.owners.on_room(cx.now, store, from, room),
         };
         let (owners, mut ocx) = self.owners();
-        owners.on_state(
-            cx,
-            &mut ocx,
-            &role,
-            Report { from, epoch, stored, has_memory, is_crowded },
-        );
+        owners.on_state(cx, &mut ocx, &role, Report { from, epoch, stored, lacks, is_crowded });
     }
 
     pub fn on_anti_entropy(&mut self, cx: &mut Cx, from: PeerId, message: AntiEntropyMessage) {

@@ -251,7 +251,12 @@ impl Acks {
             && let Ok(ReplicationMessage { role, epoch, step }) = envelope.message()
         {
             match (step, self.replicas.get_mut(&role)) {
-                (Step::State { seal, last, .. } | Step::Crowded { seal, last }, Some(replica)) => {
+                (
+                    Step::State { seal, last, .. }
+                    | Step::Crowded { seal, last }
+                    | Step::Full { seal, last },
+                    Some(replica),
+                ) => {
                     replica.sealed = replica.sealed.max((epoch, seal));
                     if let Some((_, value)) = replica.record.take_if(|(pos, _)| *pos == last)
                         && disk.is_still_writing(&value)

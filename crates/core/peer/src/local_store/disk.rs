@@ -77,15 +77,13 @@ impl LocalStore {
         self.gauge.budget.lets_roles_grow()
     }
 
-    /// Whether the view says that the disk of `peer` is full.
-    pub fn is_full(&self, peer: PeerId) -> bool {
-        self.view.member(peer).is_some_and(|it| it.disk.condition == Condition::Full)
-    }
-
     /// Whether this peer lets `role` grow, whoever owns it. With no room it rather falls behind, if
     /// the other holders can do without it until it has been replaced.
     pub fn has_disk_for(&self, role: &RoleId) -> bool {
-        let is_full = |&peer: &PeerId| Some(peer) != self.me && self.is_full(peer);
+        let is_full = |&peer: &PeerId| {
+            let member = self.view.member(peer).filter(|_| Some(peer) != self.me);
+            member.is_some_and(|it| it.disk.condition == Condition::Full)
+        };
         self.lets_roles_grow()
             || self.gauge.budget.is_overrun()
             || !self.view.slot(self.slot_of(role)).holders.iter().any(is_full)

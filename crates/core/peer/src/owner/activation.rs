@@ -51,10 +51,8 @@ pub struct Activation {
     pub declared_as_of: ViewVersion,
     /// When it is unloaded, if it has nothing to do then.
     pub unload_at: Time,
-    /// The other members that have no memory for the role to grow.
-    pub short_of_memory: Vec<PeerId>,
-    /// Those of them that had a full disk when they said so. Their word lasts as long as that does.
-    pub short_of_disk: Vec<PeerId>,
+    /// The other members that have no room for the role to grow, in the order in which they said so.
+    pub short: Vec<(PeerId, super::Resource, Time)>,
     /// Those that only have none for more results of its async calls.
     pub crowded: Vec<PeerId>,
     resend_at: Time,
@@ -84,8 +82,7 @@ impl Activation {
             is_declared: false,
             declared_as_of: ViewVersion(0),
             unload_at: Time::NEVER,
-            short_of_memory: Vec::new(),
-            short_of_disk: Vec::new(),
+            short: Vec::new(),
             crowded: Vec::new(),
             resend_at: Time::NEVER,
             resends: 0,
@@ -150,7 +147,7 @@ impl Activation {
             self.gate.enter(config.epoch, ocx.store.me());
             (self.unanswered, self.resends) = (None, 0);
             self.unready.clear();
-            self.short_of_memory.retain(|peer| config.up.contains(peer));
+            self.short.retain(|(peer, ..)| config.up.contains(peer));
             self.crowded.retain(|peer| config.up.contains(peer));
             self.commit(cx, ocx, shared);
             if self.phase != Phase::Running || self.gate.commit < self.gate.sent {
@@ -239,7 +236,7 @@ impl Activation {
         cx: &mut Cx,
         ocx: &mut OwnerCx,
         shared: &mut Shared,
-        Report { from, epoch, stored, has_memory, is_crowded }: Report,
+        Report { from, epoch, stored, lacks, is_crowded }: Report,
     ) {
         let store = &*ocx.store;
         let is_member = config(store, self.slot).is_some_and(|config| config.has_member(from));
@@ -249,10 +246,8 @@ impl Activation {
             self.unready.push(from);
         }
         if stored.is_some() && is_member {
-            self.short_of_memory.retain(|&peer| peer != from);
-            self.short_of_memory.extend((!has_memory).then_some(from));
-            self.short_of_disk.retain(|&peer| peer != from);
-            self.short_of_disk.extend((!has_memory && store.is_full(from)).then_some(from));
+            self.short.retain(|&(peer, ..)| peer != from);
+            self.short.extend(lacks.map(|resource| (from, resource, cx.now)));
             self.crowded.retain(|&peer| peer != from);
             self.crowded.extend(is_crowded.then_some(from));
         }
@@ -371,7 +366,8 @@ impl Activation {
     /// Asks the members that were short of memory whether they still are.
     pub fn ask_about_memory(&mut self, cx: &mut Cx, store: &LocalStore) {
         let step = Step::Seal(self.generation);
-        let is_short = |peer| self.short_of_memory.contains(&peer) || self.crowded.contains(&peer);
+        let is_short =
+            |peer| self.short.iter().any(|it| it.0 == peer) || self.crowded.contains(&peer);
         if cx.now >= self.hint_at && self.broadcast(cx, store, step, is_short) {
             self.hint_at = cx.now + HINT_INTERVAL;
         }

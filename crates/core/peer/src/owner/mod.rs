@@ -52,10 +52,16 @@ pub struct Report {
     pub epoch: ViewVersion,
     /// Its seal and the end of its log, both on disk. `None` if it can't take records yet.
     pub stored: Option<(Generation, Pos)>,
-    /// Whether it has memory for the role to grow.
-    pub has_memory: bool,
-    /// Whether it has that, and none for more results of async calls.
+    /// What it lacks for the role to grow.
+    pub lacks: Option<Resource>,
+    /// Whether it lacks only the memory for more results of async calls.
     pub is_crowded: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Resource {
+    Memory,
+    Disk,
 }
 
 /// What every activation shares.

@@ -1,7 +1,7 @@
 //! Runs a role's turns. Each sees the turns before it, committed or not, so they pipeline.
 
 use super::activation::{Activation, Phase, config};
-use super::{OwnerCx, Shared};
+use super::{OwnerCx, Resource, Shared};
 use crate::caller::Caller;
 use crate::local_store::{LocalStore, Pos, Record, Replica};
 use crate::replication::DirectReply;
@@ -10,7 +10,6 @@ use selvedge_role::{Control, Env, Input, Lifecycle, Machine, Registry, Reply, St
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{CallId, Refusal, Response, RoundTrips};
 use selvedge_types::{Cx, Duration, Generation, PeerId, Time};
-use selvedge_view::Condition;
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
 const TIMER_RECHECK: Duration = Duration::from_secs(10);
@@ -19,6 +18,8 @@ const TIMER_RECHECK: Duration = Duration::from_secs(10);
 const UNCOMMITTED_PAGES: u64 = 16;
 /// The most that results may take while they wait for a commit.
 const WAITING_RESULT_BYTES: usize = 16 << 20;
+/// For so long, a holder's word that it has no room is reason to refuse a call.
+const SHORTAGE_LASTS: Duration = Duration::from_secs(1);
 const TIMERS_PER_TICK: usize = 64;
 /// A replica is asked to hand over a reply only if that saves at least this much.
 const WORTH_A_MESSAGE: Duration = Duration::from_millis(4);
@@ -137,7 +138,7 @@ impl Activation {
         let turn =
             self.compute(cx, store, shared, Input::Call { id: &id, method: &method, args: &args });
         if Control::named(&method).is_none()
-            && let Some(refusal) = self.refuse_growth(store, &turn)
+            && let Some(refusal) = self.refuse_growth(cx.now, store, &turn)
         {
             return caller.refuse(cx, self.gate.epoch, refusal);
         }
@@ -240,7 +241,7 @@ impl Activation {
             && (!self.crowded.is_empty()
                 || !store.has_memory_for_results(&self.role)
                 || shared.intake.is_crowded(cx.now, store, &self.role));
-        let has_memory = self.short_holder(store).is_none() && !is_crowded;
+        let has_memory = self.has_room(store) && !is_crowded;
         if !has_memory {
             self.ask_about_memory(cx, store);
         }
@@ -301,30 +302,26 @@ impl Activation {
         turn.reply
     }
 
-    /// A holder that has no memory or no disk space for the role to grow.
-    fn short_holder(&self, store: &LocalStore) -> Option<PeerId> {
-        let has_room = store.has_memory_for(&self.role) && store.has_disk_for(&self.role);
-        let own = store.me().filter(|_| !has_room);
-        let still_is = |peer: &PeerId| !self.short_of_disk.contains(peer) || store.is_full(*peer);
-        own.or(self.short_of_memory.iter().copied().find(still_is))
+    /// Whether every holder has the memory and the disk space for the role to grow.
+    fn has_room(&self, store: &LocalStore) -> bool {
+        self.short.is_empty() && store.has_memory_for(&self.role) && store.has_disk_for(&self.role)
     }
 
     /// Where memory or disk space is short, a call may only shrink its role.
-    fn refuse_growth(&self, store: &LocalStore, turn: &Turn) -> Option<Refusal> {
-        let short = self.short_holder(store);
-        if short.is_none() && store.lets_roles_grow()
+    fn refuse_growth(&self, now: Time, store: &LocalStore, turn: &Turn) -> Option<Refusal> {
+        if self.has_room(store) && store.lets_roles_grow()
             || store.replicas.get(&self.role)?.log.growth(&turn.writes) <= turn.may_add
         {
             return None;
         }
-        // A holder does not say which of the two it lacks.
-        let lacks_memory = |&holder: &PeerId| match Some(holder) == store.me() {
-            true => !store.has_memory_for(&self.role),
-            false => {
-                store.view.member(holder).is_some_and(|it| it.disk.condition != Condition::Full)
-            }
-        };
-        Some(short.filter(lacks_memory).map_or(Refusal::Disk, |holder| no_memory(store, holder)))
+        let own = store.me().filter(|_| !store.has_memory_for(&self.role));
+        let own = own.map(|me| (me, Resource::Memory, now));
+        Some(match own.or(self.short.last().copied().filter(|_| store.has_disk_for(&self.role))) {
+            // The turn has asked that holder again.
+            Some((.., at)) if now - at > SHORTAGE_LASTS => Refusal::Busy { retry_after_ms: 50 },
+            Some((holder, Resource::Memory, _)) => no_memory(store, holder),
+            Some((_, Resource::Disk, _)) | None => Refusal::Disk,
+        })
     }
 
     /// A role that is always on comes back if it was deleted before it was declared.

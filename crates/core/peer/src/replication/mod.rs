@@ -48,7 +48,7 @@ pub enum Step {
     Append { generation: Generation, after: Pos, records: Vec<Record> },
     /// From an owner that has the log on disk up to `pos`.
     DirectReply(DirectReply),
-    /// What a trusted replica has on disk, and whether it has the memory and the disk space for the role to grow.
+    /// What a trusted replica has on disk, and whether it has the memory for the role to grow.
     State { seal: Generation, last: Pos, has_memory: bool },
     /// The replica runs, but can't take records yet: it is not trusted, or it is copying the log
     /// from another holder.
@@ -63,6 +63,8 @@ pub enum Step {
     AskRoom,
     /// How many more bytes the replica has for the results of all roles' async calls.
     Room(u64),
+    /// A `State` with memory for the role to grow, and no disk space.
+    Full { seal: Generation, last: Pos },
 }
 
 /// A reply for a replica to pass on once it has `pos` on disk too, which makes the quorum.

@@ -67,8 +67,12 @@ pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
             } else {
                 replica.seal
             };
-            let has_memory = store.has_memory_for(role) && store.has_disk_for(role);
+            let has_memory = store.has_memory_for(role);
             let state = message(match has_memory && !store.has_memory_for_results(role) {
+                // An older owner knows of no shortage but that of memory.
+                _ if has_memory && store.view.rules() >= 3 && !store.has_disk_for(role) => {
+                    Step::Full { seal, last }
+                }
                 true if store.view.rules() >= 3 => Step::Crowded { seal, last },
                 is_crowded => Step::State { seal, last, has_memory: has_memory && !is_crowded },
             });

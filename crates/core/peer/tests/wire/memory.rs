@@ -296,3 +296,23 @@ fn a_holder_that_comes_back_without_memory_for_its_slots_is_replaced() {
         }
     }
 }
+
+#[test]
+fn roles_grow_at_their_first_call_after_a_replica_has_memory_again() {
+    let mut fabric = fabric();
+    fabric.tuning.data_plane.memory_bytes = 1024 * BUDGET;
+    (1..PEERS - 1).for_each(|node| fabric.start(node));
+    fabric.wait(25);
+    let grow = |fabric: &mut Fabric, name, key| call(fabric, Depot::at(100 + name).keep(key, 500));
+    (0..12).for_each(|name| drop(grow(&mut fabric, name, 0).unwrap()));
+    let is_hog = |name: &u64| {
+        (1..100).any(|key| call(&mut fabric, Depot::at(name).keep(key, 10_000)).is_err())
+    };
+    let hog = (200..220).find(is_hog).expect("the small peer holds one of them");
+    for key in 1..3 {
+        assert!((0..12).filter(|&name| grow(&mut fabric, name, key).is_err()).count() > 0);
+    }
+    delete(&mut fabric, hog);
+    fabric.wait(3);
+    (0..12).for_each(|name| drop(grow(&mut fabric, name, 3).unwrap()));
+}

@@ -170,7 +170,11 @@ fn a_role_stops_growing_when_its_replicas_are_full_though_its_owner_is_not() {
         }
     };
     assert!(matches!(refusal, Failure::Refused { .. }), "{refusal:?}");
-    assert!(!format!("{refusal:?}").contains("memory"), "{refusal:?}");
+    let cause = format!("{refusal:?}");
+    assert!(
+        cause.contains("has a full disk") && !cause.contains(&format!("p{}", owner.0)),
+        "{cause}"
+    );
     assert!(full.least_free() > SIZE / 3, "no checkpoint would fit");
     full.restart();
     full.run(Operation::Query(list("read", r#"{"from":1000}"#))).unwrap();

@@ -49,6 +49,12 @@ impl Op {
         let Some((peer, member)) = member else {
             return self.task.blame(view, refusal);
         };
+        // An owner also refuses a call for another holder's disk.
+        let is_relayed = matches!((&self.task, refusal), (Task::Call(_), Refusal::Disk))
+            && member.disk.condition == Condition::Sound;
+        let slot = self.task.slot(view).filter(|_| is_relayed);
+        let mut fellows = slot.iter().flat_map(|it| &it.up).flat_map(|&it| view.member(it));
+        let member = fellows.find(|it| it.disk.condition == Condition::Full).unwrap_or(member);
         let name = &member.name;
         match (refusal, member.disk.condition) {
             (Refusal::Disk, Condition::Full) => format!("{name} has a full disk"),
