@@ -57,3 +57,24 @@ fn a_full_peer_that_is_killed_in_checkpoints_catches_up_and_stays_within_its_siz
         assert!(report.ok, "seed {seed}: {report}");
     }
 }
+
+/// Crashes have left too little room for the copy, though enough to delete.
+#[test]
+#[should_panic(expected = "peer-1 has not caught up")]
+fn known_issue_a_full_peer_that_keeps_losing_power_may_lack_the_room_to_copy_a_large_role() {
+    let text = "name = 'no-room-for-a-copy'
+        duration = '12s'
+        fabric = { peers = 3, sites = 3, roles = 1, slots = 16, sizes = ['3MiB', '6MiB', '6MiB'] }
+        load = { rate = 80, preload_chunks = 0, mix = { chunk_put = 2, role_write = 1 }, chunk_sizes = { 60000B = 1 } }
+        fault = [
+            { at = '9s', kind = 'power_loss', who = 'peer:2', lasts = '100ms' },
+            { at = '0s', kind = 'slow_disk', who = 'peer:1', amount = '20ms', lasts = '12s' },
+            { at = '4s', kind = 'power_loss', who = 'peer:1', lasts = '100ms', every = '671ms' },
+        ]
+        sim = { hoard_kb = 600, hoard_kb_s = 200 }";
+    let scenario = Scenario::parse(text).unwrap();
+    for seed in 1..=1000 {
+        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+        assert!(report.ok, "seed {seed}: {report}");
+    }
+}

@@ -170,3 +170,11 @@ impl Budget {
         !self.takes_records(SMALL_RECORD + 1)
     }
 }
+
+#[test]
+fn a_checkpoint_is_wanted_for_a_refused_copy_only_if_it_would_make_the_room() {
+    let full = Budget { total: 16 * MIB, free: MIB, checkpoint: MIB / 2, ..Budget::default() };
+    let wants = |refused| Budget { refused, ..full }.wants_checkpoint(MIB / 2 + MIB / 8);
+    assert!(wants(Some(MIB - MIB / 16)));
+    assert!(!wants(None) && !wants(Some(MIB / 2)) && !wants(Some(2 * MIB)));
+}
