@@ -18,11 +18,12 @@ Each of six parts of the fix was taken out in turn, and one of the two failed. N
 **Two more of the kind.** A sweep of the fix, with 400 variants of that scenario, still failed in 9, where 54 had failed before it.
 
 - A peer that had fallen behind wrote a role's whole copy whatever the room, and each crash left part of one. Its journal then had no room at all. A copy now waits until it fits as any record must.
-  That alone left some copies waiting beside garbage, so a checkpoint begins if it would make the room. `full-peer-loses-power-while-it-copies-a-role.toml` in `scenarios/regressions` failed in 30 of 40 seeds.
+  That alone left some copies waiting beside garbage, so a checkpoint begins if it would make the room. `full-peer-loses-power-while-it-copies-a-role.toml` in `scenarios/regressions` failed in 12 of 16 seeds, and now in none of 120.
 - After a failed sync, every start tried to prove the batch's first copy, and then wrote one more. It now proves the last: `a_batch_that_was_written_again_after_a_failed_sync_is_proven_where_it_lies_now`.
 
 **Open.** One of the 400 variants still fails, and one seed in 40 of another. In the one that was traced, the copy did not fit beside the room for compaction, so it waits until something is deleted. That variant passed before copies waited.
 `known_issue_a_full_peer_that_keeps_losing_power_may_lack_the_room_to_copy_a_large_role` shows it.
+Two variants with drawn tunings also fail in 2 to 4 seeds of 100. In the one that was traced, a checkpoint did not fit after all and the journal took nothing more. It wrote 250 files of about 5 kB, and a size counts whole blocks of 4 KiB, which the budget does not foresee. The usual tuning has files of 8 MiB.
 
 **Cost.** A start waits for the first survey of the disk before it opens the role journal, and keeps a table of the roles until it is admitted. A full disk has more and smaller files. No format or protocol changes.
 A torn batch under 16 KiB stays until the next checkpoint. If the last batch can't be proven in place, because its sync or read fails, it is still written again, whatever the size.

@@ -20,5 +20,6 @@ Before rules 3, a holder says nothing of its disk, since an old owner can only t
 
 **Wrong guess.** That it was enough to drop a full holder's word once the view called it sound. That left the same bug for memory.
 
-**Left as it is.** While a segment is being copied, the copy counts against the roles as well as the room that is kept for it. So roles near the limit were refused for 0.7 s, and callers try again.
+**Left as it is.** A fabric that 020da4d has filled is past this release's limit for roles, so once it is upgraded they can't grow until something is deleted. The refusal now says why.
+While a segment is being copied, the copy counts against the roles as well as the room that is kept for it. So roles near the limit were refused for 0.7 s, and callers try again.
 Crediting the copy would let roles take the room of the next compaction whenever chunks arrive during one.
