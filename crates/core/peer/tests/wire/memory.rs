@@ -300,8 +300,12 @@ fn a_holder_that_comes_back_without_memory_for_its_slots_is_replaced() {
 #[test]
 fn roles_grow_at_their_first_call_after_a_replica_has_memory_again() {
     let mut fabric = fabric();
-    fabric.tuning.data_plane.memory_bytes = 1024 * BUDGET;
-    (1..PEERS - 1).for_each(|node| fabric.start(node));
+    // A drawn tuning may unload the roles, and with them what their owners have heard.
+    fabric.tuning = Default::default();
+    for node in 0..PEERS - 1 {
+        fabric.tuning.data_plane.memory_bytes = if node == 0 { BUDGET } else { 1024 * BUDGET };
+        fabric.start(node);
+    }
     fabric.wait(25);
     let grow = |fabric: &mut Fabric, name, key| call(fabric, Depot::at(100 + name).keep(key, 500));
     (0..12).for_each(|name| drop(grow(&mut fabric, name, 0).unwrap()));
