@@ -8,7 +8,6 @@ With a holder that had missed the writes, it answered 404 for ten acknowledged c
 **Fix.** No record vouches for a segment that is shorter than it knew.
 
 - The stop records every segment's end, and the start checks them as it does the boot record's. The record waits for the chunks that are being written, since those may still be acknowledged.
-- A stop's record without ends vouches for nothing.
 - A segment that is shorter than its index loses the bodies past its end at the start, and matches no record.
 - The records of catching up and of takedowns are void if the segment that they name ends too soon, and not only if it is torn.
 
@@ -16,5 +15,9 @@ The role journal needed nothing: the stop's record counts only as its last entry
 
 **Tests.** `a_segment_that_is_shorter_than_an_orderly_stop_left_it_is_not_trusted` in `peer`'s `wire/stops.rs`, and `a_segment_that_is_cut_short_is_not_found_to_its_end_with_or_without_an_index` in `store`'s `segments.rs`.
 
-**Cost.** The ends follow the old record in bytes that older builds ignore. The first start after an older release's stop catches up as after a loss of power, unless it has a boot record.
-So does a start that finds an index bad which the last process had read.
+**Cost.** The ends follow the old record in bytes that older builds ignore. A start that finds an index bad which the last process had read catches up as after a loss of power.
+
+**Open.** An older release's stop has no ends, and is trusted as before, for that one start: `known_issue_an_older_releases_stop_vouches_for_a_segment_that_is_cut_short`.
+
+**A failed attempt.** Such a stop first vouched for nothing, on the guess that the boot record would stand in for it. But 020da4d removes that record at an orderly stop, so every upgraded peer started doubted.
+An independent tester on live peers found that one absent peer then stopped roles until an order. `an_older_releases_orderly_stop_is_trusted_beside_an_absent_holder` guards against that. Doubting only the chunks would need a second state of trust for each slot.

@@ -30,10 +30,9 @@ pub struct Recovery {
 impl Recovery {
     /// The slots that the process `by` left trusted. Another's list may be from any time before:
     /// a process that stops while it still loads the disk leaves a token, but no list.
-    /// A list without the segments' ends can't tell whether they are whole.
     pub fn left_trusted(self, by: Option<Incarnation>) -> BTreeSet<SlotId> {
         self.closed
-            .filter(|closed| Some(closed.0) == by && self.ends.is_some())
+            .filter(|closed| Some(closed.0) == by)
             .map(|(_, slots)| slots)
             .unwrap_or_default()
     }

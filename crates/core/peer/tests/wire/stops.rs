@@ -2,7 +2,9 @@
 
 use super::fabric::{Fabric, list};
 use selvedge_peer::Input;
-use selvedge_store::testing::Disk;
+use selvedge_store::testing::{Bench, Disk};
+use selvedge_store::{Journal, JournalNotice};
+use selvedge_types::disk::Area;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation};
 use selvedge_types::{Bytes, Hash};
@@ -79,7 +81,7 @@ fn a_role_journal_that_ends_at_an_earlier_stop_is_not_trusted() {
 
 /// One of the two holders of a chunk is stopped, `damage` cuts its segments, given their length
 /// before that chunk, and its machine reboots. It and the third holder must not deny the chunk while the other is away.
-fn the_chunk_is_never_denied(damage: impl Fn(usize) -> usize) {
+fn the_chunk_is_never_denied(is_old_release: bool, damage: impl Fn(usize) -> usize) {
     let mut fabric = Fabric::new(1);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     (0..4).for_each(|node| fabric.start(node));
@@ -103,14 +105,19 @@ fn the_chunk_is_never_denied(damage: impl Fn(usize) -> usize) {
     stop(&mut fabric, loser);
     for (name, file) in fabric.disks[loser].clone().files().filter(|it| it.0.ends_with(".seg")) {
         let old = before.files().find(|it| it.0 == name).map_or(0, |it| it.1.len());
-        let kept = Bytes::copy_from_slice(&file[..damage(old)]);
+        let kept = Bytes::copy_from_slice(&file[..damage(old).min(file.len())]);
         fabric.disks[loser].insert(name, &[kept]);
+    }
+    if is_old_release {
+        drop_the_ends(&mut fabric.disks[loser]);
     }
     [loser, behind].into_iter().for_each(|node| fabric.start(node));
     fabric.wait(10);
+    let slots = fabric.peers[loser].as_ref().unwrap().status(fabric.now()).slots;
+    assert!(!is_old_release || slots.doubted == 0, "an upgrade made it doubted");
     let get = fabric.submit(Operation::Get(Hash::of(&bytes)));
     fabric.wait(15);
-    assert_ne!(fabric.outcome(get), Some(&Ok(Done::Absent)));
+    assert_ne!(fabric.outcome(get), Some(&Ok(Done::Absent)), "the chunk was denied");
     fabric.start(keeper);
     fabric.wait(30);
     for node in [loser, keeper, behind] {
@@ -120,7 +127,38 @@ fn the_chunk_is_never_denied(damage: impl Fn(usize) -> usize) {
 
 #[test]
 fn a_segment_that_is_shorter_than_an_orderly_stop_left_it_is_not_trusted() {
-    the_chunk_is_never_denied(|_| 0);
-    the_chunk_is_never_denied(|old| old);
-    the_chunk_is_never_denied(|old| old.saturating_sub(1000));
+    the_chunk_is_never_denied(false, |_| 0);
+    the_chunk_is_never_denied(false, |old| old);
+    the_chunk_is_never_denied(false, |old| old.saturating_sub(1000));
+}
+
+/// Makes the stop's list of segments what the released builds write.
+fn drop_the_ends(disk: &mut Disk) {
+    let mut bench = Bench { disk: disk.clone(), ..Bench::new(1) };
+    let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "roles", Default::default());
+    while let Some(done) = bench.step() {
+        journal.on_disk(&mut bench.cx(), done);
+    }
+    let mut records = Vec::new();
+    while let Some(JournalNotice::Record(record)) = journal.poll() {
+        records.push(record);
+    }
+    // The format, the kind of entry, the count, and a byte for each segment.
+    let list = records.iter_mut().nth_back(1).unwrap();
+    list.truncate(3 + list[2] as usize);
+    let names = bench.disk.files().map(|(name, _)| name);
+    names.filter(|name| name.starts_with("roles-")).for_each(|name| disk.remove(name));
+    let (name, parts) = Journal::file_of("roles", &records);
+    disk.insert(&name, &parts);
+}
+
+#[test]
+fn an_older_releases_orderly_stop_is_trusted_beside_an_absent_holder() {
+    the_chunk_is_never_denied(true, |_| usize::MAX);
+}
+
+#[test]
+#[should_panic(expected = "the chunk was denied")]
+fn known_issue_an_older_releases_stop_vouches_for_a_segment_that_is_cut_short() {
+    the_chunk_is_never_denied(true, |old| old);
 }
