@@ -3,8 +3,10 @@
 //! A copy of an order can wait in a link or a paused process while another copy is answered, and
 //! the operator goes on to reverse it. So a copy counts only if its sender still wanted it in such a view.
 
-use selvedge_types::ViewVersion;
+use alloc::collections::BTreeMap;
 use selvedge_types::operation::Order;
+use selvedge_types::pin::MAX_PINS;
+use selvedge_types::{PinId, ViewVersion};
 use selvedge_view::View;
 
 #[derive(Default)]
@@ -15,6 +17,12 @@ pub(crate) struct Verdicts {
     losses: ViewVersion,
     /// The last that dropped a pin.
     pins: ViewVersion,
+    /// The last that did so when there was no room for another.
+    room: ViewVersion,
+    /// The last that raised the rules, which refuse the orders that they don't know.
+    rules: ViewVersion,
+    /// The one that made each live pin. Until then, its drop was refused.
+    made: BTreeMap<PinId, ViewVersion>,
 }
 
 impl Verdicts {
@@ -22,7 +30,9 @@ impl Verdicts {
     pub(super) fn on_view(&mut self, before: Option<&View>, view: &View) {
         let version = view.version();
         let Some((before, changed)) = before.zip(view.changed_members()) else {
-            return *self = Verdicts { roster: version, losses: version, pins: version };
+            let [roster, losses, pins, room, rules] = [version; 5];
+            let made = self.with_pins_of(view);
+            return *self = Verdicts { roster, losses, pins, room, rules, made };
         };
         if !changed.is_empty() || before.declared() != view.declared() {
             self.roster = version;
@@ -34,6 +44,20 @@ impl Verdicts {
         if before.dropped_count() != view.dropped_count() {
             self.pins = version;
         }
+        if self.pins == version && before.pins().len() >= MAX_PINS {
+            self.room = version;
+        }
+        if self.pins == version || before.pins().len() != view.pins().len() {
+            self.made = self.with_pins_of(view);
+        }
+        if before.rules() != view.rules() {
+            self.rules = version;
+        }
+    }
+
+    fn with_pins_of(&self, view: &View) -> BTreeMap<PinId, ViewVersion> {
+        let made = |pin| self.made.get(&pin).copied().unwrap_or(view.version());
+        view.pins().map(|(pin, _)| (pin, made(pin))).collect()
     }
 
     /// Whether `order`, last known to be wanted in view `seen`, may have been answered by a view that
@@ -44,9 +68,64 @@ impl Verdicts {
                 seen < self.roster
             }
             Order::DeclareLost(_) => seen < self.losses,
-            Order::CreatePin { .. } => seen < self.pins,
-            // Views judge the first by its own date, and nothing undoes the others.
-            Order::CreatePinSince { .. } | Order::DropPin { .. } | Order::TakeDown(_) => false,
+            Order::CreatePin { .. } => seen < self.pins.max(self.rules),
+            // Once it is carried out, views judge it by its own date.
+            Order::CreatePinSince { .. } => seen < self.room,
+            Order::DropPin { pin, .. } => self.made.get(pin).is_some_and(|&made| seen < made),
+            Order::TakeDown(_) => seen < self.rules,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloc::{format, vec, vec::Vec};
+    use selvedge_types::{FabricId, Hash, Incarnation, TrustLevel};
+    use selvedge_view::{Applicant, Edit, Founding, Grace};
+
+    /// A fabric of one peer, which is up.
+    fn founded(rules: u16) -> View {
+        let (name, site, address) = ("p".into(), "s".into(), ([127, 0, 0, 1], 1).into());
+        let applicant = Applicant { name, site, address, weight: 1, kinds: vec![] };
+        let (members, grace) = (vec![applicant.clone()], Grace::default());
+        let founding = Founding { fabric: FabricId(1), slots: 8, members, declared: vec![], grace };
+        let admit = Edit::Admit {
+            applicant: applicant.into(),
+            incarnation: Incarnation(1),
+            predecessor: None,
+            trust_level: TrustLevel::Trusted,
+            rules: 3,
+        };
+        View::found(founding).unwrap().under_rules(rules).prepare(vec![admit]).1
+    }
+
+    /// `before` refuses `order` and `edit` lifts that, so only a caller who has seen as much counts.
+    fn assert_refusal_is_final(before: &View, edit: Edit, order: &Order) {
+        let (mut verdicts, view) = (Verdicts::default(), before.prepare(vec![edit]).1);
+        assert!(before.has_order(order).is_err() && view.has_order(order) == Ok(false));
+        verdicts.on_view(None, before);
+        verdicts.on_view(Some(before), &view);
+        assert!(verdicts.may_be_over(order, before.version()), "{order:?} outlives its refusal");
+        assert!(!verdicts.may_be_over(order, view.version()));
+    }
+
+    #[test]
+    fn a_pin_that_found_no_room_is_not_made_once_there_is() {
+        let create =
+            |n| Edit::Order(Order::CreatePin { name: format!("p{n}").into(), fence: None });
+        let view = founded(3);
+        let full = view.prepare(Vec::from_iter((0..MAX_PINS).map(create))).1;
+        let order = Order::CreatePinSince { name: "a".into(), fence: None, seen: full.version() };
+        let drop = Edit::Order(Order::DropPin { pin: PinId(1), fence: None });
+        assert_refusal_is_final(&full, drop, &order);
+    }
+
+    #[test]
+    fn an_order_that_old_rules_refused_is_not_carried_out_under_new_ones() {
+        let create = Order::CreatePin { name: "a".into(), fence: None };
+        for order in [Order::TakeDown(Hash::default()), create] {
+            assert_refusal_is_final(&founded(1), Edit::Rules(3), &order);
         }
     }
 }

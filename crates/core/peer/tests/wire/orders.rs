@@ -9,7 +9,7 @@ use selvedge_testkit::Packet;
 use selvedge_types::net::{Access, Frame, Protocol};
 use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::request::{Request, RequestKind};
-use selvedge_types::{Bytes, Duration, OpId, PeerId};
+use selvedge_types::{Bytes, Duration, OpId, PeerId, PinId};
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
@@ -134,6 +134,21 @@ fn nor_does_one_whose_order_was_refused() {
         assert_eq!(hold_an_attempt_through(&mut fabric, &steps), [false, true]);
         let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
         assert_eq!(view.member(PeerId(3)).unwrap().draining, bug.is_some());
+    }
+}
+
+#[test]
+fn nor_does_a_refused_drop_strike_the_pin_that_gets_its_id() {
+    let create = |name: &str| Order::CreatePin { name: name.into(), fence: None };
+    for bug in [None, Some("order-outlives-its-answer")] {
+        let mut fabric = running(bug);
+        let view = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().clone();
+        fabric.submit(Operation::Order(create("a")));
+        fabric.wait(2);
+        let pin = PinId(view(&fabric).find_pin(None, "a").unwrap().0 + 1);
+        let steps = [Order::DropPin { pin, fence: None }, create("b")];
+        assert_eq!(hold_an_attempt_through(&mut fabric, &steps), [false, true]);
+        assert_eq!(view(&fabric).find_pin(None, "b"), bug.is_none().then_some(pin));
     }
 }
 
