@@ -413,8 +413,11 @@ fn repeat_a_loss_behind(other: Operation) {
     fabric.give(behind, Input::Submit { op: OpId(1000), operation: declare_p3_lost() });
     fabric.step(&mut |_, _| {});
     fabric.net.loses = Box::new(|_| false);
-    fabric.wait(15);
-    let is_done = fabric.outcome(OpId(1000)).unwrap().is_ok();
-    let has_moved = newest(&fabric).version() > stuck_at;
-    assert!(has_moved || !is_done, "the order is called done, and views still wait");
+    for _ in 0..15 {
+        fabric.wait(1);
+        let is_done = fabric.outcome(OpId(1000)).is_some_and(Result::is_ok);
+        let has_moved = newest(&fabric).version() > stuck_at;
+        assert!(has_moved || !is_done, "the order is called done, and views still wait");
+    }
+    assert!(fabric.outcome(OpId(1000)).is_some());
 }
