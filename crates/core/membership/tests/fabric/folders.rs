@@ -172,6 +172,12 @@ fn helpers_with_fast_disks_leave_slow_voters_time() {
 
 /// Five peers go through cuts and restarts, and then one dies. The first rank's disk takes `delay`.
 fn mark_a_peer_down_beside_one_slow_disk(seed: u64, delay: u64, within: u64) {
+    let (mut world, dead, _) = lose_a_peer_beside_one_slow_disk(seed, delay);
+    world.until(ms(within), |world| world.is_known_down(dead));
+}
+
+/// Also returns the dead peer, and the others whose disks are fast.
+fn lose_a_peer_beside_one_slow_disk(seed: u64, delay: u64) -> (World, usize, Vec<usize>) {
     let mut world = World::running(seed, 5, 3);
     let ranks = Vec::from_iter(world.view(0).succession().iter().map(|peer| peer.0 as usize));
     world.hosts[ranks[0]].disk_delay = ms(delay);
@@ -197,7 +203,7 @@ fn mark_a_peer_down_beside_one_slow_disk(seed: u64, delay: u64, within: u64) {
     world.run(ms(span));
     let dead = ranks[1 + world.rng.below(4) as usize];
     world.kill(dead);
-    world.until(ms(within), |world| world.is_known_down(dead));
+    (world, dead, ranks[1..].iter().copied().filter(|&host| host != dead).collect())
 }
 
 #[test]
@@ -208,6 +214,26 @@ fn one_slow_disk_whose_vote_is_needed_holds_no_view_up_for_long() {
 #[test]
 fn two_peers_that_both_lead_leave_a_slow_disk_time_to_vote() {
     (0..400).for_each(|seed| mark_a_peer_down_beside_one_slow_disk(seed, 4000, 200_000));
+}
+
+/// As above, with a lasting cut between two of the fast peers.
+fn mark_a_peer_down_across_a_cut(delay: u64, within: u64) {
+    for (seed, nth) in (0..400).flat_map(|seed| (0..3).map(move |nth| (seed, nth))) {
+        let (mut world, dead, fast) = lose_a_peer_beside_one_slow_disk(seed, delay);
+        world.net.cut(fast[nth], fast[(nth + 1) % 3]);
+        world.until(ms(within), |world| world.is_known_down(dead));
+    }
+}
+
+#[test]
+fn proposers_on_both_sides_of_a_cut_link_leave_a_somewhat_slow_disk_time_to_vote() {
+    mark_a_peer_down_across_a_cut(2000, 200_000);
+}
+
+#[test]
+#[should_panic(expected = "not within 400s")]
+fn known_issue_proposers_on_both_sides_of_a_cut_link_outbid_each_other_beside_a_very_slow_disk() {
+    mark_a_peer_down_across_a_cut(8000, 400_000);
 }
 
 /// A journal of `view`, and of `changes` after it.
