@@ -35,6 +35,23 @@ async fn only_the_admin_token_suspends_and_deletes() {
 }
 
 #[tokio::test]
+async fn a_keyed_deletion_keeps_its_answer_once_the_role_is_declared() {
+    let fabric = Fabric::start().await;
+    let (token, append) = (fabric.bearer(Access::Admin), "POST /v1/roles/list/4/append");
+    let delete = async |key: &str| {
+        let key = format!("idempotency-key: {key}");
+        fabric.send("POST /v1/roles/list/4/$delete", &[&token, &key], "").await
+    };
+    assert_eq!(fabric.ask(append, ONE).await.status, 200);
+    assert_eq!(delete("first").await.status, 200);
+    assert_eq!(fabric.ask("PUT /v1/roles/list", r#"{"count":5}"#).await.status, 200);
+    assert_eq!(fabric.ask(append, ONE).await.status, 200);
+    delete("second").await.assert_error(400, "is declared");
+    assert_eq!(delete("first").await.status, 200);
+    assert_eq!(fabric.ask("POST /v1/roles/list/4/read", "").await.json()["length"], 1);
+}
+
+#[tokio::test]
 async fn a_list_of_many_pages_has_every_role_but_the_deleted() {
     let fabric = Fabric::start().await;
     let options =

@@ -131,12 +131,12 @@ impl Activation {
                 Response::Reading { generation, result },
             );
         };
-        if self.is_declared && Control::named(&method) == Some(Control::Delete) {
+        let turn =
+            self.compute(cx, store, shared, Input::Call { id: &id, method: &method, args: &args });
+        if self.is_declared && Control::named(&method) == Some(Control::Delete) && !turn.is_repeat {
             let why = format!("{} is declared; lower its kind's count first", self.role);
             return caller.refuse(cx, self.gate.epoch, Refusal::Invalid(why));
         }
-        let turn =
-            self.compute(cx, store, shared, Input::Call { id: &id, method: &method, args: &args });
         if Control::named(&method).is_none()
             && let Some(refusal) = self.refuse_growth(cx.now, store, &turn)
         {

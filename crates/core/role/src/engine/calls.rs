@@ -80,6 +80,7 @@ impl Runner<'_> {
             // A read is the same call only if an earlier build's method of that name wrote.
             if is_same || !is_read {
                 self.turn.mark = Some("role-call-repeated");
+                self.turn.is_repeat = true;
                 return Ok(match is_same {
                     true => seen.ended_in.map(|generation| (generation, result)),
                     false => Some((generation, Err(Error::KeyReused))),
@@ -87,6 +88,7 @@ impl Runner<'_> {
             }
         }
         if !is_read && matches!(id, CallId::Key(_)) && self.cx.is_packed(&key) {
+            self.turn.is_repeat = true;
             return Ok(Some((generation, Err(answer_is_gone()))));
         }
         let control = Control::named(method);

@@ -91,6 +91,8 @@ pub struct Turn {
     pub writes: Vec<Write>,
     /// For a call: its reply, or `None` while the method goes on in later turns.
     pub reply: Option<Result<Reply, Refusal>>,
+    /// Whether the call had been taken before, so that it did not run again.
+    pub is_repeat: bool,
     /// Calls that began in earlier turns and ended in this one.
     pub resolved: Vec<(CallId, Generation, Result<Bytes, RoleError>)>,
     /// Whether the turn added to the outbox.
