@@ -8,8 +8,8 @@ use crate::{Gateway, reply};
 use hyper::http::request::Parts;
 use selvedge_role::listing::{self, Selection};
 use selvedge_types::net::Access;
-use selvedge_types::operation::{Operation, Order};
-use selvedge_types::{RoleId, SmolStr};
+use selvedge_types::operation::{Failure, Operation, Order, Topic};
+use selvedge_types::{Duration, RoleId, SmolStr};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 
@@ -47,6 +47,10 @@ pub async fn roles(gateway: &Gateway, head: &Parts) -> Answer {
     Ok(reply::json(&json!({ "view": view.version(), "total": total, "roles": roles })))
 }
 
+/// A list's confirmation and its first round of answers share one request's time. The margin lets a
+/// question that had nearly all of that time give its own cause.
+const FIRST_ANSWERS: Duration = Duration::from_millis(10_250);
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredPage {
@@ -57,9 +61,26 @@ struct StoredPage {
 
 pub async fn stored_roles(gateway: &Gateway, head: &Parts) -> Answer {
     let StoredPage { kind, after, limit } = query(head)?;
-    let selection = Selection { kind, after, limit: check_limit(limit)? };
+    let selection = Selection { kind, after: after.clone(), limit: check_limit(limit)? };
+    let deadline = tokio::time::Instant::now() + FIRST_ANSWERS;
     let view = gateway.current_view().await?;
-    let roles = listing::list(view.informants()?, selection, |it| gateway.peer.execute(it)).await?;
+    let (view, first) = (&view, &after);
+    let ask = |question: Operation| async move {
+        let peer = match &question {
+            Operation::Inspect { peer, topic: Topic::Replicas { after, .. } } if after == first => {
+                *peer
+            }
+            _ => return gateway.peer.execute(question).await,
+        };
+        tokio::time::timeout_at(deadline, gateway.peer.execute(question)).await.unwrap_or_else(
+            |_| {
+                let name = view.member(peer).map_or("a peer", |member| &member.name);
+                let cause = format!("{name} did not list its roles in time");
+                Err(Failure::Refused { cause, retry_after: Duration::from_secs(1) })
+            },
+        )
+    };
+    let roles = listing::list(view.informants()?, selection, ask).await?;
     Ok(reply::json(&json!({ "roles": roles })))
 }
 
