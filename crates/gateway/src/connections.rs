@@ -17,6 +17,8 @@ const UNUSED: Duration = Duration::from_millis(250);
 const IDLE: Duration = Duration::from_secs(1);
 const STALLED: Duration = Duration::from_secs(2);
 const SILENT: Duration = Duration::from_secs(30);
+/// How long a gateway that is closing waits for a client that makes no progress.
+const CLOSING: Duration = Duration::from_secs(10);
 /// A reply that is not read for this long is given up, whether or not its room is needed.
 const ABANDONED: Duration = Duration::from_secs(120);
 
@@ -85,6 +87,16 @@ struct Activity {
 }
 
 impl Activity {
+    /// Whether the next step is its client's. A wait for the fabric has a limit of its own.
+    fn awaits_client(&self) -> bool {
+        self.is_blocked
+            || match self.stage {
+                Stage::Unused | Stage::Receiving => true,
+                Stage::Idle => self.bytes == [0; 2],
+                Stage::Answering => false,
+            }
+    }
+
     /// Whether it holds memory for `purpose` that only its client can release.
     fn holds_up(&self, purpose: Purpose) -> bool {
         self.bytes[purpose as usize] > 0
@@ -170,6 +182,14 @@ impl Connections {
             Arc::new(Connection { number: open.admitted, activity, closed: Notify::new() });
         open.connections.insert(connection.number, connection.clone());
         Some(connection)
+    }
+
+    /// Closes the connections that would keep the gateway from closing.
+    pub fn close_stalled(&self) {
+        let mut open = lock(&self.open);
+        let is_stalled = |it: &Activity| it.awaits_client() && it.moved.elapsed() >= CLOSING;
+        let stalled = open.connections.values().filter(|it| is_stalled(&lock(&it.activity)));
+        Vec::from_iter(stalled.map(|it| it.number)).into_iter().for_each(|it| open.close(it));
     }
 
     pub fn is_full(&self) -> bool {

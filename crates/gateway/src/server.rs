@@ -1,6 +1,6 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
-use crate::connections::{Connection, Watched};
+use crate::connections::{Connection, Connections, Watched};
 use crate::{Gateway, routes};
 use anyhow::{Context, Result};
 use hyper::server::conn::http1;
@@ -29,6 +29,8 @@ const HEAD_BYTES: usize = 32 << 10;
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// How long the rest of a refused body is discarded, so that its sender can read the refusal.
 const LINGER: Duration = Duration::from_secs(2);
+/// How often a server that is closing looks for clients that have stalled.
+const SWEEP: Duration = Duration::from_secs(1);
 
 /// Reads a certificate chain and its key, both in PEM.
 pub fn https(certificate: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
@@ -49,6 +51,7 @@ pub fn https(certificate: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
 /// A gateway that serves until it is closed or dropped.
 pub struct Server {
     closing: watch::Sender<()>,
+    connections: Arc<Connections>,
     tls: watch::Sender<Option<Arc<ServerConfig>>>,
 }
 
@@ -61,6 +64,7 @@ impl Server {
     ) -> Server {
         let (closing, mut watcher) = watch::channel(());
         let tls = watch::Sender::new(tls);
+        let connections = gateway.connections.clone();
         let acceptor =
             Acceptor { gateway: Arc::new(gateway), tls: tls.subscribe(), closing: watcher.clone() };
         tokio::spawn(async move {
@@ -69,7 +73,7 @@ impl Server {
                 _ = watcher.changed() => {}
             }
         });
-        Server { closing, tls }
+        Server { closing, connections, tls }
     }
 
     /// Serves new connections with this certificate. Open ones go on.
@@ -77,10 +81,12 @@ impl Server {
         self.tls.send_replace(Some(tls));
     }
 
-    /// Takes no more requests, and waits up to `grace` for those under way.
-    pub async fn close(&self, grace: Duration) {
+    /// Takes no more requests, and waits for those under way, unless their clients stall.
+    pub async fn close(&self) {
         self.closing.send_replace(());
-        let _ = timeout(grace, self.closing.closed()).await;
+        while timeout(SWEEP, self.closing.closed()).await.is_err() {
+            self.connections.close_stalled();
+        }
     }
 }
 

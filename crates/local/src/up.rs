@@ -19,14 +19,11 @@ const DEFAULT_PEERS: usize = 5;
 const DEFAULT_SITES: usize = 3;
 const DEFAULT_ROLES: u32 = 16;
 
-/// How often a slow start says what it waits for.
+/// How often a slow start or stop says what it waits for.
 const REMINDER: Duration = Duration::from_secs(10);
 
 /// A fabric that has a majority, and has got no further for this long, needs an operator.
 const STUCK: Duration = Duration::from_secs(30);
-
-/// How long peers get to stop in order.
-const STOPPING: Duration = Duration::from_secs(8);
 
 /// What to start. A figure that is left out is that of the fabric in `dir`, or else the default.
 #[derive(Clone, Debug)]
@@ -123,8 +120,12 @@ pub fn up(options: &UpOptions) -> Result<()> {
     for signal in [Signal::TERM, Signal::CONT] {
         (0..peers).for_each(|peer| fleet.signal(peer, signal));
     }
-    let asked = Instant::now();
-    while fleet.running().next().is_some() && asked.elapsed() < STOPPING && !interrupt.take() {
+    reminded = Instant::now();
+    while fleet.running().next().is_some() && !interrupt.take() {
+        if reminded.elapsed() > REMINDER {
+            eprintln!("stopping: {} peers still run; Ctrl-C kills them", fleet.running().count());
+            reminded = Instant::now();
+        }
         std::thread::sleep(fleet.poll_interval());
         (0..peers).try_for_each(|peer| fleet.poll(peer).map(drop))?;
     }

@@ -15,14 +15,14 @@ use selvedge_live::{Credentials, Host, Limits, Removed, Running, Settings};
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
-/// How long an orderly stop waits for HTTP requests that are under way.
-const DRAIN: Duration = Duration::from_secs(5);
-/// How long an orderly stop may take in all. A disk that hangs must not hold the process.
+/// Signals within this time count as one. Ctrl-C reaches a peer both directly and through `host`.
+const ECHO: Duration = Duration::from_secs(1);
+/// How long an orderly stop may take after the last request. A disk that hangs must not hold the process.
 const STOP: Duration = Duration::from_secs(60);
 /// The exit code which tells a service manager that no restart can help.
 pub(super) const REMOVED: u8 = 3;
@@ -31,8 +31,9 @@ const LOG_LINES: usize = 1024;
 
 /// Run one peer.
 ///
-/// SIGTERM or SIGINT stops it in order, and SIGUSR2 makes it leave the fabric for good. SIGHUP
-/// makes it read its HTTPS certificate again. It exits with 3 if the fabric has removed it.
+/// SIGTERM or SIGINT stops it in order, once its HTTP requests have ended. A second one cuts those
+/// off. SIGUSR2 makes it leave the fabric for good, and SIGHUP makes it read its HTTPS certificate
+/// again. It exits with 3 if the fabric has removed it.
 #[derive(clap::Args)]
 pub struct Args {
     /// A TOML file with any of the options below. Flags and the environment override it.
@@ -178,13 +179,21 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
     tracing::info!(%site, %advertise, %http, "started");
 
-    let stop = async {
+    let mut signalled = async || {
         tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            _ = terminate.recv() => Instant::now(),
+            _ = interrupt.recv() => Instant::now(),
         }
-        tracing::info!("stopping in order");
-        server.close(DRAIN).await;
+    };
+    let stop = async {
+        let first = signalled().await;
+        tracing::info!("stopping in order, once the HTTP requests have ended");
+        tokio::select! {
+            () = server.close() => {}
+            () = async { while signalled().await < first + ECHO {} } => {
+                tracing::warn!("a second signal cuts off the HTTP requests");
+            }
+        }
         handle.visit(Host::stop).await;
         tokio::time::sleep(STOP).await;
     };
@@ -202,7 +211,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
             }
         }
     };
-    server.close(Duration::from_millis(100)).await;
+    let _ = tokio::time::timeout(Duration::from_millis(100), server.close()).await;
     Ok(ending.map_or_else(
         |error| {
             tracing::error!("{error:#}");

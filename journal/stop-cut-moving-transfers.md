@@ -1,0 +1,14 @@
+# SIGTERM cut off transfers that moved
+
+**How it showed.** An independent tester on live peers saw uploads and downloads break 5 s after SIGTERM, though the manual says that a peer finishes its requests.
+
+**Cause.** The wait for requests had a fixed limit, and files have no limit of size.
+
+**Fix.** The wait has no limit. A connection is closed once it has waited 10 s for its client, and a wait for the fabric has the request's own limit. A second signal ends the wait, and the peer still hands its roles over.
+Signals within a second count as one, since Ctrl-C reaches a peer both directly and through `host`. `up` (8 s) and the service unit (75 s) no longer kill a peer that is stopping.
+
+**Tests.** In `stops`: `a_stop_waits_for_transfers_that_move_and_not_for_those_that_stall`, `a_second_signal_cuts_transfers_off_and_the_stop_is_still_orderly` and `up_waits_for_its_peers_transfers`. No test runs systemd.
+
+**Cost.** A slow transfer holds a stop for as long as it moves, and a stalled one for up to 11 s in place of 5. A process that hangs whole needs a second Ctrl-C under `up`, and SIGKILL under systemd.
+
+**Limits.** Progress shows in steps: 16 KiB of an upload, and 128 KiB or more of a download. A transfer slower than one step in 10 s counts as stalled. A transfer still fails if the peers that it needs stop too.
