@@ -1,10 +1,11 @@
 //! The mark on a data folder that was put back from a backup.
 
-use crate::folder::{LABEL, lock, write_synced};
+use crate::folder::{LABEL, lock};
 use anyhow::{Context, Result, ensure};
 use selvedge_peer::Restoring;
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 /// The core's files never have this name.
@@ -27,10 +28,27 @@ pub fn mark_restored(root: &Path) -> Result<Vec<PathBuf>> {
     }
     ensure!(!found.is_empty(), "{} has no peer's data folder", root.display());
     let mark = |(folder, locked): (PathBuf, File)| {
-        let written = write_synced(&folder.join(MARK), &[]).and_then(|()| locked.sync_all());
+        let written = write_mark(&folder.join(MARK), &locked);
         written.with_context(|| format!("can't write to {}", folder.display())).map(|()| folder)
     };
     found.into_iter().map(mark).collect()
+}
+
+/// The peer must read and change the mark, whoever makes it and under whatever umask.
+fn write_mark(path: &Path, folder: &File) -> io::Result<()> {
+    let unless = |kind, result: io::Result<()>| match result {
+        Err(error) if error.kind() == kind => Ok(()),
+        result => result,
+    };
+    // Only a new file is given away, and never what a link of this name leads to.
+    unless(ErrorKind::NotFound, fs::remove_file(path))?;
+    let (mark, like) = (File::create_new(path)?, folder.metadata()?);
+    // Some file systems have no modes, and only root may change an owner.
+    let mode = Permissions::from_mode(like.mode() & 0o666 | 0o644);
+    unless(ErrorKind::PermissionDenied, mark.set_permissions(mode))?;
+    unless(ErrorKind::PermissionDenied, fchown(&mark, Some(like.uid()), Some(like.gid())))?;
+    mark.sync_all()?;
+    folder.sync_all()
 }
 
 /// A mark that a start has found.

@@ -1,6 +1,6 @@
 //! Says in words what a view records about slots and owners.
 
-use selvedge_types::{PeerId, RoleId, SlotConfig, SmolStr};
+use selvedge_types::{PeerId, RoleId, SlotConfig, SlotId, SmolStr};
 use selvedge_view::{Condition, View};
 
 pub(crate) fn name(view: &View, peer: PeerId) -> SmolStr {
@@ -12,7 +12,8 @@ pub(crate) fn names(view: &View, peers: impl IntoIterator<Item = PeerId>) -> Vec
 }
 
 /// What a slot waits for, as far as the view knows.
-pub(crate) fn waits(view: &View, slot: &SlotConfig) -> Vec<String> {
+pub(crate) fn waits(view: &View, id: SlotId) -> Vec<String> {
+    let slot = view.slot(id);
     let list = |peers: &mut dyn Iterator<Item = PeerId>| names(view, peers).join(", ");
     let mut waits = Vec::new();
     if !slot.is_quorum(|_| true) {
@@ -20,20 +21,32 @@ pub(crate) fn waits(view: &View, slot: &SlotConfig) -> Vec<String> {
         waits.push(format!("too few holders are up for a quorum: it waits for one of {down}"));
     }
     if !slot.missing.is_empty() {
-        let missing = list(&mut slot.missing.iter().copied());
-        let is_full = |&peer: &PeerId| {
-            view.member(peer).is_some_and(|it| it.is_up() && it.disk.condition == Condition::Full)
-        };
-        waits.push(match slot.missing.iter().all(is_full) {
-            true => format!("it is incomplete: {missing} came back full; if that lasts, drop a pin or raise `--size`"),
-            false => format!("it is incomplete: it waits for {missing} to return, or `declare-lost`"),
-        });
+        let causes = slot.missing.iter().map(|&peer| why_missing(view, id, peer));
+        waits.push(format!("it is incomplete: {}", Vec::from_iter(causes).join("; ")));
     }
     if let Some(next) = &slot.next {
         let next = list(&mut next.iter().copied());
         waits.push(format!("it is moving to {next}, and waits for all of them to have its data"));
     }
     waits
+}
+
+/// What ends an incomplete slot's wait for one of its old holders.
+fn why_missing(view: &View, slot: SlotId, peer: PeerId) -> String {
+    let name = name(view, peer);
+    match view.member(peer).filter(|it| it.is_up()).map(|it| it.disk.condition) {
+        _ if !view.kept_data(slot, peer) => {
+            format!("{name} came back without its data, so it waits for `declare-lost {name}`")
+        }
+        None => format!("it waits for {name} to return, or `declare-lost`"),
+        Some(Condition::Full) => {
+            format!("{name} came back full; if that lasts, drop a pin or raise `--size`")
+        }
+        Some(Condition::Failing) => {
+            format!("it waits for the failing disk of {name} to be read, or `declare-lost`")
+        }
+        Some(_) => format!("{name} is back, and has yet to hand its data over"),
+    }
 }
 
 /// Why the view gives a role the owner that it does.

@@ -90,7 +90,7 @@ async fn investigate(session: &Session, subject: Subject) -> Report {
         Holder { peer: member, says: says.get(0).unwrap_or(&says).clone() }
     }))
     .await;
-    let mut waits = wording::waits(&view, &config);
+    let mut waits = wording::waits(&view, slot);
     waits.extend(holders.iter().filter_map(|holder| {
         let peers = wording::listed(&holder.says["waits_for"])?;
         Some(format!("{} must catch up, and waits for {peers}", holder.peer.id))

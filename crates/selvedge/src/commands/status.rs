@@ -151,14 +151,15 @@ async fn ask_health(session: &Session, peers: impl Iterator<Item = PeerId>) -> O
 fn survey_slots(view: &View) -> (Slots, Vec<String>) {
     let mut slots = Slots { total: view.slot_count(), ..Slots::default() };
     let mut stuck = BTreeMap::<String, u32>::new();
-    for slot in (0..slots.total).map(|slot| view.slot(SlotId(slot))) {
+    for id in (0..slots.total).map(SlotId) {
+        let slot = view.slot(id);
         let has_quorum = slot.is_quorum(|_| true);
         slots.degraded += u32::from(has_quorum && slot.up.len() < slot.members().count());
         slots.without_quorum += u32::from(!has_quorum);
         slots.moving += u32::from(slot.next.is_some());
         slots.incomplete += u32::from(!slot.missing.is_empty());
         if !has_quorum || !slot.missing.is_empty() {
-            *stuck.entry(wording::waits(view, &slot).swap_remove(0)).or_default() += 1;
+            *stuck.entry(wording::waits(view, id).swap_remove(0)).or_default() += 1;
         }
     }
     (slots, stuck.iter().map(|(why, count)| format!("{count} slots: {why}")).collect())

@@ -7,7 +7,7 @@ use crate::view::Row;
 use selvedge_types::{Holders, PeerId, SlotId};
 
 /// Whether a missing holder has the disk that it had when it was replaced.
-fn kept_data(view: &View, row: &Row, peer: PeerId) -> bool {
+pub(crate) fn kept_data(view: &View, row: &Row, peer: PeerId) -> bool {
     row.rare().zip(view.member(peer)).is_some_and(|(rare, member)| member.wiped < rare.refilled)
 }
 

@@ -11,6 +11,7 @@ mod roster;
 mod steps;
 
 pub use clocks::Clocks;
+pub(crate) use gathering::kept_data;
 
 use crate::{Edit, MemberRequest, Tuning, View};
 use alloc::vec::Vec;

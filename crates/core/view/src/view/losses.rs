@@ -3,7 +3,7 @@
 use super::View;
 use crate::Loss;
 use alloc::collections::BTreeSet;
-use selvedge_types::{PeerId, SlotConfig};
+use selvedge_types::{PeerId, SlotConfig, SlotId};
 
 impl View {
     /// The slots that list the peer of this name as a member or as missing.
@@ -21,6 +21,12 @@ impl View {
             peers.extend(slot.members().chain(slot.missing.iter().copied()));
         }
         peers
+    }
+
+    /// Whether a missing holder of `slot` has the disk that it had when it was replaced. If not,
+    /// only an order ends the wait for it.
+    pub fn kept_data(&self, slot: SlotId, peer: PeerId) -> bool {
+        self.row(slot).is_some_and(|row| crate::planner::kept_data(self, row, peer))
     }
 
     /// The losses that this very view has declared. A view that came from a snapshot shows none.

@@ -363,6 +363,18 @@ fn a_holder_that_returns_wiped_completes_nothing_until_it_is_declared_lost() {
     fabric.assert_at_target();
 }
 
+/// As after a restore in which one archive is lost, and that host and one more start late. The
+/// survivor and the holder that kept its disk have every write between them.
+#[test]
+#[should_panic(expected = "it waits for an order")]
+fn known_issue_a_slot_waits_for_a_wiped_holder_though_its_two_others_are_there() {
+    let (mut fabric, [wiped, late]) = incomplete();
+    fabric.decide(vec![fabric.admission(wiped, TrustLevel::Blank)]);
+    fabric.start([wiped, late]);
+    fabric.run(100);
+    assert!(fabric.view.slot(SlotId(0)).missing.is_empty(), "it waits for an order");
+}
+
 #[test]
 fn a_yield_ends_by_itself() {
     let mut fabric = Fabric::new(3, 3, 1);
