@@ -373,6 +373,23 @@ fn a_loss_keeps_its_date_through_a_stall_on_its_way_to_the_proposer() {
     assert!(covers_a_wipe_in_a_stall(0, Some("order-dated-on-arrival")));
 }
 
+/// Its caller may have been told that there is no such peer.
+#[test]
+fn a_late_loss_does_not_strike_a_peer_that_has_joined_since() {
+    for is_late in [false, true] {
+        let mut world = World::running(1, 3, 1);
+        let (before, joiner) = (world.net.now(), world.add_host());
+        world.start(joiner);
+        world.converge(ms(20_000));
+        world.run(ms(1000));
+        let given = if is_late { before } else { world.net.now() };
+        let order = Order::DeclareLost("p3".into());
+        world.with(1, |machine, cx| _ = machine.take_order(cx, order, given));
+        world.run(ms(5000));
+        assert_eq!(is_lost(&world, 0, 3), !is_late);
+    }
+}
+
 #[test]
 fn a_peer_in_a_restart_loop_does_not_hold_up_an_order_for_stuck_views() {
     for (looper, period) in [0, 7, 22].into_iter().flat_map(|it| [(it, 700), (it, 3000)]) {
