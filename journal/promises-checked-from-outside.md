@@ -1,6 +1,6 @@
 # Each promise, checked from outside
 
-The numbers are those of [the list](../checks/promises.md). All runs were live. [The verdicts](#verdicts) come from [the check of edbfe6c9](#the-check-of-edbfe6c9). The check of ad271f9 used release builds on 16 cores, that of 0f83492 five cores, and the earlier ones optimised dev builds on four.
+The numbers are those of [the list](../checks/promises.md). All runs were live. [The verdicts](#verdicts) come from [the check of edbfe6c9](#the-check-of-edbfe6c9), and [that of fa8ebd4a](#the-check-of-fa8ebd4a) overturns some. The check of ad271f9 used release builds on 16 cores, that of 0f83492 five cores, and the earlier ones optimised dev builds on four.
 
 ## Aimed episodes
 
@@ -129,6 +129,57 @@ None of the three has a test, and no cause was traced. The first two scenes then
 - **Two calls of one busy role got 504 in the calm,** within 0.4 s of its start. The check counts each twice, as a call and as a chunk's write. That role's calls had queued for 9 to 10 s since before the calm, and the queue then shrank.
   Starvation can explain it: 25 peers shared two cores, and the run noted two stalls of the machine. It was not run again.
   To try for it: `python3 -m checks.outside --binary=target/release/couriers --couriers --wan --peers=25 --seed=930318 --rate=60 --calm=5 --faults turmoil old-turmoil`.
+
+## The check of fa8ebd4a
+
+An independent tester judged P1 to P73 on live peers, on four shared cores. The suites showed no loss and no wrong answer. Scripts that were aimed by hand showed both.
+
+| Run | Result |
+|---|---|
+| 38 runs of the second checker, nine with a new scene: 2.0 million requests, 3 to 12 peers, 502 kills, 320 power cuts, 158 wipes and rollbacks | 36 held. `refusals` broke `deadline`, and one `full-fabric` of two broke |
+| `aimed`, seed 6101, without `first-release` | 46 of 46 held |
+| 17 episodes of `everything` | Held |
+| 23 kinds of damage to one holder's folder | 20 held. Three shortened a segment, and broke |
+| 224 restarts of all peers amid pins, compaction and takedowns; 4,096 pins; 20,000 roles through 32 faults | Held |
+
+| Broken | How | At 020da4d |
+|---|---|---|
+| P3, P28, P38, P42, P53, P68 | [A segment that was cut short after an orderly stop was trusted](a-stop-vouched-for-a-shorter-segment.md). Acknowledged chunks got 404 while health said `healthy`, and a move lost them for good | The same |
+| P46, P84 | [An order was carried out again after its reversal](order-came-back-after-its-reversal.md), which removed a peer for good | The same |
+| P41 | [A chunk's takedown took 13.5 s](takedown-took-two-deadlines.md) | 3.8 s |
+| P77 | [A declared role that was deleted and suspended did not start on `resume`](resumed-role-stayed-deleted.md) | Not run |
+| P31, P39, P57, P59 | [After a shortage had ended, a role's next call was refused](roles-refused-in-a-full-fabric.md) as needing an operator, with a wrong cause | The same |
+
+The others held, P9 in one scenario only. Not checked were P72, the 24 hours of P13, overload in P52, the page, and P67 from 19a02d8.
+In the `full-fabric` that broke, 38 of 160 roles refused calls until a pin was dropped. The tester did not show whether the reserve was used up.
+
+A second tester followed the operator's manual. [A copy from a fabric of one forked the views](copy-from-a-fabric-of-one.md), against P4 and P70, and
+[`drain --wait` succeeded for a peer with the only copy](drained-with-the-only-copy.md), against P46. The other testers' finds have files of their own.
+
+### Thirteen more aimed episodes
+
+Each ran on an optimised dev build of 6a7f8e32 with seed 11, and at least once on a slightly earlier commit. The older builds had one run each. Where an episode needs new roles, they were built on fa8ebd4a.
+
+| Episode | At fa8ebd4a | At 6a7f8e32 |
+|---|---|---|
+| `short-segment` | Acknowledged chunks got 404 | Held |
+| `drained-keeper` | Lost calls and chunks | Held |
+| `copy-of-one` | Decided a view twice, lost calls, denied chunks, and the peer exited | Held |
+| `reversed-order` | A drain or a count came back in 6 of 40 pairs of orders | Held |
+| `repeated-order` | Views still waited after two of four orders that got 200 | Held |
+| `stalled-order` | Lost calls and chunks | Nothing was lost. **One run of six broke `deadline`** |
+| `wrong-clocks` | Held. At 020da4d, keys ran twice | Held |
+| `later-format` | Held, as at 020da4d | Held |
+| `lent-chunk`, `nested-fields`, `full-of-timers`, `full-outboxes` | Held | Held |
+| `full-of-bytes` | Not run | Held |
+
+So the last six have never been seen to catch a bug.
+
+- **A read of a 37-byte chunk again got its 503 after 13.8 s,** in `stalled-order`, from a holder that had just restarted and answered others at once. It was not traced. Time in a moving queue may explain it, which the manual allows and the check does not.
+- **`copy-of-one` first passed at fa8ebd4a,** probably since the others reached the copy at once. They are now paused for 1.5 s of the 3 s that the manual gives them.
+  A peer on such a copy shows its old view's placement meanwhile, so `one-placement` now expects one holder in a view whose roster has one peer.
+- **Three episodes first asked for more than is promised.** `full-outboxes` waited for 360,000 messages each way, which go one at a time, at about 200 a second. It now waits for 1,000 more after the faults.
+  `wrong-clocks` ran under the load, whose timers follow the wall clock, and were days late. `repeated-order` took `unknown` health for a finished refill, and wiped a second disk too soon.
 
 ## Verdicts
 
