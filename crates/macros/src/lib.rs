@@ -5,7 +5,7 @@ mod method;
 mod steps;
 
 use method::Method;
-use proc_macro2::TokenStream;
+use proc_macro2::{Ident, TokenStream, TokenTree};
 use quote::{format_ident, quote};
 use syn::{Error, ImplItem, ItemImpl, LitInt, LitStr, Path, Result, Type, parse_quote};
 
@@ -61,6 +61,16 @@ struct Options {
     root: Path,
 }
 
+/// Writes `role` for `Self` in types that are copied out of the role's block.
+fn spell_out(code: TokenStream, role: &Ident) -> TokenStream {
+    let spelt = code.into_iter().map(|token| match token {
+        TokenTree::Ident(word) if word == "Self" => role.clone().into(),
+        TokenTree::Group(group) => steps::refilled(&group, spell_out(group.stream(), role)),
+        other => other,
+    });
+    spelt.collect()
+}
+
 fn expand(Options { kind, version, root }: &Options, block: &ItemImpl) -> Result<TokenStream> {
     let role = &block.self_ty;
     let Some(kind) = kind else {
@@ -87,9 +97,9 @@ fn expand(Options { kind, version, root }: &Options, block: &ItemImpl) -> Result
             methods.push(Method::parse(function)?);
         }
     }
-    let arguments = methods.iter().map(|method| method.arguments(root));
+    let arguments = methods.iter().map(|method| spell_out(method.arguments(root), name));
     let entries = methods.iter().map(|method| method.entry(root));
-    let builders = methods.iter().map(|method| method.builder(root));
+    let builders = methods.iter().map(|method| spell_out(method.builder(root), name));
     let is_alike = likeness::of_role(root, block);
     let reference = format_ident!("{name}Ref");
     let reference_doc = format!("Builds typed calls to one `{}` role.", kind.value());

@@ -6,7 +6,25 @@
 use crate::likeness::{self, is_sign, is_unclear};
 use proc_macro2::{Delimiter, Group, Ident, Span, TokenStream, TokenTree};
 use quote::{ToTokens, format_ident, quote};
-use syn::{Expr, FnArg, ImplItemFn, Pat, Path, ReturnType, Stmt};
+use syn::visit::{Visit, visit_pat_ident};
+use syn::{Expr, FnArg, ImplItemFn, Pat, PatIdent, Path, ReturnType, Stmt};
+
+/// The macros that are known to use each argument once. Another may drop or copy a step.
+const PLAIN_MACROS: [&str; 8] =
+    ["assert", "assert_eq", "assert_ne", "ensure", "format", "json", "matches", "vec"];
+
+/// Looks for a pattern that gives a name a new meaning.
+struct Shadow<'a> {
+    name: &'a Ident,
+    is_found: bool,
+}
+
+impl Visit<'_> for Shadow<'_> {
+    fn visit_pat_ident(&mut self, pattern: &PatIdent) {
+        self.is_found |= pattern.ident == *self.name;
+        visit_pat_ident(self, pattern);
+    }
+}
 
 /// Rewrites each `flow.step(..)` in `function`, if it is an async method.
 pub(crate) fn compare_results(root: &Path, function: &mut ImplItemFn) -> Option<()> {
@@ -14,9 +32,11 @@ pub(crate) fn compare_results(root: &Path, function: &mut ImplItemFn) -> Option<
         return None;
     };
     let Pat::Ident(flow) = &*flow.pat else { return None };
+    let mut shadow = Shadow { name: &flow.ident, is_found: false };
+    shadow.visit_block(&function.block);
     let (statements, mut comparisons) = (&function.block.stmts, Vec::new());
     let body = rewrite(quote!(#(#statements)*), &flow.ident, &mut comparisons)?;
-    if comparisons.is_empty() || is_unclear(body.clone()) {
+    if shadow.is_found || comparisons.is_empty() || is_unclear(body.clone()) {
         return None;
     }
     let reply = match &function.sig.output {
@@ -30,7 +50,6 @@ pub(crate) fn compare_results(root: &Path, function: &mut ImplItemFn) -> Option<
         loop {
             if __is_ready {
                 let __reply: #reply = { #body };
-                #[allow(unreachable_code)]
                 return __reply;
             }
             #(#comparisons = |__a, __b| #is_alike.unwrap_or(true);)*
@@ -45,8 +64,11 @@ pub(crate) fn compare_results(root: &Path, function: &mut ImplItemFn) -> Option<
 fn rewrite(code: TokenStream, flow: &Ident, comparisons: &mut Vec<Ident>) -> Option<TokenStream> {
     let (mut tokens, mut place): (Vec<_>, _) = (code.into_iter().collect(), 0);
     while place < tokens.len() {
-        let is_flow = matches!(&tokens[place], TokenTree::Ident(word) if word == flow)
-            && !(place > 0 && is_sign(tokens.get(place - 1), '.'));
+        let before = |distance| place.checked_sub(distance).map(|at| &tokens[at]);
+        let is_part = is_sign(before(1), '.') || is_sign(before(1), ':') && is_sign(before(2), ':');
+        let is_flow = !is_part && matches!(&tokens[place], TokenTree::Ident(word) if word == flow);
+        let is_in_odd_macro = is_sign(before(1), '!')
+            && matches!(before(2), Some(TokenTree::Ident(name)) if is_odd_macro(name));
         if is_flow && is_bound(tokens.get(place + 1)) {
             return None;
         }
@@ -58,12 +80,18 @@ fn rewrite(code: TokenStream, flow: &Ident, comparisons: &mut Vec<Ident>) -> Opt
             place += 1 + distance;
             tokens[place] = arguments;
             comparisons.push(name);
-        } else if let TokenTree::Group(group) = &tokens[place] {
+        } else if !is_in_odd_macro && let TokenTree::Group(group) = &tokens[place] {
             tokens[place] = refilled(group, rewrite(group.stream(), flow, comparisons)?);
         }
         place += 1;
     }
     Some(tokens.into_iter().collect())
+}
+
+/// A keyword before a `!` names no macro.
+fn is_odd_macro(name: &Ident) -> bool {
+    syn::parse2::<Ident>(name.to_token_stream()).is_ok()
+        && !PLAIN_MACROS.iter().any(|it| name == it)
 }
 
 /// Whether a name that `next` follows may be a new variable.
@@ -91,7 +119,7 @@ fn step_at(tokens: &[TokenTree]) -> Option<(usize, &Group)> {
     None
 }
 
-fn refilled(group: &Group, code: TokenStream) -> TokenTree {
+pub(crate) fn refilled(group: &Group, code: TokenStream) -> TokenTree {
     let mut new = Group::new(group.delimiter(), code);
     new.set_span(group.span());
     new.into()

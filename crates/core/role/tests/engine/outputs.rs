@@ -67,3 +67,52 @@ fn a_result_under_any_name_undoes_its_turn_and_nothing_else_is_taken_for_one() {
     assert_eq!(world.call(purse.generic(-3)), Ok(3));
     assert_eq!(world.call(purse.balance()), Ok(Result(3)));
 }
+
+/// Code that the second release compiled.
+mod odd {
+    #![forbid(unreachable_code)]
+
+    use selvedge_role::{Flow, Result, role};
+    use serde::{Deserialize, Serialize};
+
+    #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+    pub struct Odd(pub u64);
+
+    struct Ladder;
+
+    impl Ladder {
+        fn step(&self, rung: u64) -> u64 {
+            rung + 1
+        }
+    }
+
+    macro_rules! disabled {
+        ($code:expr) => {};
+    }
+
+    #[role(kind = "odd", crate = selvedge_role)]
+    impl Odd {
+        pub fn whole(&self) -> Self {
+            self.clone()
+        }
+
+        pub async fn traced(cx: Flow<'_, Self>) -> Result<Self> {
+            disabled!(cx.step("trace", |me, _| Ok(me.0)));
+            cx.step("copy", |me, _| Ok(me.clone()))
+        }
+
+        pub async fn shadowed(cx: Flow<'_, Self>) -> Result<u64> {
+            let (rung, ladder) = (cx.step("read", |me, _| Ok(me.0))?, Some(Ladder));
+            Ok(if let Some(cx) = ladder { cx.step(rung) } else { rung })
+        }
+    }
+}
+
+#[test]
+fn a_method_may_return_self_and_have_steps_that_are_dropped_or_are_no_flows() {
+    let mut world = World::new(Registry::default().with_role::<odd::Odd>());
+    let odd = odd::Odd::at("a");
+    assert_eq!(world.call(odd.whole()), Ok(odd::Odd(0)));
+    assert_eq!(world.call(odd.traced()), Ok(odd::Odd(0)));
+    assert_eq!(world.call(odd.shadowed()), Ok(1));
+}
