@@ -1,10 +1,10 @@
 //! Where a peer keeps its boot record: a file in the machine's shared memory.
 
 use anyhow::{Context, Result, ensure};
-use selvedge_types::Bytes;
+use selvedge_types::{Bytes, Hash};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 /// What `statfs` calls tmpfs.
@@ -28,11 +28,13 @@ pub fn erase_boot_record(folder: &Path) {
 }
 
 impl BootRecord {
-    /// Takes the record of a folder that this process has locked, with what it holds.
-    pub fn open(folder: &Path) -> (BootRecord, Bytes) {
+    /// Takes the record of a folder that this process has locked, with what it holds. `peer` stands
+    /// for its name in its fabric.
+    pub fn open(folder: &Path, peer: Hash) -> (BootRecord, Bytes) {
         let open = || -> Result<_> {
             let path = path_of(folder)?;
             let mut file = open_private(&path).with_context(|| path.display().to_string())?;
+            void_if_left_behind(&path, &file, peer).context("can't note the peer's folder")?;
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
             Ok((BootRecord { open: Some((path, file)) }, bytes.into()))
@@ -62,6 +64,19 @@ impl BootRecord {
     }
 }
 
+/// Empties the record if the peer has since started on another folder, which made this one an old copy.
+fn void_if_left_behind(path: &Path, record: &File, peer: Hash) -> io::Result<()> {
+    let latest = path.with_file_name(format!("peer-{peer}"));
+    if let Ok(earlier) = fs::read_link(&latest) {
+        if earlier == path {
+            return Ok(());
+        }
+        record.set_len(0)?;
+        fs::remove_file(&latest)?;
+    }
+    symlink(path, latest)
+}
+
 fn open_private(path: &Path) -> Result<File> {
     let home = path.parent().context("it has no folder")?;
     DirBuilder::new().recursive(true).mode(0o700).create(home)?;
@@ -81,15 +96,30 @@ mod tests {
     fn a_record_outlasts_its_process_and_belongs_to_one_folder() -> Result<()> {
         let (folder, copy) = (tempfile::tempdir()?, tempfile::tempdir()?);
         [&folder, &copy].iter().for_each(|it| erase_boot_record(it.path()));
-        let (mut record, _) = BootRecord::open(folder.path());
+        let peer = Hash::of(folder.path().as_os_str().as_encoded_bytes());
+        let (mut record, _) = BootRecord::open(folder.path(), peer);
         record.write(b"old head, lists")?;
         record.write(b"new")?;
         drop(record);
-        assert_eq!(BootRecord::open(folder.path()).1, "new head, lists");
-        assert_eq!(BootRecord::open(copy.path()).1, "");
-        BootRecord::open(folder.path()).0.erase();
-        assert_eq!(BootRecord::open(folder.path()).1, "");
+        assert_eq!(BootRecord::open(folder.path(), peer).1, "new head, lists");
+        assert_eq!(BootRecord::open(copy.path(), Hash::of(&peer.0)).1, "");
+        BootRecord::open(folder.path(), peer).0.erase();
+        assert_eq!(BootRecord::open(folder.path(), peer).1, "");
         [&folder, &copy].iter().for_each(|it| erase_boot_record(it.path()));
+        Ok(())
+    }
+
+    #[test]
+    fn a_start_on_another_folder_voids_the_record_of_the_one_left_behind() -> Result<()> {
+        let folders = [tempfile::tempdir()?, tempfile::tempdir()?];
+        let peer = Hash::of(folders[0].path().as_os_str().as_encoded_bytes());
+        folders.iter().for_each(|it| erase_boot_record(it.path()));
+        for folder in [0, 1, 0, 1].map(|at| folders[at].path()) {
+            let (mut record, found) = BootRecord::open(folder, peer);
+            assert_eq!(found, "");
+            record.write(b"head")?;
+        }
+        erase_boot_record(folders[1].path());
         Ok(())
     }
 }

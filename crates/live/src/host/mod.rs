@@ -119,7 +119,8 @@ pub fn start(settings: Settings) -> Result<Running> {
     let folder = DataFolder::open(&settings.dir, fabric, &name)?;
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
-    let (boot_record, recorded) = BootRecord::open(folder.path());
+    let peer = selvedge_types::Hash::of(format!("{fabric}/{name}").as_bytes());
+    let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
     let restored = Mark::find(folder.path())?;
     let disk = Disk::start(folder).context("can't start the disk threads")?;
     let logbook = Logbook::open(settings.record.as_deref())?;

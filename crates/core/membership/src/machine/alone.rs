@@ -5,17 +5,17 @@
 
 use super::Membership;
 use crate::wire::MembershipMessage as Message;
-use selvedge_types::{Cx, Time, TrustLevel};
+use selvedge_types::{Cx, Time};
 use selvedge_view::View;
 
 impl Membership {
-    /// Until when this process decides no view, if it is alone and nothing vouches for its folder.
+    /// Until when this process decides no view, if it is alone and has restarted. A boot record
+    /// makes no exception, since the peer may have gone on elsewhere, from a copy of this folder.
     pub(super) fn listens_until(&self, cx: &Cx) -> Option<Time> {
         let view = self.view.as_ref().filter(|view| view.roster_len() == 1)?;
         let member = self.presence.member(view).filter(|_| !self.presence.was_admitted)?;
         let until = self.greetings.began + 3 * self.tuning.repeat;
-        let is_vouched = self.view_log.unlisted_trust_level(cx, member) == TrustLevel::Trusted;
-        (member.incarnation.is_some() && !is_vouched && cx.now < until).then_some(until)
+        (member.incarnation.is_some() && cx.now < until).then_some(until)
     }
 
     /// The proposer greets the eldest member while that is down. No other was ever alone.

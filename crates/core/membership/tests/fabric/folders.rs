@@ -391,3 +391,47 @@ fn known_issue_a_copy_from_when_a_peer_was_alone_forks_the_views_if_it_is_cut_of
     world.restart_from(0, copy);
     world.run(ms(10_000));
 }
+
+/// The folders stay on their machines, with their boot records.
+fn leave_behind<const N: usize>(
+    world: &mut World,
+    hosts: [usize; N],
+) -> impl Fn(&mut World) + use<N> {
+    let left = hosts.map(|at| {
+        let host = &world.hosts[at];
+        (at, host.bench.disk.clone(), host.machine.as_ref().unwrap().bookmark().unwrap())
+    });
+    move |world| {
+        for (at, disk, bookmark) in left.clone() {
+            world.restart_from(at, disk);
+            world.with(at, |machine, _| machine.resume(bookmark));
+        }
+    }
+}
+
+#[test]
+fn the_folder_that_a_sole_peer_left_behind_decides_nothing_though_it_has_a_boot_record() {
+    let mut world = World::running(1, 1, 3);
+    let go_back = leave_behind(&mut world, [0]);
+    for _ in 0..3 {
+        let joiner = world.add_host();
+        world.start(joiner);
+        world.converge(ms(10_000));
+    }
+    go_back(&mut world);
+    world.converge(ms(10_000));
+    assert_eq!((&world.hosts[0].fatal, world.view(0).up_count()), (&None, 4));
+}
+
+#[test]
+#[should_panic(expected = "the chain forks")]
+fn known_issue_a_folder_left_behind_on_another_machine_still_has_a_trusted_vote() {
+    let mut world = World::running(1, 3, 3);
+    let go_back = leave_behind(&mut world, [0, 1]);
+    // One has crashed, and the other goes on as its copy would elsewhere.
+    world.kill(1);
+    world.run(ms(10_000));
+    world.kill(2);
+    go_back(&mut world);
+    world.run(ms(10_000));
+}
