@@ -49,7 +49,8 @@ pub(crate) fn compare_results(root: &Path, function: &mut ImplItemFn) -> Option<
         let mut __is_ready = false;
         loop {
             if __is_ready {
-                let __reply: #reply = { #body };
+                // The other branch keeps the `return` reachable, if the body never ends.
+                let __reply: #reply = if __is_ready { #body } else { #root::__private::unreached() };
                 return __reply;
             }
             #(#comparisons = |__a, __b| #is_alike.unwrap_or(true);)*
@@ -65,7 +66,8 @@ fn rewrite(code: TokenStream, flow: &Ident, comparisons: &mut Vec<Ident>) -> Opt
     let (mut tokens, mut place): (Vec<_>, _) = (code.into_iter().collect(), 0);
     while place < tokens.len() {
         let before = |distance| place.checked_sub(distance).map(|at| &tokens[at]);
-        let is_part = is_sign(before(1), '.') || is_sign(before(1), ':') && is_sign(before(2), ':');
+        let is_after = |sign| [1, 2].map(|distance| is_sign(before(distance), sign));
+        let is_part = is_after('.') == [true, false] || is_after(':') == [true, true];
         let is_flow = !is_part && matches!(&tokens[place], TokenTree::Ident(word) if word == flow);
         let is_in_odd_macro = is_sign(before(1), '!')
             && matches!(before(2), Some(TokenTree::Ident(name)) if is_odd_macro(name));
