@@ -11,6 +11,6 @@ If the record then lacks that generation, and has it at the next attempt, the re
 **Tests.** `a_roles_first_effect_does_not_pass_for_the_only_forgotten_one`, with a resource that is sound, down, or loses its answers.
 `a_resource_that_asks_its_fence_after_another_process_has_applied_the_effect_gets_it_once` guards the other side.
 
-**Cost.** A resource that asks afterwards gets up to four more attempts at one effect, and a generation that is higher by one, each time that all the role's holders have restarted. That effect waits for view rules 3.
+**Cost.** A resource that asks afterwards gets up to four more attempts at one effect, and a generation that is higher by one, each time that all the role's holders have restarted. That effect waits for view rules 3. An independent tester on live peers saw it do so during an upgrade. Believing the resource there would bring the loss back, so the wait stays.
 
 **Wrong guess.** One attempt with a new generation seemed proof enough. But a resource that asks afterwards, and stores no record for a repeat, looks the same, and would have applied the effect twice. Only the next attempt shows that it stores them.
