@@ -26,4 +26,4 @@ Once a second, a line's window lets one part go to an idle destination. A read's
 - Turning to another holder while parts were still under way. In `thin-writers.toml` a write gave up most of an upload, and then failed.
 - Sending third copies after all other writes was not built. On a line that stays full, chunks would be left with two copies.
 
-**Still open.** No write stalls in seeds 1 to 44 of that scenario, but in seed 24 a chunk is refused when it is read back. That was not traced.
+One more read was refused in seed 24, which [had its own cause](a-read-that-lost-its-source-ran-out-of-time.md).

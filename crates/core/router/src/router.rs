@@ -500,7 +500,6 @@ impl Router {
             self.flows.recount(&mut op.reservations, reservations.unwrap_or_default());
             if !is_queued {
                 self.flows.leave(id);
-                op.contacts.leave_queue();
             }
             if wants_newer_view {
                 wake = wake.min(cx.now + WORRY_INTERVAL);

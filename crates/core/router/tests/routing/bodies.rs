@@ -297,6 +297,42 @@ fn a_read_may_wait_in_a_moving_queue_while_a_holder_of_its_site_keeps_refusing_i
 }
 
 #[test]
+fn a_read_that_has_lost_its_source_may_wait_for_another_while_a_holder_keeps_refusing_it() {
+    let (mut caller, chunk) = (Caller::warm(3, 3, 1), chunk().slice(..32 << 10));
+    let (began, total, hints) = (caller.now, chunk.len() as u32, Hints::default());
+    (0..100).for_each(|_| caller.submit(Operation::GetHeld(Hash::of(&chunk))));
+    let (mut line, mut left, mut free_at) = (VecDeque::new(), 100, began);
+    while left > 0 {
+        for sent in caller.drain() {
+            let Portion::Read(ReadPart { offset, most, .. }) = sent.request.portion else {
+                panic!()
+            };
+            let (part, bytes) = (Response::Part { offset, total, hints }, most.min(total - offset));
+            if sent.to == PeerId(0) {
+                if offset == 0 {
+                    caller.answer_with(&sent, part, chunk.slice(..1));
+                }
+                caller.answer(&sent, Response::Refused(Refusal::CatchingUp));
+            } else {
+                caller.answer(&sent, Response::Sending { offset, bytes, total, held_ms: 0 });
+                let body = chunk.slice(offset as usize..(offset + bytes) as usize);
+                let takes = Duration::from_millis((4 * body.len() / BYTES_PER_MS) as u64);
+                free_at = free_at.max(caller.now) + takes;
+                line.push_back((free_at, sent, part, body));
+            }
+        }
+        caller.wait(10);
+        while let Some((_, sent, part, body)) = line.pop_front_if(|it| it.0 <= caller.now) {
+            caller.answer_with(&sent, part, body);
+        }
+        while let Some(outcome) = caller.outcome() {
+            assert_eq!(outcome.err(), None, "after {:?}", caller.now - began);
+            left -= 1;
+        }
+    }
+}
+
+#[test]
 fn a_write_turns_to_another_holder_if_the_first_keeps_it_far_longer_than_a_copy_takes() {
     let mut caller = Caller::warm(3, 3, 1);
     caller.submit(Operation::Put { bytes: chunk(), fence: None });

@@ -140,6 +140,9 @@ impl Run<'_, '_> {
         if self.flow().admit(now, to, stage, id, began) {
             self.contacts.queued_since.take_if(|_| stage == Stage::Opening);
             self.contacts.had_turn = now;
+            if stage == Stage::Bulk {
+                self.contacts.end_wait();
+            }
             return true;
         }
         self.cx.mark("router-awaits-window");

@@ -135,13 +135,10 @@ impl Contacts {
         (self.moved, self.waited_until) = (self.moved + (until - from), Some(until));
     }
 
-    /// It is in no queue now. Its wait goes on, though, while it has nothing of its body and only
-    /// tries again where it has failed.
-    pub fn leave_queue(&mut self) {
-        let is_first_try = |it: &Contact| it.heard == Heard::Nothing && it.tries <= 1;
-        if self.has_moved() || self.list.iter().any(is_first_try) {
-            self.waited_until = None;
-        }
+    /// It has got what it waited for: a first request to some peer, or room for another part.
+    /// Trying again where it has failed is no such thing, so its wait for the others goes on.
+    fn end_wait(&mut self) {
+        self.waited_until = None;
     }
 
     /// Nor does the time from when a part was `asked` for until the link that has it last moved.
