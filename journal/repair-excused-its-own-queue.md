@@ -13,11 +13,11 @@ A first probe that was late also set the baseline for many seconds, since the av
 
 **Wrong guesses.** A fixed cap of 5 ms on jitter left 0.37 at the top, a memory of seconds 0.41, and the even average alone 0.42. A factor of two slowed repair under jitter to 0.36.
 
-## The tail is still open
+## The tail
 
-The test passes by its seeds. Another fix's change of frame sizes redrew them, and showed that 7 of 300 take over 0.25 of the line, and at most 0.37.
+The test passed by its seeds. Another fix's change of frame sizes redrew them, and showed that 7 of 300 take over 0.25 of the line, and at most 0.37.
 
 The probes' baseline forgot within 16 s, so a queue that stood passed for the distance. Now that [a longer route is recognised](repair-remembered-a-shorter-route.md), it remembers for minutes. That alone lowered the share under jitter from 0.37 to 0.36, so the limit now grows by a seventh, not an eighth.
-Over 300 seeds the mean beside a download is 0.10, but five (88, 95, 109, 203 and 211) are still over 0.25, and the top is 0.32. Their cause was not traced. Under jitter the mean of 64 seeds is 0.38, and the least 0.20.
+Over 300 seeds the mean beside a download is 0.10, but five (88, 95, 109, 203 and 211) are still over 0.25, and the top is 0.32. [They had another cause](repair-took-a-standing-queue-for-distance.md). Under jitter the mean of 64 seeds is 0.38, and the least 0.20.
 
 Growth by a sixteenth kept 40 seeds under 0.13, but left 0.16 under jitter. Halving the window after every calm of 2 s changed nothing.

@@ -82,15 +82,16 @@ impl Downloads {
         }
     }
 
-    /// Begins to fetch a body from `source`, or turns to it for the rest.
+    /// Begins to fetch a body from `source`, or turns to it for the rest. It keeps its place then,
+    /// or the body that a holder lacks, and so has the fewest copies, would come last.
     pub fn begin(&mut self, now: Time, name: Hash, source: Source) {
+        let id = self.by_name.get(&name).map_or(self.issued, |it| it.id);
+        self.issued = self.issued.max(id + 1);
         let parts = self.end(&name);
-        self.resume(now, name, source, parts);
+        self.resume(now, id, name, source, parts);
     }
 
-    fn resume(&mut self, now: Time, name: Hash, source: Source, parts: Option<Assembly>) {
-        let id = self.issued;
-        self.issued += 1;
+    fn resume(&mut self, now: Time, id: u64, name: Hash, source: Source, parts: Option<Assembly>) {
         self.names.insert(id, name);
         *self.counts.entry(source.link).or_default() += 1;
         let asked_before = self.abandoned.remove(&(name, source.peer)).unwrap_or(0);
@@ -113,12 +114,11 @@ impl Downloads {
         if core::mem::replace(&mut self.class, class) == class {
             return;
         }
-        let all =
-            Vec::from_iter(self.names.values().map(|name| (*name, self.by_name[name].source)));
-        let parts = Vec::from_iter(all.iter().map(|(name, _)| self.end(name)));
+        let all = Vec::from_iter(self.by_name.iter().map(|(name, it)| (it.id, *name, it.source)));
+        let parts = Vec::from_iter(all.iter().map(|(_, name, _)| self.end(name)));
         self.flow = Flow::new(class, self.unit);
-        for ((name, source), parts) in all.into_iter().zip(parts) {
-            self.resume(now, name, source, parts);
+        for ((id, name, source), parts) in all.into_iter().zip(parts) {
+            self.resume(now, id, name, source, parts);
         }
     }
 
@@ -331,6 +331,17 @@ mod tests {
             |downloads: &mut Downloads, name: &Hash| downloads.on_refused(name, source().link);
         let (fresh, again) = (round_trips(250, 8000, None), round_trips(250, 8000, Some(refuse)));
         assert!(again <= fresh + 2, "{again} round trips, and {fresh} at the first try");
+    }
+
+    #[test]
+    fn a_body_that_turns_to_another_source_keeps_its_place() {
+        let (mut downloads, names) =
+            (Downloads::new(UNIT_BYTES), [[1], [2]].map(|it| Hash::of(&it)));
+        downloads.begin(Time(0), names[0], Source { peer: PeerId(2), ..source() });
+        downloads.begin(Time(0), names[1], source());
+        downloads.begin(Time(0), names[0], source());
+        let first = downloads.flow.poll(Time(0)).unwrap();
+        assert_eq!(downloads.names[&first], names[0]);
     }
 
     /// As when a cut heals, and its detour was shorter than the direct way.

@@ -14,6 +14,7 @@ mod laggards;
 mod plateau;
 mod queues;
 mod recent;
+mod standing_queue;
 mod window;
 
 pub use assembly::{Assembly, cut};

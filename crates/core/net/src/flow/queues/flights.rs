@@ -132,7 +132,9 @@ impl Flow {
         path.moved = (now, path.moved.1.max(sent));
         let fall = core::mem::replace(&mut path.last_taken, taken).saturating_sub(taken);
         path.jitter = (7 * path.jitter + fall) / 8;
-        let sample = Sample { sent, taken, total, on_line, base, jitter: path.jitter, bytes: size };
+        let probed = path.cross_traffic.as_ref().map(|it| it.part_jitter());
+        let jitter = path.jitter.max(probed.unwrap_or_default());
+        let sample = Sample { sent, taken, total, on_line, base, jitter, bytes: size };
         path.account.window.update(now, sample);
         path.cross_traffic.iter().for_each(|it| path.account.window.limit(it.limit(now)));
         if base < crate::WIDE_AREA
