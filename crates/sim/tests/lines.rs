@@ -86,3 +86,25 @@ fn no_sites_writes_wait_for_a_holder_on_a_thin_line() {
         sim = { stand_ins = true }";
     (1..=12).for_each(|seed| drop(run_seed(text, seed)));
 }
+
+/// All that was asked of a silent source turns to the other, and stays there once it is back.
+#[test]
+#[should_panic(expected = "one source was left idle")]
+fn known_issue_repair_returns_to_a_source_that_was_briefly_silent() {
+    let mean_seconds = |pause: &str| {
+        let text = format!(
+            "name = 'x'
+            duration = '8s'
+            fabric = {{ peers = 3, sites = 3, roles = 0, slots = 256, wan_rtt = '40ms' }}
+            fault = [{{ at = '1s', kind = 'wipe', who = 'site:0', lasts = '100ms' }}, {pause}]
+            network = {{ line = '5Mbit/s', site = [{{ sites = [0], line = '1Gbit/s' }}] }}
+            sim = {{ stand_ins = true }}
+            load = {{ rate = 1, preload_chunks = 60, mix = {{ chunk_get = 1 }}, chunk_sizes = {{ 1MiB = 1 }} }}"
+        );
+        let runs = (1..=6).map(|seed| run_seed(&text, seed));
+        runs.map(|run| run.report.simulated_s.unwrap() - run.load_began_s).sum::<f64>() / 6.0
+    };
+    let calm = mean_seconds("");
+    let paused = mean_seconds("{ at = '2s', kind = 'pause', who = 'site:1', lasts = '4s' }");
+    assert!(paused < calm + 25.0, "one source was left idle: {paused} s, not {calm}");
+}
