@@ -6,7 +6,7 @@
 
 **Fix.** The confirmation and the first round share their 10 s, plus a quarter of a second.
 
-**Still open.** Each further round of 256 roles has 10 s of its own. One limit for all rounds would refuse for good a list that must pass many deleted roles, since the reply has no cursor.
+**Still open.** Each further round of 256 roles has 10 s of its own. One limit for all rounds would refuse for good a list that must pass many deleted roles, since the reply has no cursor. A `known_issue_` test in `listing.rs` shows it.
 
 **Test.** `a_late_confirmation_leaves_a_list_of_roles_only_the_rest_of_its_time` in `stops`.
 

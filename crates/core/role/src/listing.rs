@@ -93,3 +93,37 @@ fn decode(answer: Done) -> Result<Vec<Copy>, Failure> {
     let Done::Report(json) = answer else { return Err(Failure::Invalid("no report came".into())) };
     serde_json::from_slice(&json).map_err(|why| Failure::Invalid(format!("a bad report: {why}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use core::cell::Cell;
+    use futures_util::FutureExt;
+
+    /// The peer has a thousand deleted roles, and takes 4 s for each answer.
+    #[test]
+    #[should_panic(expected = "the list took over 10 s")]
+    fn known_issue_a_list_of_many_roles_has_no_limit_on_its_whole_time() {
+        let copy = |number| {
+            let (role, generation) =
+                (RoleId::new("list", format!("{number:04}")).unwrap(), Generation(1));
+            let (set_aside, waiting) = Default::default();
+            let listed =
+                Listed { role, generation, state_bytes: 0, suspended: false, set_aside, waiting };
+            Copy { listed, index: 1, is_gone: true }
+        };
+        let seconds = Cell::new(0);
+        let execute = async |question| {
+            let Operation::Inspect { topic: Topic::Replicas { after, .. }, .. } = question else {
+                unreachable!()
+            };
+            seconds.set(seconds.get() + 4);
+            let later = (0..1000).map(copy).filter(|it| Some(&it.listed.role) > after.as_ref());
+            let page = Vec::from_iter(later.take(Topic::MAX_ROLES));
+            Ok(Done::Report(serde_json::to_vec(&page).unwrap().into()))
+        };
+        let selection = Selection { kind: None, after: None, limit: 1 };
+        list(&[PeerId(0)], selection, execute).now_or_never().unwrap().ok();
+        assert!(seconds.get() <= 10, "the list took over 10 s");
+    }
+}
