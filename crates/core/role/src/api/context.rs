@@ -35,6 +35,8 @@ pub struct Context<'a> {
     pub(crate) allowance: Allowance,
     pub(crate) rng: Option<Rng>,
     pub(crate) skew: Skew,
+    /// Whether the last step has stored the role's value as it found it, only in another form.
+    pub(crate) has_restated: bool,
     pub(crate) edits: &'a Edits,
     /// The first invariant that the turn found broken.
     pub(crate) broken: Cell<Option<&'static str>>,

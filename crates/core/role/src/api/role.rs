@@ -98,9 +98,11 @@ pub(crate) fn change<R: Role>(
 ) -> Result<Bytes> {
     cx.skew.begin(is_step);
     let mut role = load(cx)?;
+    // Only this very value writes a hash table in the same order again.
+    let loaded = (is_step && size_of::<R>() > 0).then(|| serde_json::to_vec(&role).ok()).flatten();
     let result = work(&mut role, cx)?;
     if size_of::<R>() > 0 {
-        save(cx, &role)?;
+        save(cx, &role, loaded.as_deref())?;
     }
     let checked = cx.skew.end(&result, matches!(cx.cause, Cause::Message { .. }));
     cx.understand(checked).map(|()| result)
@@ -114,14 +116,16 @@ fn load<R: Role>(cx: &Context) -> Result<R> {
     cx.understand(skew::decode_with_defaults(stored))
 }
 
-fn save<R: Role>(cx: &mut Context, role: &R) -> Result {
+fn save<R: Role>(cx: &mut Context, role: &R, loaded: Option<&[u8]>) -> Result {
     let new = json::encode_compared("the role's new value", role, limits::VALUE_BYTES, R::is_alike);
     let new = cx.understand(cx.fit(new)?)?;
     let old = cx.store.get(Space::Value.prefix()).cloned();
     if old.as_ref() != Some(&new) {
+        let is_unchanged = loaded == Some(&new[..]);
         let (key, decode) = (Space::Value.prefix(), skew::decode_with_defaults::<R>);
         let new = skew::replace(cx, key, old, new, skew::Place::Role, decode)?;
         cx.store.set(Bytes::from_static(Space::Value.prefix()), new);
+        cx.has_restated = is_unchanged;
     }
     Ok(())
 }

@@ -78,6 +78,11 @@ impl<'a> Node<'a> {
             .fold(self.is_array().into(), u64::wrapping_add)
     }
 
+    /// The digest with the edits.
+    pub(crate) fn stored_digest(&self) -> u64 {
+        Node::parse(self.render().as_bytes()).map_or(0, |it| it.digest())
+    }
+
     /// A hash of the names that lead here.
     pub(crate) fn path(&self, parent: u64) -> u64 {
         mix(parent, hash(self.name))

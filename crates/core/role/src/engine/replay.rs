@@ -204,7 +204,8 @@ impl Host for Replay<'_, '_> {
         let writes = progress.cx.store.len();
         let result = progress.take(what, work);
         progress.traces.has_stepped |= result.is_ok();
-        progress.traces.has_written |= progress.cx.store.len() > writes;
+        let restated = usize::from(core::mem::take(&mut progress.cx.has_restated));
+        progress.traces.has_written |= progress.cx.store.len() > writes + restated;
         result
     }
 

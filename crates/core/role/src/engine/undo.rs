@@ -74,6 +74,7 @@ impl<'a> Context<'a> {
             allowance: Default::default(),
             rng: None,
             skew: Default::default(),
+            has_restated: false,
             edits,
             broken: Default::default(),
         }

@@ -322,6 +322,12 @@ fn a_steps_result_is_compared_however_its_type_is_found() {
         seen: bool,
     }
 
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Shelf {
+        pages: Vec<Page>,
+        number: u8,
+    }
+
     #[derive(Default, Serialize, Deserialize)]
     struct Book;
 
@@ -343,6 +349,10 @@ fn a_steps_result_is_compared_however_its_type_is_found() {
                 2 => {
                     let later = cx.step("later", |_, _| Ok(pages().collect()));
                     later?
+                }
+                3 => {
+                    let shelf = || Shelf { pages: pages().collect(), number: 0 };
+                    Shelf { number: 1, ..cx.step("rest", |_, _| Ok(shelf()))? }.pages
                 }
                 _ => async move { cx.step("inner", |_, _| Ok(pages().collect())) }.await?,
             };
@@ -367,7 +377,7 @@ fn a_steps_result_is_compared_however_its_type_is_found() {
 
     let (mut world, book) = (World::new(Registry::default().with_role::<Book>()), Book::at(0));
     assert_eq!((world.call(book.open()), world.call(book.add())), (Ok(()), Ok(3)));
-    for way in 0..4 {
+    for way in 0..5 {
         assert_eq!(world.call(book.read(way, false)), Ok(false));
         let error = world.call(book.read(way, true)).unwrap_err();
         assert!(error.to_string().contains("read back as another"), "{error}");

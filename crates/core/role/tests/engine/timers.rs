@@ -1,5 +1,6 @@
 //! Timers follow the role, fire once and outlast their method's failures.
 
+use crate::shuffled::HashSet;
 use crate::world::{World, id};
 use selvedge_role::{Context, Error, Flow, Input, Registry, Result, ensure, role};
 use selvedge_types::Duration;
@@ -123,6 +124,61 @@ fn a_timer_whose_async_method_fails_tries_again_unless_something_stands() {
     for first in 0..6 {
         let expected = if first < 3 { ["", "done"] } else { ["x", ""] };
         assert_eq!(after_errand(first, |_| ()), expected, "case {first}");
+    }
+}
+
+macro_rules! bill {
+    ($module:ident $(, $field:ident: $type:ty)?) => {
+        mod $module {
+            use super::*;
+
+            #[derive(Default, Serialize, Deserialize)]
+            pub struct Bill {
+                items: Vec<u64>,
+                $($field: $type,)?
+            }
+
+            #[role(kind = "bill", crate = selvedge_role)]
+            impl Bill {
+                pub fn arm(&mut self, cx: &mut Context, reorders: bool) {
+                    self.items.extend(0..20);
+                    $(self.$field.extend(0..20);)?
+                    cx.set_timer("t", Duration::from_secs(1), Bill::at("a").collect(reorders));
+                }
+
+                async fn collect(cx: Flow<'_, Self>, reorders: bool) -> Result {
+                    cx.step("look", |me, _| {
+                        me.items.rotate_left(reorders.into());
+                        Ok(me.items.len())
+                    })?;
+                    cx.call(Clock::at("b").ring("done".into(), 5)).await
+                }
+            }
+
+            pub fn registry() -> Registry {
+                Registry::default().with_role::<Clock>().with_role::<Bill>()
+            }
+        }
+    };
+}
+
+bill!(plain);
+bill!(longer, notes: Vec<u64>);
+bill!(hashed, notes: HashSet<u64>);
+
+#[test]
+fn a_step_that_only_looks_has_not_written_though_the_value_is_stored_in_another_form() {
+    let (plain, longer, hashed) = (plain::registry(), longer::registry(), hashed::registry());
+    for (first, then) in [(&plain, &longer), (&longer, &plain), (&hashed, &hashed)] {
+        for reorders in [false, true] {
+            let mut world = World::new(first.clone());
+            world.call(Clock::at("b").cancel("none".into())).unwrap();
+            world.call(plain::Bill::at("a").arm(reorders)).unwrap();
+            world.deploy(then.clone());
+            world.run(600_000);
+            let rung = world.call(Clock::at("b").read()).unwrap().1;
+            assert_eq!(rung, if reorders { "" } else { "done" });
+        }
     }
 }
 

@@ -85,6 +85,32 @@ macro_rules! build {
                     self.row.insert(place, Bed { turn, ..Bed::default() });
                 }
 
+                pub fn promote(&mut self) {
+                    self.row.remove(0);
+                    self.row[0].turn += 1;
+                }
+
+                pub fn leave(&mut self, place: usize) {
+                    self.row.remove(place);
+                }
+
+                pub fn trade_turns(&mut self) {
+                    (self.row[0].turn, self.row[1].turn) = (self.row[1].turn, self.row[0].turn);
+                }
+
+                /// The bed that moves keeps none of its known values.
+                pub fn refit(&mut self, cx: &mut Context, is_from_row: bool) -> Result {
+                    let mut bed = match is_from_row {
+                        true => self.row.remove(0),
+                        false => BEDS.get(cx, &0)?.ok_or(reject("no bed"))?,
+                    };
+                    if !is_from_row {
+                        BEDS.remove(cx, &0);
+                    }
+                    (bed.turn, bed.room, bed.guest) = (bed.turn + 50, "loft".into(), "bob".into());
+                    Ok(self.floors.push((9, vec![bed])))
+                }
+
                 /// It writes the list twice in one turn.
                 pub async fn shift_and_exchange(cx: Flow<'_, Self>) -> Result {
                     cx.step("shift", |me, _| Ok(me.add(0, 7)))?;
@@ -233,6 +259,48 @@ fn a_new_record_takes_no_fields_from_its_like_further_down_the_list() {
         assert_eq!(is_taken(&turns([1, 1]), Inn::at(0).add(place, 1)), place == 2);
         assert!(is_taken(&turns([1, 1]), Inn::at(0).add(place, 7)));
     }
+}
+
+#[test]
+fn a_record_that_comes_to_look_like_a_removed_one_takes_no_fields_from_it() {
+    for count in [2, 3, 200] {
+        let beds = turns([2, 1].into_iter().chain(10..).take(count));
+        assert!(!is_taken(&beds, Inn::at(0).promote()));
+        assert!((0..2).all(|place| is_taken(&beds, Inn::at(0).leave(place))));
+    }
+}
+
+#[test]
+fn nor_does_it_lose_its_own_if_the_removed_one_had_none() {
+    let mut world = inn(turns([1, 7]), old::registry());
+    world.call(Inn::at(0).leave(1)).unwrap();
+    world.call(Inn::at(0).add(0, 2)).unwrap();
+    assert!(world.call(Inn::at(0).promote()).is_err());
+}
+
+#[test]
+fn records_of_a_list_that_trade_values_do_not_pass_for_reordered() {
+    for count in 2..20 {
+        assert!(!is_taken(&turns(0..count), Inn::at(0).trade_turns()));
+        assert!(is_taken(&turns(0..count), Inn::at(0).reverse()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a sum is another's")]
+fn known_issue_records_that_trade_values_in_a_long_list_trade_their_fields() {
+    is_taken(&turns(0..200), Inn::at(0).trade_turns());
+}
+
+#[test]
+fn a_record_that_leaves_a_list_is_followed_though_all_its_values_change() {
+    assert!(!is_taken(&turns([1, 2]), Inn::at(0).refit(true)));
+}
+
+#[test]
+#[should_panic(expected = "a sum is another's")]
+fn known_issue_a_record_that_leaves_a_map_loses_its_fields_if_all_its_values_change() {
+    is_taken(&turns([1, 2]), Inn::at(0).refit(false));
 }
 
 #[test]

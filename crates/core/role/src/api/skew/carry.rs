@@ -56,7 +56,7 @@ fn carry_elements<'a>(known: &Node<'a>, new: &mut Node<'a>, moves: &mut Moves) -
         {
             return Err(refusal(name));
         }
-        alike[kept..].iter().for_each(|gone| moves.note_removal(gone));
+        alike[kept..].iter().for_each(|gone| moves.note_lost_element(gone));
     }
     Ok(())
 }

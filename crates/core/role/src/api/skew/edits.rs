@@ -7,7 +7,7 @@
 use super::trial::{Trial, alter, places};
 use super::twins::{self, Twin};
 use super::unknown::first_name;
-use super::{Place, refusal};
+use super::{Place, refusal, shares};
 use crate::api::fingerprint::mix;
 use crate::api::tree::{Node, hash};
 use crate::{Error, Result, State, limits};
@@ -90,7 +90,9 @@ impl Edits {
     pub(super) fn note_heirs(&self, write: &WriteId, old: &Node, new: &Node, place: Place) {
         let (old, size, mut twins) = (places(old), new.text.len(), Vec::new());
         for (path, new) in places(new) {
-            let Some((old, unknown)) = old.get(&path).zip(first_name(new)) else { continue };
+            let Some(old) = old.get(&path) else { continue };
+            let in_list = || first_name(old).filter(|_| old.is_array() && new.is_array());
+            let Some(unknown) = first_name(new).or_else(in_list) else { continue };
             let doubt = |trials, is_suspect, owed| {
                 let (write, unknown, newcomers, twin) = (write.clone(), unknown.into(), None, None);
                 Doubt { write, path, unknown, trials, is_suspect, newcomers, twin, owed, rank: 0 }
@@ -117,7 +119,14 @@ impl Edits {
                     |all, &(name, value): &(&str, &str)| mix(mix(all, hash(name)), hash(value));
                 owed = record.added.iter().fold(owed, add);
             });
-            self.doubts.borrow_mut().push(Doubt { newcomers, ..doubt(trials, is_suspect, owed) });
+            let mut doubts = self.doubts.borrow_mut();
+            doubts.push(Doubt { newcomers, ..doubt(trials, is_suspect, owed) });
+            if let Some(element) = in_list().and(old.parts.iter().find(|it| it.is_edited())) {
+                for (run, spared) in (0..).zip(shares::spared(old, new, size)) {
+                    let doubt = doubt(Trial::all_sparing(element, run, spared), false, owed);
+                    doubts.push(Doubt { newcomers: Some(shares::surplus(new, old)), ..doubt });
+                }
+            }
         }
         let runs = 2 * twins.len().next_power_of_two().ilog2() as usize;
         for (mut doubt, record) in twins {

@@ -7,6 +7,7 @@ mod carry;
 mod edits;
 mod identity;
 mod moves;
+mod shares;
 mod trial;
 mod twins;
 mod unknown;

@@ -11,7 +11,8 @@ use selvedge_types::Bytes;
 /// What one method or step has removed and written.
 #[derive(Clone, Default)]
 pub(crate) struct Moves {
-    /// The traits of each removed record that had unknown fields, with the name of one.
+    /// The traits of each removed record that had unknown fields, and its shape if it was in a
+    /// list, with the name of one.
     removed: BTreeMap<u64, String>,
     /// The contents that such records had before they were changed or removed.
     departed: BTreeMap<u64, Unknown>,
@@ -40,6 +41,15 @@ impl Moves {
                 self.removed.extend(traits(record).map(|it| (it, name.into())));
                 note(&mut self.departed, record, name);
             }
+        });
+    }
+
+    /// The same for an element of a list. Any new record with its known fields may be that one.
+    pub(super) fn note_lost_element(&mut self, known: &Node) {
+        self.note_removal(known);
+        known.each(&mut |record| {
+            let name = record.added.first().map(|(name, _)| String::from(*name));
+            self.removed.extend(name.map(|name| (record.shape(), name)));
         });
     }
 
@@ -77,7 +87,8 @@ impl Moves {
             value.each(&mut |record| {
                 let contents = record.digest();
                 let exact = self.departed.get(&contents).map(|it| &it.name);
-                let alike = || traits(record).find_map(|it| self.removed.get(&it));
+                let shape = record.is_object().then(|| record.shape());
+                let alike = || traits(record).chain(shape).find_map(|it| self.removed.get(&it));
                 if let Some(name) = exact.or_else(alike) {
                     *suspects.entry((contents, true, name)).or_default() += sign;
                 }

@@ -6,7 +6,8 @@ use super::twins::{self, Twin};
 use crate::Value;
 use crate::api::fingerprint::mix;
 use crate::api::tree::{Node, hash};
-use alloc::{collections::BTreeMap, format, string::String, string::ToString, vec::Vec};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{format, rc::Rc, string::String, string::ToString, vec::Vec};
 
 /// What is added to a number. The first fits any type, and may be just what the method adds too.
 const STEPS: [u8; 2] = [1, 37];
@@ -22,6 +23,8 @@ pub(super) struct Trial {
     step: u8,
     /// What the field gets if it is empty.
     filling: String,
+    /// The digests of a list's stored elements that it leaves as they are.
+    spared: Option<Rc<BTreeSet<u64>>>,
 }
 
 impl Trial {
@@ -41,9 +44,21 @@ impl Trial {
                 field: field.name.into(),
                 step,
                 filling: filling.unwrap_or_else(|| guess(field.text, step)),
+                spared: None,
             }
         };
         STEPS.iter().flat_map(|&step| fields.iter().map(move |it| trial(step, it))).collect()
+    }
+
+    /// The trials of a list with `element`, in its run of that number, which spares some.
+    pub(super) fn all_sparing(element: &Node, run: u64, spared: BTreeSet<u64>) -> Vec<Trial> {
+        let spared = Some(Rc::new(spared));
+        let sparing = |it: Trial| Trial { id: mix(it.id, run), spared: spared.clone(), ..it };
+        Trial::all_of(element, element).into_iter().map(sparing).collect()
+    }
+
+    fn spares(&self, element: &Node) -> bool {
+        self.spared.as_ref().is_some_and(|it| it.contains(&element.digest()))
     }
 }
 
@@ -60,7 +75,7 @@ pub(super) fn places<'n, 'a>(value: &'n Node<'a>) -> BTreeMap<u64, &'n Node<'a>>
 }
 
 /// Applies each trial to the record at its path in `stored`. Of a list there, it alters all the
-/// elements, or else the records like the twin.
+/// elements that are not spared, or else the records like the twin.
 pub(super) fn alter(stored: &[u8], trials: &[(u64, Option<Twin>, &Trial)]) -> Option<String> {
     let mut value = Node::parse(stored)?;
     let (places, mut texts, mut lists) = (places(&value), BTreeMap::new(), BTreeMap::new());
@@ -71,7 +86,7 @@ pub(super) fn alter(stored: &[u8], trials: &[(u64, Option<Twin>, &Trial)]) -> Op
                 let list = lists.entry(path).or_insert_with(|| twins::by_digest(place));
                 list.remove(&twin.stored).unwrap_or_default()
             }
-            None if place.is_array() => place.parts.iter().collect(),
+            None if place.is_array() => place.parts.iter().filter(|it| !trial.spares(it)).collect(),
             None => alloc::vec![place],
         };
         for field in records.iter().flat_map(|it| &it.parts).filter(|it| it.name == trial.field) {

@@ -49,8 +49,7 @@ pub(super) fn find<'n, 'a>(old: &Node, new: &'n Node<'a>, path: u64) -> Vec<(Twi
         // No trial alters a record that the method has made, and it has no unknown fields.
         let has_grown = before.get(&digest).is_none_or(|before| before.len() < alike.len());
         for (path, record) in alike.into_iter().filter(|(_, it)| !has_grown || it.is_edited()) {
-            let stored = Node::parse(record.render().as_bytes()).map_or(0, |it| it.digest());
-            twins.push((Twin { path, stored }, record));
+            twins.push((Twin { path, stored: record.stored_digest() }, record));
         }
     }
     twins
