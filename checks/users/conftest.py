@@ -15,6 +15,8 @@ from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = str(Path(os.environ.get("SELVEDGE", ROOT / "target/debug/selvedge")).resolve())
+# The outside checker's program, which has more roles.
+COURIERS = str(Path(PROGRAM).with_name("couriers"))
 
 # This only keeps a broken test from hanging.
 LIMIT_S = 60
@@ -40,10 +42,16 @@ class Fabric:
 
 
 @pytest.fixture
-def fabric(tmp_path: Path) -> Iterator[Fabric]:
+def program() -> str:
+    """What the peers run, unless a test has a parameter of this name."""
+    return PROGRAM
+
+
+@pytest.fixture
+def fabric(tmp_path: Path, program: str) -> Iterator[Fabric]:
     """Five peers, at five sites, with their data in `selvedge-data`."""
     folder = tmp_path / "selvedge-data"
-    command = [PROGRAM, "up", "--peers=5", "--sites=5", "--roles=40", f"--dir={folder}"]
+    command = [program, "up", "--peers=5", "--sites=5", "--roles=40", f"--dir={folder}"]
     with subprocess.Popen(command) as up:
         try:
             deadline = time.monotonic() + LIMIT_S

@@ -166,6 +166,13 @@ def test_a_missing_method_or_unfit_argument_settles_a_call_only_if_the_role_said
         client.call("list/0", "pop")
 
 
+def test_a_rejection_settles_a_call_under_generation_0_too() -> None:
+    body = b'{"error": "rejected", "cause": "empty"}'
+    answers: Iterator[Answer] = iter([(504, {}, b""), (409, {"Selvedge-Generation": "0"}, body)])
+    with proxy(lambda _: next(answers)) as client, pytest.raises(RequestError, match="rejected"):
+        client.call("list/0", "peek")
+
+
 @pytest.mark.parametrize("status", [408, 429, 500, 520])
 def test_a_proxys_own_failure_is_retried(status: int) -> None:
     reply: Answer = 200, {"Selvedge-Generation": "7"}, b"1"

@@ -18,7 +18,7 @@ import pytest
 import urllib3
 from selvedge_client import Client, RefusedError, RequestError, UnknownOutcomeError
 
-from .conftest import PROGRAM, ROOT, Fabric
+from .conftest import COURIERS, PROGRAM, ROOT, Fabric
 
 
 @pytest.fixture
@@ -105,6 +105,19 @@ def test_a_gateways_refusal_says_nothing_of_an_earlier_attempt(fabric: Fabric, m
     with pytest.raises(RequestError, match="idempotency key"):
         Client.local(fabric.folder).call("list/0", "append", {"value": "b"}, key="")
     assert client.call("list/0", "read").value["values"] == ["a"]
+
+
+@pytest.mark.parametrize("program", [COURIERS], ids=["couriers"])
+def test_a_roles_rejection_is_final_after_an_attempt_that_may_have_run(
+    fabric: Fabric, mute: str
+) -> None:
+    direct = Client.local(fabric.folder)
+    direct.call("courier/0", "append", {"value": "a"})
+    with pytest.raises(RequestError, match=r"asked to reject.*409 rejected"):
+        Client([mute, fabric.url(1)], fabric.token).call(
+            "courier/0", "append", {"value": "reject-b"}
+        )
+    assert direct.call("courier/0", "read", {"from": 0}).value["values"] == ["a"]
 
 
 def test_errors_name_their_cause_and_names_stay_names(fabric: Fabric) -> None:
