@@ -56,6 +56,12 @@ impl Addresses {
         self.new_of(peer).into_iter().chain(view.member(peer).map(|member| member.address))
     }
 
+    /// Whether another member has moved to the only address that is known for `peer`.
+    pub fn is_taken_over(&self, view: &View, peer: PeerId) -> bool {
+        let listed = view.member(peer).filter(|_| self.new_of(peer).is_none());
+        listed.is_some_and(|member| self.moved().any(|(_, address)| address == member.address))
+    }
+
     pub fn moved(&self) -> impl Iterator<Item = (PeerId, SocketAddr)> {
         self.moved.iter().map(|(&peer, entry)| (peer, entry.address))
     }

@@ -127,6 +127,12 @@ impl ProposerClient {
             || addresses.of(view, peer).is_none_or(|address| self.silent.contains(&address))
     }
 
+    /// A member that has taken over the address of `peer` would answer in its place, and then hand
+    /// the requests back.
+    fn may_lead(&self, book: AddressBook, pending: &PendingRequests, peer: PeerId) -> bool {
+        !self.is_suspect(book, pending, peer) && !book.addresses.is_taken_over(book.view, peer)
+    }
+
     /// Gives every rank another chance.
     pub fn forgive(&mut self) {
         self.silent.clear();
@@ -231,7 +237,7 @@ impl ProposerClient {
     ) {
         let ranks = view.succession();
         let will_do = |peer: PeerId| {
-            Some(peer) == me || !self.is_suspect(AddressBook { view, addresses }, pending, peer)
+            Some(peer) == me || self.may_lead(AddressBook { view, addresses }, pending, peer)
         };
         let Some(first) = ranks.iter().position(|&peer| will_do(peer)) else {
             // A newcomer has tried everyone, and starts again at the next repeat.
@@ -270,7 +276,7 @@ impl ProposerClient {
 
         let mut tried = turn
             .take_while(|&&peer| Some(peer) != me)
-            .filter(|&&peer| !self.is_suspect(AddressBook { view, addresses }, pending, peer))
+            .filter(|&&peer| self.may_lead(AddressBook { view, addresses }, pending, peer))
             .filter_map(|&peer| addresses.of(view, peer))
             .take(self.width(ranks.len()));
         let Some(to) = tried.next() else { return };

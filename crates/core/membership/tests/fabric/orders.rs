@@ -429,16 +429,15 @@ fn restarts_of_peers_that_share_no_slot_with_the_named_one_do_not_end_an_order()
     assert_eq!(dropped, 0);
 }
 
-/// Starts the peer of host `from`, which is off, with its folder at the address of host `to`.
-fn restore(world: &mut World, from: usize, to: usize) {
-    world.hosts[to].identity.name = format!("p{from}").into();
-    world.hosts[to].identity.seeds = (0..world.hosts.len()).map(address).collect();
-    let disk = std::mem::replace(&mut world.hosts[from].bench.disk, Disk::new(0));
-    world.restart_from(to, disk);
-}
-
 /// All three die. Two come back at the hosts `to`, `gap` apart, and after `wait` one order is given.
-fn one_order_frees(to: [usize; 2], refuses: bool, gap: u64, wait: u64, taker: usize) -> bool {
+/// Those hosts are numbered as if the lost one were the third.
+fn one_order_frees(
+    lost: usize,
+    to: [usize; 2],
+    refuses: bool,
+    [gap, wait]: [u64; 2],
+    taker: usize,
+) -> bool {
     let mut world = World::running(1, 3, 1);
     for host in 0..3 {
         if refuses {
@@ -448,11 +447,18 @@ fn one_order_frees(to: [usize; 2], refuses: bool, gap: u64, wait: u64, taker: us
         }
         world.add_host();
     }
-    for (from, span) in [(0, gap), (1, wait)] {
-        restore(&mut world, from, to[from]);
+    let host = |nth: usize| if nth < 3 { (nth + lost + 1) % 3 } else { nth };
+    let to = to.map(host);
+    let disks =
+        [0, 1].map(|nth| std::mem::replace(&mut world.hosts[host(nth)].bench.disk, Disk::new(0)));
+    for ((nth, span), disk) in [(0, gap), (1, wait)].into_iter().zip(disks) {
+        let identity = &mut world.hosts[to[nth]].identity;
+        (identity.name, identity.seeds) =
+            (format!("p{}", host(nth)).into(), (0..6).map(address).collect());
+        world.restart_from(to[nth], disk);
         world.run(ms(span));
     }
-    take(&mut world, to[taker], Order::DeclareLost("p2".into()));
+    take(&mut world, to[taker], Order::DeclareLost(format!("p{lost}").into()));
     world.run(ms(30_000));
     world.is_converged()
 }
@@ -463,9 +469,9 @@ fn assert_one_order_frees(to: [usize; 2]) {
         [0, 300, 3000].into_iter().flat_map(|gap| [200, 1500, 4000, 9000].map(|it| (gap, it)))
     {
         for (refuses, taker) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
-            if !one_order_frees(to, refuses, gap, wait, taker) {
-                stuck.push((refuses, gap, wait, taker));
-            }
+            let fails =
+                (0..3).filter(|&lost| !one_order_frees(lost, to, refuses, [gap, wait], taker));
+            stuck.extend(fails.map(|lost| (lost, refuses, gap, wait, taker)));
         }
     }
     assert!(stuck.is_empty(), "views still wait at {to:?}: {stuck:?}");
@@ -478,5 +484,5 @@ fn an_orders_view_admits_the_voters_that_came_back_elsewhere() {
 
 #[test]
 fn an_orders_view_admits_a_voter_at_the_lost_peers_address() {
-    [[0, 2], [2, 1], [3, 2], [2, 0]].into_iter().for_each(assert_one_order_frees);
+    [[0, 2], [2, 1], [3, 2], [2, 3], [2, 0], [1, 2]].into_iter().for_each(assert_one_order_frees);
 }
