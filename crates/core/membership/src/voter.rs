@@ -1,6 +1,6 @@
 //! This peer as an acceptor: it hears calls, and answers once its disk agrees.
 
-use crate::paxos::{Acceptor, Call, Phase};
+use crate::paxos::{Acceptor, Call, Phase, Starts};
 use crate::view_log::ViewLog;
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::collections::VecDeque;
@@ -77,15 +77,17 @@ impl Voter {
     }
 
     /// Sends the answers whose grounds are on disk. True if one of them accepts a value.
-    pub fn release(&mut self, cx: &mut Cx, durable: Lsn) -> bool {
+    pub fn release(&mut self, cx: &mut Cx, durable: Lsn, start: &Starts) -> bool {
         let mut accepts = false;
         while let Some((_, to, answer)) = self.answers.pop_front_if(|(lsn, ..)| *lsn <= durable) {
+            let mut body = Bytes::new();
             if let MembershipMessage::Vote { topic, votes }
             | MembershipMessage::Tally { topic, votes } = &answer
             {
                 accepts |= topic.phase == Phase::Accept && votes.count() > 0;
+                body = start.encode(cx.now, votes);
             }
-            answer.send(cx, to);
+            answer.send_with(cx, to, &body);
         }
         accepts
     }

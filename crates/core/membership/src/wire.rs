@@ -50,9 +50,9 @@ pub enum MembershipMessage {
     Taken { id: u64, missing: Vec<PeerId> },
     /// A call to vote. The frame's body is the value, if there is one.
     Call { topic: Topic, hop: Hop },
-    /// A member's answer, for its delegate.
+    /// A member's answer, for its delegate. The body has the age of a doubted or blank process.
     Vote { topic: Topic, votes: Votes },
-    /// Answers, for the proposer.
+    /// Answers, for the proposer, with such ages.
     Tally { topic: Topic, votes: Votes },
     /// The frame's body is the change that makes this version.
     Decided { version: ViewVersion, hop: Hop },

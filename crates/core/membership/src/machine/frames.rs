@@ -113,7 +113,7 @@ impl Membership {
                 self.on_call(cx, PaxosCall { from, topic, hop, value: body });
             }
             Message::Vote { topic, votes } => {
-                self.delegate.on_vote(cx.now, topic, &votes, self.tuning.gather_votes);
+                self.delegate.on_vote(cx.now, topic, &votes, &body, self.tuning.gather_votes);
             }
             Message::Tally { topic, votes } => {
                 // A delegate that is not admitted yet has no id in its envelope.
@@ -121,7 +121,7 @@ impl Membership {
                     sender.peer.or_else(|| self.view.as_ref()?.peer_at(Endpoint::Peer(from)));
                 delegate.into_iter().for_each(|delegate| self.proven.insert(delegate));
                 if topic.version == self.next_version() {
-                    self.lead.on_tally(cx.now, delegate, topic, &votes);
+                    self.lead.on_tally(cx.now, delegate, topic, &votes, &body);
                 }
             }
             Message::Decided { version, hop } => self.on_decided(cx, from, version, hop, body),

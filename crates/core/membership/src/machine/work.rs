@@ -2,6 +2,7 @@
 
 use super::Membership;
 use super::frames::MISSING_NAMED;
+use crate::paxos::Starts;
 use crate::presence::Ending;
 use crate::requests::{AddressBook, ChangeRequest, DatedRequest, Origin, may_come_up};
 use crate::{Identity, Notice};
@@ -80,7 +81,7 @@ impl Membership {
             if let Some(paxos_call) = self.early_call.take_if(|call| call.topic.version <= next) {
                 self.on_call(cx, paxos_call);
             }
-            if self.voter.release(cx, self.view_log.journal.durable()) {
+            if self.voter.release(cx, self.view_log.journal.durable(), &self.own_start()) {
                 self.detector.on_vote(next);
                 let change =
                     self.voter.acceptor.value().and_then(|it| self.views.change(it.clone()));
@@ -120,6 +121,14 @@ impl Membership {
         let soonest = Time(cx.now.0 + 1);
         self.work_at = if self.next_version() == next { due.max(soonest) } else { Time(0) };
         self.timer = if self.work_at > soonest { self.work_at } else { Time::NEVER };
+    }
+
+    /// What this process's votes say of its start.
+    fn own_start(&self) -> Starts {
+        let unlisted = self.presence.id.filter(|_| !self.presence.is_listed);
+        unlisted
+            .map(|id| Starts::of(id, self.presence.incarnation, self.booted_at))
+            .unwrap_or_default()
     }
 
     /// Whether views are known to wait although a majority votes.

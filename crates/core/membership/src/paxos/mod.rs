@@ -6,11 +6,13 @@
 mod acceptor;
 mod proposer;
 mod quorum;
+mod starts;
 mod votes;
 
 pub use acceptor::Acceptor;
 pub use proposer::{Progress, Proposer};
 pub use quorum::Quorum;
+pub(crate) use starts::Starts;
 pub use votes::{PeerSet, Votes};
 
 use selvedge_types::{Bytes, Incarnation};

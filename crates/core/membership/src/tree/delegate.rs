@@ -2,7 +2,7 @@
 
 use super::is_audience;
 use crate::addresses::Addresses;
-use crate::paxos::Votes;
+use crate::paxos::{Starts, Votes};
 use crate::voter::PaxosCall;
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::vec::Vec;
@@ -21,6 +21,7 @@ struct Duty {
     topic: Topic,
     proposer: SocketAddr,
     votes: Votes,
+    starts: Starts,
     expected: usize,
     /// When the votes that the proposer lacks must leave.
     due: Time,
@@ -44,7 +45,8 @@ impl Delegate {
     ) {
         let PaxosCall { from: proposer, topic, hop, .. } = *paxos_call;
         let earlier = self.duties.iter().position(|duty| duty.topic == topic);
-        let votes = earlier.map(|at| self.duties.remove(at).votes).unwrap_or_default();
+        let earlier = earlier.map(|at| self.duties.remove(at));
+        let (votes, starts) = earlier.map(|it| (it.votes, it.starts)).unwrap_or_default();
         let call = MembershipMessage::Call { topic, hop: Hop::Delegated };
         let mut expected = votes.count();
         for &peer in group(view, me) {
@@ -58,13 +60,21 @@ impl Delegate {
         // A repeated call may mean that the last tally was lost. Even an empty tally keeps the
         // proposer from trying other delegates when it is the voters that are slow.
         let due = if hop == Hop::ToUp && votes == Votes::default() { Time::NEVER } else { cx.now };
-        self.duties.insert(0, Duty { topic, proposer, votes, expected, due });
+        self.duties.insert(0, Duty { topic, proposer, votes, starts, expected, due });
         self.duties.truncate(DUTIES);
     }
 
-    pub fn on_vote(&mut self, now: Time, topic: Topic, votes: &Votes, gather: Duration) {
+    pub fn on_vote(
+        &mut self,
+        now: Time,
+        topic: Topic,
+        votes: &Votes,
+        starts: &[u8],
+        gather: Duration,
+    ) {
         if let Some(duty) = self.duties.iter_mut().find(|duty| duty.topic == topic) {
             duty.votes.merge(votes);
+            duty.starts.merge(now, starts);
             let is_complete = duty.votes.count() >= duty.expected;
             // Each tally carries the accepted value again, so a large one earns a longer wait.
             let bytes = duty.votes.accepted.as_ref().map_or(0, |found| found.value.len());
@@ -82,8 +92,11 @@ impl Delegate {
         let now = cx.now;
         for duty in self.duties.iter_mut().filter(|duty| duty.due <= now) {
             duty.due = Time::NEVER;
-            MembershipMessage::Tally { topic: duty.topic, votes: duty.votes.clone() }
-                .send(cx, duty.proposer);
+            MembershipMessage::Tally { topic: duty.topic, votes: duty.votes.clone() }.send_with(
+                cx,
+                duty.proposer,
+                &duty.starts.encode(now, &duty.votes),
+            );
         }
     }
 }

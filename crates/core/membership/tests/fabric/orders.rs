@@ -304,10 +304,10 @@ fn an_order_does_not_cover_a_voter_whose_age_is_unknown() {
 }
 
 #[test]
-#[should_panic(expected = "the order covers the wipe")]
-fn known_issue_a_voter_is_taken_for_its_predecessor_that_asked_to_be_admitted() {
-    let waives = (0..2).any(|taker| waives_a_later_wipe(taker, true, None));
-    assert!(!waives, "the order covers the wipe");
+fn a_voter_is_not_taken_for_its_predecessor_that_asked_to_be_admitted() {
+    let waives = |bug| (0..2).any(|taker| waives_a_later_wipe(taker, true, bug));
+    assert!(!waives(None), "the order covers the wipe");
+    assert!(waives(Some("order-waives-later-voter")));
 }
 
 /// Holds back the frames that `is_held` picks, until [`release`].
