@@ -40,7 +40,7 @@ impl DiskReport {
         let (me, member) = store.me().and_then(|me| Some((me, store.view.member(me)?)))?;
         let last = *self.last.get_or_insert((member.disk, member.disk));
         let mut disk = Disk { size: store.tuning.size, ..last.0 };
-        if disk.space == Some(Space::NO_MEMORY) {
+        if disk.space.is_some_and(|it| it.slots_without_memory().is_some()) {
             disk.space = self.space;
         }
         disk.condition = self.condition(now, store.disk_health(), disk.condition);
@@ -53,7 +53,7 @@ impl DiskReport {
         }
         self.space = disk.space;
         if now < self.no_memory_until && disk.condition == Condition::Sound {
-            disk.space = Some(Space::NO_MEMORY);
+            disk.space = Some(Space::without_memory(disk.space));
         }
         self.last = Some((disk, member.disk));
         (self.last != Some(last)).then_some(MemberRequest::Disk(disk))

@@ -43,8 +43,17 @@ pub struct Disk {
 }
 
 impl Space {
-    /// What a peer says, whatever its disk, while it has no memory to copy roles. No slot fits.
-    pub const NO_MEMORY: Space = Space { capacity: 0, slot_bytes: 1 };
+    /// What a peer says in place of `space` while it has no memory to copy roles. No slot fits,
+    /// but the figure keeps the count of those that its disk alone would take.
+    pub fn without_memory(space: Option<Space>) -> Space {
+        let slots = space.map_or(u64::MAX, |it| it.slots()).min(u32::MAX.into());
+        Space { capacity: 0, slot_bytes: u64::MAX - slots }
+    }
+
+    /// That count, if the figure is of a peer without memory.
+    pub fn slots_without_memory(&self) -> Option<u32> {
+        u32::try_from(u64::MAX - self.slot_bytes).ok().filter(|_| self.capacity == 0)
+    }
 
     /// How many slots moves may put on it.
     fn slots(&self) -> u64 {
@@ -57,6 +66,12 @@ impl Disk {
     /// Whether it has room for this many slots in all.
     pub fn fits(&self, slots: u64) -> bool {
         self.space.is_none_or(|space| slots <= space.slots())
+    }
+
+    /// The same for slots that need no memory.
+    pub(crate) fn fits_without_memory(&self, slots: u64) -> bool {
+        let most = self.space.and_then(|space| space.slots_without_memory());
+        most.map_or_else(|| self.fits(slots), |most| slots <= most.into())
     }
 }
 
@@ -159,7 +174,7 @@ impl View {
 impl Member {
     /// Whether it is up, and has lately had no memory to copy a role.
     pub fn lacks_memory(&self) -> bool {
-        self.is_up() && self.disk.space == Some(Space::NO_MEMORY)
+        self.is_up() && self.disk.space.is_some_and(|it| it.slots_without_memory().is_some())
     }
 
     /// Whether it is full because it holds most of its size, and not because its disk is smaller.

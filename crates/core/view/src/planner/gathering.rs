@@ -105,7 +105,7 @@ fn add_room(
     let down = holders.iter().position(|&peer| !view.is_up(peer));
     let bad = holders.iter().rposition(|&peer| has_bad_disk(view, peer));
     let outgoing = down.or(bad.filter(|_| holders.is_full()));
-    let spare = room.spare(slot, holders, true, crowding(view, holders, outgoing))?;
+    let spare = room.any_spare(slot, holders, true, crowding(view, holders, outgoing))?;
     let mut next = holders.clone();
     match outgoing {
         Some(at) => next[at] = spare,

@@ -279,7 +279,7 @@ impl Moves {
             // A slot with one holder takes no write until its move has begun.
             let is_due = holders.len() == 1
                 || load.allows(members.clone().filter(|&p| view.is_up(p)), repair, self.window);
-            if allowance > 0 && newcomer.is_none_or(|peer| room.admits(peer)) && is_due {
+            if allowance > 0 && newcomer.is_none_or(|peer| room.has_disk(peer)) && is_due {
                 members.for_each(|peer| load.add(peer, repair));
                 incoming.into_iter().for_each(|peer| room.take(peer));
                 round.edits.push(Edit::StartMove { slot, next });

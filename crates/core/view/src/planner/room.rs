@@ -1,5 +1,6 @@
 //! Which peers can take another slot.
 
+use super::steps::lacks_memory;
 use crate::View;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{PeerId, SlotId};
@@ -14,25 +15,36 @@ pub(super) struct Room<'a> {
     taken: BTreeMap<PeerId, u64>,
     /// Those that had room at first, and mean to stay: the ones that take slots, and those that are out.
     spares: [Vec<PeerId>; 2],
+    /// The same for those that have had no memory for some role.
+    last_resorts: [Vec<PeerId>; 2],
 }
 
 impl<'a> Room<'a> {
     pub fn new(view: &'a View) -> Room<'a> {
-        let (taken, spares) = Default::default();
-        let mut room = Room { view, taken, spares };
+        let (taken, spares, last_resorts) = Default::default();
+        let mut room = Room { view, taken, spares, last_resorts };
         for (peer, member) in view.members() {
-            if !member.draining && room.admits(peer) {
-                room.spares[usize::from(member.out)].push(peer);
+            if !member.draining && room.has_disk(peer) {
+                let lists =
+                    if member.lacks_memory() { &mut room.last_resorts } else { &mut room.spares };
+                lists[usize::from(member.out)].push(peer);
             }
         }
         room
     }
 
-    /// Whether a move to `peer` may start.
+    /// Whether `peer` is offered slots.
     pub fn admits(&self, peer: PeerId) -> bool {
+        self.has_disk(peer) && !lacks_memory(self.view, peer)
+    }
+
+    /// Whether a move to `peer` may start.
+    pub fn has_disk(&self, peer: PeerId) -> bool {
         let taken = self.taken.get(&peer).copied().unwrap_or(0);
         let slots = self.view.slots_of(peer).len() as u64 + taken + 1;
-        self.view.member(peer).is_some_and(|member| member.can_write() && member.disk.fits(slots))
+        self.view
+            .member(peer)
+            .is_some_and(|member| member.can_write() && member.disk.fits_without_memory(slots))
     }
 
     /// Counts a move to `peer`.
@@ -49,11 +61,37 @@ impl<'a> Room<'a> {
         is_lacking: bool,
         crowding: impl Fn(&PeerId) -> usize,
     ) -> Option<PeerId> {
-        self.spares.iter().take(1 + usize::from(is_lacking)).find_map(|peers| {
+        self.choose(&self.spares, slot, holders, is_lacking, crowding)
+    }
+
+    /// A spare, or one without memory if no other has room. This slot's roles may fit there.
+    pub fn any_spare(
+        &self,
+        slot: SlotId,
+        holders: &[PeerId],
+        is_lacking: bool,
+        crowding: impl Fn(&PeerId) -> usize + Copy,
+    ) -> Option<PeerId> {
+        self.spare(slot, holders, is_lacking, crowding).or_else(|| {
+            let peer = self.choose(&self.last_resorts, slot, holders, is_lacking, crowding)?;
+            // The move would be given up for such a one.
+            self.spare(slot, holders, true, crowding).is_none().then_some(peer)
+        })
+    }
+
+    fn choose(
+        &self,
+        lists: &[Vec<PeerId>; 2],
+        slot: SlotId,
+        holders: &[PeerId],
+        is_lacking: bool,
+        crowding: impl Fn(&PeerId) -> usize,
+    ) -> Option<PeerId> {
+        lists.iter().take(1 + usize::from(is_lacking)).find_map(|peers| {
             let start = crate::target::mix(slot.0.into()).checked_rem(peers.len() as u64)?;
             let (before, after) = peers.split_at(start as usize);
             let turns = after.iter().chain(before).copied();
-            let usable = turns.filter(|&peer| !holders.contains(&peer) && self.admits(peer));
+            let usable = turns.filter(|&peer| !holders.contains(&peer) && self.has_disk(peer));
             usable.take(SPARES_COMPARED).min_by_key(&crowding)
         })
     }

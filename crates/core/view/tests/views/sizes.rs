@@ -1,4 +1,5 @@
 use crate::fabric::Fabric;
+use selvedge_types::operation::Order;
 use selvedge_types::{PeerId, Rng, SiteId};
 use selvedge_view::{Candidate, Condition, DEFAULT_SLOTS, Disk, Edit, Space, target};
 use std::collections::BTreeSet;
@@ -193,4 +194,28 @@ fn a_fabric_does_not_seem_full_while_a_full_peers_slots_move_to_where_they_fit()
     assert_eq!(fabric.out(), 1);
     assert_ne!(fabric.view.unusual_slots().len(), 0);
     assert!(!fabric.view.is_full());
+}
+
+/// Of four peers, the last has no memory, and this `space`. The first dies or is drained.
+/// Says how many slots the last then has.
+fn slots_of_the_only_spare(space: Option<Space>, is_drained: bool) -> usize {
+    let mut fabric = Fabric::new(4, 4, 400);
+    fabric.run(60);
+    fabric.tell(3..4, Disk { space: Some(Space::without_memory(space)), ..Disk::default() });
+    if is_drained {
+        fabric.order(Order::Drain, 0);
+    } else {
+        fabric.kill([0]);
+    }
+    fabric.run(4000);
+    fabric.view.slots_of(PeerId(3)).len()
+}
+
+#[test]
+fn slots_that_no_other_peer_can_take_go_to_one_without_memory_as_far_as_its_disk_allows() {
+    for is_drained in [false, true] {
+        assert_eq!(slots_of_the_only_spare(None, is_drained), 400);
+        let space = Space { capacity: 400_000, slot_bytes: 1000 };
+        assert_eq!(slots_of_the_only_spare(Some(space), is_drained), 360);
+    }
 }
