@@ -282,10 +282,10 @@ impl DataPlane {
             }
             Step::NotReady => None,
             Step::AskRoom => {
-                let step = Step::Room(store.room_for_results());
+                let step = Step::Room(store.memory_for_results());
                 return store.send(cx, from, Lane::Data, &ReplicationMessage { role, epoch, step });
             }
-            Step::Room(room) => return self.owners.on_room(cx.now, store, from, room),
+            Step::Room(room) => return self.owners.on_room(cx.now, from, room),
         };
         let (owners, mut ocx) = self.owners();
         owners.on_state(cx, &mut ocx, &role, Report { from, epoch, stored, lacks, is_crowded });

@@ -4,6 +4,7 @@
 
 use super::LocalStore;
 use selvedge_types::{MAX_CHUNK_BYTES, RoleId};
+use serde::{Deserialize, Serialize};
 
 /// What a role costs besides its state and its recent records: the first node of each of its trees.
 const ROLE_BYTES: u64 = 1536;
@@ -20,6 +21,13 @@ const HELD_PART: u64 = 4;
 const LARGE_PART: u64 = 1024;
 /// Copies that come with a slot may take this many budgets, which is four fifths of the memory.
 const COPIED_BUDGETS: u64 = 2;
+
+/// A peer's budget, and what its roles take of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleMemory {
+    budget: u64,
+    used: u64,
+}
 
 impl LocalStore {
     /// About what the peer's copies of roles take of the budget.
@@ -50,20 +58,20 @@ impl LocalStore {
         self.has_room(role, self.role_memory())
     }
 
-    /// How many more bytes of such results any role may take.
-    pub fn room_for_results(&self) -> u64 {
-        self.memory_for_any_role().saturating_sub(self.role_memory())
+    /// What other owners go by, when their roles read chunks.
+    pub fn memory_for_results(&self) -> RoleMemory {
+        RoleMemory { budget: self.tuning.memory_bytes, used: self.role_memory() }
     }
 
-    fn memory_for_any_role(&self) -> u64 {
-        self.tuning.memory_bytes / 8 * 7
+    /// How many more bytes `role` may take on a holder with this `memory`.
+    pub fn room_in(&self, memory: RoleMemory, role: &RoleId) -> u64 {
+        let RoleMemory { budget, used } = memory;
+        let is_small = |bytes| (1..=budget / LARGE_PART).contains(&bytes);
+        let is_small = self.replicas.get(role).is_some_and(|it| is_small(it.log.state_bytes()));
+        if is_small { budget } else { budget / 8 * 7 }.saturating_sub(used)
     }
 
     fn has_room(&self, role: &RoleId, used: u64) -> bool {
-        let budget = self.tuning.memory_bytes;
-        let is_small = |bytes| (1..=budget / LARGE_PART).contains(&bytes);
-        used < self.memory_for_any_role()
-            || used < budget
-                && self.replicas.get(role).is_some_and(|it| is_small(it.log.state_bytes()))
+        self.room_in(RoleMemory { budget: self.tuning.memory_bytes, used }, role) > 0
     }
 }

@@ -5,7 +5,7 @@
 
 use super::activation::config;
 use super::outbox::Target;
-use crate::local_store::LocalStore;
+use crate::local_store::{LocalStore, RoleMemory};
 use crate::replication::{ReplicationMessage, Step};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::net::Lane;
@@ -24,12 +24,25 @@ const POLLS_PER_RESEND: u32 = 4;
 
 #[derive(Default)]
 struct Credit {
-    bytes: u64,
-    /// When the holder said that it has no room at all, if that was its last word.
-    crowded_at: Option<Time>,
+    /// The holder's last word, and when it came.
+    said: Option<(Time, RoleMemory)>,
+    /// Whether that word is too old to give credit.
+    has_lapsed: bool,
+    /// What has been taken of the credit.
+    spent: u64,
     asked: Option<Time>,
     /// What has been taken since a question that has no answer yet.
     unheard: Option<u64>,
+}
+
+impl Credit {
+    /// What is left for `role`. A small one has a share of more room than the others.
+    fn bytes(&self, store: &LocalStore, role: &RoleId) -> u64 {
+        let sharers = store.view.up_count().clamp(1, MOST_SHARERS) as u64;
+        let share = |(_, memory)| store.room_in(memory, role).div_ceil(sharers);
+        let said = self.said.filter(|_| !self.has_lapsed);
+        said.map_or(UNASKED_BYTES, share).saturating_sub(self.spent)
+    }
 }
 
 #[derive(Default)]
@@ -53,13 +66,13 @@ impl Intake {
             let credit = self.credits.entry(peer).or_default();
             let rest = match credit.unheard {
                 Some(_) => store.tuning.timeout,
-                None if credit.bytes == 0 => store.tuning.resend / POLLS_PER_RESEND,
+                None if credit.bytes(store, role) == 0 => store.tuning.resend / POLLS_PER_RESEND,
                 None => store.tuning.resend,
             };
             match credit.asked.map(|asked| cx.now - asked) {
                 Some(age) if age < rest => continue,
                 Some(age) if age < CREDIT_LIFE && credit.unheard.is_none() => {}
-                _ => credit.bytes = UNASKED_BYTES,
+                _ => (credit.has_lapsed, credit.spent) = (true, 0),
             }
             (credit.asked, credit.unheard) = (Some(cx.now), Some(0));
             let epoch = store.epoch(store.slot_of(role));
@@ -68,25 +81,23 @@ impl Intake {
         }
     }
 
-    /// `from` has `room` bytes left for the results of async calls.
-    pub fn on_room(&mut self, now: Time, store: &LocalStore, from: PeerId, room: u64) {
+    /// `from` has this `memory` for the results of async calls.
+    pub fn on_room(&mut self, now: Time, from: PeerId, memory: RoleMemory) {
         let Some(credit) = self.credits.get_mut(&from) else { return };
         let Some(taken) = credit.unheard.take() else { return };
-        let sharers = store.view.up_count().clamp(1, MOST_SHARERS) as u64;
-        credit.bytes = room.div_ceil(sharers).saturating_sub(taken);
-        credit.crowded_at = (room == 0).then_some(now);
+        (credit.said, credit.has_lapsed, credit.spent) = (Some((now, memory)), false, taken);
     }
 
-    /// Whether a holder of `role` has just said that it has no room at all.
+    /// Whether a holder of `role` has just said that it has no room at all for that role.
     pub fn is_crowded(&self, now: Time, store: &LocalStore, role: &RoleId) -> bool {
-        let said = fellows(store, role).filter_map(|peer| self.credits.get(&peer)?.crowded_at);
-        said.max().is_some_and(|at| now - at < store.tuning.timeout)
+        let mut said = fellows(store, role).filter_map(|peer| self.credits.get(&peer)?.said);
+        said.any(|(at, memory)| now - at < store.tuning.timeout && store.room_in(memory, role) == 0)
     }
 
     /// Whether `role` may take a chunk of `bytes`. Any credit will do, or a large one could starve.
     pub fn has_credit(&self, store: &LocalStore, role: &RoleId, bytes: u64) -> bool {
-        bytes <= FREE_BYTES
-            || fellows(store, role).all(|it| self.credits.get(&it).is_none_or(|it| it.bytes > 0))
+        let mut credits = fellows(store, role).filter_map(|peer| self.credits.get(&peer));
+        bytes <= FREE_BYTES || credits.all(|it| it.bytes(store, role) > 0)
     }
 
     /// The same, and whether this peer has the memory too.
@@ -98,7 +109,7 @@ impl Intake {
     pub fn take(&mut self, store: &LocalStore, role: &RoleId, bytes: u64) {
         for peer in fellows(store, role) {
             if let Some(credit) = self.credits.get_mut(&peer) {
-                credit.bytes = credit.bytes.saturating_sub(bytes);
+                credit.spent = credit.spent.saturating_add(bytes);
                 credit.unheard = credit.unheard.map(|taken| taken + bytes);
             }
         }

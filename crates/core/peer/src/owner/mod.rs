@@ -10,7 +10,7 @@ mod runaways;
 mod turns;
 
 use crate::caller::Caller;
-use crate::local_store::{LocalStore, Pos};
+use crate::local_store::{LocalStore, Pos, RoleMemory};
 use crate::replication::{Exports, Pulls};
 use crate::upcalls::{QuorumCheck, Upcalls};
 use activation::Activation;
@@ -206,9 +206,9 @@ impl Owners {
         self.with(cx, ocx, role, |it, cx, ocx, shared| it.on_state(cx, ocx, shared, report));
     }
 
-    /// `from` has `room` bytes left for the results of async calls.
-    pub fn on_room(&mut self, now: Time, store: &LocalStore, from: PeerId, room: u64) {
-        self.shared.intake.on_room(now, store, from, room);
+    /// `from` has this `memory` for the results of async calls.
+    pub fn on_room(&mut self, now: Time, from: PeerId, memory: RoleMemory) {
+        self.shared.intake.on_room(now, from, memory);
     }
 
     pub fn on_durable(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {

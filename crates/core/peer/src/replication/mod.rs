@@ -11,7 +11,7 @@ mod replica;
 mod stream;
 mod window;
 
-use crate::local_store::{Pos, Record};
+use crate::local_store::{Pos, Record, RoleMemory};
 use alloc::vec::Vec;
 pub use export::Exports;
 pub use pull::Pulls;
@@ -61,8 +61,8 @@ pub enum Step {
     Crowded { seal: Generation, last: Pos },
     /// From an owner whose roles read chunks. Answered with `Room`.
     AskRoom,
-    /// How many more bytes the replica has for the results of all roles' async calls.
-    Room(u64),
+    /// The memory that the replica has for the results of all roles' async calls.
+    Room(RoleMemory),
     /// A `State` with memory for the role to grow, and no disk space.
     Full { seal: Generation, last: Pos },
 }

@@ -320,3 +320,33 @@ fn roles_grow_at_their_first_call_after_a_replica_has_memory_again() {
     fabric.wait(3);
     (0..12).for_each(|name| drop(grow(&mut fabric, name, 3).unwrap()));
 }
+
+#[test]
+fn small_roles_read_chunks_in_the_last_eighth_of_a_replicas_budget() {
+    const SMALL_BUDGET: u64 = 8 * BUDGET;
+    let mut fabric = fabric();
+    fabric.most_deliveries += 2_000_000;
+    fabric.tuning = Default::default();
+    for node in 0..PEERS - 1 {
+        fabric.tuning.data_plane.memory_bytes = if node == 0 { SMALL_BUDGET } else { 1 << 30 };
+        fabric.start(node);
+    }
+    fabric.wait(25);
+    let part = store(&mut fabric, 5000);
+    (100..112).for_each(|name| drop(call(&mut fabric, Depot::at(name).keep(0, 5)).unwrap()));
+    let is_hog = |name: &u64| {
+        (1..100).any(|key| call(&mut fabric, Depot::at(name).keep(key, 20_000)).is_err())
+    };
+    let hog = (200..220).find(is_hog).expect("the small peer holds one of them");
+    // Recent records count until they are trimmed.
+    for key in 100..110 {
+        fabric.wait(2);
+        drop(call(&mut fabric, Depot::at(hog).keep(key, 20_000)));
+    }
+    for name in 100..112 {
+        let used = fabric.peers[0].as_ref().unwrap().status(fabric.now()).role_memory_bytes;
+        assert!((SMALL_BUDGET / 8 * 7..SMALL_BUDGET).contains(&used), "{used}");
+        let read = call(&mut fabric, Depot::at(name).measure(vec![part]));
+        assert_eq!(Call::decode_outcome(read), Ok(5000), "role {name}");
+    }
+}
