@@ -11,4 +11,4 @@ An independent tester on live peers found it. It came with [passing over peers w
 
 **Cost.** The figure that stands for no memory has changed, under rules 3.
 
-**What is left.** A move that waits for memory counts among the peer's moves, as it always has. Four such repairs hold up the others to that peer. Nothing is rebalanced to it meanwhile.
+**What is left.** A move that waits for memory counts among the peer's moves, as it always has. Enough such repairs, four at the least, hold up the others to that peer (`known_issue_enough_repairs_that_wait_for_a_peers_memory_hold_up_the_rest`). Nothing is rebalanced to it meanwhile.

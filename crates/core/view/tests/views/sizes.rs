@@ -219,3 +219,17 @@ fn slots_that_no_other_peer_can_take_go_to_one_without_memory_as_far_as_its_disk
         assert_eq!(slots_of_the_only_spare(Some(space), is_drained), 360);
     }
 }
+
+#[test]
+#[should_panic(expected = "the other slots get their turn")]
+fn known_issue_enough_repairs_that_wait_for_a_peers_memory_hold_up_the_rest() {
+    let mut fabric = Fabric::new(4, 4, 400);
+    fabric.run(60);
+    fabric.tell(3..4, Disk { space: Some(Space::without_memory(None)), ..Disk::default() });
+    fabric.slow = vec![PeerId(3)];
+    fabric.kill([0]);
+    fabric.run(4000);
+    let tried = fabric.view.slots_of(PeerId(3)).len();
+    assert!(tried > 300, "some repairs have begun");
+    assert_eq!(tried, 400, "the other slots get their turn");
+}
