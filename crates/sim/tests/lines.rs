@@ -31,10 +31,15 @@ fn a_line_that_is_offered_twice_its_speed_stays_useful_and_refuses_the_rest_earl
 /// The share of its line that a wiped site's repair takes, on each of many seeds.
 /// It varies twofold between them.
 fn shares_of_repair(network: &str) -> Vec<f64> {
+    shares_of_repair_by(3, network, 32)
+}
+
+/// The same with so many `peers` in the three sites, on so many `seeds`.
+fn shares_of_repair_by(peers: u32, network: &str, seeds: u64) -> Vec<f64> {
     let text = format!(
         "name = 'x'
         duration = '2s'
-        fabric = {{ peers = 3, sites = 3, roles = 0, slots = 256, wan_rtt = '40ms' }}
+        fabric = {{ peers = {peers}, sites = 3, roles = 0, slots = 256, wan_rtt = '40ms' }}
         fault = [{{ at = '1s', kind = 'wipe', who = 'site:0', lasts = '100ms' }}]
         network = {{ line = '20Mbit/s', {network} }}
         sim = {{ stand_ins = true }}
@@ -48,7 +53,7 @@ fn shares_of_repair(network: &str) -> Vec<f64> {
         let Run { report, load_began_s, .. } = run_seed(&text, seed);
         f64::from(80 << 23) / 20e6 / (report.simulated_s.unwrap() - load_began_s)
     };
-    (1..=32).map(share).collect()
+    (1..=seeds).map(share).collect()
 }
 
 /// The run's own reading back shares the line, and takes about a quarter of that time.
@@ -61,6 +66,39 @@ fn repair_yields_to_a_download_that_came_first_and_not_to_jitter() {
     // No single run crowds the download out, or crawls.
     assert!(beside.iter().all(|share| (0.05..0.25).contains(share)), "{beside:?}");
     assert!(jittery.iter().all(|&share| share > 0.2), "{jittery:?}");
+}
+
+/// Each peer keeps its own least rate, and together those are a third of this line.
+#[test]
+#[should_panic(expected = "repair crowded the download")]
+fn known_issue_eight_peers_behind_one_line_yield_to_a_download() {
+    let shares = shares_of_repair_by(24, "site = [{ sites = [0], download = true }]", 3);
+    assert!(shares.iter().any(|&share| share < 0.25), "repair crowded the download: {shares:?}");
+}
+
+/// QUIC's congestion controller takes delay that wanders this slowly for a queue.
+/// The steady path is as long as the other is at its worst.
+#[test]
+#[should_panic(expected = "jitter throttled the writes")]
+fn known_issue_writes_keep_their_speed_when_delay_wanders_by_several_round_trips() {
+    let mean_seconds = |round_trip: &str, jitter: &str| {
+        let text = format!(
+            "name = 'x'
+            duration = '1s'
+            fabric = {{ peers = 3, sites = 3, roles = 0, slots = 256, wan_rtt = '{round_trip}' }}
+            network = {{ line = '20Mbit/s', jitter = '{jitter}' }}
+            sim = {{ stand_ins = true }}
+            load = {{ rate = 1, preload_chunks = 30, mix = {{ chunk_get = 1 }}, chunk_sizes = {{ 1MiB = 1 }} }}"
+        );
+        let scenario = Scenario::parse(&text).unwrap();
+        let run = |seed| Simulator::new(Registry::stock()).run(&scenario, seed).unwrap();
+        // The preload may give up, which must not decide the test.
+        let runs = (1..=8).map(run).filter(|run| run.report.ok);
+        let times = Vec::from_iter(runs.map(|run| run.load_began_s));
+        times.iter().sum::<f64>() / times.len() as f64
+    };
+    let (steady, jittery) = (mean_seconds("200ms", "0ms"), mean_seconds("40ms", "80ms"));
+    assert!(jittery < 2.0 * steady, "jitter throttled the writes: {jittery} s, not {steady}");
 }
 
 #[test]

@@ -353,6 +353,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "repair stayed at its floor")]
+    fn known_issue_the_window_opens_again_on_a_longer_route_whose_delay_wanders() {
+        let wander = |number| Duration::from_millis(u64::from(number / 25 % 3));
+        let trip = |number| if number < 6 { ROUND_TRIP } else { 2 * ROUND_TRIP + wander(number) };
+        let taken = 2 * ROUND_TRIP * round_trips_of(trip, 64, 1 << 20, None);
+        assert!(taken < Duration::from_secs(25), "repair stayed at its floor: {taken:?}");
+    }
+
+    #[test]
     fn a_late_answer_to_an_abandoned_request_does_not_shorten_the_path() {
         let answer_late = |downloads: &mut Downloads, name: &Hash| {
             let (probe, mut out, mut rng) = (Probe::default(), Outputs::default(), Rng::new(1));
