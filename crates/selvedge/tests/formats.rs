@@ -207,7 +207,12 @@ fn a_fabric_with_drops_and_forgotten_takedowns_opens_whole() {
 
     let pins = fabric.json("pin list")["pins"].take();
     assert_eq!((&pins[0]["name"], &pins[1]), (&json!("kept"), &Value::Null));
-    assert_eq!(fabric.json("pin create dropped")["id"], 3, "an id is never used again");
+    // Exactly two ids have been used. The next one may skip, since the peers have restarted.
+    fabric.json("pin drop 2");
+    let unused = fabric.command("pin drop 3").output().unwrap();
+    assert!(String::from_utf8_lossy(&unused.stderr).contains("no pin 3"), "{unused:?}");
+    let id = fabric.json("pin create dropped")["id"].as_u64();
+    assert!(id >= Some(3), "an id is never used again");
 
     let chunks = |kind| (0..8).map(move |number| format!("{kind} chunk {number}"));
     let read = |chunk: &str| format!("get --raw {}", Hash::of(chunk.as_bytes()));
