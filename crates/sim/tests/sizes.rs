@@ -40,18 +40,19 @@ fn a_slot_is_not_moved_again_and_again_to_a_peer_that_it_does_not_fit() {
     assert_eq!(marks.get("planner-cancel-move"), Some(&1));
 }
 
+const KILLED_IN_CHECKPOINTS: &str = "name = 'killed-in-checkpoints'
+    duration = '12s'
+    fabric = { peers = 3, sites = 3, roles = 1, slots = 16, sizes = ['3MiB', '6MiB', '6MiB'] }
+    load = { rate = 50, preload_chunks = 0, mix = { chunk_put = 1 }, chunk_sizes = { 60000B = 1 } }
+    fault = [
+        { at = '0s', kind = 'slow_disk', who = 'peer:2', amount = '40ms', lasts = '12s' },
+        { at = '4s', kind = 'kill', who = 'peer:2', lasts = '100ms', every = '700ms' },
+    ]
+    sim = { hoard_kb = 600, hoard_kb_s = 200 }";
+
 #[test]
 fn a_full_peer_that_is_killed_in_checkpoints_catches_up_and_stays_within_its_size() {
-    let text = "name = 'killed-in-checkpoints'
-        duration = '12s'
-        fabric = { peers = 3, sites = 3, roles = 1, slots = 16, sizes = ['3MiB', '6MiB', '6MiB'] }
-        load = { rate = 50, preload_chunks = 0, mix = { chunk_put = 1 }, chunk_sizes = { 60000B = 1 } }
-        fault = [
-            { at = '0s', kind = 'slow_disk', who = 'peer:2', amount = '40ms', lasts = '12s' },
-            { at = '4s', kind = 'kill', who = 'peer:2', lasts = '100ms', every = '700ms' },
-        ]
-        sim = { hoard_kb = 600, hoard_kb_s = 200 }";
-    let scenario = Scenario::parse(text).unwrap();
+    let scenario = Scenario::parse(KILLED_IN_CHECKPOINTS).unwrap();
     for seed in 1..=400 {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
         assert!(report.ok, "seed {seed}: {report}");
@@ -76,5 +77,18 @@ fn known_issue_a_full_peer_that_keeps_losing_power_may_lack_the_room_to_copy_a_l
     for seed in 1..=1000 {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
         assert!(report.ok, "seed {seed}: {report}");
+    }
+}
+
+/// Some drawn tunings make the journal's files a few kB long. A size counts whole blocks, which the
+/// room for a checkpoint does not allow for.
+#[test]
+#[should_panic(expected = "peer-2 has not caught up")]
+fn known_issue_a_full_peer_with_tiny_journal_files_may_never_catch_up() {
+    for seed in 1..=1000 {
+        let text = KILLED_IN_CHECKPOINTS.replace("sim = {", &format!("sim = {{ tuning = {seed},"));
+        let scenario = Scenario::parse(&text).unwrap();
+        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+        assert!(!report.to_string().contains("has not caught up"), "seed {seed}: {report}");
     }
 }

@@ -15,6 +15,7 @@ mod plateau;
 mod queues;
 mod recent;
 mod standing_queue;
+mod stragglers;
 mod window;
 
 pub use assembly::{Assembly, cut};

@@ -5,6 +5,7 @@ use selvedge_router::Tuning;
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{Hints, Portion, ReadPart, Refusal, RequestKind, Response};
 use selvedge_types::*;
+use selvedge_view::Edit;
 use std::collections::{BTreeMap, VecDeque};
 
 const SIZE: u32 = 2 << 20;
@@ -391,6 +392,123 @@ fn chunks_that_are_on_their_way_may_queue_on_a_link_as_long_as_it_moves() {
         while let Some(outcome) = caller.outcome() {
             assert_eq!(outcome.err(), None, "after {:?}", caller.now - began);
             left -= 1;
+        }
+    }
+}
+
+#[test]
+fn a_chunk_that_was_sent_may_wait_a_minute_behind_earlier_ones_that_arrive_seconds_apart() {
+    read_from_a_crawling_link(16, Duration::ZERO);
+}
+
+#[test]
+fn a_chunk_may_wait_behind_earlier_ones_however_often_it_was_refused_before() {
+    read_from_a_crawling_link(2, Duration::from_secs(4));
+}
+
+fn read_from_a_crawling_link(count: u8, refused_for: Duration) {
+    let mut caller = Caller::warm(3, 3, 1);
+    let chunks = Vec::from_iter((0..count).map(|byte| Bytes::from(vec![byte; 17 << 10])));
+    let by_hash = BTreeMap::from_iter(chunks.iter().map(|chunk| (Hash::of(chunk), chunk)));
+    chunks.iter().for_each(|chunk| caller.submit(Operation::Get(Hash::of(chunk))));
+    let (began, bytes, mut link, mut left) = (caller.now, 17 << 10, VecDeque::new(), chunks.len());
+    while left > 0 {
+        // The link carries one chunk in 6 s, which is longer than a window waits for any.
+        for _ in 0..600 {
+            for sent in caller.drain() {
+                let RequestKind::Get(hash) = sent.request.kind else { continue };
+                if sent.to == PeerId(1) && caller.now - began >= refused_for {
+                    let sending = Response::Sending { offset: 0, bytes, total: bytes, held_ms: 0 };
+                    caller.answer(&sent, sending);
+                    link.push_back((sent, by_hash[&hash].clone()));
+                } else {
+                    caller.answer(&sent, Response::Refused(Refusal::CatchingUp));
+                }
+            }
+            caller.wait(10);
+        }
+        let (sent, chunk) = link.pop_front().unwrap();
+        caller.answer_with(&sent, Response::Chunk, chunk);
+        while let Some(outcome) = caller.outcome() {
+            assert_eq!(outcome.err(), None, "after {:?}", caller.now - began);
+            left -= 1;
+        }
+    }
+}
+
+/// For `ms`, refuses every request but those for `chunk` to other sites, which it returns.
+fn refuse_all_but(caller: &mut Caller, chunk: &Bytes, ms: u64) -> Vec<Sent> {
+    let (kind, mut kept) = (RequestKind::Get(Hash::of(chunk)), Vec::new());
+    for step in 0..=ms {
+        caller.wait(step.min(1));
+        while let Some(asked) = Some(caller.drain()).filter(|it| !it.is_empty()) {
+            for sent in asked {
+                match sent.request.kind == kind && sent.to != PeerId(0) {
+                    true => kept.push(sent),
+                    false => caller.answer(&sent, Response::Refused(Refusal::CatchingUp)),
+                }
+            }
+        }
+    }
+    kept
+}
+
+/// Fills the line with reads of `chunk` for 20 ms, and then serves them all.
+fn crowd_line(caller: &mut Caller, chunk: &Bytes, meanwhile: impl FnOnce(&mut Caller)) {
+    let (hash, mut asked, mut reads) = (Hash::of(chunk), Vec::new(), 0);
+    while asked.len() >= reads {
+        caller.submit(Operation::GetHeld(hash));
+        asked.extend(refuse_all_but(caller, chunk, 0));
+        reads += 1;
+    }
+    meanwhile(caller);
+    asked.extend(refuse_all_but(caller, chunk, 20));
+    while !asked.is_empty() {
+        asked.iter().for_each(|sent| caller.answer_with(sent, Response::Chunk, chunk.clone()));
+        asked = refuse_all_but(caller, chunk, 0);
+    }
+    assert_eq!(std::iter::from_fn(|| caller.outcome()).flatten().count(), reads);
+}
+
+#[test]
+fn the_time_between_two_moments_in_a_queue_counts_against_a_read() {
+    let (mut caller, chunk) = (Caller::warm(4, 4, 1), chunk().slice(..64 << 10));
+    let spare = |it: &PeerId| !caller.view.slot(SlotId(0)).has_member(*it);
+    let spare = (1..4).map(PeerId).find(spare).unwrap();
+    let mut next = caller.view.slot(SlotId(0)).holders.clone();
+    next[0] = spare;
+    crowd_line(&mut caller, &chunk, |_| {});
+    let began = caller.now;
+    caller.submit(Operation::GetHeld(Hash::of(b"refused")));
+    refuse_all_but(&mut caller, &chunk, 0);
+    crowd_line(&mut caller, &chunk, |_| {});
+    refuse_all_but(&mut caller, &chunk, 4000);
+    crowd_line(&mut caller, &chunk, |_| {});
+    refuse_all_but(&mut caller, &chunk, 1100);
+    // It has yet to try the new holder, so its wait for that one is free.
+    crowd_line(&mut caller, &chunk, |it| it.edit(vec![Edit::StartMove { slot: SlotId(0), next }]));
+    while caller.outcome().is_none() {
+        refuse_all_but(&mut caller, &chunk, 100);
+    }
+    assert!(caller.now - began < Duration::from_millis(10_300), "{:?}", caller.now - began);
+}
+
+#[test]
+fn a_chunk_that_was_announced_and_dropped_is_not_waited_for_behind_later_ones() {
+    let (mut caller, chunk) = (Caller::warm(3, 3, 1), chunk().slice(..17 << 10));
+    let (began, dropped) = (caller.now, Hash::of(b"dropped"));
+    caller.submit(Operation::Get(dropped));
+    let [near] = caller.sent();
+    caller.answer(&near, Response::Refused(Refusal::CatchingUp));
+    let [far] = caller.sent();
+    let bytes = chunk.len() as u32;
+    caller.answer(&far, Response::Sending { offset: 0, bytes, total: bytes, held_ms: 0 });
+    caller.wait(10);
+    while !std::iter::from_fn(|| caller.outcome()).any(|it| it.is_err()) {
+        assert!(caller.now - began < Duration::from_secs(20));
+        caller.submit(Operation::Get(Hash::of(&chunk)));
+        for sent in refuse_all_but(&mut caller, &chunk, 1500) {
+            caller.answer_with(&sent, Response::Chunk, chunk.clone());
         }
     }
 }

@@ -13,7 +13,7 @@ pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(5);
 pub(super) const SLOWEST_BYTE: Duration = Duration::from_micros(8);
 /// Unless a small chunk is announced, so much of its time is put down to its disk.
 const DISK_TIME: Duration = Duration::from_millis(300);
-/// A part that is this old won't be answered.
+/// A part that is this old says nothing more of its window.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// The parts under way are looked through at most this often.
 const REVIEW: Duration = Duration::from_millis(10);
@@ -100,7 +100,9 @@ impl Flow {
 
     /// A part has arrived.
     pub fn on_arrived(&mut self, now: Time, id: PartId, arrival: Arrival) {
-        let Some(flight) = self.forget(id) else { return };
+        let flight = self.forget(id);
+        self.stragglers.on_arrived(now, id, flight.as_ref().map(|it| (it.to, it.sent)));
+        let Some(flight) = flight else { return };
         let Flight { to, sent, totals, delivered, held, bytes: charged, is_sure, .. } = flight;
         (self.line_moved, self.latest_arrived) = (now, self.latest_arrived.max(sent));
         self.path(to).arrived = now;
@@ -194,13 +196,18 @@ impl Flow {
         times.min()
     }
 
+    /// When a part last came out of a long queue from `from`, of those asked for by `asked`.
+    pub fn moved_ahead(&self, from: Destination, asked: Time) -> Option<Time> {
+        self.stragglers.moved_ahead(from, asked)
+    }
+
     /// Stops counting the parts that are overdue.
     pub(super) fn review(&mut self, now: Time) {
         if now < self.review_at {
             return;
         }
         let mut next = Time::NEVER;
-        self.flights.retain(|_, flight| {
+        self.flights.retain(|&id, flight| {
             let path = self.paths.get_mut(&flight.to).expect("a flight's path is kept");
             let (stall, is_old) =
                 (stall(&path.account.window, 0), now - flight.sent > FORGOTTEN_AFTER);
@@ -238,8 +245,12 @@ impl Flow {
                 }
                 next = next.min(until.unwrap_or(now + FORGOTTEN_AFTER));
             }
+            if is_old && flight.is_sure {
+                self.stragglers.expect(id, flight.to, flight.sent);
+            }
             !is_old
         });
+        self.stragglers.expire(now);
         self.review_at = next.max(now + REVIEW);
     }
 }

@@ -14,6 +14,7 @@ use super::baseline::Baseline;
 use super::bottleneck::Bottleneck;
 use super::cross_traffic::CrossTraffic;
 use super::destination::Destination;
+use super::stragglers::Stragglers;
 use super::window::{Class, Window};
 use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -126,6 +127,7 @@ pub struct Flow {
     /// The destinations that have a queue.
     queued: BTreeSet<Destination>,
     flights: BTreeMap<PartId, Flight>,
+    stragglers: Stragglers,
     review_at: Time,
     backlog: Backlog,
 }
@@ -148,6 +150,7 @@ impl Flow {
             paths,
             queued,
             flights,
+            stragglers: Stragglers::default(),
             review_at,
             backlog: Backlog::default(),
         }

@@ -1,6 +1,6 @@
 //! An operation's body: when it may go, in which parts, and whether it is still moving.
 
-use super::{Contacts, Heard, LAST_ATTEMPT, Run, attempt_of};
+use super::{Contacts, Heard, LAST_ATTEMPT, MOVING_ATTEMPTS, Run, attempt_of};
 use selvedge_net::WIDE_AREA;
 use selvedge_net::flow::{Assembly, Destination, Flow, Place, Stage, Waiter, cut};
 use selvedge_types::net::Lane;
@@ -39,6 +39,16 @@ pub(super) struct Download {
     parts: Assembly,
     /// The peer that is asked for more.
     source: PeerId,
+}
+
+/// When holders first and last said that a part of a read had left, and where the last one is.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Announced {
+    from: Destination,
+    first: Time,
+    last: Time,
+    /// How often they have said so. Parts that keep getting lost are not waited for without end.
+    count: u8,
 }
 
 impl Run<'_, '_> {
@@ -192,6 +202,13 @@ impl Run<'_, '_> {
     pub fn on_announced(&mut self, peer: PeerId, op: OpId) {
         let contact = self.contacts.of_mut(peer).filter(|it| it.attempt == attempt_of(op));
         contact.into_iter().for_each(|it| it.is_announced = true);
+        let count = self.contacts.announced.map_or(1, |it| it.count.saturating_add(1));
+        if count <= MOVING_ATTEMPTS || self.contacts.is_advancing() {
+            self.follow_announced_part();
+            let (from, last) = (self.destination(peer), self.cx.now);
+            let first = self.contacts.announced.map_or(last, |it| it.first);
+            self.contacts.announced = Some(Announced { from, first, last, count });
+        }
         self.excuse(peer, op, Duration::ZERO);
     }
 
@@ -425,8 +442,19 @@ impl Run<'_, '_> {
         }
     }
 
+    /// Puts off giving up while parts arrive that were ahead of an announced one. The holders of a
+    /// site share a trunk, and a part may still come when its request is overdue or replaced.
+    fn follow_announced_part(&mut self) {
+        let Some(Announced { from, first, last, .. }) = self.contacts.announced else { return };
+        if let Some(moved) = self.flows.down.moved_ahead(from, last) {
+            self.contacts.wait_on_link(first, moved);
+        }
+        self.wake = self.wake.min(self.cx.now + LOOK_AGAIN);
+    }
+
     /// Puts off hedging, resending and giving up for as long as the operation's parts are queued or moving.
     pub fn wait_for_moving_parts(&mut self) {
+        self.follow_announced_part();
         let now = self.cx.now;
         for place in 0..self.contacts.list.len() {
             let contact = &self.contacts.list[place];

@@ -12,7 +12,7 @@ use super::overload::Precedence;
 use crate::Tuning;
 use alloc::boxed::Box;
 use arrayvec::ArrayVec;
-use bodies::{Download, Progress};
+use bodies::{Announced, Download, Progress};
 use selvedge_types::op_id::ATTEMPT_BITS;
 use selvedge_types::{Backoff, Duration, Generation, OpId, PeerId, Time, ViewVersion};
 
@@ -22,6 +22,10 @@ const _: () = assert!((LAST_ATTEMPT as u32) < u128::BITS, "`may_have_run` has a 
 
 /// Enough to ask every holder several times.
 const MOVING_ATTEMPTS: u8 = 32;
+
+/// An operation in a queue looks at it every second. One that has been away for longer than this
+/// begins a new wait, and the time in between counts against it.
+const LONGEST_BREAK: Duration = Duration::from_secs(2);
 
 /// An operation that is older is part of a backlog, and all its requests need the retry budget.
 const FRESH: Duration = Duration::from_secs(1);
@@ -81,8 +85,11 @@ pub(crate) struct Contacts {
     pub moved: Time,
     /// Up to when its present wait in a queue has been added to `moved`.
     waited_until: Option<Time>,
+    /// When it was last found in that wait.
+    seen_waiting: Time,
     /// The same for its waits behind other bodies on a holder's link.
     followed_until: Time,
+    announced: Option<Announced>,
     /// How many requests it had made when its body began to move.
     moved_after: Option<u8>,
     download: Option<Box<Download>>,
@@ -130,7 +137,8 @@ impl Contacts {
 
     /// Time in a queue that moves costs none of its budget, and gives none back.
     fn wait_in_queue(&mut self, now: Time, queue_moved: Time) {
-        let from = self.waited_until.unwrap_or(now).max(self.moved);
+        let is_broken = now - core::mem::replace(&mut self.seen_waiting, now) > LONGEST_BREAK;
+        let from = self.waited_until.filter(|_| !is_broken).unwrap_or(now).max(self.moved);
         let until = queue_moved.max(from);
         (self.moved, self.waited_until) = (self.moved + (until - from), Some(until));
     }
