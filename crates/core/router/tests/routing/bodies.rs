@@ -403,7 +403,7 @@ fn a_chunk_that_was_sent_may_wait_a_minute_behind_earlier_ones_that_arrive_secon
 
 #[test]
 fn a_chunk_may_wait_behind_earlier_ones_however_often_it_was_refused_before() {
-    read_from_a_crawling_link(2, Duration::from_secs(4));
+    read_from_a_crawling_link(2, Duration::from_secs(3));
 }
 
 fn read_from_a_crawling_link(count: u8, refused_for: Duration) {
