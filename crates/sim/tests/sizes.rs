@@ -83,12 +83,13 @@ fn known_issue_a_full_peer_that_keeps_losing_power_may_lack_the_room_to_copy_a_l
 /// Some drawn tunings make the journal's files a few kB long. A size counts whole blocks, which the
 /// room for a checkpoint does not allow for.
 #[test]
-#[should_panic(expected = "peer-2 has not caught up")]
+#[should_panic(expected = "peer-0 has not caught up")]
 fn known_issue_a_full_peer_with_tiny_journal_files_may_never_catch_up() {
+    let text = KILLED_IN_CHECKPOINTS.replace("peer:2", "peer:0").replace("40ms", "20ms");
     for seed in 1..=1000 {
-        let text = KILLED_IN_CHECKPOINTS.replace("sim = {", &format!("sim = {{ tuning = {seed},"));
+        let text = text.replace("sim = {", &format!("sim = {{ tuning = {seed},"));
         let scenario = Scenario::parse(&text).unwrap();
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
-        assert!(!report.to_string().contains("has not caught up"), "seed {seed}: {report}");
+        assert!(report.ok, "seed {seed}: {report}");
     }
 }
