@@ -16,3 +16,5 @@ Repair remembers the shortest time of its parts for up to four minutes, and took
 - [The stricter allowance for jitter](repair-excused-its-own-queue.md). The probes in the trace had none to speak of.
 - Judging parts by the probes' own baseline, whose memory is short. Beside a download, repair's median share rose from 0.13 to 0.23.
 - A tolerance of 2 ms. A download that keeps a buffer full passed for distance now and then.
+
+**Still open.** On live peers, a round trip that grew from 40 to 160 ms, with 2 or 5 ms of jitter, held a refill at 100 kB/s for three to four minutes. The test is `known_issue_the_window_opens_again_on_a_longer_route_whose_delay_wanders`.

@@ -17,3 +17,5 @@ The controller allows for as much jitter as delay falls within one round trip. T
 **Still open.** A larger allowance would also excuse real queues, and needs [the controller's measurements](congestion-control.md) again. The test is `known_issue_writes_keep_their_speed_when_delay_wanders_by_several_round_trips`.
 
 With 120 ms of jitter, one of two seeds also failed as "repair has stalled". That was not traced.
+
+On live peers, with a delay drawn anew every 50 ms from the same range, a refill of 24 MiB took 181 s, and 27 with no jitter. Every read and write succeeded.
