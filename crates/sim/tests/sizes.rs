@@ -93,3 +93,26 @@ fn known_issue_a_full_peer_with_tiny_journal_files_may_never_catch_up() {
         assert!(report.ok, "seed {seed}: {report}");
     }
 }
+
+/// Peer 0 goes out while slots are small. Two drains then make it a stand-in, until it is full.
+#[test]
+#[should_panic(expected = "slots keep moving")]
+fn known_issue_a_stand_in_that_is_too_small_is_filled_and_emptied_again_and_again() {
+    let text = "name = 'small-stand-in'
+        duration = '150s'
+        fabric = { peers = 5, sites = 5, roles = 4, slots = 64, grace = '3s', sizes = ['8MiB', '24MiB', '24MiB', '24MiB', '24MiB'] }
+        load = { rate = 50, preload_chunks = 300, mix = { chunk_put = 1 }, chunk_sizes = { 4KiB = 1 } }
+        phase = [{ at = '40s', rate = 1 }]
+        fault = [
+            { at = '2s', kind = 'full_disk', who = 'peer:0', lasts = '8s' },
+            { at = '20s', kind = 'drain', who = 'peer:3' },
+            { at = '20s', kind = 'drain', who = 'peer:4' },
+        ]";
+    let scenario = Scenario::parse(text).unwrap();
+    for seed in 1..=10 {
+        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+        assert!(report.ok, "seed {seed}: {report}");
+        let moved = report.slots_moved;
+        assert!(moved <= 5 * 64, "seed {seed}: slots keep moving, {moved} in all");
+    }
+}
