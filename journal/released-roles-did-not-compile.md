@@ -8,4 +8,6 @@
 
 **Test.** `a_method_may_return_self_and_have_steps_that_are_dropped_or_are_no_flows`.
 
+**A regression.** The first form of this fix took the `cx` of a step's own closure for a new binding, and so compared no step of that method. Another tester showed a debit stored as a credit. A step's arguments are now passed over, and `read_back.rs` has the case.
+
 **Cost.** The results of those steps are compared as those of steps outside the block are.

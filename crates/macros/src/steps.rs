@@ -6,8 +6,8 @@
 use crate::likeness::{self, is_sign, is_unclear};
 use proc_macro2::{Delimiter, Group, Ident, Span, TokenStream, TokenTree};
 use quote::{ToTokens, format_ident, quote};
-use syn::visit::{Visit, visit_pat_ident};
-use syn::{Expr, FnArg, ImplItemFn, Pat, PatIdent, Path, ReturnType, Stmt};
+use syn::visit::{Visit, visit_expr_method_call, visit_pat_ident};
+use syn::{Expr, ExprMethodCall, FnArg, ImplItemFn, Pat, PatIdent, Path, ReturnType, Stmt};
 
 /// The macros that are known to use each argument once. Another may drop or copy a step.
 const PLAIN_MACROS: [&str; 8] =
@@ -23,6 +23,14 @@ impl Visit<'_> for Shadow<'_> {
     fn visit_pat_ident(&mut self, pattern: &PatIdent) {
         self.is_found |= pattern.ident == *self.name;
         visit_pat_ident(self, pattern);
+    }
+
+    /// A step's arguments are never rewritten, and its closure often uses the name for its context.
+    fn visit_expr_method_call(&mut self, call: &ExprMethodCall) {
+        let is_flow = matches!(&*call.receiver, Expr::Path(it) if it.path.is_ident(self.name));
+        if !is_flow || call.method != "step" {
+            visit_expr_method_call(self, call);
+        }
     }
 }
 

@@ -354,6 +354,7 @@ fn a_steps_result_is_compared_however_its_type_is_found() {
                     let shelf = || Shelf { pages: pages().collect(), number: 0 };
                     Shelf { number: 1, ..cx.step("rest", |_, _| Ok(shelf()))? }.pages
                 }
+                4 => cx.step("context", |_, cx| Ok(pages().take(cx.name().len()).collect()))?,
                 _ => async move { cx.step("inner", |_, _| Ok(pages().collect())) }.await?,
             };
             Ok(pages.iter().any(|it| it.seen))
@@ -377,7 +378,7 @@ fn a_steps_result_is_compared_however_its_type_is_found() {
 
     let (mut world, book) = (World::new(Registry::default().with_role::<Book>()), Book::at(0));
     assert_eq!((world.call(book.open()), world.call(book.add())), (Ok(()), Ok(3)));
-    for way in 0..5 {
+    for way in 0..6 {
         assert_eq!(world.call(book.read(way, false)), Ok(false));
         let error = world.call(book.read(way, true)).unwrap_err();
         assert!(error.to_string().contains("read back as another"), "{error}");
