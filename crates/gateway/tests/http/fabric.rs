@@ -21,7 +21,7 @@ pub struct Fabric {
     pub peers: Vec<Running>,
     pub http: SocketAddr,
     pub dir: tempfile::TempDir,
-    servers: Vec<Server>,
+    pub servers: Vec<Server>,
     /// Bound but not listening, so that no other test is given the peers' ports.
     _ports: Vec<TcpSocket>,
 }

@@ -166,3 +166,28 @@ async fn a_file_is_refused_only_if_none_of_it_was_stored() {
         assert_eq!(status(&mut stream).await, expected);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the upload was cut off")]
+async fn known_issue_a_stop_takes_a_very_slow_upload_for_stalled() {
+    let fabric = Fabric::start().await;
+    let (mut stream, token) =
+        (TcpStream::connect(fabric.http).await.unwrap(), fabric.bearer(Access::Write));
+    let head =
+        format!("POST /v1/chunks HTTP/1.1\r\nhost: a\r\n{token}\r\ncontent-length: 150\r\n\r\n");
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let upload = async {
+        for _ in 0..150 {
+            stream.write_all(b"x").await?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).await.map(|_| status)
+    };
+    let stop = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        fabric.servers[0].close().await;
+    };
+    let (status, ()) = tokio::join!(upload, stop);
+    assert_eq!(status.ok(), Some(*b"HTTP/1.1 201"), "the upload was cut off");
+}
