@@ -11,6 +11,6 @@
 | 7091575: a message was "missing" among 278 peers that saturate eight cores | It was still in the outbox. Over 60 peers on one machine draw at most ten times the cost. |
 | 11372: 644 chunks could not be read back over a lossy TCP line that carried 90 kB a second | Each refusal for a full line had let one more read begin, so all waited at once and gave up after 25 s. Such a read now waits its turn. It fails once nothing has been read for 55 s. |
 | 5430: a machine was taken for dead behind a queue of 200 ms | Is the same. The model gave probers the round trip of an empty line, where a kernel gives the smoothed time that probes take. It now does that too. `probes-behind-a-full-queue.toml` failed in 41 of 200 seeds, and now in none. |
-| An incomplete slot had to recover unaided, though a holder had died with the only bodies of some chunks | Sees whether a member wants a body that no peer in reach holds, while another member is gone. Only then may the operator give the order, after which the slot must recover. |
+| An incomplete slot had to recover unaided, though a holder had died with the only bodies of some chunks | Sees whether a member wants a chunk that is not deleted, that no peer in reach holds, and that is on the disk of a member that is gone, unless that disk was damaged. A review found that the first version took the member's word for it. Only then may the operator give the order, after which the slot must recover. |
 
 The first, second and fourth are in `scenarios/regressions`.

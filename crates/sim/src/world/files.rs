@@ -229,6 +229,12 @@ impl Files {
         self.data().any(|file| found(file) == Some(true))
     }
 
+    /// Whether the chunk of this name was appended as one part.
+    pub fn has_chunk(&self, hash: &selvedge_types::Hash) -> bool {
+        let is_it = |part: &Bytes| selvedge_types::Hash::of(part) == *hash;
+        self.data().any(|file| file.parts.iter().any(|(_, part)| is_it(part)))
+    }
+
     /// Whether `body` is anywhere in bytes that would survive a power cut. This knows nothing of
     /// the storage format, so it can't share the format's mistakes.
     pub fn has_durably(&self, body: &[u8]) -> bool {
