@@ -4,7 +4,7 @@ use super::ProposerCx;
 use crate::requests::ChangeRequest;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Cx, ViewVersion, operation::Order};
-use selvedge_view::{Change, Edit, Member, MemberRequest, View};
+use selvedge_view::{Cause, Change, Edit, Member, MemberRequest, View};
 
 /// The most requests that one view takes, which keeps a change well within a frame.
 const REQUESTS_PER_VIEW: usize = 1 << 14;
@@ -74,15 +74,25 @@ pub(super) fn compose(
             || planned.iter().any(|edit| matches!(*edit, Edit::Down { peer, .. } if peer == rival))
     };
     let mut claims = BTreeMap::new();
-    let mut is_free = |(name, address)| {
-        view.rival_at(address, name).is_none_or(|(rival, _)| has_left(rival))
-            && *claims.entry(address).or_insert(name) == name
-    };
+    let mut is_first = |(name, address)| *claims.entry(address).or_insert(name) == name;
+    let mut ousted = Vec::new();
     for dated in pending.for_views().filter(|dated| dated.view <= view.version()) {
         must_conclude |= matches!(dated.request, ChangeRequest::Conclude(_))
             || dated.request.declared_loss().is_some();
+        let claim = dated.request.claim(view);
+        let rival = claim.and_then(|(name, address)| view.rival_at(address, name));
+        let rival = rival.filter(|&(peer, _)| !has_left(peer));
+        // A rival's observers may be too few to convict it until this member is admitted.
+        let ousting = rival.filter(|it| dated.request.is_restart() && Some(it.0) != *me);
+        let ousting = ousting.and_then(|(peer, member)| {
+            let (incarnation, claimant) = (member.incarnation?, dated.request.incarnation());
+            duplicate_checks
+                .has_made_way(cx, (member.address, incarnation), claimant, tuning)
+                .then_some(Edit::Down { peer, incarnation, cause: Cause::Silent })
+        });
         let is_ready = match &dated.request {
-            request if !request.claim(view).is_none_or(&mut is_free) => false,
+            _ if rival.is_some() && ousting.is_none() => false,
+            _ if !claim.is_none_or(&mut is_first) => false,
             _ if dated.is_stale_from(view, *me) => false,
             ChangeRequest::Down { peer, .. } => is_plausible && Some(*peer) != *me,
             request if request.is_restart() => {
@@ -100,12 +110,14 @@ pub(super) fn compose(
         };
         if is_ready && edits.len() < REQUESTS_PER_VIEW {
             edits.extend(pending.edit(view, &dated.request));
+            ousted.extend(ousting);
         }
     }
     let view = pcx.view;
     if edits.iter().any(|edit| makes_pin(view, edit)) && may_reuse_pins(pcx) {
         edits.insert(0, Edit::SkipPins(pcx.incarnation.0 as u32));
     }
+    edits.extend(ousted);
     edits.extend_from_slice(planned);
     let change = (must_conclude || !edits.is_empty()).then(|| view.prepare(edits).0);
     change.filter(|change| must_conclude || !change.edits.is_empty())

@@ -13,6 +13,8 @@ struct DuplicateCheck {
     began: Time,
     asked: Time,
     is_refused: bool,
+    /// The process that last answered in its place.
+    found: Option<Incarnation>,
 }
 
 impl DuplicateCheck {
@@ -40,7 +42,8 @@ impl DuplicateChecks {
         listed: Incarnation,
         tuning: &Tuning,
     ) -> bool {
-        let fresh = || DuplicateCheck { began: cx.now, asked: cx.now, is_refused: false };
+        let fresh =
+            || DuplicateCheck { began: cx.now, asked: cx.now, is_refused: false, found: None };
         let call = self.0.entry((address, listed)).or_insert_with(fresh);
         if call.has_lapsed(cx.now, tuning) {
             *call = fresh();
@@ -51,6 +54,25 @@ impl DuplicateChecks {
             MembershipMessage::DuplicateCheck.send(cx, address);
         }
         is_gone
+    }
+
+    /// Whether the listed process is gone, and none but `claimant` answers at its address.
+    pub fn has_made_way(
+        &mut self,
+        cx: &mut Cx,
+        (address, listed): (SocketAddr, Incarnation),
+        claimant: Incarnation,
+        tuning: &Tuning,
+    ) -> bool {
+        if !self.is_gone(cx, address, listed, tuning) {
+            return false;
+        }
+        let found = self.0.get(&(address, listed)).and_then(|call| call.found);
+        let has_third = found.is_some_and(|found| found != claimant);
+        if has_third {
+            MembershipMessage::DuplicateCheck.send(cx, address);
+        }
+        !has_third
     }
 
     /// What [`DuplicateChecks::is_gone`] would say, without asking again.
@@ -65,7 +87,10 @@ impl DuplicateChecks {
         }
         let there = (address, Incarnation(0))..=(address, Incarnation(u64::MAX));
         let calls = self.0.range_mut(there);
-        calls.fold(false, |any, (_, call)| !core::mem::replace(&mut call.is_refused, true) || any)
+        calls.fold(false, |any, (_, call)| {
+            call.found = found;
+            !core::mem::replace(&mut call.is_refused, true) || any
+        })
     }
 
     /// Forgets the questions that nobody has repeated for a long time.

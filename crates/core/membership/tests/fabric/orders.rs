@@ -486,3 +486,47 @@ fn an_orders_view_admits_the_voters_that_came_back_elsewhere() {
 fn an_orders_view_admits_a_voter_at_the_lost_peers_address() {
     [[0, 2], [2, 1], [3, 2], [2, 3], [2, 0], [1, 2]].into_iter().for_each(assert_one_order_frees);
 }
+
+/// All lose power. Each but the `absent` comes back at the address of its neighbour.
+fn restored_one_address_on(seed: u64, peers: usize, absent: &[usize]) -> World {
+    let mut world = World::running(seed, peers, 1);
+    (0..peers).for_each(|host| world.cut_power(host));
+    let disks =
+        world.hosts.iter_mut().map(|it| std::mem::replace(&mut it.bench.disk, Disk::new(0)));
+    let disks: Vec<_> = disks.enumerate().filter(|(from, _)| !absent.contains(from)).collect();
+    for (from, disk) in disks {
+        let to = (from + 1) % peers;
+        let identity = &mut world.hosts[to].identity;
+        (identity.name, identity.seeds) =
+            (format!("p{from}").into(), (0..peers).map(address).collect());
+        world.restart_from(to, disk);
+    }
+    world
+}
+
+#[test]
+fn peers_restored_at_absent_peers_addresses_are_admitted() {
+    let cases: [(usize, &[usize]); 4] = [(5, &[0]), (7, &[0, 2]), (7, &[3, 5]), (9, &[0, 2, 4])];
+    let mut stuck = Vec::new();
+    for (seed, (peers, absent)) in (0..4).flat_map(|seed| cases.map(|case| (seed, case))) {
+        let mut world = restored_one_address_on(seed, peers, absent);
+        world.run(ms(60_000));
+        if !world.is_converged() {
+            stuck.push((seed, peers, absent));
+        }
+    }
+    assert!(stuck.is_empty(), "restored peers stay out: {stuck:?}");
+}
+
+#[test]
+fn a_restart_that_claims_a_running_peers_address_does_not_oust_it() {
+    let mut world = World::running(1, 7, 1);
+    let since = |world: &World| world.view(0).member(PeerId(4)).unwrap().since;
+    let before = since(&world);
+    world.kill(5);
+    world.hosts[5].identity.address = address(4);
+    world.start(5);
+    world.run(ms(30_000));
+    assert_eq!(since(&world), before);
+    assert!(!world.view(0).is_up(PeerId(5)));
+}
