@@ -25,7 +25,7 @@ Lifts need view rules 3, and until then the effect waits.
 Take a role with one unsent effect, a resource with a higher record, and peers that have all just started. Either that state is the backup, and the forgotten history delivered the effect, or it came
 after an unmarked restore, and nobody has. Disks and record are the same in both, and any note that the role might have committed could be in the backup too. The effect counts as a repeat, with a warning. A skip that landed too low is no different.
 Likewise, a new owner can't tell its predecessor's delivery from a forgotten effect with the very same number. That has a warning too.
-Both need the resource to take nothing between the effect and the restart or failover. They have `known_issue_` tests, as has a pin's id after an unmarked restore: those who hold such an id never show it to the fabric first.
+Both need the resource to take nothing between the effect and the restart or failover. They have `known_issue_` tests. A pin's id after an unmarked restore [needed another fix](pin-ids-after-an-unmarked-restore.md), since those who hold such an id never show it to the fabric first.
 
 A snapshot with a lost archive still needs the mark. Without it, the disks are those of a running fabric in which one holder was wiped and another rolled back, where going on gives a wrong 404
 (`a_restore_vouches_for_no_later_fault`). So it waits, and `status` says for whom.

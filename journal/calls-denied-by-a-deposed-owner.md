@@ -7,6 +7,6 @@ The Python client also took such a denial to settle an earlier attempt whose out
 
 **Fix.** Both wait until a majority has confirmed the owner's view. The Python client reports an unknown outcome.
 
-**Tests.** `an_owner_that_was_just_cut_off_denies_nothing_from_its_own_view` in `wire`, and `test_a_missing_method_settles_a_call_only_if_the_role_said_so`.
+**Tests.** `an_owner_that_was_just_cut_off_denies_nothing_from_its_own_view` in `wire`, and `test_a_missing_method_or_unfit_argument_settles_a_call_only_if_the_role_said_so`.
 
 **Cost.** A round of confirmation for each such denial, and one more look-up of the method for each call.

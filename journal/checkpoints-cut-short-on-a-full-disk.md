@@ -1,6 +1,6 @@
 # A full peer that was killed in a checkpoint could never make another
 
-**How it showed.** In a full fabric in the simulator, a restarted peer stayed behind with its roles for good, and health said so.
+**How it showed.** In a full fabric in the simulator, a restarted peer stayed behind with its roles for good, and health said so. The simulator's check of health found it.
 
 **Cause.** The reserve has room for one checkpoint of the role journal, and a crash left three things in it: what the unfinished checkpoint had written, a torn batch, and the last whole batch, which a start wrote again (460 kB in that run).
 The next checkpoint then did not fit, so the journal never shrank, and the peer refused role records. The repeated batch also ignored the peer's size, which it exceeded by 48 kB in another run.

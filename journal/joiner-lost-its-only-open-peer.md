@@ -1,6 +1,6 @@
 # A joiner lost its only open peer
 
-**How it showed.** A joiner fetched a view from the last peer that was open to dials, which then lost its power. The joiner could dial nobody else, and stayed out. A simulated test that tries each moment for that loss shows it.
+**How it showed.** A joiner fetched a view from the last peer that was open to dials, which then lost its power. The joiner could dial nobody else, and stayed out. A review of failing seeds from sweeps found it, and a simulated test that tries each moment for that loss shows it.
 
 **Cause.** The members behind NAT could have dialled the joiner, but they heard of it only through its request to be admitted, a round trip after the view.
 

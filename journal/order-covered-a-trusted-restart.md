@@ -12,4 +12,4 @@ An age that reaches back before a process's clock began can't be compared, and e
 
 **Cost.** An order that meets such a restart must be repeated.
 
-**Still open.** An age leaves out the time in a stalled link. And a vote does not say which process cast it, so a successor can pass for a predecessor whose request is still held. Each has a `known_issue_` test.
+**Fixed later.** An age [left out the time in a stalled link](stalled-order-was-dated-late.md). And a vote did not say which process cast it, so a successor [could pass for a predecessor](voter-was-taken-for-its-predecessor.md) whose request was still held.

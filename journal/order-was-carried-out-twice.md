@@ -11,6 +11,6 @@ A peer whose wall clock has run ahead of its monotonic one has slept, and drops 
 
 **Tests.** The regressions `order-lands-twice-around-lost-files` and `order-lands-again-after-a-sleep`; `a_loss_whose_answer_is_lost_is_carried_out_once`, with the planted `order-lands-twice`; `a_repeated_loss_is_not_called_done_by_a_view_that_lacks_it`.
 
-**Cost.** A client that has been idle since an earlier order for that peer must give its order twice. An older client names no such view.
+**Cost.** A client that has been idle since an earlier order for that peer must give its order twice. An older client names no such view. [Orders' ids](any-view-passed-for-a-loss.md) have since ended that repeat.
 
 **Wrong guess.** That the age alone tells a retry from a new order. It is too short after a sleep.

@@ -132,7 +132,7 @@ None of the three has a test, and no cause was traced. The first two scenes then
 
 ## The check of fa8ebd4a
 
-An independent tester judged P1 to P73 on live peers, on four shared cores. The suites showed no loss and no wrong answer. Scripts that were aimed by hand showed both.
+An independent tester judged P1 to P73 on live peers, on four shared cores. The suites showed no loss and no wrong answer. Scripts that were aimed at single promises showed both.
 
 | Run | Result |
 |---|---|
@@ -175,7 +175,7 @@ Each ran on an optimised dev build of 6a7f8e32 with seed 11, and at least once o
 
 So the last six have never been seen to catch a bug.
 
-- **A read of a 37-byte chunk again got its 503 after 13.8 s,** in `stalled-order`, from a holder that had just restarted and answered others at once. It was not traced. Time in a moving queue may explain it, which the manual allows and the check does not.
+- **A read of a 37-byte chunk again got its 503 after 13.8 s,** in `stalled-order`, from a holder that had just restarted and answered others at once. It was not traced. Time in a moving queue may explain it, which the manual allows and the check does not. [A bug that fits](two-moments-in-a-queue-renewed-a-read.md) was fixed later.
 - **`copy-of-one` first passed at fa8ebd4a,** probably since the others reached the copy at once. They are now paused for 1.5 s of the 3 s that the manual gives them.
   A peer on such a copy shows its old view's placement meanwhile, so `one-placement` now expects one holder in a view whose roster has one peer.
 - **Three episodes first asked for more than is promised.** `full-outboxes` waited for 360,000 messages each way, which go one at a time, at about 200 a second. It now waits for 1,000 more after the faults.

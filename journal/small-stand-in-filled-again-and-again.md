@@ -8,6 +8,8 @@
 
 **What ends it.** Adding two peers, or undoing a drain. Draining the small peer does not.
 
+**Cost.** Nothing was changed. While it lasts, the fabric keeps making views and copying slots.
+
 **Test.** `known_issue_a_stand_in_that_is_too_small_is_filled_and_emptied_again_and_again` in the simulator's `tests/sizes.rs`.
 
 **An attempt.** In `disk_report.rs`, a peer that is out and short of space raised its figure to the average of what it had of each slot. That cut the 4,000 moves to between 680 and 860. Partial copies make that average too low, so it still takes many turns. It was left out, since a higher figure also keeps repairs from the peer, and that was not tested.

@@ -11,4 +11,6 @@ Signals within a second count as one, since Ctrl-C reaches a peer both directly 
 
 **Cost.** A slow transfer holds a stop for as long as it moves, and a stalled one for up to 11 s in place of 5. A process that hangs whole needs a second Ctrl-C under `up`, and SIGKILL under systemd.
 
-**Limits.** Progress shows in steps: 16 KiB of an upload, and 128 KiB or more of a download. A transfer slower than one step in 10 s counts as stalled. A transfer still fails if the peers that it needs stop too.
+**Limits.** Progress shows in steps: 16 KiB of an upload, and 128 KiB or more of a download. A transfer slower than one step in 10 s counts as stalled. A second independent tester on live peers saw an upload of 1 kB/s and a download of 16 kB/s cut off, while 4 and 32 kB/s finished (`known_issue_a_stop_takes_a_very_slow_upload_for_stalled`). A transfer still fails if the peers that it needs stop too.
+
+That tester also saw a client with no token hold a stop for over 100 s, by sending a request's head a byte each second. And in one run, `selvedge remove` cut moving transfers off at once. Neither has a test.
