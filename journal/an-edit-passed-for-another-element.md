@@ -10,6 +10,7 @@ Any two elements are tried apart if those runs write at most 64 KiB. Otherwise o
 A move was recognised by one value in common. For a record that leaves a list, the same known fields are now enough.
 
 Tests: `trials.rs` in the engine's tests. Cost, only on a build that lacks some fields: up to 2 log2(n) more runs of such a turn. A turn that removes a record from a list waits if it also writes an unrelated new one of that type.
+An independent tester measured that cost. Of 1,500 turns that edit and remove no record, 136 are now refused, where 116 were. A method of 300 ms that pops a list of 100 takes 5.1 s, where it took 0.8.
 
 ## What stays open
 
