@@ -331,3 +331,64 @@ fn known_issue_a_trial_can_send_a_sound_method_into_a_loop() {
     is_taken(&turns([3, 0]), Inn::at(0).pass_round(true));
     assert!(ENDLESS.take().is_empty(), "a peer restarts");
 }
+
+macro_rules! queue {
+    ($module:ident $(, $paid:ident)?) => {
+        mod $module {
+            use super::*;
+
+            #[derive(Default, Serialize, Deserialize)]
+            enum Choice {
+                #[default]
+                Plain,
+            }
+
+            /// Altering a choice shows nothing, since the value is then unreadable.
+            #[derive(Default, Serialize, Deserialize)]
+            #[serde(default)]
+            pub struct Ticket {
+                class: Choice,
+                meal: Choice,
+                deck: Choice,
+                seat: u32,
+                $($paid: u64,)?
+            }
+
+            #[derive(Default, Serialize, Deserialize)]
+            pub struct Queue {
+                tickets: Vec<Ticket>,
+            }
+
+            #[role(kind = "queue", crate = selvedge_role)]
+            impl Queue {
+                pub fn fill(&mut self, count: u32) {
+                    let ticket = |seat| Ticket { seat, $($paid: 500 + u64::from(seat),)? ..Ticket::default() };
+                    self.tickets = (0..count).map(|it| ticket(10 * it)).collect();
+                }
+
+                pub fn serve(&mut self, reissues: bool, promotes: bool) {
+                    self.tickets.remove(0);
+                    self.tickets[0].seat -= if promotes { 10 } else { 0 };
+                    self.tickets.extend(reissues.then(Ticket::default));
+                }
+            }
+        }
+    };
+}
+
+queue!(old_queue);
+queue!(new_queue, paid);
+
+#[test]
+fn fields_that_show_nothing_do_not_use_up_a_long_lists_trials() {
+    let queue = new_queue::Queue::at(0);
+    for count in [4, 20, 40, 70, 300] {
+        for (reissues, promotes) in [(true, false), (false, true), (false, false)] {
+            let mut world = World::new(Registry::default().with_role::<new_queue::Queue>());
+            world.call(queue.fill(count)).unwrap();
+            world.deploy(Registry::default().with_role::<old_queue::Queue>());
+            let is_taken = world.call(queue.serve(reissues, promotes)).is_ok();
+            assert_eq!(is_taken, !reissues && !promotes, "{count}, {reissues}, {promotes}");
+        }
+    }
+}

@@ -14,10 +14,14 @@ use crate::{Error, Result, State, limits};
 use alloc::collections::BTreeMap;
 use alloc::{string::String, vec, vec::Vec};
 use core::cell::{Cell, LazyCell, RefCell};
+use core::iter::repeat_n;
 use selvedge_types::Bytes;
 
 /// The most alterations that are tried for one turn.
 const TRIALS: usize = 32;
+
+/// So many more may spare some of a list's elements. A turn that needs more is refused.
+const SPARING_TRIALS: usize = 128;
 
 /// How many more entries a trial may read than twice the turn's. An altered link may close a loop.
 const SPARE_READS: u64 = 1024;
@@ -146,9 +150,12 @@ impl Edits {
     pub(crate) fn judge(&self, state: &State, run: Option<Run>) -> Option<Edits> {
         let mut doubts = self.doubts.take();
         if let Some(run) = run {
-            for _ in 0..TRIALS {
-                let open = doubts.iter().filter(|it| !it.trials.is_empty());
-                let Some(first) = open.min_by_key(|it| !it.is_suspect) else { break };
+            let is_next = |doubt: &Doubt, is_sparing| {
+                doubt.trials.first().is_some_and(|it| it.is_sparing() == is_sparing)
+            };
+            for is_sparing in repeat_n(false, TRIALS).chain(repeat_n(true, SPARING_TRIALS)) {
+                let open = doubts.iter().filter(|it| is_next(it, is_sparing));
+                let Some(first) = open.min_by_key(|it| !it.is_suspect) else { continue };
                 let (trial, is_suspect) = (first.trials[0].id, first.is_suspect);
                 let is_tried = |it: &Doubt| {
                     it.is_suspect == is_suspect && it.trials.iter().any(|it| it.id == trial)
@@ -157,7 +164,7 @@ impl Edits {
                 (tried, doubts) = doubts.into_iter().partition(is_tried);
                 doubts.extend(self.try_apart(state, run, tried, trial));
             }
-            doubts.retain(|it| it.is_suspect);
+            doubts.retain(|it| it.is_suspect || is_next(it, true));
         }
         let refused: BTreeMap<_, _> = doubts.into_iter().map(|it| (it.write, it.unknown)).collect();
         (!refused.is_empty()).then(|| Edits { refused, ..Edits::default() })

@@ -57,6 +57,10 @@ impl Trial {
         Trial::all_of(element, element).into_iter().map(sparing).collect()
     }
 
+    pub(super) fn is_sparing(&self) -> bool {
+        self.spared.is_some()
+    }
+
     fn spares(&self, element: &Node) -> bool {
         self.spared.as_ref().is_some_and(|it| it.contains(&element.digest()))
     }
