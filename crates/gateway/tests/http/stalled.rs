@@ -191,3 +191,19 @@ async fn known_issue_a_stop_takes_a_very_slow_upload_for_stalled() {
     let (status, ()) = tokio::join!(upload, stop);
     assert_eq!(status.ok(), Some(*b"HTTP/1.1 201"), "the upload was cut off");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the stop was held up")]
+async fn known_issue_a_head_that_trickles_in_holds_up_a_stop() {
+    let fabric = Fabric::start().await;
+    let mut stream = TcpStream::connect(fabric.http).await.unwrap();
+    stream.write_all(b"GET /v1/status HTTP/1.1\r\nx: ").await.unwrap();
+    tokio::spawn(async move {
+        while stream.write_all(b"x").await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let stop = tokio::time::timeout(Duration::from_secs(13), fabric.servers[0].close());
+    assert!(stop.await.is_ok(), "the stop was held up");
+}

@@ -90,6 +90,14 @@ macro_rules! build {
                     self.row[0].turn += 1;
                 }
 
+                /// Any alteration makes it do nothing.
+                pub fn promote_if_as_expected(&mut self) {
+                    let row = self.row.iter().map(|it| (it.turn, &*it.room, &*it.guest));
+                    if row.eq([(2, "", ""), (1, "", "")]) {
+                        self.promote();
+                    }
+                }
+
                 pub fn leave(&mut self, place: usize) {
                     self.row.remove(place);
                 }
@@ -268,6 +276,12 @@ fn a_record_that_comes_to_look_like_a_removed_one_takes_no_fields_from_it() {
         assert!(!is_taken(&beds, Inn::at(0).promote()));
         assert!((0..2).all(|place| is_taken(&beds, Inn::at(0).leave(place))));
     }
+}
+
+#[test]
+#[should_panic(expected = "a sum is another's")]
+fn known_issue_a_trial_that_takes_another_branch_shows_nothing_of_a_list() {
+    is_taken(&turns([2, 1]), Inn::at(0).promote_if_as_expected());
 }
 
 #[test]
