@@ -12,4 +12,8 @@
 
 **Left.** `status` does not check that a report comes from the member that it asked. That shows until the absent member is marked down.
 
+**A regression that stays.** Another tester restarted a peer with a running one's `--advertise`, and paused that one for 3 s. It was marked down, and locked out until the address was corrected, in 12 of 12 runs on three peers. Nothing was lost.
+The claimant seems to answer the check over a link that it dialled itself. The second release does the same with five peers and a pause of 7 s. The fix stays, since the old bug stopped the whole fabric and needed no mistake.
+The membership tests' network has no links, and did not show it. Still to try: believe the claimant only on a link that the proposer dialled. The old stall also remains while the proposer runs the second release.
+
 **Option that lost.** Taking the restarted member's word for its address. A wrong `--advertise` would then put a running member down.
