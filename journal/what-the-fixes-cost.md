@@ -29,3 +29,15 @@ The same comparison, on 32 idle cores.
 | 1 | 157 ms | 164 ms | 131 and 130 ms | 0.95 and 0.90 s | 0 and 0 |
 | 2 | 135 ms | 150 ms | 130 and 131 ms | 0.88 and 0.93 s | 0 and 0 |
 | 3 | 169 ms | 175 ms | 131 and 134 ms | 0.91 and 0.96 s | 0 and 0 |
+
+## At `23256bd9`
+
+Seed 1, three times each and alternately, on 32 idle cores. No request failed.
+
+| Storm p99 at `23256bd9` | At `020da4d` | Calm p99s | Longest without an owner |
+|---|---|---|---|
+| 156 ms | 156 ms | 132 and 132 ms | 0.95 and 0.92 s |
+| 156 ms | 162 ms | 132 and 131 ms | 0.93 and 0.95 s |
+| 156 ms | 155 ms | 132 and 132 ms | 0.97 and 0.93 s |
+
+The peers' median CPU time was 195 s against 189. At `2fcaf49b`, 6,000 fresh seeds of `sweep` and 6,000 with overlapping faults had no failure.

@@ -371,6 +371,14 @@ macro_rules! queue {
             #[derive(Default, Serialize, Deserialize)]
             pub struct Queue {
                 tickets: Vec<Ticket>,
+                passes: Vec<Pass>,
+            }
+
+            #[derive(Default, Serialize, Deserialize)]
+            #[serde(default)]
+            pub struct Pass {
+                class: Choice,
+                $($paid: u64,)?
             }
 
             #[role(kind = "queue", crate = selvedge_role)]
@@ -378,6 +386,11 @@ macro_rules! queue {
                 pub fn fill(&mut self, count: u32) {
                     let ticket = |seat| Ticket { seat, $($paid: 500 + u64::from(seat),)? ..Ticket::default() };
                     self.tickets = (0..count).map(|it| ticket(10 * it)).collect();
+                }
+
+                pub fn issue_pass(&mut self, replaces: bool) {
+                    self.passes.truncate(usize::from(!replaces));
+                    self.passes.push(Pass { $($paid: 500,)? ..Pass::default() });
                 }
 
                 pub fn serve(&mut self, reissues: bool, promotes: bool) {
@@ -405,4 +418,14 @@ fn fields_that_show_nothing_do_not_use_up_a_long_lists_trials() {
             assert_eq!(is_taken, !reissues && !promotes, "{count}, {reissues}, {promotes}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "a fresh record is taken for the old one")]
+fn known_issue_no_trial_shows_that_a_record_of_enums_alone_was_replaced() {
+    let mut world = World::new(Registry::default().with_role::<new_queue::Queue>());
+    let queue = new_queue::Queue::at(0);
+    world.call(queue.issue_pass(false)).unwrap();
+    world.deploy(Registry::default().with_role::<old_queue::Queue>());
+    assert!(world.call(queue.issue_pass(true)).is_err(), "a fresh record is taken for the old one");
 }
