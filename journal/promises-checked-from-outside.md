@@ -1,6 +1,7 @@
 # Each promise, checked from outside
 
-The numbers are those of [the list](../checks/promises.md). All runs were live. [The verdicts](#verdicts) come from [the check of edbfe6c9](#the-check-of-edbfe6c9), and [that of fa8ebd4a](#the-check-of-fa8ebd4a) overturns some. The check of ad271f9 used release builds on 16 cores, that of 0f83492 five cores, and the earlier ones optimised dev builds on four.
+The numbers are those of [the list](../checks/promises.md). All runs were live. [The verdicts](#verdicts) come from [the check of cefdae6a](#the-check-of-cefdae6a) alone: no run lost data or gave a wrong answer, and some on a saturated machine were too slow.
+The sections before it are about older commits. The check of ad271f9 used release builds on 16 cores, that of 0f83492 five cores, and the earlier ones optimised dev builds on four.
 
 ## Aimed episodes
 
@@ -181,49 +182,68 @@ So the last six have never been seen to catch a bug.
 - **Three episodes first asked for more than is promised.** `full-outboxes` waited for 360,000 messages each way, which go one at a time, at about 200 a second. It now waits for 1,000 more after the faults.
   `wrong-clocks` ran under the load, whose timers follow the wall clock, and were days late. `repeated-order` took `unknown` health for a finished refill, and wiped a second disk too soon.
 
+## The check of cefdae6a
+
+The release build ran on 32 cores, with seed 10301. The suites shared the machine and its disk. Each run was made once, and none was repeated or cut off.
+No run lost anything that was acknowledged, forked a view or gave a wrong answer. Nine broke a check of time.
+
+| Run | Cores | Result |
+|---|---|---|
+| The 21 fabrics of `everything`, all at once | 24 | 14 held. Seven broke `owed`, with one call each |
+| `aimed`, with both older releases, 22 fabrics at once | The same 24, afterwards | 60 of 60 held |
+| The second checker's 32 runs at full length, 10 at once | 8 | 30 held. `leave` and `undead` broke |
+
+- **Seven fabrics each gave 504 to a call after they had recovered (P39).** Six were calls of the busiest courier, and one of a list whose slot's holder was "still catching up". Each value is in its final list, which 504 allows.
+  All seven fell within the same 37 s, after different episodes. In the five records that were compared, the median call of a list rose from 0.15 s to 1 s or more in the same 10 s, while reads and `status` were no slower.
+  Five of the seven noted that a sleep and a sync of the checker's own ran over a second late. That points to the shared disk, and by the episodes' lengths another fabric began `overload` just then. The disk's delay was not measured, and no run on a quiet disk confirms it.
+  The seeds are 1030100, 1030104, 1030105, 1030108, 1030111, 1030115 and 1030116.
+- **A removal took 67 s, where 60 are allowed (P46).** In `leave`, one of four peers left over lossy distant links, after two restarts. It finished, and nothing was lost. Views kept coming, but for over 20 s that peer's slots fell only from 343 to 309.
+  The cores were saturated: `status` took a median of up to 0.26 s, against 3 ms without load. That may explain it, but the scene was also too slow [at edbfe6c9](#the-check-of-edbfe6c9), where starvation was unlikely. It was not traced.
+- **A read of a 100 kB chunk took 13.0 s, and got the right bytes (P41).** That was in `undead`, before its first fault. A chunk has 10 s from when it last moved, and the check allows for that only where it knows the size, which this read's record lacks. So the record shows no breach, and can't rule one out.
+  The fabric was slow as a whole: `status` took a median of 0.27 s, and 34 calls of the busiest courier got 504, most with no fault under way. That scene does not judge those.
+
 ## Verdicts
 
-They are for edbfe6c9. *Held* means that no run above showed it broken, and that the runs named here tried to.
-The README's [known issues](../README.md#known-issues) break some of these promises in cases that have tests of their own, which these runs do not repeat.
+They are for cefdae6a, from [its check](#the-check-of-cefdae6a) alone. *Held* means that none of those runs showed it broken, and that the runs named here tried to.
+The README's [known issues](../README.md#known-issues) break some of these promises in cases that these runs do not repeat.
 
 | Promises | Verdict | Behind it |
 |---|---|---|
-| P1, P8, P10 to P20, P22, P27 to P30, P33, P38 | Held | The load and checks of every run; `large-reply`, `passed-call`, `role-pins`. Not the 24 hours of P13, or a wrong clock against them |
-| P2, P3, P82, P83 | Held | The episodes of `losses` and `forks`, with `waiting-order`; `many-takedowns`; random faults |
-| P4, P5 | Held | Every peer's digest, and every calm, in fabrics of 3 to 25 peers |
+| P1, P8, P10 to P20, P22, P27 to P30, P33, P38 | Held | The load and checks of every run; `large-reply`, `passed-call`, `role-pins`, `lent-chunk`, `wrong-clocks`. Not 24 real hours for P13 |
+| P2, P3, P82, P83 | Held | The episodes of `losses`, `forks` and `orders`; `many-takedowns`; random faults |
+| P4, P5 | Held | Every peer's digest, and every calm, in fabrics of 3 to 25 peers; `copy-of-one` |
 | P6, P7, P55 | Held | `order-behind-a-cut`, `refusals`, `unopened`, `minority-reads`, and random cuts |
 | P9, P76 | Held lightly | `tools`: one scenario, in two processes and on one and three threads |
 | P21 | Held | `uncommitted-suspension`, and the second checker's `refusals` |
+| P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`, `overload`, `hot-role`, `full-of-bytes` |
 | P24, P25, P60, P62, P63, P73 | Held | The episodes of `interface` |
 | P26 | Held | `runaway` |
 | P31 | Held | `new-build`, `requests`, `limits` |
-| P32, P68, P70 | Held | `missing-file`, `unreadable-start`, `wrong-folder`, `rot`, `wipe`, `slow-refill`. Not a folder of an unknown format |
+| P32, P68, P70 | Held | `missing-file`, `short-segment`, `unreadable-start`, `wrong-folder`, `later-format`, `rot`, `wipe`, `slow-refill` |
 | P34 to P37 | Held | `dropped-pin`, `file-takedowns`, `halted-takedown`, `read-by-a-role`, `many-takedowns`, `undead`, `dead-bytes` |
-| P39 | **Broken** once, on saturated cores | Two calls failed just after the faults, among 25 peers. `recovery` held in every run, mass moves included |
-| P40 to P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `cut-files`, `upgrade` |
-| P43, P44 | Held | `dead-machine`, `site-loss`, `hiccups` |
+| P39 | **Broken** in seven fabrics at one time, probably by the machine's disk | One call in each got 504 after recovery. `recovery` itself held in every run |
+| P40, P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `short-segment`, `upgrade` |
+| P41 | **Undecided** for one read, and otherwise held | The 13.0 s in the second checker's `undead`; `deadline` in every other run |
+| P43, P44 | Held | `dead-machine`, `site-loss`, `hiccups`, `one-fault` |
 | P45, P58 | Held | `full-survivor`, `repair-in-a-roll`, `repair-amid-pins`, `full-disk` |
-| P46 | **Broken** in time, in one run of four | The second checker's `leave`. The removal finished and cost no copy. `drain` and `slow-joiners` held |
+| P46 | **Broken** in time, once, on saturated cores | The second checker's `leave` took 67 s, and cost no copy. `drained-keeper`, `reversed-order` and `slow-joiners` held, and the drain of `drain` finished |
 | P48 | Held | `holes`, `partial`, `bridge` |
-| P53, P54 | Held | The second checker's searches of the disks; `commands`; the page's tests in `checks/users` |
-| P56 | Held | `full-fabric`, `small-size` |
-| P57 | **Broken** in one run of four, unless the reserve was used up | The second checker's `full-fabric`. That of `everything` held |
+| P53, P54 | Held | The second checker's searches of the disks; `commands`. Not that the page agrees |
+| P56, P57 | Held | Both checkers' `full-fabric`; `small-size` |
 | P61, P64 | Held | `tokens`, `requests`, `strangers`, `options` |
 | P66 | Held | `rotation` |
-| P67, P69 | Held | `first-release`, `upgrade`, and random faults after an upgrade from 19a02d8. `new-build` for a role's newer fields, but not those of its records. The changelog's steps last ran at ad271f9 |
+| P67, P69 | Held | `first-release`, `upgrade`, `new-build`, `nested-fields`, and random faults after an upgrade from 19a02d8. Not the changelog's steps |
 | P71, P90 | Held in these runs | `snapshot`, `restores`, `restored`. [Some restores](../docs/backup.md#outside-resources) still break P90 |
-| P72 | Held | The Python client's tests in `checks/users` |
-| P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`, `overload`, `hot-role` |
-| P84 | Held | `cut-orders`, `waiting-order`, `drain` |
+| P72, P89 | Not checked | These runs use neither the Python client nor the page. Both have tests in `checks/users` |
 | P74, P75 | Held | `site-restart`, `short-pauses`, in fabrics of 9 and 10 peers |
 | P77, P78 | Held | `starts`, `ticks` |
-| P79 | Held | `large-turns`, `cycles`. Not a full role, or a cycle with full outboxes |
-| P80 | Held | `new-build`: a field, a method, a migration and a rollback. Not nested fields, parameters or changed steps |
+| P79 | Held | `large-turns`, `cycles`, `full-of-bytes`, `full-of-timers`, `full-outboxes` |
+| P80 | Held in part | `new-build`: a field, a method, a migration and a rollback; `nested-fields`. Not parameters or changed steps |
 | P81 | Held | `listings`, in a whole fabric |
+| P84 | Held | `cut-orders`, `waiting-order`, and the episodes of `orders` |
 | P85 | Held in part | `site-restart` for the return of roles. Not the removal after 7 days |
 | P86 | Held between distant sites | `lines`. Not that repair yields to other traffic |
 | P87 | Held | `limits`, `large-reply`, `stalled-readers`. Not the 120 s of an unread reply |
 | P88 | Held | `options`, `wrong-folder` |
-| P89 | Held | The page's tests in `checks/users`, in a browser against live peers |
-| P91, P93 | Held | `tools`. Not `sweep`, `report` or the planted bugs |
-| P92 | Held in part | `tools` for a replay and `--shrink`; the timeline's tests in `checks/users`. Not a sweep's printed command |
+| P91, P93 | Held in part | `tools`. Not `sweep`, `report` or the planted bugs |
+| P92 | Held in part | `tools` for a replay and `--shrink`. Not the timeline, or a sweep's printed command |
