@@ -10,15 +10,39 @@ use std::time::Duration;
 use tokio::net::TcpSocket;
 
 sockopt_impl!(ReceiveLowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
-sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, libc::tcp_info);
+sockopt_impl!(GetTcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfo);
+
+/// The start of the kernel's `tcp_info`, as Linux 4.1 has it. `libc`'s follows the newest kernel,
+/// and `nix` panics if an older one fills less than it was given.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct TcpInfo {
+    pub tcpi_state: u8,
+    _1: u8,
+    pub tcpi_retransmits: u8,
+    _3: [u8; 13],
+    pub tcpi_snd_mss: u32,
+    _20: [u8; 4],
+    pub tcpi_unacked: u32,
+    _28: [u8; 28],
+    pub tcpi_last_ack_recv: u32,
+    _60: [u8; 8],
+    pub tcpi_rtt: u32,
+    _72: [u8; 8],
+    pub tcpi_snd_cwnd: u32,
+    _84: [u8; 16],
+    pub tcpi_total_retrans: u32,
+    _104: [u8; 16],
+    pub tcpi_bytes_acked: u64,
+}
 
 /// The round trip as the kernel has timed it, which a busy process does not lengthen.
-pub fn round_trip_of(info: &libc::tcp_info) -> Duration {
+pub fn round_trip_of(info: &TcpInfo) -> Duration {
     Duration::from_micros(info.tcpi_rtt.into())
 }
 
-pub fn tcp_info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
-    Ok(getsockopt(socket, TcpInfo)?)
+pub fn tcp_info(socket: &impl AsFd) -> io::Result<TcpInfo> {
+    Ok(getsockopt(socket, GetTcpInfo)?)
 }
 
 /// A socket for `address` whose first receive window has room for any chunk.
