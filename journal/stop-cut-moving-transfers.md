@@ -11,6 +11,18 @@ Signals within a second count as one, since Ctrl-C reaches a peer both directly 
 
 **Cost.** A slow transfer holds a stop for as long as it moves, and a stalled one for up to 11 s in place of 5. A process that hangs whole needs a second Ctrl-C under `up`, and SIGKILL under systemd.
 
-**Limits.** Progress shows in steps: 16 KiB of an upload, and 128 KiB or more of a download. A transfer slower than one step in 10 s counts as stalled. A second independent tester on live peers saw an upload of 1 kB/s and a download of 16 kB/s cut off, while 4 and 32 kB/s finished (`known_issue_a_stop_takes_a_very_slow_upload_for_stalled`). A transfer still fails if the peers that it needs stop too.
+**Limits.** A transfer still fails if the peers that it needs stop too.
 
-That tester also saw a client with no token hold a stop for over 100 s, by sending a request's head a byte each second. And in one run, `selvedge remove` cut moving transfers off at once. Neither has a test.
+## Very slow transfers, and a head that trickles
+
+**How it showed.** A second independent tester on live peers saw an upload of 1 kB/s and a download of 16 kB/s cut off. A client with no token held a stop for over 100 s, by sending a request's head a byte each second.
+
+**Cause.** The stop used the clock by which connections give up their room. That counts an upload in steps of 16 KiB, a download in steps of 128 KiB, and any byte of a head.
+
+**Fix.** The stop has a clock of its own. Any byte of a body counts, and so does any byte of a large reply that the client's kernel acknowledges. No byte of a head counts.
+
+**Tests.** In `stalled`: `a_stop_waits_for_a_very_slow_upload`, `a_stop_waits_for_a_very_slow_download` and `a_head_that_trickles_in_does_not_hold_up_a_stop`. In the tester's live case, all ten steady transfers now finish.
+
+**Cost.** A connection whose socket is full wakes once a second. Slower clients than before can hold a stop, with a token or with `--public-reads`, until a second signal.
+
+**Limits.** A server sees a reader only when the reader's kernel opens its window, which it does in steps that grow with its buffer. A client that reads nothing for 10 s is still cut off. `curl --limit-rate` can be one, since it reads in bursts: two of seven were cut off in that case.

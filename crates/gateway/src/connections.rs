@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
+use tokio::time::{Interval, MissedTickBehavior};
 
 /// How long a connection must have moved no byte before it may be closed to make room: if it has
 /// never sent a request, between requests, amid a body in either direction, and while its request runs.
@@ -19,6 +20,8 @@ const STALLED: Duration = Duration::from_secs(2);
 const SILENT: Duration = Duration::from_secs(30);
 /// How long a gateway that is closing waits for a client that makes no progress.
 const CLOSING: Duration = Duration::from_secs(10);
+/// How often the kernel is asked whether a client has taken more of a reply that fills its socket.
+const LOOK: Duration = Duration::from_secs(1);
 /// A reply that is not read for this long is given up, whether or not its room is needed.
 const ABANDONED: Duration = Duration::from_secs(120);
 
@@ -80,6 +83,9 @@ struct Activity {
     stage: Stage,
     /// When it last moved a byte or changed its stage.
     moved: Instant,
+    /// When a request last advanced at all, however little. The bytes of a head don't count, since
+    /// anyone can send those.
+    advanced: Instant,
     /// Whether its last write found the socket full.
     is_blocked: bool,
     /// What it takes, for each purpose.
@@ -176,8 +182,14 @@ impl Connections {
             open.close_quietest(timeout).then_some(())?;
         }
         open.admitted += 1;
-        let (stage, moved) = (Stage::Unused, Instant::now());
-        let activity = Mutex::new(Activity { stage, moved, is_blocked: false, bytes: [0; 2] });
+        let now = Instant::now();
+        let activity = Mutex::new(Activity {
+            stage: Stage::Unused,
+            moved: now,
+            advanced: now,
+            is_blocked: false,
+            bytes: [0; 2],
+        });
         let connection =
             Arc::new(Connection { number: open.admitted, activity, closed: Notify::new() });
         open.connections.insert(connection.number, connection.clone());
@@ -187,7 +199,7 @@ impl Connections {
     /// Closes the connections that would keep the gateway from closing.
     pub fn close_stalled(&self) {
         let mut open = lock(&self.open);
-        let is_stalled = |it: &Activity| it.awaits_client() && it.moved.elapsed() >= CLOSING;
+        let is_stalled = |it: &Activity| it.awaits_client() && it.advanced.elapsed() >= CLOSING;
         let stalled = open.connections.values().filter(|it| is_stalled(&lock(&it.activity)));
         Vec::from_iter(stalled.map(|it| it.number)).into_iter().for_each(|it| open.close(it));
     }
@@ -303,7 +315,7 @@ impl Connection {
 
     fn enter(&self, stage: Stage, moved: Instant) {
         let mut activity = lock(&self.activity);
-        (activity.stage, activity.moved) = (stage, moved);
+        (activity.stage, activity.moved, activity.advanced) = (stage, moved, Instant::now());
     }
 
     /// Ends when the connection must be closed.
@@ -320,6 +332,7 @@ impl Connection {
         let mut activity = lock(&self.activity);
         if polled.is_ready() || !activity.is_blocked {
             activity.moved = Instant::now();
+            activity.advanced = activity.moved;
         }
         activity.is_blocked = polled.is_pending();
         polled
@@ -327,7 +340,35 @@ impl Connection {
 }
 
 /// A socket that notes its connection's progress.
-pub struct Watched<'a>(pub TcpStream, pub &'a Connection);
+pub struct Watched<'a> {
+    socket: TcpStream,
+    connection: &'a Connection,
+    looks: Option<Interval>,
+    acknowledged: u64,
+}
+
+impl Watched<'_> {
+    pub fn new(socket: TcpStream, connection: &Connection) -> Watched<'_> {
+        Watched { socket, connection, looks: None, acknowledged: 0 }
+    }
+
+    /// A full socket takes more only once half of it has gone, which can take a slow client long.
+    /// Only a large reply is followed that closely, since anyone can ask for small ones.
+    fn watch_drain(&mut self, cx: &mut Context) {
+        let looks = self.looks.get_or_insert_with(|| {
+            let mut looks = tokio::time::interval(LOOK);
+            looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            looks
+        });
+        while looks.poll_tick(cx).is_ready() {
+            let bytes = selvedge_live::bytes_acknowledged(&self.socket).unwrap_or(0);
+            let mut activity = lock(&self.connection.activity);
+            if bytes > self.acknowledged && activity.holds_up(Purpose::Reply) {
+                (self.acknowledged, activity.advanced) = (bytes, Instant::now());
+            }
+        }
+    }
+}
 
 impl AsyncRead for Watched<'_> {
     fn poll_read(
@@ -335,11 +376,13 @@ impl AsyncRead for Watched<'_> {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let polled = Pin::new(&mut self.0).poll_read(cx, buffer);
+        let polled = Pin::new(&mut self.socket).poll_read(cx, buffer);
         if polled.is_ready() {
-            let mut activity = lock(&self.1.activity);
-            if !activity.is_blocked && activity.stage != Stage::Receiving {
-                activity.moved = Instant::now();
+            let mut activity = lock(&self.connection.activity);
+            match activity.stage {
+                _ if activity.is_blocked => {}
+                Stage::Receiving => activity.advanced = Instant::now(),
+                _ => activity.moved = Instant::now(),
             }
         }
         polled
@@ -356,7 +399,12 @@ impl AsyncWrite for Watched<'_> {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.1.note_write(Pin::new(&mut self.0).poll_write_vectored(cx, parts))
+        let polled =
+            self.connection.note_write(Pin::new(&mut self.socket).poll_write_vectored(cx, parts));
+        if polled.is_pending() {
+            self.watch_drain(cx);
+        }
+        polled
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -364,10 +412,10 @@ impl AsyncWrite for Watched<'_> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(cx)
+        Pin::new(&mut self.socket).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
+        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }

@@ -137,7 +137,7 @@ impl Acceptor {
     async fn open(self, socket: TcpStream, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
-        let socket = Watched(socket, connection);
+        let socket = Watched::new(socket, connection);
         let tls = self.tls.borrow().clone();
         match tls.map(TlsAcceptor::from) {
             None => self.serve(socket, connection).await,

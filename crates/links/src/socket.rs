@@ -45,6 +45,11 @@ pub fn tcp_info(socket: &impl AsFd) -> io::Result<TcpInfo> {
     Ok(getsockopt(socket, GetTcpInfo)?)
 }
 
+/// How many bytes the other end's kernel has taken.
+pub fn bytes_acknowledged(socket: &impl AsFd) -> io::Result<u64> {
+    Ok(tcp_info(socket)?.tcpi_bytes_acked)
+}
+
 /// A socket for `address` whose first receive window has room for any chunk.
 ///
 /// Linux begins with 64 KiB and doubles that each round trip, and most links of a large fabric
@@ -67,5 +72,24 @@ mod tests {
         let usual = TcpSocket::new_v4().unwrap().recv_buffer_size().unwrap();
         assert!(socket.recv_buffer_size().unwrap() >= usual.max(1 << 20));
         assert_eq!(getsockopt(&socket, ReceiveLowWater), Ok(1));
+    }
+
+    #[test]
+    fn an_old_kernel_fills_all_that_is_asked_of_tcp_info() {
+        const IN_LINUX_4_1: usize = 136;
+        let socket = TcpSocket::new_v4().unwrap();
+        assert!(size_of_val(&tcp_info(&socket).unwrap()) <= IN_LINUX_4_1);
+    }
+
+    #[test]
+    fn the_fields_of_tcp_info_are_where_the_kernel_puts_them() {
+        use std::mem::offset_of;
+        macro_rules! compare {
+            ($($field:ident)*) => {
+                $(assert_eq!(offset_of!(TcpInfo, $field), offset_of!(libc::tcp_info, $field));)*
+            };
+        }
+        compare!(tcpi_state tcpi_retransmits tcpi_snd_mss tcpi_unacked tcpi_last_ack_recv);
+        compare!(tcpi_rtt tcpi_snd_cwnd tcpi_total_retrans tcpi_bytes_acked);
     }
 }

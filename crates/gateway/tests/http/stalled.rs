@@ -168,8 +168,7 @@ async fn a_file_is_refused_only_if_none_of_it_was_stored() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the upload was cut off")]
-async fn known_issue_a_stop_takes_a_very_slow_upload_for_stalled() {
+async fn a_stop_waits_for_a_very_slow_upload() {
     let fabric = Fabric::start().await;
     let (mut stream, token) =
         (TcpStream::connect(fabric.http).await.unwrap(), fabric.bearer(Access::Write));
@@ -193,8 +192,26 @@ async fn known_issue_a_stop_takes_a_very_slow_upload_for_stalled() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stop was held up")]
-async fn known_issue_a_head_that_trickles_in_holds_up_a_stop() {
+async fn a_stop_waits_for_a_very_slow_download() {
+    let fabric = Fabric::start().await;
+    let line = format!("GET /v1/chunks/{}", fabric.put(vec![7; MAX_CHUNK_BYTES]).await);
+    let mut stream = begin(&fabric, &line, "\r\n").await;
+    assert_eq!(status(&mut stream).await, "200");
+    let download = async move {
+        let mut read = vec![0; 150 * 200];
+        for piece in read.chunks_mut(200) {
+            stream.read_exact(piece).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let _cut_short = stream.read_to_end(&mut read).await;
+        read.len()
+    };
+    let (read, ()) = tokio::join!(download, fabric.servers[0].close());
+    assert!(read > MAX_CHUNK_BYTES, "the download was cut off after {read} bytes");
+}
+
+#[tokio::test]
+async fn a_head_that_trickles_in_does_not_hold_up_a_stop() {
     let fabric = Fabric::start().await;
     let mut stream = TcpStream::connect(fabric.http).await.unwrap();
     stream.write_all(b"GET /v1/status HTTP/1.1\r\nx: ").await.unwrap();
