@@ -1,17 +1,18 @@
 //! A frame that waits for the journal entries that it acknowledges.
 
+use super::{LocalStore, Pinned};
+use crate::caller::Caller;
 use alloc::boxed::Box;
 use selvedge_store::Lsn;
 use selvedge_types::net::{Endpoint, Frame, Lane, Message, Outgoing};
-use selvedge_types::{Bytes, Cx, Event, SlotId, ViewVersion};
+use selvedge_types::{Bytes, Cx, Event, ViewVersion};
 
 pub struct Gated {
     /// It leaves once the journal is durable up to here.
     pub lsn: Lsn,
     outgoing: Outgoing,
-    /// The slot and epoch of a fenced acknowledgement. The next epoch's holders may accept a later
-    /// generation without this holder, so it is dropped if that epoch comes first.
-    pub only_in: Option<(SlotId, ViewVersion)>,
+    /// The fenced write that it acknowledges, with the epoch that it names.
+    pub write: Option<Box<(Caller, Pinned, ViewVersion)>>,
     /// Emitted when the frame leaves, since until then a crash takes the acknowledgement back.
     pub event: Option<Box<Event>>,
 }
@@ -20,14 +21,22 @@ impl Gated {
     pub fn new<M: Message>(cx: &Cx, lsn: Lsn, to: Endpoint, message: &M) -> Gated {
         let frame = Frame::new(cx.sender, message, Bytes::new());
         let outgoing = Outgoing { to, lane: Lane::Data, frame };
-        Gated { lsn, outgoing, only_in: None, event: None }
+        Gated { lsn, outgoing, write: None, event: None }
     }
 
     pub(super) fn size(&self) -> usize {
         self.outgoing.frame.size()
     }
 
-    pub(super) fn release(self, cx: &mut Cx) {
+    pub(super) fn release(self, cx: &mut Cx, store: &LocalStore) {
+        if let Some(&(caller, chunk, epoch)) = self.write.as_deref() {
+            // The next epoch's holders may accept a later generation without this holder.
+            if store.epoch(chunk.slot(store)) != epoch {
+                return;
+            } else if let Err(response) = chunk.check_stored(store) {
+                return caller.answer(cx, epoch, response);
+            }
+        }
         if let Some(event) = self.event {
             cx.emit(*event);
         }

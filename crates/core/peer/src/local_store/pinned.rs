@@ -1,6 +1,7 @@
 //! What one write of a chunk leaves in the local store.
 
 use super::LocalStore;
+use selvedge_types::request::Response;
 use selvedge_types::{Hash, PinId, SlotId};
 use serde::{Deserialize, Serialize};
 
@@ -18,5 +19,11 @@ impl Pinned {
 
     pub(crate) fn is_kept(&self, store: &LocalStore) -> bool {
         store.chunks.keeps(&self.hash, self.pin)
+    }
+
+    /// What its writer must be told, if `Stored` is no longer true.
+    pub(crate) fn check_stored(&self, store: &LocalStore) -> Result<(), Response> {
+        store.view.check_not_deleted(&self.hash, self.pin).map_err(Response::Refused)?;
+        store.holds(&self.hash).then_some(()).ok_or(Response::Deposed)
     }
 }

@@ -40,6 +40,8 @@ pub struct Fabric {
     pub unreadable: Option<Area>,
     /// The same on one machine.
     pub unreadable_at: Option<(usize, Area)>,
+    /// The machine and area whose file operations wait.
+    pub stalled: Option<(usize, Area)>,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
@@ -109,6 +111,7 @@ impl Fabric {
             loading: None,
             unreadable: None,
             unreadable_at: None,
+            stalled: None,
             deadlines: [Time::NEVER; PEERS + 1],
             frozen_for: [Duration::ZERO; PEERS + 1],
             requests: VecDeque::new(),
@@ -264,7 +267,10 @@ impl Fabric {
             }
         }
         while self.deliveries < self.most_deliveries {
-            if let Some((node, request)) = self.requests.pop_front() {
+            let may_run =
+                |(node, it): &(_, DiskRequest)| self.stalled != Some((*node, it.tag.area));
+            let next = self.requests.iter().position(may_run);
+            if let Some((node, request)) = next.and_then(|at| self.requests.remove(at)) {
                 let own = self.unreadable_at.filter(|(at, _)| *at == node).map(|(_, area)| area);
                 let fails = self.unreadable.or(own) == Some(request.tag.area);
                 self.disks[node].failing_reads = fails.into();

@@ -7,6 +7,7 @@ mod freezes;
 mod full_slots;
 mod healing;
 mod health;
+mod late_answers;
 mod limits;
 mod memory;
 mod mutate;
