@@ -17,7 +17,5 @@ The role journal needed nothing: the stop's record counts only as its last entry
 
 **Cost.** The ends follow the old record in bytes that older builds ignore. A start that finds an index bad which the last process had read catches up as after a loss of power.
 
-**Open.** An older release's stop has no ends, and is trusted as before, for that one start: `known_issue_an_older_releases_stop_vouches_for_a_segment_that_is_cut_short`.
-
-**A failed attempt.** Such a stop first vouched for nothing, on the guess that the boot record would stand in for it. But 020da4d removes that record at an orderly stop, so every upgraded peer started doubted.
-An independent tester on live peers found that one absent peer then stopped roles until an order. `an_older_releases_orderly_stop_is_trusted_beside_an_absent_holder` guards against that. Doubting only the chunks would need a second state of trust for each slot.
+**A failed attempt.** An older release's stop has no ends. It first vouched for nothing, on the guess that the boot record would stand in for it. But 020da4d removes that record at an orderly stop, so every upgraded peer started doubted.
+An independent tester on live peers found that one absent peer then stopped roles until an order. `an_older_releases_orderly_stop_is_trusted_beside_an_absent_holder` guards against that. Such a stop now [vouches for roles alone](an-older-stop-vouches-for-roles-alone.md).

@@ -98,7 +98,7 @@ impl Deletion {
         // A doubted disk may have lost the segment with a takedown, and kept the journal's word for it.
         let can_vouch = |&slot: &SlotId| {
             view.has_forgotten(slot)
-                && store.trusted_slot(slot).is_some()
+                && store.wholly_trusted_slot(slot).is_some()
                 && !may_be_stale(store, slot)
         };
         for slot in view.slots_of(me).filter(can_vouch).take(RECALLED_SLOTS) {
@@ -181,7 +181,7 @@ fn may_be_stale(store: &LocalStore, slot: SlotId) -> bool {
     let is_new = held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
     let is_unchecked = store.me().is_none() && !is_known_clean(store, slot);
     // Until the bytes are erased, only the takedown's record keeps them from being served.
-    let may_lack_record = held.is_some_and(|it| it.trust_level == TrustLevel::Doubted)
+    let may_lack_record = held.is_some_and(|it| it.trust_in_all() == TrustLevel::Doubted)
         && store.replicas.takedowns().erased < store.view.forgotten_takedowns();
     is_unchecked || is_new || may_lack_record || store.slots.is_suspect(slot)
 }

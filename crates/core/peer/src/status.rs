@@ -353,7 +353,7 @@ impl PeerState {
             counts.incomplete += usize::from(!slot.config.missing.is_empty());
             let lacks_holders =
                 !slot.config.missing.is_empty() || !store.chunks.waits_for(id).is_empty();
-            if slot.trust_level != TrustLevel::Trusted || lacks_holders {
+            if !slot.is_wholly_trusted() || lacks_holders {
                 waiting.push(id);
             }
         }
@@ -421,7 +421,7 @@ fn why_not_ready(data_plane: &DataPlane, status: &Status) -> Option<String> {
 fn waits_for(data_plane: &DataPlane, slot: SlotId) -> Vec<SmolStr> {
     let store = &data_plane.store;
     let mut peers = store.view.slot(slot).missing.to_vec();
-    if store.trusted_slot(slot).is_none() {
+    if store.wholly_trusted_slot(slot).is_none() {
         peers.extend(data_plane.anti_entropy.waiting_for(store, slot));
     }
     let unnamed: Vec<_> =

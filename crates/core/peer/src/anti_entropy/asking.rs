@@ -77,7 +77,7 @@ impl AntiEntropy {
     /// Something waits for this peer to be trusted with the slot, if it is not yet.
     pub fn hurry(&mut self, cx: &mut Cx, store: &LocalStore, slot: SlotId) {
         let Some(round) = self.rounds.get_mut(&slot) else { return };
-        if !round.is_urgent && store.trusted_slot(slot).is_none() {
+        if !round.is_urgent && store.wholly_trusted_slot(slot).is_none() {
             cx.mark("level-hurried");
             round.is_urgent = true;
             self.dispatch(cx, slot);

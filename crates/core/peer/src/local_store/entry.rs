@@ -29,6 +29,7 @@ pub enum Entry<'a> {
     /// Replaces every `CaughtUp`. With `blank`, a slot that has none is known to have lost data.
     Marks { blank: bool, caught_up_in: Vec<(SlotId, ViewVersion)>, chunks: Extent },
     /// Ends the orderly stop of the process `by`, with the slots that were trusted and complete.
+    /// The record's tail has those of them whose chunks were still in doubt, if there were any.
     Closed { by: Incarnation, trusted: Vec<SlotId> },
     /// The segments that held anything at an orderly stop. The record's tail has every segment's end.
     Segments(Vec<u32>),

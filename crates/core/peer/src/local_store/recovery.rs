@@ -24,6 +24,8 @@ pub struct Recovery {
     pub segments: Vec<u32>,
     /// How far each of them was durable. Older releases did not say.
     pub ends: Option<Vec<Extent>>,
+    /// The slots for whose chunks that stop did not vouch.
+    pub unvouched: Vec<SlotId>,
     pub coverage: Coverage,
 }
 
@@ -104,6 +106,10 @@ impl Recovery {
                 replicas.set_marks(blank, caught_up_in, chunks)
             }
             Entry::Closed { by, trusted } => {
+                self.unvouched = match ends {
+                    Some(_) => Entry::tail(record).unwrap_or_default(),
+                    None => trusted.clone(),
+                };
                 self.closed = Some((by, trusted.into_iter().collect()));
                 (self.segments, self.ends) = (segments, ends);
             }

@@ -8,6 +8,8 @@ use selvedge_view::View;
 pub struct Slot {
     pub config: SlotConfig,
     pub trust_level: TrustLevel,
+    /// A stop has vouched for its roles, but not for the lengths of the segments.
+    may_lack_chunks: bool,
     /// The peer has, or knows the name of, everything acknowledged before this epoch.
     pub caught_up_in: ViewVersion,
     /// The last epoch in which the slot was incomplete and the peer took all that the members who
@@ -21,6 +23,19 @@ pub struct Slot {
 }
 
 impl Slot {
+    /// How far it can be believed to have everything, chunks included.
+    pub fn trust_in_all(&self) -> TrustLevel {
+        match self.may_lack_chunks {
+            true => self.trust_level.min(TrustLevel::Doubted),
+            false => self.trust_level,
+        }
+    }
+
+    /// Whether that is fully.
+    pub fn is_wholly_trusted(&self) -> bool {
+        self.trust_in_all() == TrustLevel::Trusted
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.caught_up_in == self.config.epoch && self.caught_up_in > ViewVersion(0)
     }
@@ -134,6 +149,12 @@ impl Slots {
     pub fn mark_trusted(&mut self, slot: SlotId) {
         let held = self.get_mut(slot).expect("only a member catches up");
         (held.trust_level, held.caught_up_in) = (TrustLevel::Trusted, held.config.epoch);
+        held.may_lack_chunks = false;
+    }
+
+    /// Says whether the copy's trust stops short of its chunks, and returns whether it did.
+    pub fn doubt_chunks(&mut self, slot: SlotId, doubts: bool) -> bool {
+        self.get_mut(slot).is_some_and(|held| core::mem::replace(&mut held.may_lack_chunks, doubts))
     }
 
     /// Notes that the peer has all that the up members of an incomplete slot have.
@@ -166,7 +187,7 @@ impl Slots {
         self.get(slot).is_some_and(|held| {
             let config = &held.config;
             let calm = config.next.is_none() && config.up.len() == config.holders.len();
-            !held.has_gathered() && (held.trust_level != TrustLevel::Trusted || !calm)
+            !held.has_gathered() && (!held.is_wholly_trusted() || !calm)
                 || self.is_behind(slot)
                 || self.is_suspect(slot) && config.missing.is_empty()
         })
@@ -242,7 +263,16 @@ impl Slots {
                 let holder = view.slot(id).holders.contains(&me);
                 let trust_level = if holder { trust_level(id) } else { TrustLevel::Blank };
                 let (config, caught_up_in, merged, outlived, held_since) = Default::default();
-                Slot { config, trust_level, caught_up_in, merged, outlived, held_since }
+                let may_lack_chunks = false;
+                Slot {
+                    config,
+                    trust_level,
+                    may_lack_chunks,
+                    caught_up_in,
+                    merged,
+                    outlived,
+                    held_since,
+                }
             });
         }
         let returned = view.member(me).filter(|it| it.is_returning()).map(|it| it.since);

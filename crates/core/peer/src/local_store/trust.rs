@@ -1,7 +1,7 @@
 //! The local store's part of the boot record: which slots a start after a crash may trust, and how
 //! it knows that the files are the same.
 
-use super::{LocalStore, Slots};
+use super::{LocalStore, Slot, Slots};
 use alloc::vec::Vec;
 use selvedge_chunks::Chunks;
 use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
@@ -84,9 +84,8 @@ impl Trust {
 
     pub(super) fn flush(&mut self, cx: &Cx, slots: &Slots, chunks: &Chunks, journal: &Journal) {
         if self.deadline() <= cx.now {
-            let is_taken =
-                |trust_level| trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all");
-            let trusted = slots.iter().filter(|(_, slot)| is_taken(slot.trust_level));
+            let is_taken = |slot: &Slot| slot.is_wholly_trusted() || cx.bug("record-trusts-all");
+            let trusted = slots.iter().filter(|(_, slot)| is_taken(slot));
             let trusted: Vec<_> = trusted.map(|(id, _)| id).collect();
             // Both are in order. A look-up for each slot would take much of a core in a mass move.
             let mut intact = chunks.intact_slots().peekable();

@@ -6,8 +6,8 @@ use selvedge_store::testing::{Bench, Disk};
 use selvedge_store::{Journal, JournalNotice};
 use selvedge_types::disk::Area;
 use selvedge_types::net::Protocol;
-use selvedge_types::operation::{Done, Operation};
-use selvedge_types::{Bytes, Hash};
+use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::{Bytes, Hash, PeerId};
 
 fn stop(fabric: &mut Fabric, node: usize) {
     fabric.give(node, Input::Stop);
@@ -79,13 +79,27 @@ fn a_role_journal_that_ends_at_an_earlier_stop_is_not_trusted() {
     });
 }
 
-/// One of the two holders of a chunk is stopped, `damage` cuts its segments, given their length
-/// before that chunk, and its machine reboots. It and the third holder must not deny the chunk while the other is away.
-fn the_chunk_is_never_denied(is_old_release: bool, damage: impl Fn(usize) -> usize) {
+fn settled() -> Fabric {
     let mut fabric = Fabric::new(1);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     (0..4).for_each(|node| fabric.start(node));
     fabric.wait(10);
+    fabric
+}
+
+fn run(fabric: &mut Fabric, operation: Operation, seconds: usize) -> Option<Done> {
+    let op = fabric.submit(operation);
+    fabric.wait(seconds);
+    fabric.outcome(op).cloned()?.ok()
+}
+
+/// One of the two holders of a chunk is stopped, `damage` cuts its segments, given their length
+/// before that chunk, and its machine reboots. It and the third holder start, and the other stays away.
+fn after_a_cut(
+    is_old_release: bool,
+    damage: impl Fn(usize) -> usize,
+) -> (Fabric, Hash, [usize; 3]) {
+    let mut fabric = settled();
     let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
     let slot_of = |bytes: &Bytes| Hash::of(bytes).slot(view.slot_count());
     let bytes = Bytes::from(vec![0; 3000]);
@@ -115,13 +129,20 @@ fn the_chunk_is_never_denied(is_old_release: bool, damage: impl Fn(usize) -> usi
     fabric.wait(10);
     let slots = fabric.peers[loser].as_ref().unwrap().status(fabric.now()).slots;
     assert!(!is_old_release || slots.doubted == 0, "an upgrade made it doubted");
-    let get = fabric.submit(Operation::Get(Hash::of(&bytes)));
-    fabric.wait(15);
-    assert_ne!(fabric.outcome(get), Some(&Ok(Done::Absent)), "the chunk was denied");
+    (fabric, Hash::of(&bytes), [loser, keeper, behind])
+}
+
+fn assert_not_denied(fabric: &mut Fabric, hash: Hash) {
+    assert_ne!(run(fabric, Operation::Get(hash), 15), Some(Done::Absent), "the chunk was denied");
+}
+
+fn the_chunk_is_never_denied(is_old_release: bool, damage: impl Fn(usize) -> usize) {
+    let (mut fabric, hash, [loser, keeper, behind]) = after_a_cut(is_old_release, damage);
+    assert_not_denied(&mut fabric, hash);
     fabric.start(keeper);
     fabric.wait(30);
     for node in [loser, keeper, behind] {
-        assert!(fabric.peers[node].as_ref().unwrap().holds(&Hash::of(&bytes)), "p{node} lacks it");
+        assert!(fabric.peers[node].as_ref().unwrap().holds(&hash), "p{node} lacks it");
     }
 }
 
@@ -158,7 +179,66 @@ fn an_older_releases_orderly_stop_is_trusted_beside_an_absent_holder() {
 }
 
 #[test]
-#[should_panic(expected = "the chunk was denied")]
-fn known_issue_an_older_releases_stop_vouches_for_a_segment_that_is_cut_short() {
+fn an_older_releases_stop_does_not_vouch_for_a_segment_that_is_cut_short() {
+    the_chunk_is_never_denied(true, |_| 0);
     the_chunk_is_never_denied(true, |old| old);
+}
+
+#[test]
+fn the_doubt_about_an_older_releases_segments_outlasts_a_stop_and_the_grace_time() {
+    let (mut fabric, hash, [loser, keeper, _]) = after_a_cut(true, |old| old);
+    stop(&mut fabric, loser);
+    fabric.start(loser);
+    fabric.wait(10);
+    assert_not_denied(&mut fabric, hash);
+    let is_out = |fabric: &Fabric| {
+        let view = fabric.peers[loser].as_ref().unwrap().view().unwrap();
+        view.member(PeerId(keeper as _)).unwrap().out
+    };
+    while !is_out(&fabric) {
+        fabric.wait(10);
+    }
+    fabric.wait(60);
+    fabric.start(keeper);
+    fabric.wait(30);
+    assert!(matches!(run(&mut fabric, Operation::Get(hash), 5), Some(Done::Chunk(_))));
+}
+
+#[test]
+fn roles_and_writes_go_on_during_that_doubt_and_an_order_ends_it() {
+    let (mut fabric, hash, [loser, keeper, _]) = after_a_cut(true, |old| old);
+    for number in 0..16 {
+        let mut invocation = list("append", r#"{"value":7}"#);
+        invocation.role = format!("list/{number}").parse().unwrap();
+        let put = Operation::Put { bytes: Bytes::from(vec![number; 10]), fence: None };
+        for operation in [Operation::Call { invocation, key: None }, put] {
+            assert!(run(&mut fabric, operation, 1).is_some());
+        }
+    }
+    let status = fabric.peers[loser].as_ref().unwrap().status(fabric.now());
+    let name = format!("p{keeper}");
+    assert!(status.ready && status.waiting.iter().any(|it| it.waits_for == [name.as_str()]));
+    run(&mut fabric, Operation::Order(Order::DeclareLost(name.into())), 10).unwrap();
+    assert_eq!(run(&mut fabric, Operation::Get(hash), 5), Some(Done::Absent));
+}
+
+#[test]
+fn peers_that_all_upgrade_at_once_need_no_order_beside_one_that_was_wiped_or_long_gone() {
+    let wipe: fn(&mut Fabric) = |fabric| fabric.disks[3] = Disk::new(0);
+    for (is_gone, damage) in [(false, None), (false, Some(wipe)), (true, None)] {
+        let (mut fabric, nodes) = (settled(), if is_gone { 0..3 } else { 0..4 });
+        fabric.peers[3].take_if(|_| is_gone);
+        fabric.wait(20);
+        nodes.clone().for_each(|node| _ = fabric.give(node, Input::Stop));
+        fabric.wait(10);
+        nodes.clone().for_each(|node| drop_the_ends(&mut fabric.disks[node]));
+        damage.into_iter().for_each(|damage| damage(&mut fabric));
+        nodes.clone().for_each(|node| fabric.start(node));
+        fabric.wait(20);
+        for node in nodes {
+            let status = fabric.peers[node].as_ref().unwrap().status(fabric.now());
+            assert!(status.ready && status.waiting.is_empty(), "p{node}: {status:?}");
+        }
+        assert_eq!(run(&mut fabric, Operation::Get(Hash::of(b"no")), 1), Some(Done::Absent));
+    }
 }
