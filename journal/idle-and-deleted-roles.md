@@ -49,4 +49,4 @@ and an end to every sender's and receiver's memory of the role.
 ## The rules in detail
 
 - Roles that are not always on: They are unloaded after 5 minutes without a call, or 5 s on a peer with over 4,096 active roles.
-- So that nothing old runs twice, a deleted role keeps its generation, its counts of messages, its last reply to each sending role, and its idempotency keys with their replies. Without those it takes [about 400 bytes](memory-that-was-never-freed.md) of memory. The deleted bytes leave the disks at the next compaction.
+- So that nothing old runs twice, a deleted role keeps its generation, its counts of messages, its last [small](replies-to-roles-stayed-for-good.md) reply to each sending role, and its idempotency keys with their replies. Without those it takes [about 400 bytes](memory-that-was-never-freed.md) of memory. The deleted bytes leave the disks at the next compaction.

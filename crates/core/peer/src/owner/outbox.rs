@@ -14,7 +14,8 @@ use selvedge_types::{
     Backoff, Bytes, Cx, Duration, Fence, Finding, RoleId, SmolStr, Time, ViewVersion,
 };
 
-/// How many of a role's chunk operations may run at once.
+/// How many of a role's chunk operations may run at once. As many queues again have those that
+/// have failed, so that they hold up no others.
 const CHUNK_QUEUES: u64 = 16;
 
 /// How many effects a role may have under way that it sent within one resend time. Older ones don't
@@ -97,7 +98,9 @@ impl Outbox {
                 Effect::Message { invocation, .. } => Target::Role(invocation.role.clone()),
                 Effect::Outside { resource, .. } => Target::Resource(resource.clone()),
                 Effect::Put(_) | Effect::PutPinned(..) | Effect::Get(_) => {
-                    Target::Chunks(number % CHUNK_QUEUES)
+                    let mut all = (0..CHUNK_QUEUES).map(Target::Chunks);
+                    let idle = all.find(|it| !self.queues.contains_key(it));
+                    idle.unwrap_or(Target::Chunks(number % CHUNK_QUEUES))
                 }
                 Effect::CreatePin(_) | Effect::DropPin(_) => Target::Pins,
             };
@@ -156,6 +159,19 @@ impl Outbox {
     fn hold(&mut self, target: &Target, index: u64) {
         self.committing.insert((index, target.clone()));
         self.queues.get_mut(target).expect("a turn drops no queue").after = index;
+    }
+
+    /// Moves a chunk operation that has failed to a queue of such, which rests `until` if it is new.
+    fn set_apart(&mut self, target: &Target, until: Time) {
+        let queue = self.queues.get_mut(target).expect("a turn drops no queue");
+        let failed = queue.effects.pop_front().expect("a queue keeps an effect that has failed");
+        queue.failures = 0;
+        self.committing.insert((0, target.clone()));
+        let mut all = (CHUNK_QUEUES..2 * CHUNK_QUEUES).map(Target::Chunks);
+        let idle = all.find(|it| !self.queues.contains_key(it));
+        self.resting.extend(idle.clone().map(|it| (until, it)));
+        let apart = idle.unwrap_or(Target::Chunks(CHUNK_QUEUES + failed.1 % CHUNK_QUEUES));
+        self.queues.entry(apart).or_default().effects.push_back(failed);
     }
 
     /// Notes that the target's effect is no longer under way.
@@ -243,7 +259,7 @@ impl Activation {
         finding: Finding,
     ) {
         let may_write = ocx.quorum_check.majority && !self.is_backlogged(ocx.store);
-        let inherited = self.outbox.inherited;
+        let (inherited, has_failed) = (self.outbox.inherited, result.is_none());
         let queue = self.outbox.end(target);
         let (effect, mut verdict) = (queue.effects[0].1, Verdict::Believe);
         let chunk_bytes = match (&queue.effects[0].2, &result) {
@@ -280,9 +296,17 @@ impl Activation {
         let failures =
             if is_answered && !is_put_off { 0 } else { queue.failures.saturating_add(1) };
         queue.failures = failures;
-        if is_put_off {
+        if has_failed && matches!(target, Target::Chunks(..CHUNK_QUEUES)) {
+            cx.mark("outbox-sends-again");
+            self.outbox.set_apart(target, cx.now + ocx.store.tuning.resend);
+            return self.send_effects(cx, ocx, shared);
+        }
+        if (is_put_off || has_failed) && matches!(target, Target::Chunks(_)) {
             // Chunks go in any order, and those behind this one may be what fills the role.
             queue.effects.rotate_left(1);
+        }
+        if let Some(why) = turn.as_ref().and_then(|it| it.warning.as_ref().filter(|_| is_put_off)) {
+            cx.warn(format!("role {}: {why}", self.role));
         }
         if let Some(turn) = turn.filter(|_| !is_put_off) {
             queue.effects.pop_front();

@@ -19,6 +19,7 @@ mod rot;
 mod space;
 mod starts;
 mod stops;
+mod stuck_effects;
 mod takedowns;
 mod transfers;
 

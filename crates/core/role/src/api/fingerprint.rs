@@ -33,6 +33,13 @@ pub(crate) fn mix(first: u64, second: u64) -> u64 {
 const NONE: u64 = 1;
 const UNIT: u64 = 2;
 
+/// What a `RawValue` of `null` would have, which serde_json shows as a struct with one field.
+const RAW_NULL: u64 = {
+    use xxhash_rust::const_xxh3::xxh3_64_with_seed as hash;
+    let name = hash(b"$serde_json::private::RawValue", 0);
+    hash(&hash(&hash(b"null", 6).to_le_bytes(), name).to_le_bytes(), name)
+};
+
 struct Hasher;
 
 /// Anything with parts: its kind, the sum of its parts, and a map's last key.
@@ -229,7 +236,7 @@ macro_rules! compounds {
             })?
 
             fn end(self) -> Hashed {
-                Ok(mix(self.kind, self.sum))
+                Ok(Some(mix(self.kind, self.sum)).filter(|it| *it != RAW_NULL).unwrap_or(UNIT))
             }
         }
     )*};

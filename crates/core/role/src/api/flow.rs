@@ -180,15 +180,9 @@ impl<'a, R: Role> Flow<'a, R> {
                 cx.wait_for(effect, waiter);
             })
         });
-        // `null` is no other build's answer, but the simulator's.
-        let note: Note<T> = |cx, answer, _| {
-            if answer != b"null" {
-                skew::note_reply::<T>(cx, answer, None);
-            }
-        };
         let pending =
             self.pending(operation, |answer| json::decode("the resource's answer", &answer?));
-        Pending { note: Some((note, None)), ..pending }
+        Pending { note: Some((skew::note_reply as Note<T>, None)), ..pending }
     }
 
     /// Waits for `delay`, on a durable timer.

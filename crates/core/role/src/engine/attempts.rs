@@ -21,6 +21,8 @@ pub(crate) struct Traces {
     pub has_stepped: bool,
     /// Whether a step has written in this turn.
     pub has_written: bool,
+    /// Whether it has begun to store a chunk, or to make or drop a pin.
+    pub has_stored: bool,
     /// The operations that must not be done twice, and whether an error shows that one was undone.
     deeds: Vec<(u32, bool)>,
 }
@@ -34,6 +36,7 @@ impl Traces {
                 handler => matches!(handler, Some(Handler::Write(_))),
             },
             ["outside", ..] => false,
+            ["put" | "create-pin" | "drop-pin"] => return self.has_stored = true,
             _ => return,
         };
         self.deeds.push((operation, is_atomic));

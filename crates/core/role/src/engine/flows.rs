@@ -250,7 +250,7 @@ impl Stored {
             Some(Err(
                 error @ (Error::Crashed(_) | Error::BadArgument(_) | Error::NoSuchMethod(_)),
             )) if !matches!(header.caller, Caller::Nobody)
-                && (traces.has_stepped || traces.has_acted(journal)) =>
+                && (traces.has_stepped || traces.has_stored || traces.has_acted(journal)) =>
             {
                 return Ok(Some(Err(Error::Rejected(format!("{error}")))));
             }

@@ -95,7 +95,9 @@ impl Runner<'_> {
         let is_empty = result.as_ref().is_ok_and(Bytes::is_empty);
         let is_long = result.as_ref().is_ok_and(|it| it.len() > size_of::<Hash>());
         // An effect that stores a chunk is costly to read, and its result is a hash.
-        let is_chunk = match (is_empty || is_long).then(|| self.cx.decode(&effect)).flatten() {
+        let effect = (is_empty || is_long).then(|| self.cx.decode(&effect)).flatten();
+        let is_outside = matches!(effect, Some(Effect::Outside { .. }));
+        let is_chunk = match effect {
             // An empty reply is no JSON. It says that the real one will come as a message.
             Some(Effect::Message { invocation, .. }) if is_empty => {
                 return self.cx.await_reply(number, &invocation.role);
@@ -107,6 +109,11 @@ impl Runner<'_> {
         };
         let result = result.and_then(fits).map_err(shorten);
         match (self.cx.take_waiter(number), result) {
+            // The effect was applied, and the method would take an error to mean that it was not.
+            (Some(_), Err(error)) if is_outside => {
+                self.warn("a resource is asked again", &error);
+                self.turn.is_put_off = true;
+            }
             (Some(waiter), Ok(chunk)) if is_chunk => self.give_chunk(waiter, chunk),
             (Some(waiter), result) => self.resume_flow(waiter, result, 0),
             (None, _) => {}

@@ -99,7 +99,7 @@ pub struct Turn {
     pub has_effects: bool,
     /// How many bytes a call's turn may add to a role that must not grow.
     pub may_add: u64,
-    /// The role has no room for the chunk that it was given. Its effect is to be done again later.
+    /// The role can't take the chunk or answer that it was given. Its effect is to be done again.
     pub is_put_off: bool,
     /// When the earliest timer is due, by the wall clock.
     pub next_timer: Option<u64>,

@@ -1,5 +1,6 @@
 //! The engine, driven as a peer drives it.
 
+mod answers;
 mod between_builds;
 mod calls;
 mod expiry;

@@ -2,8 +2,10 @@
 
 use crate::world::{World, id};
 use selvedge_role::{
-    Call, Context, Control, Error, Input, Json, Map, Registry, Result, role, waiting_messages,
+    Call, Context, Control, Error, Input, Json, Map, Registry, Result, outbox, role,
+    waiting_messages,
 };
+use selvedge_types::operation::Runaway;
 use serde::{Deserialize, Serialize};
 use serde_json::value::to_raw_value;
 
@@ -60,4 +62,20 @@ fn a_message_that_can_never_fit_is_reported_and_can_be_discarded() {
     assert!(discard(&mut world).is_err(), "the next message has not been put off");
     world.run(20_000);
     assert_eq!((world.call(Relay::at("b").pages()), waiting(&world).len()), (Ok(1), 0));
+}
+
+#[test]
+fn a_message_whose_method_is_set_aside_is_reported_and_can_be_discarded() {
+    let mut world = World::new(Registry::default().with_role::<Relay>());
+    let (role, method) = (id("relay/b"), "fill".into());
+    let runaway = Runaway { id: 1, role: role.clone(), method, cause: "it looped".into() };
+    world.turn(&role, Input::SetAside(&runaway));
+    pass(&mut world, "fill", 1).unwrap();
+    pass(&mut world, "pages", 1).unwrap();
+    world.run(20_000);
+    assert!(waiting_messages(&world.roles[&role].state)[&id("relay/a")].contains("it looped"));
+    discard(&mut world).unwrap();
+    world.run(20_000);
+    assert_eq!(outbox(&world.roles[&id("relay/a")].state, 0).count(), 0);
+    assert_eq!(world.call(Relay::at("b").pages()), Ok(0));
 }

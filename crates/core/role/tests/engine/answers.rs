@@ -1,0 +1,104 @@
+//! What an async method is told, and what it tells its caller, is true of what was done.
+
+use crate::world::{World, id};
+use selvedge_role::{Control, Error, Flow, Input, Json, Registry, Result, outbox, role};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Till {
+    refunds: u32,
+}
+
+#[role(kind = "till", crate = selvedge_role)]
+impl Till {
+    pub async fn pay(cx: Flow<'_, Self>) -> Result<u64> {
+        let receipt = cx.outside::<u64>("bank", &()).await;
+        if receipt.is_err() {
+            cx.step("refund", |me, _| {
+                me.refunds += 1;
+                Ok(())
+            })?;
+        }
+        receipt
+    }
+
+    pub fn refunds(&self) -> u32 {
+        self.refunds
+    }
+
+    pub async fn store_and_fail(cx: Flow<'_, Self>, way: u8) -> Result {
+        match way {
+            0 => _ = cx.put(&b"kept"[..]).await,
+            1 => _ = cx.create_pin("kept").await,
+            2 => _ = cx.drop_pin(selvedge_types::PinId(7)).await,
+            _ => cx.sleep(selvedge_types::Duration::ZERO).await?,
+        }
+        Err(Error::Crashed("as a callee that panics".into()))
+    }
+
+    pub fn page(&mut self, bytes: usize) -> String {
+        self.refunds += 1;
+        "x".repeat(bytes)
+    }
+
+    pub async fn fetch(cx: Flow<'_, Self>, bytes: usize) -> Result<usize> {
+        Ok(cx.call(Till::at("hub").page(bytes)).await?.len())
+    }
+
+    pub fn look_up(&self, stored: String) -> Option<Json> {
+        RawValue::from_string(stored).ok()
+    }
+}
+
+fn world() -> World {
+    World::new(Registry::default().with_role::<Till>())
+}
+
+#[test]
+fn a_null_that_the_method_cannot_read_is_no_failure_of_the_effect() {
+    let (mut world, role) = (world(), id("till/a"));
+    let call = world.fresh_id();
+    world.send(&call, Till::at("a").pay());
+    let (effect, _) = outbox(&world.roles[&role].state, 0).next().unwrap();
+    world.turn(&role, Input::Finished { effect, result: Ok("null".into()) });
+    world.run(60_000);
+    assert_eq!((world.result::<u64>(&call), world.call(Till::at("a").refunds())), (None, Ok(0)));
+    assert!(world.warnings[0].contains("is stuck"), "{:?}", world.warnings);
+}
+
+#[test]
+fn a_call_that_has_changed_chunks_or_pins_does_not_say_that_it_was_undone() {
+    let mut world = world();
+    for way in 0..3 {
+        let result = world.call(Till::at("a").store_and_fail(way));
+        assert!(matches!(result, Err(Error::Rejected(_))), "{way}: {result:?}");
+    }
+    assert!(matches!(world.call(Till::at("a").store_and_fail(3)), Err(Error::Crashed(_))));
+}
+
+#[test]
+fn a_role_keeps_no_large_reply_for_a_role_that_has_it() {
+    let (mut world, hub) = (world(), id("till/hub"));
+    for caller in 0..50 {
+        assert_eq!(world.call(Till::at(caller).fetch(100_000)), Ok(100_000));
+    }
+    assert_eq!(world.call(Till::at("hub").refunds()), Ok(50), "each call ran once");
+    let (call, method) = (world.fresh_id(), Control::Delete.method());
+    world.turn(&hub, Input::Call { id: &call, method, args: &"".into() });
+    world.run(60_000);
+    let left: usize = world.roles[&hub].state.iter().map(|(key, it)| key.len() + it.len()).sum();
+    assert!(left < 50 * 100, "{left} bytes are left");
+}
+
+#[test]
+fn raw_json_that_is_null_does_not_pass_for_none() {
+    let mut world = world();
+    let mut look_up = |stored: &str| {
+        world.call(Till::at("a").look_up(stored.into())).map(|it| it.map(|it| it.to_string()))
+    };
+    assert_eq!(look_up("\"null\""), Ok(Some("\"null\"".into())));
+    assert!(
+        matches!(look_up(" null"), Err(Error::Crashed(why)) if why.contains("`Some` of a null"))
+    );
+}
