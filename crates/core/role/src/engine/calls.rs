@@ -113,7 +113,7 @@ impl Runner<'_> {
         if let (CallId::Key(_), Err(Stop::Failed(error))) = (id, &invoked) {
             // The steps of an async method stand though it fails, but it reads its argument first.
             let is_undone = matches!(handler, Ok(Handler::Write(_)))
-                || control.is_none() && self.kind.check_call(role, method, args).is_err();
+                || control.is_none() && self.check_call(method, args).is_err();
             refusal_of_this_build(error).filter(|_| is_undone).map_or(Ok(()), Err)?;
         }
         let result = match invoked {

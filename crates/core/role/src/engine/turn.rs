@@ -106,18 +106,24 @@ impl<'a> Runner<'a> {
         args: &Bytes,
         caller: Caller,
     ) -> Result<Option<Bytes>, Stop> {
-        self.invoke(method, args, || caller).map_err(|stop| {
-            match self.kind.check_call(self.cx.env.role, method, args) {
-                Err(why) => Stop::Unable(format!("{why}")),
-                Ok(()) => stop,
-            }
+        self.invoke(method, args, || caller).map_err(|stop| match self.check_call(method, args) {
+            Err(why) => Stop::Unable(format!("{why}")),
+            Ok(()) => stop,
         })
+    }
+
+    /// Says so if this build lacks the method, or can't read the argument. Reading it runs role code.
+    pub(crate) fn check_call(&self, method: &str, args: &[u8]) -> Result {
+        let role = self.cx.env.role;
+        guarded(self.guard, role, method, || self.kind.check_call(role, method, args))?
     }
 
     /// Notes the records in an argument that have fields which only the sender's build knows.
     pub(crate) fn note_argument(&mut self, method: &str, args: &[u8]) {
         if let Some(method) = is_typed(args).then(|| self.kind.method(method)).flatten() {
-            (method.note_argument)(&mut self.cx, args);
+            // If reading it panics, so will the method.
+            let (role, note) = (self.cx.env.role, method.note_argument);
+            _ = guarded(self.guard, role, method.name, || note(&mut self.cx, args));
         }
     }
 

@@ -14,6 +14,7 @@ mod mixed_builds;
 mod new_builds;
 mod newer_fields;
 mod outputs;
+mod panicking_arguments;
 mod read_back;
 mod released;
 mod replaced;
