@@ -88,6 +88,8 @@ struct Activity {
     advanced: Instant,
     /// Whether its last write found the socket full.
     is_blocked: bool,
+    /// Whether its last request was taken on, and is for a chunk, a file or a role.
+    is_transfer: bool,
     /// What it takes, for each purpose.
     bytes: [usize; 2],
 }
@@ -188,6 +190,7 @@ impl Connections {
             moved: now,
             advanced: now,
             is_blocked: false,
+            is_transfer: false,
             bytes: [0; 2],
         });
         let connection =
@@ -196,12 +199,25 @@ impl Connections {
         Some(connection)
     }
 
-    /// Closes the connections that would keep the gateway from closing.
-    pub fn close_stalled(&self) {
+    /// Closes the connections that would keep the gateway from closing, or only such transfers.
+    pub fn close_stalled(&self, only_transfers: bool) {
         let mut open = lock(&self.open);
-        let is_stalled = |it: &Activity| it.awaits_client() && it.advanced.elapsed() >= CLOSING;
+        let is_stalled = |it: &Activity| {
+            (it.is_transfer || !only_transfers)
+                && it.awaits_client()
+                && it.advanced.elapsed() >= CLOSING
+        };
         let stalled = open.connections.values().filter(|it| is_stalled(&lock(&it.activity)));
         Vec::from_iter(stalled.map(|it| it.number)).into_iter().for_each(|it| open.close(it));
+    }
+
+    /// Whether a transfer has yet to end.
+    pub fn has_transfers(&self) -> bool {
+        let has_ended =
+            |it: &Activity| it.stage == Stage::Idle && it.bytes == [0; 2] && !it.is_blocked;
+        let open = lock(&self.open);
+        let mut activities = open.connections.values().map(|it| lock(&it.activity));
+        activities.any(|it| it.is_transfer && !has_ended(&it))
     }
 
     pub fn is_full(&self) -> bool {
@@ -303,6 +319,11 @@ impl Connection {
         let reply = answer.await;
         self.enter(Stage::Idle, Instant::now());
         reply
+    }
+
+    /// Notes whether the request that is being answered is a transfer.
+    pub fn set_transfer(&self, is_transfer: bool) {
+        lock(&self.activity).is_transfer = is_transfer;
     }
 
     /// Notes that the client is waited for during `arrival`, and has made no progress `since`.

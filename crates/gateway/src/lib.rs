@@ -4,6 +4,7 @@ mod auth;
 mod connections;
 mod error;
 mod metrics;
+mod parting;
 mod public;
 mod reply;
 mod routes;
@@ -18,6 +19,7 @@ use metrics::Metrics;
 use selvedge_live::{PeerHandle, TokenDigests};
 use selvedge_role::Registry;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 /// What requests are served from.
 pub struct Gateway {
@@ -27,6 +29,7 @@ pub struct Gateway {
     connections: Arc<Connections>,
     metrics: Metrics,
     has_public_reads: bool,
+    is_parting: AtomicBool,
 }
 
 impl Gateway {
@@ -39,6 +42,7 @@ impl Gateway {
             connections: Arc::new(Connections::new(Budgets::default())),
             metrics: Metrics::default(),
             has_public_reads: false,
+            is_parting: AtomicBool::new(false),
         }
     }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
@@ -53,6 +54,7 @@ pub struct Server {
     closing: watch::Sender<()>,
     connections: Arc<Connections>,
     tls: watch::Sender<Option<Arc<ServerConfig>>>,
+    _parting: JoinSet<()>,
 }
 
 impl Server {
@@ -64,16 +66,17 @@ impl Server {
     ) -> Server {
         let (closing, mut watcher) = watch::channel(());
         let tls = watch::Sender::new(tls);
-        let connections = gateway.connections.clone();
-        let acceptor =
-            Acceptor { gateway: Arc::new(gateway), tls: tls.subscribe(), closing: watcher.clone() };
+        let (connections, gateway) = (gateway.connections.clone(), Arc::new(gateway));
+        let mut parting = JoinSet::new();
+        parting.spawn(crate::parting::follow(gateway.clone()));
+        let acceptor = Acceptor { gateway, tls: tls.subscribe(), closing: watcher.clone() };
         tokio::spawn(async move {
             tokio::select! {
                 () = acceptor.accept(listener) => {}
                 _ = watcher.changed() => {}
             }
         });
-        Server { closing, connections, tls }
+        Server { closing, connections, tls, _parting: parting }
     }
 
     /// Serves new connections with this certificate. Open ones go on.
@@ -85,7 +88,7 @@ impl Server {
     pub async fn close(&self) {
         self.closing.send_replace(());
         while timeout(SWEEP, self.closing.closed()).await.is_err() {
-            self.connections.close_stalled();
+            self.connections.close_stalled(false);
         }
     }
 }

@@ -106,6 +106,50 @@ fn a_stop_waits_for_transfers_that_move_and_not_for_those_that_stall() {
 }
 
 #[test]
+fn a_removal_waits_for_transfers_that_move_and_begins_no_other() {
+    let (fabric, file) = (Fabric::up(SELVEDGE, &["--peers", "4"]), noise(40 << 20));
+    fs::write(fabric.path("file"), &file).unwrap();
+    let get = format!("GET /v1/files/{}", fabric.json(&["put", "file"])["hash"].as_str().unwrap());
+    // It holds nothing when the order comes, so nothing else delays its removal.
+    fabric.json(&["drain", "peer-0", "--wait"]);
+    let _stalled = [begin(&fabric, &get, 0), begin(&fabric, "POST /v1/files", 1 << 20)];
+    let (mut down, up) = (begin(&fabric, &get, 0), begin(&fabric, "POST /v1/files", 150 << 14));
+    let up = std::thread::spawn(|| upload(up, 150));
+    let down = std::thread::spawn(move || {
+        let mut read = Vec::new();
+        while (&mut down).take(1 << 18).read_to_end(&mut read).unwrap_or(0) > 0 {
+            sleep(STEP);
+        }
+        read
+    });
+    sleep(5 * STEP);
+    fabric.json(&["remove", "peer-0"]);
+    sleep(30 * STEP);
+    assert!(!has_ended(&fabric), "the transfers were cut off");
+    let answer = |line| std::io::read_to_string(begin(&fabric, line, 0)).unwrap();
+    for line in ["POST /v1/chunks", "GET /readyz"] {
+        eventually("a refusal", || answer(line).contains("being removed"));
+    }
+    assert!(down.join().unwrap().ends_with(&file));
+    assert!(up.join().unwrap().unwrap().starts_with("HTTP/1.0 201"));
+    let finished = Instant::now();
+    eventually("the peer's end", || has_ended(&fabric));
+    assert!(finished.elapsed() < Duration::from_secs(60), "it waited for the stalled ones");
+}
+
+#[test]
+fn a_peer_serves_again_if_its_removal_is_reversed_while_that_waits_for_a_transfer() {
+    let fabric = Fabric::up(SELVEDGE, &["--peers", "4"]);
+    let up = begin(&fabric, "POST /v1/files", 600 << 14);
+    std::thread::spawn(|| upload(up, 600));
+    let put = || std::io::read_to_string(begin(&fabric, "POST /v1/chunks", 0)).unwrap();
+    fabric.json(&["remove", "peer-0"]);
+    eventually("a refusal", || put().contains("being removed"));
+    fabric.json(&["drain", "peer-0", "--undo"]);
+    eventually("a write", || put().starts_with("HTTP/1.0 20"));
+}
+
+#[test]
 fn a_second_signal_cuts_transfers_off_and_the_stop_is_still_orderly() {
     let fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     let up = begin(&fabric, "POST /v1/files", 600 << 14);

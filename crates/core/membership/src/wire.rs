@@ -81,6 +81,8 @@ pub enum MembershipMessage {
     AskToForget,
     /// Whether it can.
     MayForget(bool),
+    /// From a peer that is about to be removed, to the proposer: a client still needs it.
+    StillServing,
 }
 
 /// The body of [`MembershipMessage::Taken`].

@@ -232,6 +232,11 @@ impl Peer {
             || self.view().is_some_and(|view| view.was_removed(&self.state.identity.name))
     }
 
+    /// Whether it is to be removed and holds nothing more, so that it should begin no transfer.
+    pub fn is_parting(&self) -> bool {
+        self.state.membership.is_parting()
+    }
+
     /// What is left to do, if its folder is from a backup.
     pub fn restoring(&self) -> Option<crate::Restoring> {
         self.state.restore.as_ref().map(|restore| restore.stage)

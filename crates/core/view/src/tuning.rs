@@ -19,6 +19,9 @@ pub struct Tuning {
     pub round_max: Duration,
     /// The least that a peer that came back waits to settle. Each flap doubles it.
     pub probation: Duration,
+    /// A removed peer loses its links. So one that runs goes only when it has been parting for this
+    /// long without saying that it still serves a client. A host that has such clients sets it.
+    pub parting: Duration,
     /// How long a full or failing disk keeps its slots, unless the fabric's grace time is shorter.
     pub disk_grace: Duration,
     /// How long a holder that yielded a slot stays away from its roles.
@@ -52,6 +55,7 @@ impl Default for Tuning {
             round_min: Duration::from_millis(250),
             round_max: Duration::from_secs(10),
             probation: Duration::from_secs(20),
+            parting: Duration::ZERO,
             disk_grace: Duration::from_secs(15),
             yield_time: Duration::from_secs(30),
             quiet: Duration::from_secs(2),
@@ -78,6 +82,7 @@ impl Tuning {
             round_min: rng.between(ms(20), ms(500)),
             round_max: rng.between(ms(500), ms(10_000)),
             probation: rng.pick(&[ms(100), ms(1000), ms(5000), ms(20_000)]),
+            parting: Duration::ZERO,
             disk_grace: rng.pick(&[ms(200), ms(3000), ms(15_000)]),
             yield_time: rng.between(ms(2000), ms(30_000)),
             quiet: rng.between(ms(0), ms(2000)),

@@ -19,6 +19,7 @@ pub async fn alive(gateway: &Gateway) -> Answer {
 
 /// The peer can serve reads and writes.
 pub async fn ready(gateway: &Gateway) -> Answer {
+    gateway.check_staying()?;
     let status = gateway.visit(|host| host.peer().status(host.now())).await?;
     match status.not_ready_because {
         None => Ok(reply::json(&json!({ "ready": true }))),

@@ -41,9 +41,10 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let is_public = gateway.has_public_reads && public::covers(&head.method, segments);
     let is_anonymous = is_public && !head.headers.contains_key(AUTHORIZATION);
     let body = Upload::new(body, gateway.connections.charge_upload(on));
+    on.set_transfer(false);
     let answer = match is_anonymous {
-        true => route_anonymous(gateway, &head, segments, &mut exchange.route).await,
-        false => route(gateway, &head, segments, body, &mut exchange.route).await,
+        true => route_anonymous(gateway, on, &head, segments, &mut exchange.route).await,
+        false => route(gateway, on, &head, segments, body, &mut exchange.route).await,
     };
     exchange.is_unfinished = answer.as_ref().is_err_and(|error| error.is_unfinished);
     let asked = match head.method.is_safe() {
@@ -62,6 +63,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
 /// Such a reader can't get past the site's cache, or any browser's reload would.
 async fn route_anonymous(
     gateway: &Gateway,
+    on: &Connection,
     head: &Parts,
     segments: &[&str],
     label: &mut &'static str,
@@ -70,10 +72,12 @@ async fn route_anonymous(
         _ if head.method == Method::OPTIONS => Ok(public::preflight()),
         [_, "chunks", hash] => {
             *label = "chunk_get";
+            gateway.begin_transfer(on)?;
             chunks::get(gateway, head, parse_hash(hash)?, Operation::Get).await
         }
         _ => {
             *label = "file_get";
+            gateway.begin_transfer(on)?;
             let hash = parse_hash(segments[2])?;
             files::get(gateway, head, hash, Operation::Get).await
         }
@@ -82,6 +86,7 @@ async fn route_anonymous(
 
 async fn route(
     gateway: &Gateway,
+    on: &Connection,
     head: &Parts,
     segments: &[&str],
     body: Upload,
@@ -110,27 +115,33 @@ async fn route(
     match *segments {
         ["v1", "chunks"] => {
             is("chunk_put", "POST")?;
+            gateway.begin_transfer(on)?;
             chunks::put(gateway, granted, deletion::pin_of(head)?, body).await
         }
         ["v1", "chunks", hash] => {
             is("chunk_get", "GET")?;
+            gateway.begin_transfer(on)?;
             chunks::get(gateway, head, parse_hash(hash)?, chunks::read_for(head)).await
         }
         ["v1", "files"] => {
             is("file_put", "POST")?;
+            gateway.begin_transfer(on)?;
             files::put(gateway, granted, deletion::pin_of(head)?, body).await
         }
         ["v1", "files", hash] | ["v1", "files", hash, _] => {
             is("file_get", "GET")?;
+            gateway.begin_transfer(on)?;
             files::get(gateway, head, parse_hash(hash)?, chunks::read_for(head)).await
         }
         ["v1", "roles", kind, name, method] => {
             is("role_call", "POST")?;
+            gateway.begin_transfer(on)?;
             roles::call(gateway, granted, head, parse_role(kind, name)?, &decode(method)?, body)
                 .await
         }
         ["v1", "roles", kind, name] => {
             is("role_call", "DELETE")?;
+            gateway.begin_transfer(on)?;
             let (role, method) = (parse_role(kind, name)?, Control::Delete.method());
             roles::call(gateway, granted, head, role, method, body).await
         }

@@ -24,6 +24,7 @@ use selvedge_view::{Applicant, Unshared};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 const _: () = assert!(selvedge_links::KNOWN_RULES == selvedge_view::RULES);
@@ -91,6 +92,7 @@ pub struct Host {
     unflushed: bool,
     /// Whether it was told to leave, so that its removal is an orderly end.
     is_leaving: bool,
+    is_parting: watch::Sender<bool>,
     clock: Clock,
     links: Links,
     probes: ProbeLinks,
@@ -126,6 +128,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let logbook = Logbook::open(settings.record.as_deref())?;
     let mut tuning = Tuning::default();
     tuning.data_plane.cache_bytes = settings.cache_bytes.unwrap_or(tuning.data_plane.cache_bytes);
+    tuning.membership.view.parting = Duration::from_secs(2);
     tuning.data_plane.size = settings.size;
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
     tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
@@ -146,6 +149,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         out,
         unflushed: true,
         is_leaving: false,
+        is_parting: watch::Sender::new(false),
         clock,
         links,
         probes: ProbeLinks::default(),
@@ -206,6 +210,16 @@ impl Host {
     pub fn leave(&mut self) {
         self.is_leaving = true;
         self.handle(Input::Leave);
+    }
+
+    /// Follows [`Peer::is_parting`].
+    pub fn parting(&self) -> watch::Receiver<bool> {
+        self.is_parting.subscribe()
+    }
+
+    /// Puts its removal off for a moment. See [`Input::StillServing`].
+    pub fn still_serving(&mut self) {
+        self.handle(Input::StillServing);
     }
 
     fn handle(&mut self, input: Input) {

@@ -172,7 +172,8 @@ impl EventLoop {
     fn dispatch(&mut self) {
         crate::watchdog::on_round(&self.host.peer);
         self.host.restored.iter_mut().for_each(|mark| mark.follow(self.host.peer.restoring()));
-        let Host { peer, out, links, disk, boot_record, logbook, is_leaving, .. } = &mut self.host;
+        let Host { peer, out, links, disk, boot_record, logbook, is_leaving, is_parting, .. } =
+            &mut self.host;
         if let Err(error) = out.boot_record.drain(..).try_for_each(|it| boot_record.write(&it)) {
             self.ending = Some(Err(error));
         }
@@ -195,6 +196,7 @@ impl EventLoop {
                 }
                 Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
                 Event::ViewAdopted { version, .. } => {
+                    is_parting.send_replace(peer.is_parting());
                     let view = peer.view().cloned();
                     crate::watchdog::on_view(view.clone());
                     view.iter()

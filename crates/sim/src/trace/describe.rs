@@ -139,6 +139,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Outside { op, .. } => format!("outside answer {op}"),
         Input::Stop => "stop".into(),
         Input::Leave => "leave".into(),
+        Input::StillServing => "still serving".into(),
         Input::Dialled { to, connected } => format!("dial back to {to}: connected {connected}"),
         Input::Probed { to, ack } => format!("probe of {to}: {ack:?}"),
         Input::Removed => "removed".into(),

@@ -152,6 +152,7 @@ impl Membership {
                 self.on_addresses(cx, &sightings);
             }
             Message::ConfirmRemoval => self.on_confirm_removal(cx, from, sender),
+            Message::StillServing => self.on_still_serving(cx, sender.peer),
             Message::RemovalAck => self.end_removal(cx),
             Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),

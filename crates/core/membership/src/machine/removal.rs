@@ -6,7 +6,7 @@ use super::Membership;
 use crate::presence::Ending;
 use crate::wire::MembershipMessage as Message;
 use selvedge_types::net::{Sender, SocketAddr};
-use selvedge_types::{Cx, Duration, Time};
+use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 /// After this long it goes anyway, and an operator may have to declare it lost.
@@ -32,6 +32,29 @@ impl Membership {
     /// Whether this process is ending because its peer was removed.
     pub fn was_removed(&self) -> bool {
         self.presence.was_removed
+    }
+
+    /// Whether only this peer's clients keep it from being removed, or it has been.
+    pub fn is_parting(&self) -> bool {
+        let (Some(view), Some(id)) = (&self.view, self.presence.id) else { return false };
+        view.is_parting(id) || view.member(id).is_some_and(|me| !me.is_listed())
+    }
+
+    /// Puts this peer's removal off for a moment.
+    pub fn still_serving(&mut self, cx: &mut Cx) {
+        let proposer = self.view.as_ref().and_then(|view| view.member(view.proposer()?));
+        match proposer {
+            Some(proposer) if self.planner.is_none() => {
+                Message::StillServing.send(cx, proposer.address)
+            }
+            _ => self.on_still_serving(cx, self.presence.id),
+        }
+    }
+
+    pub(super) fn on_still_serving(&mut self, cx: &Cx, peer: Option<PeerId>) {
+        if let Some((planner, peer)) = self.planner.as_mut().zip(peer) {
+            planner.on_still_serving(cx.now, peer);
+        }
     }
 
     /// `view` shows that this process has stopped or left.

@@ -114,6 +114,11 @@ impl Planner {
         self.allowed = self.allowed.max((since + LAGGARD_REST).min(limit));
     }
 
+    /// Notes that `peer`, which [is parting](View::is_parting), still serves a client.
+    pub fn on_still_serving(&mut self, now: Time, peer: PeerId) {
+        self.roster.on_still_serving(now, peer);
+    }
+
     /// Notes a request of the incarnation of `from` that `view` lists.
     pub fn request_edit(
         &mut self,

@@ -15,6 +15,8 @@ pub(super) struct Roster {
     seen: ViewVersion,
     /// The members that are down, unsettled or leaving, and since when they have been as they are.
     watched: BTreeMap<PeerId, Clock>,
+    /// The members that are up and parting, and since when they are not known to serve a client.
+    parting: BTreeMap<PeerId, Time>,
     pub clocks: Clocks,
 }
 
@@ -59,6 +61,10 @@ impl Roster {
         clock.is_some_and(|clock| !core::mem::replace(&mut clock.has_caught_up, true))
     }
 
+    pub fn on_still_serving(&mut self, now: Time, peer: PeerId) {
+        self.parting.entry(peer).and_modify(|since| *since = now);
+    }
+
     /// When this planner first saw `peer` down, if it is.
     pub fn down_since(&self, view: &View, peer: PeerId) -> Option<Time> {
         self.watched.get(&peer).filter(|_| !view.is_up(peer)).map(|clock| clock.started)
@@ -71,7 +77,7 @@ impl Roster {
         for (_, member, _) in watched().filter(|(_, member, _)| !member.is_up()) {
             *down_in.entry(member.site).or_insert(0) += 1;
         }
-        let mut settling = Vec::new();
+        let (mut settling, parting) = (Vec::new(), core::mem::take(&mut self.parting));
         for (peer, member, Clock { state: (_, trouble), started, has_caught_up }) in watched() {
             let away_too_long = if trouble != Trouble::None {
                 // A stall is more often a busy disk than a dead one, so it gets a peer's time.
@@ -113,6 +119,13 @@ impl Roster {
                 }
                 false
             };
+            if member.is_up() && view.is_parting(peer) {
+                let since = parting.get(&peer).copied().unwrap_or(round.now);
+                self.parting.insert(peer, since);
+                if !round.reached(since + round.tuning.parting) {
+                    continue;
+                }
+            }
             if (member.leaving || away_too_long)
                 && view.slots_of(peer).len() == 0
                 && view.check(&Edit::Remove(peer)).is_ok()

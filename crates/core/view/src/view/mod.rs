@@ -156,6 +156,13 @@ impl View {
         self.roster_len() < self.id_limit() && member().is_some_and(|member| !member.is_listed())
     }
 
+    /// Whether `peer` is to leave, and the fabric could do without it now.
+    pub fn is_parting(&self, peer: PeerId) -> bool {
+        self.member(peer).is_some_and(|member| member.leaving)
+            && self.slots_of(peer).len() == 0
+            && self.check(&crate::Edit::Remove(peer)).is_ok()
+    }
+
     /// How many members the roster has, up or down.
     pub fn roster_len(&self) -> usize {
         self.body.roster_len

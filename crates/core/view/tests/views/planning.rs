@@ -1,7 +1,7 @@
 use crate::fabric::Fabric;
 use selvedge_types::operation::Order;
 use selvedge_types::*;
-use selvedge_view::{Condition, Disk, Edit};
+use selvedge_view::{Condition, Disk, Edit, Planner, Tuning};
 
 #[test]
 fn a_site_restart_moves_no_slot_and_each_of_its_roles_twice() {
@@ -91,6 +91,26 @@ fn peers_leave_until_one_is_left_and_the_third_last_must_be_down() {
         fabric.assert_at_target();
     }
     assert!(fabric.view.has_order(&Order::Remove("p4".into())).unwrap_err().contains("no other"));
+}
+
+#[test]
+fn a_leaver_stays_while_it_is_up_and_says_that_it_still_serves() {
+    for is_killed in [false, true] {
+        let mut fabric = Fabric::new(5, 2, 64);
+        let tuning = Tuning { parting: Duration::from_secs(2), ..Tuning::default() };
+        fabric.planner = Planner::new(tuning);
+        fabric.order(Order::Remove, 4);
+        for _ in 0..60 {
+            fabric.run(1);
+            fabric.planner.on_still_serving(fabric.now, PeerId(4));
+        }
+        assert!(fabric.view.is_parting(PeerId(4)));
+        if is_killed {
+            fabric.kill([4]);
+        }
+        fabric.run(if is_killed { 1 } else { 3 });
+        assert!(fabric.view.was_removed("p4"));
+    }
 }
 
 #[test]
