@@ -118,6 +118,7 @@ mod tests {
             let (mut record, found) = BootRecord::open(folder, peer);
             assert_eq!(found, "");
             record.write(b"head")?;
+            assert_eq!(BootRecord::open(folder, peer).1, "head", "it is kept for the next start");
         }
         erase_boot_record(folders[1].path());
         Ok(())

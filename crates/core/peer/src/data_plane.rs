@@ -149,7 +149,7 @@ impl DataPlane {
             RequestKind::Call { invocation, .. } => Some(store.slot_of(&invocation.role)),
             _ => None,
         };
-        if let Some(slot) = written.filter(|&slot| store.holds_alone(slot)) {
+        if let Some(slot) = written.filter(|&slot| store.holds_alone(cx, slot)) {
             return caller.refuse(cx, store.epoch(slot), Refusal::CatchingUp);
         }
         let (hash, result) = match kind {

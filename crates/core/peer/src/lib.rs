@@ -81,6 +81,8 @@ pub fn planted() -> Vec<&'static str> {
         "record-trusts-all",
         "level-from-any-one",
         "move-ready-before-copy",
+        "holder-denies-wanted",
+        "holder-is-sure-before-copy",
         "any-survivor-excuses",
         "put-ignores-fence",
         "cache-ignores-takedown",

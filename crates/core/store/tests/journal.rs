@@ -257,8 +257,11 @@ fn a_file_that_can_be_read_again_never_hides_what_was_written_without_it() {
 
 #[test]
 fn what_is_durable_after_a_file_was_given_up_survives_its_return() {
-    for ends_checkpoint in [false, true] {
+    for (ends_checkpoint, bug) in
+        [(false, None), (true, None), (false, Some("journal-acks-after-a-skip"))]
+    {
         let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+        bench.probe.bug = bug;
         let (mut journal, _) = open(&mut bench, &tuning);
         write(&mut bench, &mut journal, 0..3);
         bench.disk.failing_reads = u32::MAX;
@@ -274,7 +277,8 @@ fn what_is_durable_after_a_file_was_given_up_survives_its_return() {
         }
         settle(&mut bench, &mut journal);
         let is_found = open(&mut bench, &tuning).1.records.contains(&record(10));
-        assert_eq!((journal.durable() >= lsn, is_found), (ends_checkpoint, ends_checkpoint));
+        let is_durable = ends_checkpoint || bug.is_some();
+        assert_eq!((journal.durable() >= lsn, is_found), (is_durable, ends_checkpoint));
     }
 }
 

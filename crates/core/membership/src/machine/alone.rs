@@ -15,7 +15,8 @@ impl Membership {
         let view = self.view.as_ref().filter(|view| view.roster_len() == 1)?;
         let member = self.presence.member(view).filter(|_| !self.presence.was_admitted)?;
         let until = self.greetings.began + 3 * self.tuning.repeat;
-        (member.incarnation.is_some() && cx.now < until).then_some(until)
+        (member.incarnation.is_some() && cx.now < until && !cx.bug("member-alone-skips-listening"))
+            .then_some(until)
     }
 
     /// The proposer greets the eldest member while that is down. No other was ever alone.

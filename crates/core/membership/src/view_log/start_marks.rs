@@ -67,6 +67,10 @@ impl StartMarks {
     pub fn write(&mut self, cx: &mut Cx) {
         let Some(own) = self.own.filter(|_| !self.is_writing && !self.is_written) else { return };
         cx.mark("member-marks-start");
+        if cx.bug("member-starts-unmarked") {
+            self.is_written = true;
+            return;
+        }
         self.is_writing = true;
         if !self.marks.contains(&own) {
             self.marks.push(own);

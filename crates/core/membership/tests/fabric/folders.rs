@@ -5,6 +5,7 @@ use selvedge_membership::{MemberRequest, Membership};
 use selvedge_store::Journal;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::ms;
+use selvedge_types::net::Protocol;
 use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, FabricId, Incarnation, TrustLevel};
 use selvedge_view::{ApplyError, Change, DecodeError, Edit, RULES, Unshared, View, Views};
@@ -372,6 +373,38 @@ fn a_copy_from_when_a_peer_was_alone_decides_nothing_and_rejoins() {
         world.converge(ms(5000));
         assert_eq!((&world.hosts[0].fatal, world.view(0).up_count()), (&None, 4));
     }
+}
+
+/// In a fabric this small, the detector's probes would tell it in time too.
+#[test]
+fn such_a_copy_without_seeds_is_called_on() {
+    let (mut world, copy) = grown_from_one(false);
+    world.net.loses =
+        Box::new(|it| it.to == 0 && it.frame.open().unwrap().protocol == Protocol::Detector);
+    world.restart_from(0, copy);
+    world.run(ms(3500));
+    assert_eq!(world.view(0).roster_len(), 4);
+}
+
+#[test]
+fn such_a_copy_at_an_address_that_nobody_calls_greets_its_seeds() {
+    let (mut world, copy) = grown_from_one(true);
+    let at = world.add_host();
+    let old = world.hosts[0].identity.clone();
+    let host = &mut world.hosts[at];
+    (host.identity.name, host.identity.site, host.bench.disk) = (old.name, old.site, copy);
+    world.start(at);
+    world.converge(ms(15_000));
+    assert_eq!((&world.hosts[at].fatal, world.view(at).up_count()), (&None, 4));
+}
+
+#[test]
+#[should_panic(expected = "the chain forks")]
+fn the_check_finds_a_sole_member_that_does_not_listen() {
+    let (mut world, copy) = grown_from_one(true);
+    world.hosts[0].bench.probe.bug = Some("member-alone-skips-listening");
+    world.restart_from(0, copy);
+    world.run(ms(10_000));
 }
 
 #[test]

@@ -37,7 +37,8 @@ impl Sparing {
         let mut fellows = BTreeSet::new();
         for config in view.slots_of(me).map(|slot| view.slot(slot)) {
             // One other copy is not enough, since it may have rotted unseen or be lost next.
-            let fewest = if view.is_given_up(me) { 2 } else { 3 };
+            let fewest =
+                if view.is_given_up(me) || cx.bug("file-skipped-beside-one-copy") { 2 } else { 3 };
             is_spare &= config.holders.len() >= fewest && config.missing.is_empty();
             for &peer in config.holders.iter().filter(|&&peer| peer != me) {
                 // Its word is for the process that gave it, and the slots that it held then.
@@ -76,16 +77,20 @@ pub fn answer(cx: &mut Cx, store: &mut LocalStore, from: PeerId, admitted: ViewV
         let held = store.slots.get(slot);
         let held = held.filter(|it| store.me().is_some_and(|me| it.config.holders.contains(&me)));
         held.is_none_or(|held| {
-            held.caught_up_in >= admitted
+            (held.caught_up_in >= admitted || cx.bug("file-spared-before-catching-up"))
                 && held.config.missing.is_empty()
-                && store.chunks.is_filled(slot)
+                && (store.chunks.is_filled(slot) || cx.bug("file-spared-without-bodies"))
         })
     };
     let is_failing = matches!(store.disk_health().state, DiskState::Failing(_));
     let can = !is_failing && store.view.slots_of(from).all(has_all);
     let answer = AntiEntropyMessage::Spares { admitted, view: can.then(|| store.view.version()) };
     // The logs and seals that it has caught up on may be only in memory so far.
-    let lsn = if can { store.replicas.journal().last() } else { Lsn::default() };
+    let lsn = if can && !cx.bug("file-spared-before-sync") {
+        store.replicas.journal().last()
+    } else {
+        Lsn::default()
+    };
     if let Some(to) = store.view.endpoint(from) {
         store.send_after(cx, lsn, to, &answer);
     }

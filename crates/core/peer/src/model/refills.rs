@@ -20,6 +20,16 @@ fn a_sole_holder_acknowledges_nothing_while_the_roster_has_another() {
 }
 
 #[test]
+fn the_loss_of_a_sole_holder_takes_nothing_that_was_acknowledged() {
+    let is_right = |bug| {
+        let mut world = World::new(bug);
+        world.play(&[Shed(C), Shed(B), Put(X, 1), Wipe(A), Lose(A), Wait, Wait, Get(Y, 1), Wait]);
+        world.history.succeeded(1) && world.history.check().is_ok()
+    };
+    assert!(is_right(None) && !is_right(Some("sole-holder-acks")));
+}
+
+#[test]
 fn an_old_record_does_not_vouch_for_a_slot_that_a_refill_brings_back() {
     let trust_level = |bug| {
         // `D` holds the slot, and dies. It is replaced, and the slot comes back as its disk opens.
@@ -34,8 +44,8 @@ fn an_old_record_does_not_vouch_for_a_slot_that_a_refill_brings_back() {
 
 #[test]
 fn a_holder_that_skips_views_doubts_a_slot_only_if_it_was_refilled_in_them() {
-    let trust_level = |unseen: &[&[Step]]| {
-        let mut world = World::new(None);
+    let trust_level = |unseen: &[&[Step]], bug| {
+        let mut world = World::new(bug);
         world.play(&[Replace(C), Wait, Wait, Cut(D), Down(D)]).play(&unseen.concat());
         assert!(world.is_intact(D));
         let level = world.play(&[Skip(D)]).trust_level(D).unwrap();
@@ -50,9 +60,10 @@ fn a_holder_that_skips_views_doubts_a_slot_only_if_it_was_refilled_in_them() {
     let (named, refill): (&[Step], &[Step]) = (&[Lose(B), Lose(C)], &[Refill]);
     for rest in [&[refill][..], &[refill, named], &[named, refill], &[named, refill, &[Lose(A)]]] {
         let unseen = [&[replaced, TWO_ARE_OUT], rest].concat();
-        assert_eq!(trust_level(&unseen), TrustLevel::Doubted, "{rest:?}");
+        assert_eq!(trust_level(&unseen, None), TrustLevel::Doubted, "{rest:?}");
+        assert_eq!(trust_level(&unseen, Some("skipped-refill-is-trusted")), TrustLevel::Trusted);
     }
-    assert_eq!(trust_level(&[&[Lose(A), Up(D), Swap(B, C)]]), TrustLevel::Trusted);
+    assert_eq!(trust_level(&[&[Lose(A), Up(D), Swap(B, C)]], None), TrustLevel::Trusted);
 }
 
 #[test]

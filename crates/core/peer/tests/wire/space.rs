@@ -234,6 +234,26 @@ fn starts_with_no_room_are_marked_until_the_journal_has_them() {
     assert_eq!(marks(&full), 0);
 }
 
+#[test]
+fn the_mark_of_a_start_tells_its_folder_from_an_earlier_copy() {
+    let counts_as_lost = |is_copy: bool, bug| {
+        let Full(mut fabric) = Full::with_disks_of(16 * SIZE);
+        let copy = fabric.disks[0].clone();
+        (fabric.disks[0].full, fabric.bug) = (true, bug);
+        fabric.start(0);
+        fabric.wait(10);
+        fabric.disks[0].full = false;
+        if is_copy {
+            fabric.disks[0] = copy;
+        }
+        fabric.start(0);
+        fabric.wait(10);
+        fabric.peers[1].as_ref().unwrap().view().unwrap().members().next().unwrap().1.wiped.0 > 0
+    };
+    assert!(counts_as_lost(true, None) && !counts_as_lost(false, None));
+    assert!(counts_as_lost(false, Some("member-starts-unmarked")));
+}
+
 /// An older build may still open this folder. It would not read the mark, and take the disk for lost.
 #[test]
 fn no_start_is_marked_until_older_builds_refuse_the_folder() {

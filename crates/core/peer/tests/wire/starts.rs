@@ -12,7 +12,12 @@ const CHUNK: Bytes = Bytes::from_static(b"a chunk that must not be lost");
 
 /// A settled fabric, and the holders of the chunk's slot.
 fn settled() -> (Fabric, [usize; 3]) {
+    settled_with(None)
+}
+
+fn settled_with(bug: Option<&'static str>) -> (Fabric, [usize; 3]) {
     let mut fabric = Fabric::new(1);
+    fabric.bug = bug;
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     (0..PEERS - 1).for_each(|node| fabric.start(node));
     fabric.wait(10);
@@ -63,9 +68,57 @@ fn a_start_goes_on_without_a_file_only_once_both_other_holders_have_all_of_it() 
     assert!(!fabric.disks[unreadable].files().any(|(_, file)| has_bytes(file)));
 }
 
+/// Whether the start of a peer that can't read these files is admitted while the fault lasts.
+fn goes_on_without(fabric: &mut Fabric, node: usize, area: Area) -> bool {
+    fabric.unreadable_at = Some((node, area));
+    fabric.start(node);
+    fabric.wait(150);
+    status(fabric, node).admitted
+}
+
+#[test]
+fn a_holder_that_lacks_a_chunks_body_or_its_name_too_does_not_let_a_start_go_on_without_it() {
+    let goes_on = |knows_name: bool, bug| {
+        let (mut fabric, [unreadable, behind, _]) = settled_with(bug);
+        fabric.net.loses = Box::new(move |it| {
+            let is_repair = it.frame.open().unwrap().protocol == Protocol::Repair;
+            it.to == behind && (it.frame.body.ends_with(&CHUNK) || is_repair && !knows_name)
+        });
+        put(&mut fabric, CHUNK);
+        goes_on_without(&mut fabric, unreadable, Area::Chunks)
+    };
+    assert!(!goes_on(true, None) && goes_on(true, Some("file-spared-without-bodies")));
+    assert!(!goes_on(false, None) && goes_on(false, Some("file-spared-before-catching-up")));
+}
+
+#[test]
+fn one_other_holders_word_does_not_let_a_start_go_on_without_a_file() {
+    let goes_on = |bug| {
+        let (mut fabric, [unreadable, dead, other]) = settled_with(bug);
+        put(&mut fabric, CHUNK);
+        for node in (0..PEERS - 1).filter(|it| ![unreadable, other].contains(it)) {
+            fabric.peers[node] = None;
+            fabric.wait(20);
+            for order in [Order::DeclareLost, Order::Remove] {
+                fabric.submit(Operation::Order(order(format!("p{node}").into())));
+                fabric.wait(30);
+            }
+        }
+        let view = fabric.peers[other].as_ref().unwrap().view().unwrap();
+        assert_eq!(view.roster_len(), 2, "p{dead} and the spare are gone");
+        goes_on_without(&mut fabric, unreadable, Area::Chunks)
+    };
+    assert!(!goes_on(None) && goes_on(Some("file-skipped-beside-one-copy")));
+}
+
 #[test]
 fn a_holder_that_has_a_role_only_in_memory_does_not_let_a_start_go_on_without_it() {
-    let (mut fabric, _) = settled();
+    assert!(!goes_on_beside_a_hung_disk(None), "the file has one of two copies");
+    assert!(goes_on_beside_a_hung_disk(Some("file-spared-before-sync")));
+}
+
+fn goes_on_beside_a_hung_disk(bug: Option<&'static str>) -> bool {
+    let (mut fabric, _) = settled_with(bug);
     let invocation = list("append", r#"{"value":1}"#);
     let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
     let owner = view.owner(&invocation.role).unwrap();
@@ -76,13 +129,11 @@ fn a_holder_that_has_a_role_only_in_memory_does_not_let_a_start_go_on_without_it
     let op = fabric.submit(Operation::Call { invocation, key: None });
     fabric.wait(2);
     assert!(matches!(fabric.outcome(op), Some(Ok(Done::Reply { .. }))));
-    fabric.unreadable_at = Some((unreadable, Area::Roles));
-    fabric.start(unreadable);
-    fabric.wait(150);
-    assert!(!status(&fabric, unreadable).admitted, "the file has one of two copies");
+    let goes_on = goes_on_without(&mut fabric, unreadable, Area::Roles);
     fabric.unreadable_at = None;
     fabric.wait(60);
     assert!(status(&fabric, unreadable).admitted);
+    goes_on
 }
 
 #[test]
@@ -123,12 +174,15 @@ fn a_start_waits_for_a_dead_holder_until_both_are_declared_lost() {
 
 #[test]
 fn the_number_of_a_segment_that_is_gone_is_not_used_again() {
-    let (mut fabric, [node, ..]) = settled();
-    put(&mut fabric, CHUNK);
-    let before = segments(&fabric, node).into_iter().max().unwrap();
-    restart_without_segments(&mut fabric, node);
-    fabric.wait(10);
-    assert!(segments(&fabric, node).into_iter().min() > Some(before));
+    let is_new = |bug| {
+        let (mut fabric, [node, ..]) = settled_with(bug);
+        put(&mut fabric, CHUNK);
+        let before = segments(&fabric, node).into_iter().max().unwrap();
+        restart_without_segments(&mut fabric, node);
+        fabric.wait(10);
+        segments(&fabric, node).into_iter().min() > Some(before)
+    };
+    assert!(is_new(None) && !is_new(Some("segment-reuses-number")));
 }
 
 #[test]

@@ -80,7 +80,12 @@ fn a_role_journal_that_ends_at_an_earlier_stop_is_not_trusted() {
 }
 
 fn settled() -> Fabric {
+    settled_with(None)
+}
+
+fn settled_with(bug: Option<&'static str>) -> Fabric {
     let mut fabric = Fabric::new(1);
+    fabric.bug = bug;
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     (0..4).for_each(|node| fabric.start(node));
     fabric.wait(10);
@@ -99,7 +104,14 @@ fn after_a_cut(
     is_old_release: bool,
     damage: impl Fn(usize) -> usize,
 ) -> (Fabric, Hash, [usize; 3]) {
-    let mut fabric = settled();
+    cut(settled(), is_old_release, damage)
+}
+
+fn cut(
+    mut fabric: Fabric,
+    is_old_release: bool,
+    damage: impl Fn(usize) -> usize,
+) -> (Fabric, Hash, [usize; 3]) {
     let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
     let slot_of = |bytes: &Bytes| Hash::of(bytes).slot(view.slot_count());
     let bytes = Bytes::from(vec![0; 3000]);
@@ -151,6 +163,19 @@ fn a_segment_that_is_shorter_than_an_orderly_stop_left_it_is_not_trusted() {
     the_chunk_is_never_denied(false, |_| 0);
     the_chunk_is_never_denied(false, |old| old);
     the_chunk_is_never_denied(false, |old| old.saturating_sub(1000));
+}
+
+#[test]
+fn a_stop_that_vouches_for_too_much_has_the_chunk_denied() {
+    let bugs = [
+        ("stop-ignores-files", false),
+        ("stop-ignores-lengths", false),
+        ("old-stop-vouches-for-chunks", true),
+    ];
+    for (bug, is_old_release) in bugs {
+        let (mut fabric, hash, _) = cut(settled_with(Some(bug)), is_old_release, |old| old);
+        assert_eq!(run(&mut fabric, Operation::Get(hash), 15), Some(Done::Absent), "{bug}");
+    }
 }
 
 /// Makes the stop's list of segments what the released builds write.

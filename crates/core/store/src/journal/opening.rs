@@ -79,7 +79,9 @@ impl Journal {
                     self.has_skipped = true;
                     if self.discards_unread {
                         // A start that can read the file again would leave out all that follows it.
-                        self.loss = Some(Loss::AwaitsCheckpoint);
+                        if !cx.bug("journal-acks-after-a-skip") {
+                            self.loss = Some(Loss::AwaitsCheckpoint);
+                        }
                     } else {
                         self.files.set_aside();
                     }
