@@ -12,9 +12,9 @@ A move was recognised by one value in common. For a record that leaves a list, t
 Tests: `trials.rs` in the engine's tests. Cost, only on a build that lacks some fields: up to 2 log2(n) more runs of such a turn. A turn that removes a record from a list waits if it also writes an unrelated new one of that type.
 An independent tester measured that cost. Of 1,500 turns that edit and remove no record, 136 are now refused, where 116 were. A method of 300 ms that pops a list of 100 takes 5.1 s, where it took 0.8.
 
-## What stays open
+## What stayed open
 
-The first two have `known_issue` tests.
+These were [mended later](an-old-build-guessed-which-record-was-which.md), as far as they can be.
 
 - Records that trade values in a large value. Trying all apart would take some 20 runs for each removal from a long queue, and waiting would stop every such queue after a rollback.
 - A record that leaves a map or a field with all its values changed. Refusing it by its type would refuse `remove` and then `insert`, which the manual advises.

@@ -10,4 +10,4 @@
 
 **Cost.** An old build refuses to shrink or reorder a list of a few dozen records that have ten enum fields, or six and nothing else, or three such lists with four. A second tester measured that, and saw a method of 500 ms that pops 70 records hold up its peer for 12.6 s. The same tester measured the first fix: a method of 300 ms that pops a list of 100 took 5.1 s on an old build, where it had taken 0.8 s, and 136 of 1,500 harmless turns were refused, where 116 had been.
 
-**Still open.** If a record has only enums, every trial shows nothing, and a fresh one like it inherits the newer fields. A `known_issue_` test shows it. Still to try: refuse a list's doubt that no trial has settled.
+**Later.** A fresh record that had only enums still inherited the newer fields. [Its fix](an-old-build-guessed-which-record-was-which.md) made the two budgets one again, and limited the time.

@@ -27,7 +27,8 @@ pub use engine::lifecycle::{Control, Lifecycle, is_idle};
 pub use engine::lift::Lift;
 pub use engine::outbox::{last_effect, outbox};
 pub use engine::port::{
-    Effect, Env, Guard, Input, Machine, Read, Reply, Sandbox, State, StateKey, TRIAL, Turn, Write,
+    Effect, Env, Guard, Input, Machine, Read, Reply, Sandbox, State, StateKey, Stopwatch, TRIAL,
+    Turn, Write,
 };
 pub use engine::registry::Registry;
 pub use engine::tuning::Tuning;

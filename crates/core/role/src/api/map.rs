@@ -65,8 +65,9 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
 
     /// Removes the value under `key`, and says whether there was one.
     pub fn remove(&self, cx: &mut Context, key: &K) -> bool {
-        let Some(old) = cx.store.take(&self.locate(key)) else { return false };
-        let noted = skew::remove(cx, old, OpaqueMap::<K, V>::decode);
+        let key = self.locate(key);
+        let Some(old) = cx.store.take(&key) else { return false };
+        let noted = skew::remove(cx, &key, old, OpaqueMap::<K, V>::decode);
         cx.require(noted);
         true
     }
@@ -179,7 +180,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> OpaqueMap<K, V> {
             let new = cx.understand(cx.fit(new)?)?;
             let mut old = cx.store.get(&key).cloned();
             if let Some(other) = old.take_if(|_| !cx.skew.has_read(&key)) {
-                skew::remove(cx, other, Self::decode)?;
+                skew::remove(cx, &key, other, Self::decode)?;
             }
             skew::replace(cx, &key, old, new, skew::Place::Map, Self::decode)
         });

@@ -104,7 +104,7 @@ pub(crate) fn change<R: Role>(
     if size_of::<R>() > 0 {
         save(cx, &role, loaded.as_deref())?;
     }
-    let checked = cx.skew.end(&result, matches!(cx.cause, Cause::Message { .. }));
+    let checked = cx.skew.end(&result, matches!(cx.cause, Cause::Message { .. }), cx.edits);
     cx.understand(checked).map(|()| result)
 }
 

@@ -21,6 +21,8 @@ pub(crate) struct Node<'a> {
     pub replacement: Option<Cow<'a, str>>,
     /// Names and values that are written at the end of an object.
     pub added: Vec<(&'a str, &'a str)>,
+    /// Whether it is an array that was stored in another order, as a hash set is.
+    pub is_shuffled: bool,
 }
 
 impl<'a> Node<'a> {
@@ -42,7 +44,7 @@ impl<'a> Node<'a> {
         };
         let parts = parts.into_iter().map(|(name, raw)| Node::of(name, raw, depth - 1));
         let parts = parts.collect::<Option<_>>()?;
-        Some(Node { text, parts, name, replacement: None, added: Vec::new() })
+        Some(Node { text, parts, name, replacement: None, added: Vec::new(), is_shuffled: false })
     }
 
     pub(crate) fn is_object(&self) -> bool {
@@ -55,6 +57,18 @@ impl<'a> Node<'a> {
 
     pub(crate) fn by_name(&self) -> BTreeMap<&'a str, &Node<'a>> {
         self.parts.iter().map(|part| (part.name, part)).collect()
+    }
+
+    /// An array's objects, with those of the tuples and lists in it.
+    pub(crate) fn members(&self) -> Vec<&Node<'a>> {
+        let mut found = Vec::new();
+        for part in &self.parts {
+            match part.is_array() {
+                true => found.extend(part.members()),
+                false => found.extend(part.is_object().then_some(part)),
+            }
+        }
+        found
     }
 
     /// A hash of an object's names, which stands for its type.

@@ -4,7 +4,7 @@ use crate::Lift;
 use alloc::{boxed::Box, collections::BTreeMap, string::String, vec::Vec};
 use selvedge_types::operation::{Invocation, RoleError, Runaway};
 use selvedge_types::request::{CallId, Refusal};
-use selvedge_types::{Bytes, Generation, Hash, PinId, Probe, RoleId, SmolStr};
+use selvedge_types::{Bytes, Duration, Generation, Hash, PinId, Probe, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 
 /// Everything that one role keeps. Only the engine knows what the keys mean.
@@ -21,6 +21,9 @@ pub type Guard = fn(&RoleId, &str, &mut dyn FnMut()) -> Result<(), String>;
 
 /// The method that a [`Guard`] is told of while an old build tries a turn on altered records.
 pub const TRIAL: &str = "$trial";
+
+/// Reads a steady clock that goes on during a turn.
+pub type Stopwatch = fn() -> Duration;
 
 /// Runs a read of this role where it can be given up, and gives `None` if it was.
 pub type Sandbox = fn(&RoleId, Read) -> Option<Result<Bytes, RoleError>>;
@@ -52,11 +55,13 @@ pub struct Machine {
     pub steady_ms: u64,
     /// Whether every holder has memory and disk space for the role to grow.
     pub has_memory: bool,
+    /// Whether the role's next owner may run the second release.
+    pub may_roll_back: bool,
 }
 
 impl Machine {
     pub(crate) fn ideal(env: &Env) -> Machine {
-        Machine { steady_ms: env.wall_ms, has_memory: true }
+        Machine { steady_ms: env.wall_ms, has_memory: true, may_roll_back: false }
     }
 }
 

@@ -4,16 +4,19 @@ use super::turn::Runner;
 use super::undo::{Stop, guarded, unguarded};
 use crate::api::error::shorten;
 use crate::api::role::{Handler, Method, Migrate, check_value};
-use crate::api::skew::Edits;
+use crate::api::skew::{Edits, Lab};
 use crate::{
     Context, Control, Env, Error, Guard, Input, Lifecycle, List, Machine, Resource, Result, Role,
-    Sandbox, State, TRIAL, Tuning, Turn,
+    Sandbox, State, Stopwatch, TRIAL, Tuning, Turn,
 };
 use alloc::{boxed::Box, collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use core::fmt;
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Bytes, RoleId, SmolStr};
+use selvedge_types::{Bytes, Duration, RoleId, SmolStr};
+
+/// No trial of a turn begins after this long, since they hold up all that the peer does.
+const TRIAL_TIME: Duration = Duration::from_secs(2);
 
 /// A program's roles. Cloning it is cheap.
 #[derive(Clone)]
@@ -22,6 +25,7 @@ pub struct Registry {
     resources: Arc<BTreeMap<SmolStr, Arc<dyn Resource>>>,
     guard: Guard,
     sandbox: Option<Sandbox>,
+    stopwatch: Stopwatch,
     pub(crate) tuning: Tuning,
 }
 
@@ -39,7 +43,14 @@ impl Default for Registry {
     /// No kinds, and no guard: a panic in a role goes on up.
     fn default() -> Registry {
         let (kinds, resources, tuning) = Default::default();
-        Registry { kinds, resources, guard: unguarded, sandbox: None, tuning }
+        Registry {
+            kinds,
+            resources,
+            guard: unguarded,
+            sandbox: None,
+            stopwatch: || Duration::ZERO,
+            tuning,
+        }
     }
 }
 
@@ -93,6 +104,12 @@ impl Registry {
     #[must_use]
     pub fn with_sandbox(self, sandbox: Sandbox) -> Registry {
         Registry { sandbox: Some(sandbox), ..self }
+    }
+
+    /// Has `stopwatch` limit how long an old build tries one turn.
+    #[must_use]
+    pub fn with_stopwatch(self, stopwatch: Stopwatch) -> Registry {
+        Registry { stopwatch, ..self }
     }
 
     /// What role code runs under.
@@ -164,8 +181,10 @@ impl Registry {
                 if edits.is_beyond_doubt() {
                     return turn;
                 }
-                let may_try = Lifecycle::of(state).set_aside().iter().all(|(it, _)| it != TRIAL);
-                let refusals = edits.judge(state, may_try.then_some(&trial));
+                let is_allowed = Lifecycle::of(state).set_aside().iter().all(|(it, _)| it != TRIAL);
+                let deadline = (self.stopwatch)() + TRIAL_TIME;
+                let may_try = || is_allowed && (self.stopwatch)() < deadline;
+                let refusals = edits.judge(&Lab { state, run: &trial, may_try: &may_try });
                 refusals.map_or(turn, |refusals| run(&refusals, Vec::new(), self.guard))
             }
             Err(why) => {

@@ -118,6 +118,7 @@ impl<'a> Context<'a> {
         if let Err(Error::Crashed(why)) = &result
             && self.cause != Cause::Migration
         {
+            self.edits.note_unreadable(why);
             self.halt(Stop::Unable(why.clone()));
         }
         result

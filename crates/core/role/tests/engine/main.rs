@@ -18,6 +18,7 @@ mod panicking_arguments;
 mod read_back;
 mod released;
 mod replaced;
+mod shown;
 mod shuffled;
 mod skew;
 mod timers;

@@ -98,6 +98,13 @@ macro_rules! build {
                     }
                 }
 
+                /// To a build without the sum, it is the same function as `pop`.
+                pub fn promote_or_pop(&mut self) {
+                    let before = self.row.len();
+                    self.promote_if_as_expected();
+                    self.row.truncate(before - 1);
+                }
+
                 pub fn leave(&mut self, place: usize) {
                     self.row.remove(place);
                 }
@@ -279,9 +286,14 @@ fn a_record_that_comes_to_look_like_a_removed_one_takes_no_fields_from_it() {
 }
 
 #[test]
+fn a_trial_that_takes_another_branch_does_not_clear_a_list() {
+    assert!(!is_taken(&turns([2, 1]), Inn::at(0).promote_if_as_expected()));
+}
+
+#[test]
 #[should_panic(expected = "a sum is another's")]
-fn known_issue_a_trial_that_takes_another_branch_shows_nothing_of_a_list() {
-    is_taken(&turns([2, 1]), Inn::at(0).promote_if_as_expected());
+fn known_issue_an_edit_passes_for_the_removal_that_the_method_makes_in_every_trial() {
+    is_taken(&turns([2, 1]), Inn::at(0).promote_or_pop());
 }
 
 #[test]
@@ -301,9 +313,9 @@ fn records_of_a_list_that_trade_values_do_not_pass_for_reordered() {
 }
 
 #[test]
-#[should_panic(expected = "a sum is another's")]
-fn known_issue_records_that_trade_values_in_a_long_list_trade_their_fields() {
-    is_taken(&turns(0..200), Inn::at(0).trade_turns());
+fn nor_do_those_of_a_long_list() {
+    assert!(!is_taken(&turns(0..200), Inn::at(0).trade_turns()));
+    assert!(is_taken(&turns(0..200), Inn::at(0).reverse()));
 }
 
 #[test]
@@ -312,9 +324,8 @@ fn a_record_that_leaves_a_list_is_followed_though_all_its_values_change() {
 }
 
 #[test]
-#[should_panic(expected = "a sum is another's")]
-fn known_issue_a_record_that_leaves_a_map_loses_its_fields_if_all_its_values_change() {
-    is_taken(&turns([1, 2]), Inn::at(0).refit(false));
+fn so_is_one_that_leaves_a_map() {
+    assert!(!is_taken(&turns([1, 2]), Inn::at(0).refit(false)));
 }
 
 #[test]
@@ -422,7 +433,7 @@ fn fields_that_show_nothing_do_not_use_up_a_long_lists_trials() {
 
 #[test]
 #[should_panic(expected = "a fresh record is taken for the old one")]
-fn known_issue_no_trial_shows_that_a_record_of_enums_alone_was_replaced() {
+fn known_issue_no_trial_shows_that_a_record_with_one_possible_value_was_replaced() {
     let mut world = World::new(Registry::default().with_role::<new_queue::Queue>());
     let queue = new_queue::Queue::at(0);
     world.call(queue.issue_pass(false)).unwrap();

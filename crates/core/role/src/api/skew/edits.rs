@@ -4,7 +4,8 @@
 //! state in which one field of the record is slightly different. An edit hands that difference on,
 //! and a record that was made afresh does not. Nothing that a trial writes is kept.
 
-use super::trial::{Trial, alter, places};
+use super::moves::Gone;
+use super::trial::{Trial, alter, places, variants_in};
 use super::twins::{self, Twin};
 use super::unknown::first_name;
 use super::{Place, refusal, shares};
@@ -12,16 +13,12 @@ use crate::api::fingerprint::mix;
 use crate::api::tree::{Node, hash};
 use crate::{Error, Result, State, limits};
 use alloc::collections::BTreeMap;
-use alloc::{string::String, vec, vec::Vec};
+use alloc::{string::String, string::ToString, vec, vec::Vec};
 use core::cell::{Cell, LazyCell, RefCell};
-use core::iter::repeat_n;
 use selvedge_types::Bytes;
 
-/// The most alterations that are tried for one turn.
-const TRIALS: usize = 32;
-
-/// So many more may spare some of a list's elements. A turn that needs more is refused.
-const SPARING_TRIALS: usize = 128;
+/// The most alterations that are tried for one turn. A turn that needs more is refused.
+const TRIALS: usize = 160;
 
 /// How many more entries a trial may read than twice the turn's. An altered link may close a loop.
 const SPARE_READS: u64 = 1024;
@@ -35,6 +32,14 @@ type WriteId = (Bytes, usize);
 /// Takes the turn with these entries of the state replaced, and keeps nothing but the `Edits`.
 type Run<'r> = &'r dyn Fn(&Edits, Vec<(Bytes, Bytes)>);
 
+/// What a turn is tried with.
+pub(crate) struct Lab<'l> {
+    pub state: &'l State,
+    pub run: Run<'l>,
+    /// Whether one more run may begin. Once it says no, it always does.
+    pub may_try: &'l dyn Fn() -> bool,
+}
+
 /// What one run of a turn has written over values that have unknown fields.
 #[derive(Default)]
 pub(crate) struct Edits {
@@ -45,6 +50,8 @@ pub(crate) struct Edits {
     reads: Cell<u64>,
     /// It is set in a trial.
     most_reads: Option<u64>,
+    /// Those of an enum that a trial has altered beyond what can be read.
+    variants: RefCell<Option<Vec<String>>>,
 }
 
 /// A value before and after, as this build writes it.
@@ -53,7 +60,7 @@ struct Write {
     new: String,
 }
 
-/// A record, or a list of them, that has been given unknown fields.
+/// A record, or a list of them, that has been given unknown fields or has been removed with them.
 struct Doubt {
     write: WriteId,
     path: u64,
@@ -66,6 +73,8 @@ struct Doubt {
     newcomers: Option<BTreeMap<u64, usize>>,
     /// The one record of that list that this is about, if any.
     twin: Option<Twin>,
+    /// Whether that record is gone, and must not prove to be the source of a new one.
+    is_gone: bool,
     /// A hash of its unknown fields.
     owed: u64,
     /// It differs for two records of a trial if one must not be taken for the other.
@@ -81,12 +90,32 @@ impl Edits {
         }
     }
 
+    /// Notes why a stored value can't be read.
+    pub(crate) fn note_unreadable(&self, why: &str) {
+        if self.most_reads.is_some() && self.variants.borrow().is_none() {
+            self.variants.replace(variants_in(why));
+        }
+    }
+
+    /// Notes that these records have left the value under `key`, while new ones of their types were
+    /// written, which have the hash `successors`. That counts as one more write.
+    pub(super) fn note_gone(&self, key: &[u8], records: Vec<Gone>, successors: u64) -> Result {
+        let write = self.note_write(key, "", &successors.to_string())?;
+        self.doubts.borrow_mut().extend(records.into_iter().map(|gone| Doubt {
+            trials: gone.trials,
+            twin: Some(Twin { path: 0, stored: gone.stored }),
+            is_gone: true,
+            ..Doubt::new(&write, 0, &gone.unknown)
+        }));
+        Ok(())
+    }
+
     /// Notes that `new` takes the place of `old`, which has unknown fields.
-    pub(super) fn note_write(&self, key: &[u8], old: &Node, new: &Node) -> Result<WriteId> {
+    pub(super) fn note_write(&self, key: &[u8], old: &str, new: &str) -> Result<WriteId> {
         let (mut writes, key) = (self.writes.borrow_mut(), Bytes::copy_from_slice(key));
         let writes = writes.entry(key.clone()).or_default();
         let id = (key, writes.len());
-        writes.push(Write { old: old.text.into(), new: new.text.into() });
+        writes.push(Write { old: old.into(), new: new.into() });
         self.refused.get(&id).map_or(Ok(id), |unknown| Err(refusal(unknown)))
     }
 
@@ -97,9 +126,11 @@ impl Edits {
             let Some(old) = old.get(&path) else { continue };
             let in_list = || first_name(old).filter(|_| old.is_array() && new.is_array());
             let Some(unknown) = first_name(new).or_else(in_list) else { continue };
-            let doubt = |trials, is_suspect, owed| {
-                let (write, unknown, newcomers, twin) = (write.clone(), unknown.into(), None, None);
-                Doubt { write, path, unknown, trials, is_suspect, newcomers, twin, owed, rank: 0 }
+            let doubt = |trials, is_suspect, owed| Doubt {
+                trials,
+                is_suspect,
+                owed,
+                ..Doubt::new(write, path, unknown)
             };
             let mut newcomers = BTreeMap::new();
             let (trials, is_suspect) = if new.is_array() {
@@ -107,10 +138,24 @@ impl Edits {
                     let doubt = doubt(Vec::new(), true, twin.stored);
                     twins.push((Doubt { twin: Some(twin), ..doubt }, record));
                 }
-                let plain = new.parts.iter().filter(|it| !it.is_edited());
-                plain.for_each(|it| *newcomers.entry(it.digest()).or_default() += 1);
-                let heir = new.parts.iter().find(|it| it.is_edited());
-                (heir.map(|it| Trial::all_of(it, it)).unwrap_or_default(), false)
+                let (heirs, plain): (Vec<_>, _) =
+                    new.members().into_iter().partition(|it| it.is_edited());
+                plain.iter().for_each(|it| *newcomers.entry(it.digest()).or_default() += 1);
+                let mut trials = heirs.first().map(|it| Trial::all_of(it, it)).unwrap_or_default();
+                // The method may look for the one that it removes, so that is spared too.
+                let lost = heirs.first().and_then(|it| Some((it, shares::lost(old, new)?)));
+                // Other parts of a tuple may be edited freely.
+                let is_suspect = lost.as_ref().is_some_and(|(heir, lost)| {
+                    let mut alike = old
+                        .members()
+                        .into_iter()
+                        .filter(|it| it.is_edited() || it.shape() == heir.shape());
+                    alike.any(|it| lost.contains(&it.stored_digest()))
+                });
+                trials.extend(
+                    lost.into_iter().flat_map(|it| Trial::all_sparing(it.0, u64::MAX, it.1)),
+                );
+                (trials, is_suspect)
             } else if new.added.is_empty() || path == 0 && place == Place::Role {
                 continue;
             } else {
@@ -125,7 +170,9 @@ impl Edits {
             });
             let mut doubts = self.doubts.borrow_mut();
             doubts.push(Doubt { newcomers, ..doubt(trials, is_suspect, owed) });
-            if let Some(element) = in_list().and(old.parts.iter().find(|it| it.is_edited())) {
+            if let Some(element) =
+                in_list().and_then(|_| old.members().into_iter().find(|it| it.is_edited()))
+            {
                 for (run, spared) in (0..).zip(shares::spared(old, new, size)) {
                     let doubt = doubt(Trial::all_sparing(element, run, spared), false, owed);
                     doubts.push(Doubt { newcomers: Some(shares::surplus(new, old)), ..doubt });
@@ -145,27 +192,27 @@ impl Edits {
         self.doubts.borrow().is_empty()
     }
 
-    /// Gives what to take the turn again with, if a write of this run must be refused. Without
-    /// `run`, no record is shown to be edited.
-    pub(crate) fn judge(&self, state: &State, run: Option<Run>) -> Option<Edits> {
+    /// Gives what to take the turn again with, if a write of this run must be refused. That is so
+    /// for each doubt that still has trials when no more may be made.
+    pub(crate) fn judge(&self, lab: &Lab) -> Option<Edits> {
         let mut doubts = self.doubts.take();
-        if let Some(run) = run {
-            let is_next = |doubt: &Doubt, is_sparing| {
-                doubt.trials.first().is_some_and(|it| it.is_sparing() == is_sparing)
+        for _ in (0..TRIALS).take_while(|_| (lab.may_try)()) {
+            let open = doubts.iter().filter(|it| !it.trials.is_empty());
+            let Some(first) = open.min_by_key(|it| !it.is_suspect) else { break };
+            let (Trial { id: trial, target, .. }, is_suspect) =
+                (&first.trials[0], first.is_suspect);
+            let (trial, target) = (*trial, *target);
+            let is_tried = |it: &Doubt| {
+                it.is_suspect == is_suspect && it.trials.iter().any(|it| it.id == trial)
             };
-            for is_sparing in repeat_n(false, TRIALS).chain(repeat_n(true, SPARING_TRIALS)) {
-                let open = doubts.iter().filter(|it| is_next(it, is_sparing));
-                let Some(first) = open.min_by_key(|it| !it.is_suspect) else { continue };
-                let (trial, is_suspect) = (first.trials[0].id, first.is_suspect);
-                let is_tried = |it: &Doubt| {
-                    it.is_suspect == is_suspect && it.trials.iter().any(|it| it.id == trial)
-                };
-                let tried;
-                (tried, doubts) = doubts.into_iter().partition(is_tried);
-                doubts.extend(self.try_apart(state, run, tried, trial));
+            let tried;
+            (tried, doubts) = doubts.into_iter().partition(is_tried);
+            doubts.extend(self.try_apart(lab, tried, trial));
+            if let Some(variants) = self.variants.take() {
+                doubts.iter_mut().for_each(|it| it.put_off(target, &variants));
             }
-            doubts.retain(|it| it.is_suspect || is_next(it, true));
         }
+        doubts.retain(|it| it.is_suspect || !it.trials.is_empty());
         let refused: BTreeMap<_, _> = doubts.into_iter().map(|it| (it.write, it.unknown)).collect();
         (!refused.is_empty()).then(|| Edits { refused, ..Edits::default() })
     }
@@ -174,18 +221,20 @@ impl Edits {
     ///
     /// If all were altered together, a copy of one would pass for an edit of another. So there is a
     /// run for each value of each bit of their ranks, and of any two, each is once altered alone.
-    fn try_apart(&self, state: &State, run: Run, mut tried: Vec<Doubt>, trial: u64) -> Vec<Doubt> {
+    fn try_apart(&self, lab: &Lab, mut tried: Vec<Doubt>, trial: u64) -> Vec<Doubt> {
         let mut open = Vec::new();
         for round in 0..2 * rank(&mut tried) {
             let mut batch: Vec<_>;
             (batch, tried) =
                 tried.into_iter().partition(|it| (it.rank >> (round / 2)) & 1 == round % 2);
-            if batch.is_empty() {
+            if batch.is_empty() || !(lab.may_try)() {
+                open.extend(batch);
                 continue;
             }
             let most_reads = Some(2 * self.reads.get() + SPARE_READS);
             let other = Edits { most_reads, ..Edits::default() };
-            run(&other, altered(state, &batch, trial));
+            (lab.run)(&other, altered(lab.state, &batch, trial));
+            let variants = other.variants.take();
             batch.sort_by(|a, b| a.write.cmp(&b.write));
             let verdicts = batch.chunk_by(|a, b| a.write == b.write).flat_map(|doubts| {
                 self.compare(&other, doubts, trial).unwrap_or_else(|| vec![None; doubts.len()])
@@ -198,9 +247,18 @@ impl Edits {
                 // Any field shows the same of a list.
                 let is_settled =
                     is_edit.is_some() && (doubt.newcomers.is_some() || doubt.twin.is_some());
-                doubt.trials.retain(|it| it.id != trial && !is_settled);
                 doubt.is_suspect |= is_edit.is_some();
+                let takes_variants = doubt.takes_variants();
+                doubt.trials.retain(|it| match (it.id == trial, &it.variant) {
+                    _ if is_settled => false,
+                    (true, None) => takes_variants && variants.is_some(),
+                    (is_this, Some(_)) => takes_variants && !is_this,
+                    (false, None) => true,
+                });
                 open.push(doubt);
+            }
+            if variants.is_some() {
+                self.variants.replace(variants);
             }
         }
         open
@@ -211,6 +269,9 @@ impl Edits {
         let ((key, count), real, other) =
             (&doubts[0].write, self.writes.borrow(), other.writes.borrow());
         let (real, other) = (real.get(key)?.get(*count)?, other.get(key)?.get(*count)?);
+        if doubts[0].is_gone {
+            return (real.new != other.new).then(|| vec![Some(false); doubts.len()]);
+        }
         let texts = [&real.old, &real.new, &other.old, &other.new];
         let values: Vec<_> =
             texts.iter().map(|it| Node::parse(it.as_bytes())).collect::<Option<_>>()?;
@@ -249,6 +310,26 @@ fn rank(doubts: &mut [Doubt]) -> usize {
 }
 
 impl Doubt {
+    fn new(write: &WriteId, path: u64, unknown: &str) -> Doubt {
+        let (trials, is_suspect, newcomers, twin, is_gone, owed, rank) = Default::default();
+        let (write, unknown) = (write.clone(), unknown.into());
+        Doubt { write, path, unknown, trials, is_suspect, newcomers, twin, is_gone, owed, rank }
+    }
+
+    /// A new record may well copy a variant, so that clears no suspect record.
+    fn takes_variants(&self) -> bool {
+        !self.is_suspect || self.newcomers.is_some()
+    }
+
+    /// The field `target` has proved to be an enum. That steers methods, so it is tried last.
+    fn put_off(&mut self, target: u64, variants: &[String]) {
+        if self.takes_variants() {
+            let is_blind = |it: &mut Trial| it.target == target && it.variant.is_none();
+            let blind: Vec<_> = self.trials.extract_if(.., is_blind).collect();
+            self.trials.extend(blind.iter().flat_map(|it| it.among(variants)));
+        }
+    }
+
     fn field_of(&self, trial: u64) -> Option<&str> {
         self.trials.iter().find(|it| it.id == trial).map(|it| &*it.field)
     }
@@ -256,18 +337,27 @@ impl Doubt {
     /// Takes the record before and after the turn, and before and after its trial. Gives `None` if
     /// they show nothing.
     fn is_edit(&self, [old, new, other_old, other_new]: [&Node; 4], trial: u64) -> Option<bool> {
-        if old.digest() == other_old.digest() {
+        // Elements of a list may have been altered into each other.
+        if old.digest() == other_old.digest() && shares::digests(old) == shares::digests(other_old)
+        {
             return None;
         }
         if let Some(newcomers) = &self.newcomers {
             // An element that comes out unaltered was made by the method, however old it looks.
             let mut made = BTreeMap::<u64, i64>::new();
             for (list, sign) in [(other_new, 1), (other_old, -1)] {
-                list.parts.iter().for_each(|it| *made.entry(it.digest()).or_default() += sign);
+                shares::digests(list)
+                    .into_iter()
+                    .for_each(|it| *made.entry(it).or_default() += sign);
             }
             let known = |digest| newcomers.get(&digest).map_or(0, |it| *it as i64);
-            let mut elements = new.parts.iter().map(Node::digest);
-            return Some(!elements.any(|it| made.get(&it).is_some_and(|n| *n > known(it))));
+            let mut elements = shares::digests(new).into_iter();
+            if elements.any(|it| made.get(&it).is_some_and(|n| *n > known(it))) {
+                return Some(false);
+            }
+            // A trial that removes nothing has taken another branch than a turn that does.
+            let has_lost = made.values().any(|count| *count < 0);
+            return (has_lost || shares::surplus(old, new).is_empty()).then_some(true);
         }
         let field = self.field_of(trial)?;
         let versions = [old, new, other_old, other_new].map(Node::by_name);

@@ -20,7 +20,7 @@ use super::tree::Node;
 use crate::engine::pressure::Cause;
 use crate::{Context, Error, Result, limits};
 use alloc::{boxed::Box, collections::BTreeMap, format, string::String, vec::Vec};
-pub(crate) use edits::Edits;
+pub(crate) use edits::{Edits, Lab};
 pub(crate) use moves::Moves;
 use selvedge_types::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -107,7 +107,8 @@ pub(crate) fn replace<T: Serialize>(
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Bytes> {
     let successor = Successor { json: &new, key, place, edits: cx.edits };
-    let merged = old.as_ref().map_or(Ok(None), |old| follow(cx, old, Some(successor), decode))?;
+    let merged =
+        old.as_ref().map_or(Ok(None), |old| follow(cx, key, old, Some(successor), decode))?;
     let new = merged.map_or(new, Bytes::from);
     cx.fit(within("the value, with the fields of other builds,", new.len(), limits::VALUE_BYTES))?;
     if has_parts(&new) {
@@ -119,10 +120,11 @@ pub(crate) fn replace<T: Serialize>(
 /// Notes the unknown fields of a value that is removed, in case it is only being moved.
 pub(crate) fn remove<T: Serialize>(
     cx: &mut Context,
+    key: &[u8],
     old: Bytes,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result {
-    follow(cx, &old, None, decode)?;
+    follow(cx, key, &old, None, decode)?;
     if has_parts(&old) {
         cx.skew.moves.note_write(Some(old), None);
     }
@@ -152,6 +154,7 @@ fn has_parts(json: &[u8]) -> bool {
 
 fn follow<T: Serialize>(
     cx: &mut Context,
+    key: &[u8],
     old: &[u8],
     new: Option<Successor>,
     decode: impl Fn(&[u8]) -> Result<T>,
@@ -161,6 +164,7 @@ fn follow<T: Serialize>(
         return Ok(None);
     }
     let merged = rewrite(&mut cx.skew.moves, old, new, decode);
+    cx.skew.note_source(key);
     cx.understand(merged)
 }
 
@@ -200,7 +204,7 @@ fn merge(
         return Ok(None);
     };
     let mut new = parse(json)?;
-    let write = edits.note_write(key, &known, &new)?;
+    let write = edits.note_write(key, known.text, new.text)?;
     identity::check(&known, &new, place, read)?;
     carry::carry(&known, &mut new, moves)?;
     // A record may have become another untagged variant, which does know some of them.

@@ -1,11 +1,12 @@
 //! Notices a record that a method takes from one place and puts in another, where it would lack
 //! the fields that its build does not know, or get another record's.
 
-use super::{is_blank, refusal};
+use super::trial::Trial;
+use super::{Edits, is_blank, refusal};
 use crate::Result;
 use crate::api::fingerprint::mix;
 use crate::api::tree::{Node, hash};
-use alloc::{collections::BTreeMap, string::String, vec::Vec};
+use alloc::{collections::BTreeMap, collections::BTreeSet, string::String, vec::Vec};
 use selvedge_types::Bytes;
 
 /// What one method or step has removed and written.
@@ -18,10 +19,24 @@ pub(crate) struct Moves {
     departed: BTreeMap<u64, Unknown>,
     /// The contents that such records were changed to.
     arrived: BTreeMap<u64, Unknown>,
+    /// The records that have just been removed from some value.
+    pub(super) leaving: Vec<Gone>,
+    /// Those that the method has read, by their values' keys.
+    pub(super) gone: BTreeMap<Bytes, Vec<Gone>>,
     /// Each value that has parts, before and after.
     writes: Vec<[Option<Bytes>; 2]>,
     /// While this is set, an unknown field that is zero or empty does not count.
     pub(super) ignores_blanks: bool,
+}
+
+/// A removed record. Only a trial shows whether a new one with no value in common is made from it.
+#[derive(Clone)]
+pub(super) struct Gone {
+    shape: u64,
+    /// Its digest with the unknown fields, and the name of one.
+    pub stored: u64,
+    pub unknown: String,
+    pub trials: Vec<Trial>,
 }
 
 /// The unknown fields of the records that had certain contents.
@@ -40,6 +55,9 @@ impl Moves {
             if let Some(&(name, _)) = record.added.iter().find(counts) {
                 self.removed.extend(traits(record).map(|it| (it, name.into())));
                 note(&mut self.departed, record, name);
+                let (shape, stored) = (record.shape(), record.stored_digest());
+                let trials = Trial::all_of_gone(record);
+                self.leaving.push(Gone { shape, stored, unknown: name.into(), trials });
             }
         });
     }
@@ -68,8 +86,9 @@ impl Moves {
     }
 
     /// Refuses a record that has the contents that another had, without its unknown fields. For a
-    /// removed one, the same known fields and one value in common are enough.
-    pub(crate) fn check(self) -> Result {
+    /// removed one, the same known fields and one value in common are enough. With none in common,
+    /// it is left to `edits`.
+    pub(crate) fn check(self, edits: &Edits) -> Result {
         if self.departed.is_empty() {
             return Ok(());
         }
@@ -82,6 +101,8 @@ impl Moves {
         // Only records without unknown fields match here. One that appears may be a record that
         // departed, and one that vanishes may be a record that arrived.
         let mut suspects = BTreeMap::<(u64, bool, &String), i64>::new();
+        let shapes: BTreeSet<_> = self.gone.values().flatten().map(|it| it.shape).collect();
+        let mut successors = BTreeMap::<u64, i64>::new();
         for (json, sign) in self.writes.iter().flat_map(|write| write.iter().zip([-1, 1])) {
             let Some(value) = json.as_deref().and_then(Node::parse) else { continue };
             value.each(&mut |record| {
@@ -92,13 +113,19 @@ impl Moves {
                 if let Some(name) = exact.or_else(alike) {
                     *suspects.entry((contents, true, name)).or_default() += sign;
                 }
+                if shape.is_some_and(|it| shapes.contains(&it)) {
+                    *successors.entry(contents).or_default() += sign;
+                }
                 if let Some(given) = self.arrived.get(&contents) {
                     *suspects.entry((contents, false, &given.name)).or_default() -= sign;
                 }
             });
         }
         let moved = suspects.into_iter().find(|(_, count)| *count > 0);
-        moved.map_or(Ok(()), |((.., name), _)| Err(refusal(name)))
+        moved.map_or(Ok(()), |((.., name), _)| Err(refusal(name)))?;
+        let successors = successors.into_iter().filter(|(_, count)| *count > 0);
+        let Some(successors) = successors.map(|it| it.0).reduce(mix) else { return Ok(()) };
+        self.gone.into_iter().try_for_each(|(key, gone)| edits.note_gone(&key, gone, successors))
     }
 }
 

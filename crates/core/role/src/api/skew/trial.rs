@@ -15,16 +15,33 @@ const STEPS: [u8; 2] = [1, 37];
 /// The most fields of one record that are tried.
 const FIELDS: usize = 16;
 
+/// The most variants of one enum that are tried, and the longest text that is taken for one.
+const VARIANTS: usize = 6;
+const NAME_BYTES: usize = 128;
+
 /// One way to alter a field.
+#[derive(Clone)]
 pub(super) struct Trial {
     /// It is the same for all the records of one type, which are tried together.
     pub id: u64,
     pub field: String,
+    /// It is the same for all the trials of one field of one type.
+    pub target: u64,
     step: u8,
     /// What the field gets if it is empty.
     filling: String,
     /// The digests of a list's stored elements that it leaves as they are.
     spared: Option<Rc<BTreeSet<u64>>>,
+    /// What the field gets, once it is known to be an enum.
+    pub variant: Option<String>,
+    /// What it gets if it has that already.
+    leaf: String,
+}
+
+/// The variants, in quotes, that serde lists in `error`, if it is about one that it does not know.
+pub(super) fn variants_in(error: &str) -> Option<Vec<String>> {
+    let (_, names) = error.split_once("unknown variant `")?.1.split_once("`, expected ")?;
+    Some(names.split('`').skip(1).step_by(2).map(|it| Value::from(it).to_string()).collect())
 }
 
 impl Trial {
@@ -39,12 +56,20 @@ impl Trial {
         let trial = |step: u8, field: &Node| {
             let example = written.get(field.name).filter(|_| pick(field).is_none());
             let filling = example.and_then(|it| other_than(it, step));
+            let target = mix(shape, hash(field.name));
             Trial {
-                id: mix(mix(shape, hash(field.name)), step.into()),
+                id: mix(target, step.into()),
+                target,
                 field: field.name.into(),
                 step,
                 filling: filling.unwrap_or_else(|| guess(field.text, step)),
                 spared: None,
+                variant: None,
+                leaf: pick(field)
+                    .map(|it| it.text)
+                    .filter(|it| it.len() <= NAME_BYTES)
+                    .unwrap_or_default()
+                    .into(),
             }
         };
         STEPS.iter().flat_map(|&step| fields.iter().map(move |it| trial(step, it))).collect()
@@ -57,8 +82,34 @@ impl Trial {
         Trial::all_of(element, element).into_iter().map(sparing).collect()
     }
 
-    pub(super) fn is_sparing(&self) -> bool {
-        self.spared.is_some()
+    /// The trials of a removed record, which alter none that stays.
+    pub(super) fn all_of_gone(record: &Node) -> Vec<Trial> {
+        Trial::all_sparing(record, u64::MAX - 1, BTreeSet::new())
+    }
+
+    /// What takes its place if the field has proved to be an enum. A variant with contents can't be
+    /// read from its name alone, so several are tried.
+    pub(super) fn among(&self, variants: &[String]) -> Vec<Trial> {
+        let others = variants.iter().filter(|it| self.step == STEPS[1] && **it != self.leaf);
+        let trial = |it: &String| Trial {
+            id: mix(self.id, hash(it)),
+            variant: Some(it.clone()),
+            ..self.clone()
+        };
+        others.take(VARIANTS).map(trial).collect()
+    }
+
+    fn fill(&self) -> String {
+        let filling = &self.filling;
+        self.variant.as_ref().map_or_else(|| filling.clone(), |it| filling.replace("\"1\"", it))
+    }
+
+    fn replace(&self, leaf: &str) -> Option<String> {
+        match self.variant.as_ref().filter(|_| leaf.starts_with('"')) {
+            Some(variant) if variant == leaf => Some(self.leaf.clone()).filter(|it| !it.is_empty()),
+            Some(variant) => Some(variant.clone()),
+            None => nudge(leaf, self.step),
+        }
     }
 
     fn spares(&self, element: &Node) -> bool {
@@ -90,13 +141,15 @@ pub(super) fn alter(stored: &[u8], trials: &[(u64, Option<Twin>, &Trial)]) -> Op
                 let list = lists.entry(path).or_insert_with(|| twins::by_digest(place));
                 list.remove(&twin.stored).unwrap_or_default()
             }
-            None if place.is_array() => place.parts.iter().filter(|it| !trial.spares(it)).collect(),
+            None if place.is_array() => {
+                place.members().into_iter().filter(|it| !trial.spares(it)).collect()
+            }
             None => alloc::vec![place],
         };
         for field in records.iter().flat_map(|it| &it.parts).filter(|it| it.name == trial.field) {
             match pick(field) {
-                Some(leaf) => texts.insert(leaf.text.as_ptr(), nudge(leaf.text, trial.step)),
-                None => texts.insert(field.text.as_ptr(), Some(trial.filling.clone())),
+                Some(leaf) => texts.insert(leaf.text.as_ptr(), trial.replace(leaf.text)),
+                None => texts.insert(field.text.as_ptr(), Some(trial.fill())),
             };
         }
     }

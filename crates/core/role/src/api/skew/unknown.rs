@@ -43,6 +43,7 @@ fn attach_elements<'a>(old: &Node<'a>, known: &mut Node<'a>) -> Result {
         ));
     }
     pairs.extend(knowns.into_iter().map_while(|index| Some((olds.pop_first()?, index))));
+    known.is_shuffled = pairs.iter().any(|(source, index)| source != index);
     for (source, index) in pairs {
         attach(&old.parts[source], &mut known.parts[index])?;
     }

@@ -1,6 +1,6 @@
 //! Follows the records with unknown fields through one method, or through the steps of one call.
 
-use super::{Moves, has_parts, merge, note_records};
+use super::{Edits, Moves, has_parts, merge, note_records};
 use crate::api::json::{self, Writer};
 use crate::{Call, Context, Result};
 use alloc::{collections::BTreeSet, vec::Vec};
@@ -32,6 +32,7 @@ struct Reads {
 impl Skew {
     /// A method that writes begins, or a step.
     pub(crate) fn begin(&mut self, is_step: bool) {
+        self.carried.leaving.clear();
         self.moves = self.carried.clone();
         *self.reads.get_mut() = Some(Reads { values: is_step.then(Vec::new), ..Reads::default() });
     }
@@ -48,6 +49,14 @@ impl Skew {
         self.reads.borrow().as_ref().is_some_and(|reads| reads.keys.contains(&xxh3_64(key)))
     }
 
+    /// The records that have just been removed were under `key`.
+    pub(super) fn note_source(&mut self, key: &[u8]) {
+        let leaving = core::mem::take(&mut self.moves.leaving);
+        if !leaving.is_empty() && self.has_read(key) {
+            self.moves.gone.entry(Bytes::copy_from_slice(key)).or_default().extend(leaving);
+        }
+    }
+
     /// Notes arguments that leave the turn, in case a removed record is among them.
     pub(crate) fn note_copy(&mut self, args: &Bytes) {
         if has_inner_records(args) {
@@ -57,17 +66,17 @@ impl Skew {
 
     /// The method or step ends. A later step may store its result, so that must lack no field.
     /// So may another role, if the result `is_for_a_role`.
-    pub(crate) fn end(&mut self, result: &Bytes, is_for_a_role: bool) -> Result {
+    pub(crate) fn end(&mut self, result: &Bytes, is_for_a_role: bool, edits: &Edits) -> Result {
         let mut moves = core::mem::take(&mut self.moves);
         let values = self.reads.take().and_then(|reads| reads.values);
         if (values.is_some() || is_for_a_role) && has_records(result) {
             let mut copies = Moves::default();
             values.iter().flatten().try_for_each(|(value, note)| note(&mut copies, value))?;
             copies.note_write(None, Some(result.clone()));
-            copies.check()?;
+            copies.check(edits)?;
             moves.note_write(None, Some(result.clone()));
         }
-        moves.check()
+        moves.check(edits)
     }
 }
 
@@ -115,7 +124,7 @@ fn note_received<T: DeserializeOwned>(cx: &mut Context, sent: &[u8], write: Writ
 /// Halts an async method that passes such a result on in its reply to a role.
 pub(crate) fn check_reply(cx: &mut Context, reply: &Bytes) {
     cx.skew.begin(false);
-    let checked = cx.skew.end(reply, true);
+    let checked = cx.skew.end(reply, true, cx.edits);
     cx.require(cx.understand(checked));
 }
 
@@ -123,7 +132,7 @@ pub(crate) fn check_reply(cx: &mut Context, reply: &Bytes) {
 pub(crate) fn check_call(cx: &mut Context, args: &Bytes) {
     cx.skew.begin(false);
     cx.skew.note_copy(args);
-    let checked = cx.skew.end(&Bytes::new(), false);
+    let checked = cx.skew.end(&Bytes::new(), false, cx.edits);
     cx.require(cx.understand(checked));
 }
 
