@@ -10,5 +10,11 @@ An independent tester on live peers then found two steps inside the block that w
 
 Having the first run go on with what is read back is no cure, since it always did: each step loads the role's value, and its result is decoded from the record. Every run agrees, but on a value that the method did not write.
 
+Steps among the arguments of `try_join!` and other unknown macros were left out, as a review found, since a macro that drops its argument leaves the comparison without a type. That type now falls back to `!`, so they are compared, and so are the steps of a method with `cfg`.
+A macro that uses one step at two result types, or matches the word `step`, no longer compiles. `Flow::step(&cx, ..)` does.
+
+Two more ideas failed. `step` can't choose a comparison itself, as a map's `insert` does: method lookup heeds the bounds of an `impl`, and the result's type is a parameter of the method.
+And a struct's size shows that it has a skipped field, but not its value, so refusing by that would refuse every cache. The second release documents such fields.
+
 Tests: `read_back.rs` in the engine's tests. Two cases stay known issues: a type with neither trait, and a step that [`#[role]` can't see](../docs/roles.md#what-can-be-stored), as in a function outside the block. Closing either takes a trait bound, which programs of the second release may not meet.
 Cost: one comparison for each step. A step whose whole result was another variant used to fail, and now waits too. No format changes.

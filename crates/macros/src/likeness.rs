@@ -46,12 +46,14 @@ pub(crate) fn of_fields(root: &Path, fields: &[impl ToTokens]) -> TokenStream {
 }
 
 /// Whether some of `code` may not be compiled, or a name may mean something else in it.
-pub(crate) fn is_unclear(code: TokenStream) -> bool {
+fn is_unclear(code: TokenStream) -> bool {
+    has_word(code, &["cfg", "impl", "trait", "macro_rules"])
+}
+
+pub(crate) fn has_word(code: TokenStream, words: &[&str]) -> bool {
     code.into_iter().any(|token| match token {
-        TokenTree::Ident(word) => {
-            ["cfg", "impl", "trait", "macro_rules"].iter().any(|it| word == it)
-        }
-        TokenTree::Group(group) => is_unclear(group.stream()),
+        TokenTree::Ident(word) => words.iter().any(|it| word == it),
+        TokenTree::Group(group) => has_word(group.stream(), words),
         _ => false,
     })
 }

@@ -3,15 +3,11 @@
 //! The comparison is chosen by the result's type, which may be inferred only from later code. So it
 //! is written after the method's body, in a loop that runs it first.
 
-use crate::likeness::{self, is_sign, is_unclear};
+use crate::likeness::{self, has_word, is_sign};
 use proc_macro2::{Delimiter, Group, Ident, Span, TokenStream, TokenTree};
 use quote::{ToTokens, format_ident, quote};
 use syn::visit::{Visit, visit_expr_method_call, visit_pat_ident};
 use syn::{Expr, ExprMethodCall, FnArg, ImplItemFn, Pat, PatIdent, Path, ReturnType, Stmt};
-
-/// The macros that are known to use each argument once. Another may drop or copy a step.
-const PLAIN_MACROS: [&str; 8] =
-    ["assert", "assert_eq", "assert_ne", "ensure", "format", "json", "matches", "vec"];
 
 /// Looks for a pattern that gives a name a new meaning.
 struct Shadow<'a> {
@@ -44,7 +40,8 @@ pub(crate) fn compare_results(root: &Path, function: &mut ImplItemFn) -> Option<
     shadow.visit_block(&function.block);
     let (statements, mut comparisons) = (&function.block.stmts, Vec::new());
     let body = rewrite(quote!(#(#statements)*), &flow.ident, &mut comparisons)?;
-    if shadow.is_found || comparisons.is_empty() || is_unclear(body.clone()) {
+    // One step in a macro's definition may have a result of another type at each use.
+    if shadow.is_found || comparisons.is_empty() || has_word(body.clone(), &["macro_rules"]) {
         return None;
     }
     let reply = match &function.sig.output {
@@ -61,6 +58,7 @@ pub(crate) fn compare_results(root: &Path, function: &mut ImplItemFn) -> Option<
                 let __reply: #reply = if __is_ready { #body } else { #root::__private::unreached() };
                 return __reply;
             }
+            #(#root::__private::default_type(#comparisons, || ::core::unreachable!());)*
             #(#comparisons = |__a, __b| #is_alike.unwrap_or(true);)*
             __is_ready = true;
         }
@@ -77,8 +75,8 @@ fn rewrite(code: TokenStream, flow: &Ident, comparisons: &mut Vec<Ident>) -> Opt
         let is_after = |sign| [1, 2].map(|distance| is_sign(before(distance), sign));
         let is_part = is_after('.') == [true, false] || is_after(':') == [true, true];
         let is_flow = !is_part && matches!(&tokens[place], TokenTree::Ident(word) if word == flow);
-        let is_in_odd_macro = is_sign(before(1), '!')
-            && matches!(before(2), Some(TokenTree::Ident(name)) if is_odd_macro(name));
+        let is_in_macro = is_sign(before(1), '!')
+            && matches!(before(2), Some(TokenTree::Ident(name)) if is_macro(name));
         if is_flow && is_bound(tokens.get(place + 1)) {
             return None;
         }
@@ -90,8 +88,12 @@ fn rewrite(code: TokenStream, flow: &Ident, comparisons: &mut Vec<Ident>) -> Opt
             place += 1 + distance;
             tokens[place] = arguments;
             comparisons.push(name);
-        } else if !is_in_odd_macro && let TokenTree::Group(group) = &tokens[place] {
-            tokens[place] = refilled(group, rewrite(group.stream(), flow, comparisons)?);
+        } else if let TokenTree::Group(group) = &tokens[place] {
+            match rewrite(group.stream(), flow, comparisons) {
+                Some(code) => tokens[place] = refilled(group, code),
+                None if is_in_macro => {}
+                None => return None,
+            }
         }
         place += 1;
     }
@@ -99,9 +101,8 @@ fn rewrite(code: TokenStream, flow: &Ident, comparisons: &mut Vec<Ident>) -> Opt
 }
 
 /// A keyword before a `!` names no macro.
-fn is_odd_macro(name: &Ident) -> bool {
+fn is_macro(name: &Ident) -> bool {
     syn::parse2::<Ident>(name.to_token_stream()).is_ok()
-        && !PLAIN_MACROS.iter().any(|it| name == it)
 }
 
 /// Whether a name that `next` follows may be a new variable.

@@ -55,7 +55,7 @@ pub mod __private {
     pub use crate::api::call::Address;
     pub use crate::api::flow::flow;
     pub use crate::api::json::{decode_arguments, encode_reply};
-    pub use crate::api::likeness::{ByDebug, ByEq, ByNothing, Pair};
+    pub use crate::api::likeness::{ByDebug, ByEq, ByNothing, Pair, default_type};
     pub use crate::api::output::{NoResult, Output, Returned, unreached};
     pub use crate::api::role::{Handler, Method, Migrate, read, write};
     pub use alloc::{boxed::Box, format};

@@ -15,6 +15,9 @@ pub(crate) fn prints_alike<T: Debug>(one: &T, other: &T) -> bool {
     Pieces::of(one) == Pieces::of(other)
 }
 
+/// Lets `T` be `!` if nothing else says what it is, as for a step that a macro has dropped.
+pub fn default_type<T>(_comparison: fn(&T, &T) -> bool, _diverges: impl Fn() -> T) {}
+
 /// Two values to compare.
 pub struct Pair<'v, T>(pub &'v T, pub &'v T);
 

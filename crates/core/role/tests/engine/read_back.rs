@@ -2,6 +2,7 @@
 
 use crate::shuffled::HashSet;
 use crate::world::World;
+use futures_util::{join, try_join};
 use selvedge_role::{Context, Flow, Map, Registry, Result, role};
 use serde::{Deserialize, Serialize};
 
@@ -355,6 +356,14 @@ fn a_steps_result_is_compared_however_its_type_is_found() {
                     Shelf { number: 1, ..cx.step("rest", |_, _| Ok(shelf()))? }.pages
                 }
                 4 => cx.step("context", |_, cx| Ok(pages().take(cx.name().len()).collect()))?,
+                5 => {
+                    try_join!(async { cx.step("join", |_, _| Ok(pages().collect())) }, async {
+                        Ok(())
+                    })?
+                    .0
+                }
+                6 => std::pin::pin!(async { cx.step("pin", |_, _| Ok(pages().collect())) }).await?,
+                7 => join!(async { cx.step("join", |_, _| Ok(pages().collect())) }).0?,
                 _ => async move { cx.step("inner", |_, _| Ok(pages().collect())) }.await?,
             };
             Ok(pages.iter().any(|it| it.seen))
@@ -378,11 +387,53 @@ fn a_steps_result_is_compared_however_its_type_is_found() {
 
     let (mut world, book) = (World::new(Registry::default().with_role::<Book>()), Book::at(0));
     assert_eq!((world.call(book.open()), world.call(book.add())), (Ok(()), Ok(3)));
-    for way in 0..6 {
+    for way in 0..9 {
         assert_eq!(world.call(book.read(way, false)), Ok(false));
         let error = world.call(book.read(way, true)).unwrap_err();
         assert!(error.to_string().contains("read back as another"), "{error}");
     }
+}
+
+#[test]
+fn a_step_is_compared_whatever_a_macro_does_with_it() {
+    macro_rules! times {
+        (0, $step:expr) => {
+            Ok::<_, selvedge_role::Error>(vec![Entry::Credit(5)])
+        };
+        (2, $step:expr) => {
+            $step.and($step)
+        };
+        ($name:ident = $value:expr, $step:expr) => {{
+            let $name = $value;
+            $step
+        }};
+    }
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Book;
+
+    impl Book {
+        fn step(&self, by: u8, more: u8) -> u8 {
+            by + more
+        }
+    }
+
+    #[role(kind = "book", crate = selvedge_role)]
+    impl Book {
+        pub async fn enter(cx: Flow<'_, Self>, is_lost: bool) -> Result<u8> {
+            #[cfg(any())]
+            cx.step("absent", |_, _| Ok(()))?;
+            times!(0, cx.step("dropped", |_, _| Ok(())))?;
+            let entry = || if is_lost { Entry::Debit(5) } else { Entry::Credit(5) };
+            times!(2, cx.step("copied", |_, _| Ok(vec![entry()])))?;
+            Ok(times!(cx = Book, cx.step(1, 2)))
+        }
+    }
+
+    let mut world = World::new(Registry::default().with_role::<Book>());
+    assert_eq!(world.call(Book::at(0).enter(false)), Ok(3));
+    let error = world.call(Book::at(0).enter(true)).unwrap_err();
+    assert!(error.to_string().contains("read back as another"), "{error}");
 }
 
 #[test]
