@@ -1,7 +1,8 @@
 //! Tries a one-off timer again whose async method fails, unless that could do anything twice.
 //!
 //! A call is tied to its timer only while none of its steps has written. An older build ignores the
-//! tie, so it also says how much of the journal that is known of.
+//! tie, so it also says how much of the journal that is known of. Such a build also cancels the timer
+//! without a trace, so while one may own the role next, the tie lasts only as long as its owner.
 
 use super::layout::{self, Space};
 use super::replay::{Entry, Event};
@@ -10,8 +11,8 @@ use super::undo::Stop;
 use crate::api::role::Handler;
 use crate::{Context, Error};
 use alloc::vec::Vec;
-use selvedge_types::Bytes;
 use selvedge_types::operation::Invocation;
+use selvedge_types::{Bytes, Generation};
 use serde::{Deserialize, Serialize};
 
 /// What one run of an async method, from its top, shows of the traces that the call leaves.
@@ -84,7 +85,11 @@ impl Context<'_> {
         if !call.has_written {
             self.untie(name);
             let tie = Tie { timer: Bytes::copy_from_slice(name), failures, entries: call.entries };
-            self.store.set(tie_of(call.flow), layout::encode(&tie));
+            let record = match self.machine.may_roll_back {
+                true => layout::encode(&(tie, self.env.generation)),
+                false => layout::encode(&tie),
+            };
+            self.store.set(tie_of(call.flow), record);
             self.store.set(attempt_of(name), layout::encode(&call.flow));
         }
     }
@@ -120,8 +125,10 @@ impl Context<'_> {
     }
 
     fn take_tie(&mut self, entries: usize, flow: u64) -> Option<Tie> {
-        let tie: Tie = self.decode(self.store.get(&tie_of(flow))?)?;
+        let record = self.store.get(&tie_of(flow))?;
+        let tie: Tie = self.decode(record)?;
+        let owner = layout::decode::<(Tie, Generation)>(record).map(|it| it.1);
         self.untie(&tie.timer);
-        (tie.entries == entries).then_some(tie)
+        (tie.entries == entries && owner.is_none_or(|it| it == self.env.generation)).then_some(tie)
     }
 }

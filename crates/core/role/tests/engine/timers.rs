@@ -55,6 +55,15 @@ impl Clock {
         cx.call(Clock::at("b").ring("done".into(), 5)).await
     }
 
+    pub fn nap_later(&mut self, cx: &mut Context) {
+        cx.set_timer("nap", Duration::from_secs(1), Clock::at("a").nap());
+    }
+
+    async fn nap(cx: Flow<'_, Self>) -> Result {
+        cx.sleep(Duration::from_secs(2)).await?;
+        cx.step("ring", |me, _| me.ring("done".into(), 5))
+    }
+
     pub async fn ring_and_fail(cx: Flow<'_, Self>, error: u8) -> Result {
         cx.step("ring", |me, _| me.ring("x".into(), 0))?;
         let errors = [Error::Crashed, Error::BadArgument, Error::NoSuchMethod];
@@ -188,6 +197,23 @@ fn a_timer_that_is_cancelled_or_replaced_while_its_method_runs_is_not_tried_agai
     assert_eq!(after_errand(0, |it| drop(it.call(a.cancel("errand".into())))), ["", ""]);
     let set = a.set("errand".into(), 0, "a".into(), 0);
     assert_eq!(after_errand(0, |it| drop(it.call(set))), ["errand0", ""]);
+}
+
+/// The second release finds no timer to cancel while its method runs, and so writes nothing.
+#[test]
+fn nor_is_one_that_an_older_build_may_have_cancelled() {
+    for (may_roll_back, fails_over) in [(true, true), (true, false), (false, true)] {
+        let mut world = world();
+        world.may_roll_back = may_roll_back;
+        world.call(Clock::at("a").nap_later()).unwrap();
+        world.run(2000);
+        if fails_over {
+            world.fail_over(&id("clock/a"));
+        }
+        world.run(600_000);
+        let rung = world.call(Clock::at("a").read()).unwrap().1;
+        assert_eq!(rung, if may_roll_back && fails_over { "" } else { "done" });
+    }
 }
 
 #[test]
