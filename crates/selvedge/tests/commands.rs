@@ -130,6 +130,8 @@ fn status_and_the_metrics_name_a_peer_that_is_down_and_peers_lists_builds_and_di
     let peers = fabric.json(&["peers"])["peers"].clone();
     assert!(peers[0]["build"].as_str().unwrap().starts_with(env!("CARGO_PKG_VERSION")));
     assert_eq!(peers[0]["build"], peers[2]["build"]);
+    let site = peers[0]["site"].as_str().unwrap().to_uppercase();
+    assert_eq!(fabric.json(&["peers", "--site", &site])["peers"][0]["id"], peers[0]["id"]);
     assert!(peers[1]["disk"]["free_bytes"].as_u64() > Some(0));
 
     fabric.signal(2, "KILL");

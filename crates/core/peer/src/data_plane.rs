@@ -38,7 +38,7 @@ pub struct DataPlane {
     exports: Exports,
     serving: Serving,
     pub uploads: Uploads,
-    stall: Stall,
+    pub stall: Stall,
     deletion: Deletion,
     disk_report: DiskReport,
 }

@@ -25,6 +25,10 @@ impl Stall {
         (core::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled).then_some(is_stalled)
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
     pub fn deadline(&self, since: Option<Time>, limit: Duration) -> Time {
         let since = since.filter(|_| !self.is_stalled);
         since.map_or(Time::NEVER, |since| self.due(since, limit).min(self.looked + LOOK))

@@ -411,6 +411,7 @@ fn why_not_ready(data_plane: &DataPlane, status: &Status) -> Option<String> {
             format!("the peer's disk is failing: {cause}")
         }
         _ if status.disk.full => "the peer's disk is full".into(),
+        _ if data_plane.stall.is_stalled() => "the peer's disk has stalled".into(),
         _ if !status.majority => NO_MAJORITY.into(),
         _ if refilling > 0 => format!("the peer is still catching up on {refilling} slots"),
         _ if doubted + blank > 0

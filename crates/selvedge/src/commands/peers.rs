@@ -54,7 +54,9 @@ pub fn run(Args { site, down, all, fabric }: Args, _: &Program) -> Result<ExitCo
         });
         let view = view.await?;
         let mut peers: Vec<_> = view.describe_all().filter(|peer| !(down && peer.up)).collect();
-        peers.retain(|peer| site.as_ref().is_none_or(|site| *site == peer.site));
+        peers.retain(|peer| {
+            site.as_ref().is_none_or(|it| view.find_site(it) == view.find_site(&peer.site))
+        });
         let may_ask = all || peers.len() <= ASKED;
         let rows = stream::iter(peers).map(|peer| ask(session, &view, peer, may_ask));
         let peers: Vec<_> = rows.buffered(ASKED).collect().await;

@@ -1,16 +1,16 @@
-//! Why a draining peer still holds slots.
+//! Why a draining peer still holds slots, or has not left.
 
 use super::summary::{Cause, Finding};
 use alloc::collections::BTreeSet;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::{PeerId, SmolStr};
-use selvedge_view::View;
+use selvedge_view::{Edit, View};
 use serde::{Deserialize, Serialize};
 
 /// A drain's reason names at most this many peers.
 const NAMED: usize = 4;
 
-/// A peer that is draining or leaving, and still holds slots.
+/// A peer that is draining and still holds slots, or whose removal waits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Drain {
     /// Its name.
@@ -25,8 +25,16 @@ pub(super) fn drains(view: &View, findings: &[Finding]) -> Vec<Drain> {
     let draining = view.members().filter(|(_, member)| member.draining || member.leaving);
     let drains = draining.filter_map(|(peer, member)| {
         let (name, slots) = (member.name.clone(), view.slots_needing(peer).count() as u32);
-        let why = (slots > 0).then(|| why(view, peer, findings))?;
-        let text = format!("{name} is draining, with {slots} slots to go: {why}");
+        let text = match slots {
+            0 => {
+                let why = view.check(&Edit::Remove(peer)).err().filter(|_| member.leaving)?;
+                format!("{name} holds nothing, and can't be removed yet: {why}")
+            }
+            _ => format!(
+                "{name} is draining, with {slots} slots to go: {}",
+                why(view, peer, findings)
+            ),
+        };
         Some(Drain { peer: name, slots, text })
     });
     drains.collect()
@@ -57,4 +65,41 @@ fn why(view: &View, peer: PeerId, findings: &[Finding]) -> String {
         false => format!("they are being copied to {}{more}", targets.join(", ")),
     };
     obstacles.fold(progress, |text, obstacle| format!("{text}; {obstacle}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloc::{boxed::Box, vec};
+    use selvedge_types::operation::Order;
+    use selvedge_types::{FabricId, Incarnation, TrustLevel};
+    use selvedge_view::{Applicant, Founding, RULES};
+
+    #[test]
+    fn a_removal_that_would_leave_no_majority_says_so() {
+        let applicant = |number: usize| Applicant {
+            name: format!("p{number}").into(),
+            site: "s".into(),
+            address: selvedge_testkit::address(number),
+            weight: 1,
+            kinds: Default::default(),
+        };
+        let admit = |number| Edit::Admit {
+            applicant: Box::new(applicant(number)),
+            incarnation: Incarnation(1),
+            predecessor: None,
+            trust_level: TrustLevel::Doubted,
+            rules: RULES,
+        };
+        let (members, (declared, grace)) = ((0..7).map(applicant).collect(), Default::default());
+        let founding = Founding { fabric: FabricId(1), slots: 1, members, declared, grace };
+        let view = View::found(founding).unwrap();
+        let mut spare = (0..7).filter(|&it| view.slots_of(PeerId(it as u32)).len() == 0);
+        let (leaving, absent) = (spare.next().unwrap(), Vec::from_iter(spare));
+        let view = view.prepare((0..7).filter(|it| !absent.contains(it)).map(admit).collect()).1;
+        let view = view.prepare(vec![Edit::Order(Order::Remove(applicant(leaving).name))]).1;
+        let [Drain { slots: 0, text, .. }] = &drains(&view, &[])[..] else { panic!("no reason") };
+        assert!(text.ends_with("the members that are up would be no majority"), "{text}");
+        assert_eq!(drains(&view.prepare(vec![admit(absent[0])]).1, &[]), []);
+    }
 }

@@ -58,7 +58,7 @@ pub struct Verdict {
     pub troubles: Vec<Trouble>,
     /// How many more there are.
     pub unlisted: u32,
-    /// The peers that are draining, and still hold slots.
+    /// The peers that are draining and still hold slots, or whose removal waits.
     pub drains: Vec<Drain>,
     /// The free bytes of the peers that reported. A disk that peers share is counted for each.
     pub free_bytes: u64,

@@ -5,6 +5,7 @@ use selvedge_chunks::RepairMessage;
 use selvedge_peer::{AntiEntropyMessage, Cause, Condition, Status, Verdict};
 use selvedge_store::testing::Disk;
 use selvedge_testkit::Packet;
+use selvedge_types::disk::Area;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Operation, Order};
 use selvedge_types::{Bytes, Hash, SlotId};
@@ -203,6 +204,37 @@ fn a_drain_says_where_its_slots_are_going() {
     assert!(drains[0].text.contains("being copied to p"), "{drains:?}");
     mend(&mut fabric);
     assert_eq!(verdicts(&fabric).next().unwrap().drains, []);
+}
+
+#[test]
+fn a_peer_whose_disk_has_stalled_is_not_ready() {
+    let mut fabric = healthy_fabric();
+    let node = replica(&fabric, |slots| list("", "").role.slot(slots));
+    fabric.stalled = Some((node, Area::Roles));
+    fabric.submit(Operation::Call { invocation: list("append", r#"{"value":1}"#), key: None });
+    fabric.wait(10);
+    let because = status(&fabric, node).not_ready_because;
+    assert_eq!(because.as_deref(), Some("the peer's disk has stalled"));
+    fabric.stalled = None;
+    mend(&mut fabric);
+    assert!(status(&fabric, node).ready);
+}
+
+/// Nothing but the scrubber touches an idle disk.
+#[test]
+#[should_panic(expected = "it is still ready")]
+fn known_issue_an_idle_peer_finds_within_seconds_that_its_disk_is_dead() {
+    let mut fabric = healthy_fabric();
+    fabric.tuning = Default::default();
+    let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
+    fabric.submit(Operation::Put { bytes: BODY, fence: None });
+    fabric.wait(1);
+    fabric.start(node);
+    fabric.wait(20);
+    assert!(status(&fabric, node).ready, "it has not caught up");
+    fabric.unreadable_at = Some((node, Area::Chunks));
+    fabric.wait(10);
+    assert!(!status(&fabric, node).ready, "it is still ready");
 }
 
 #[test]
