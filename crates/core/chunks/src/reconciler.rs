@@ -21,6 +21,7 @@ type LearnId = (SlotId, u64);
 #[derive(Clone, Debug)]
 struct Learn {
     ticket: u64,
+    peer: PeerId,
     epoch: ViewVersion,
     /// How many of its ranges and writes are unfinished.
     open: usize,
@@ -79,16 +80,16 @@ impl Reconciler {
         shared: &mut Shared,
         slot: SlotId,
         epoch: ViewVersion,
-        source: PeerId,
+        peer: PeerId,
         ticket: u64,
     ) {
         let in_epoch = shared.config(slot).is_some_and(|config| config.epoch == epoch);
-        let Some(source) = shared.endpoint(source).filter(|_| in_epoch) else {
+        let Some(source) = shared.endpoint(peer).filter(|_| in_epoch) else {
             return shared.notices.push_back(Notice::Learned { ticket, ok: false });
         };
         self.counter += 1;
         let learn = (slot, self.counter);
-        self.learns.insert(learn, Learn { ticket, epoch, open: 1 });
+        self.learns.insert(learn, Learn { ticket, peer, epoch, open: 1 });
         let fresh = || Source { width: MOST_ASKED, ..Source::default() };
         let queue = &mut self.sources.entry(source).or_insert_with(fresh).queue;
         queue.push_back(Range { learn, span: None, put_off: None });
@@ -168,7 +169,7 @@ impl Reconciler {
         &mut self,
         cx: &mut Cx,
         shared: &mut Shared,
-        from: Endpoint,
+        (from, sender): (Endpoint, Option<PeerId>),
         round: u64,
         comparisons: Vec<Comparison>,
     ) {
@@ -185,7 +186,12 @@ impl Reconciler {
         source.width =
             if comparisons.contains(&Comparison::Again) { FEW } else { source.width + FEW };
         for (range, comparison) in round.ranges.into_iter().zip(comparisons) {
-            self.on_comparison(cx, shared, &mut source, range, comparison);
+            let asked = self.learns.get(&range.learn).map(|learn| learn.peer);
+            match sender.is_some() && sender != asked {
+                // Another holder has taken its address.
+                true => self.finish(shared, range.learn, false),
+                false => self.on_comparison(cx, shared, &mut source, range, comparison),
+            }
         }
         self.sources.insert(from, source);
         self.send_at = cx.now;

@@ -40,6 +40,8 @@ struct Net {
     delayed: VecDeque<(Time, usize, Outgoing)>,
     /// Whose answers are those of a build that knows no `Lacking`.
     old: Option<usize>,
+    /// Who has taken whose address.
+    moved: Option<(usize, usize)>,
     /// The size of every frame's head, and of every body.
     head_bytes: usize,
     body_bytes: usize,
@@ -83,6 +85,7 @@ impl Net {
             slow,
             delayed,
             old,
+            moved: None,
             head_bytes,
             body_bytes,
         };
@@ -93,6 +96,7 @@ impl Net {
 
     fn adopt(&mut self, at: usize) {
         let Node { bench, chunks, .. } = &mut self.nodes[at];
+        bench.sender.peer = Some(PeerId(at as u32));
         chunks.on_view(&mut bench.cx(), self.view.clone(), Some(PeerId(at as u32)));
     }
 
@@ -135,6 +139,7 @@ impl Net {
                 self.head_bytes += frame.head.len();
                 self.body_bytes += frame.body.len();
                 let to = self.view.peer_at(to).unwrap().0 as usize;
+                let to = self.moved.filter(|it| it.1 == to).map_or(to, |it| it.0);
                 let lost = self.loss.is_some_and(|loss| self.rng.one_in(loss));
                 if !lost && self.silent != Some(from) {
                     self.deliver(from, to, &frame);
@@ -151,6 +156,7 @@ impl Net {
             let message = RepairMessage::Unserved(names.into_iter().map(older).collect());
             return self.deliver(from, to, &Frame::new(Sender::default(), &message, Bytes::new()));
         }
+        let from = self.moved.filter(|it| it.0 == from).map_or(from, |it| it.1);
         let from: Endpoint = self.view.endpoint(PeerId(from as u32)).unwrap();
         let Node { bench, chunks, .. } = &mut self.nodes[to];
         let take = |envelope| chunks.on_frame(&mut bench.cx(), from, envelope, frame.body.clone());
@@ -284,6 +290,14 @@ fn learning_needs_both_ends_in_the_epoch() {
     assert!(!net.learn(1, 0), "the source is silent");
     net.silent = None;
     assert!(net.learn(1, 0));
+}
+
+#[test]
+fn a_holder_at_anothers_address_does_not_answer_for_it() {
+    let mut net = Net::new(1, 1, Tuning::default());
+    net.put(2, 0..10);
+    (net.moved, net.silent) = (Some((1, 2)), Some(2));
+    assert!(!net.learn(0, 2));
 }
 
 #[test]

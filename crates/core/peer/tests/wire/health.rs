@@ -7,8 +7,8 @@ use selvedge_store::testing::Disk;
 use selvedge_testkit::Packet;
 use selvedge_types::disk::Area;
 use selvedge_types::net::Protocol;
-use selvedge_types::operation::{Operation, Order};
-use selvedge_types::{Bytes, Hash, SlotId};
+use selvedge_types::operation::{Operation, Order, Topic};
+use selvedge_types::{Bytes, Hash, PeerId, SlotId};
 use std::{cell::RefCell, rc::Rc};
 
 const BODY: Bytes = Bytes::from_static(&[7; 200]);
@@ -314,4 +314,14 @@ fn a_holder_that_was_down_at_a_chunks_first_write_owes_a_receipt_for_the_second(
         assert!(named.any(|it| it.cause == Cause::Undelivered), "{troubles:?}");
     }
     mend(&mut fabric);
+}
+
+#[test]
+fn a_peer_at_an_absent_members_address_does_not_report_for_it() {
+    let mut fabric = healthy_fabric();
+    fabric.replace(3);
+    let asked = [Topic::Status, Topic::Chunk(Hash::of(&BODY))]
+        .map(|topic| fabric.submit(Operation::Inspect { peer: PeerId(3), topic }));
+    fabric.wait(20);
+    assert!(asked.iter().all(|&op| fabric.outcome(op).unwrap().is_err()));
 }

@@ -86,7 +86,6 @@ impl Deletion {
         *run.ordered = version.max(*run.ordered);
         if self.decided.is_none() {
             self.decided = Some(version);
-            self.canvass.note(peer);
             run.contacts.forget(peer);
             if let Order::TakeDown(hash) = self.order {
                 forget_members(hash, run);

@@ -155,9 +155,20 @@ impl Caller {
     }
 
     pub fn answer_with(&mut self, sent: &Sent, response: Response, body: Bytes) {
+        self.answer_as(Some(sent.to), sent, response, body);
+    }
+
+    /// An answer from the address that was asked, by the process that is listed as `peer`, if at all.
+    pub fn answer_as(
+        &mut self,
+        peer: Option<PeerId>,
+        sent: &Sent,
+        response: Response,
+        body: Bytes,
+    ) {
         let from = self.view.endpoint(sent.to).unwrap();
         let sender = Sender {
-            peer: Some(sent.to),
+            peer,
             view: self.view.version(),
             shed_below: self.shed_below,
             send_interval_ms: self.send_interval_ms,

@@ -7,5 +7,6 @@ mod client;
 mod deletion;
 mod gathering;
 mod homes;
+mod impostors;
 mod overload;
 mod roles;
