@@ -13,3 +13,6 @@ The copy then adopts the newer views, and rejoins like any old disk.
 
 **What stays.** If nothing from the fabric reaches the copy in those 3 s, it still forks, and a `known_issue_` test shows that. No fix exists. Its disk, its options and all that it hears are then those of a fabric that never grew, which must be able to start.
 A longer wait only moves the limit, and a fabric of one has to restart within 4 s.
+
+A review tried three other ways. The copy was made before the fabric grew, so nothing that growth writes is in it. Waiting for the seeds to answer stops a founder whose seeds are its future peers, and a founder often has none.
+A mark outside the folder, on the machine's own disk, misses a copy that runs on another machine or a machine that is restored whole.

@@ -456,14 +456,60 @@ fn the_folder_that_a_sole_peer_left_behind_decides_nothing_though_it_has_a_boot_
     assert_eq!((&world.hosts[0].fatal, world.view(0).up_count()), (&None, 4));
 }
 
+/// The peer goes on from a copy of its folder on another machine, which has no boot record for it.
+fn move_away(world: &mut World, at: usize) {
+    world.kill(at);
+    world.start(at);
+}
+
+/// The copy's vote is doubted, so the view that admits it is known to another member of any majority.
+#[test]
+fn one_folder_left_behind_decides_no_view_again_whoever_was_down() {
+    for (seed, peers) in (0..200).flat_map(|seed| [2, 3, 4, 5].map(|peers| (seed, peers))) {
+        let mut world = World::running(seed, peers, 3);
+        let mut hosts = Vec::from_iter(0..peers);
+        world.rng.shuffle(&mut hosts);
+        let (mover, (crashing, rest)) = (hosts[0], hosts[1..].split_at(peers / 2));
+        let mut go_back = vec![leave_behind(&mut world, [mover])];
+        move_away(&mut world, mover);
+        for &host in crashing {
+            let most = world.rng.pick(&[1, 100, 400, 3000]);
+            let span = world.rng.below(most);
+            world.run(ms(span));
+            go_back.push(leave_behind(&mut world, [host]));
+            world.kill(host);
+        }
+        world.run(ms(10_000));
+        rest.iter().for_each(|&host| world.kill(host));
+        go_back.iter().for_each(|go_back| go_back(&mut world));
+        world.run(ms(10_000));
+        rest.iter().for_each(|&host| world.start(host));
+        world.converge(ms(20_000));
+    }
+}
+
 #[test]
 #[should_panic(expected = "the chain forks")]
-fn known_issue_a_folder_left_behind_on_another_machine_still_has_a_trusted_vote() {
+fn known_issue_a_folder_left_behind_forks_the_views_with_a_peer_that_was_declared_lost() {
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1]);
-    // One has crashed, and the other goes on as its copy would elsewhere.
     world.kill(1);
+    move_away(&mut world, 0);
+    world.run(ms(5000));
+    world.with(2, |it, cx| _ = it.take_order(cx, Order::DeclareLost("p1".into()), cx.now));
+    world.converge(ms(20_000));
+    world.kill(2);
+    go_back(&mut world);
     world.run(ms(10_000));
+}
+
+#[test]
+#[should_panic(expected = "the chain forks")]
+fn known_issue_two_folders_that_were_left_behind_together_fork_the_views() {
+    let mut world = World::running(1, 3, 3);
+    let go_back = leave_behind(&mut world, [0, 1]);
+    (0..2).for_each(|host| move_away(&mut world, host));
+    world.converge(ms(10_000));
     world.kill(2);
     go_back(&mut world);
     world.run(ms(10_000));
