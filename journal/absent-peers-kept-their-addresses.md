@@ -10,10 +10,6 @@
 
 **Cost.** A member that has moved while running, and whose new address the proposer has not heard, may be marked down until it asks to come up. No format or message changes.
 
-**Left.** `status` does not check that a report comes from the member that it asked. That shows until the absent member is marked down.
-
-**A regression that stays.** Another tester restarted a peer with a running one's `--advertise`, and paused that one for 3 s. It was marked down, and locked out until the address was corrected, in 12 of 12 runs on three peers. Nothing was lost.
-The claimant seems to answer the check over a link that it dialled itself. The second release does the same with five peers and a pause of 7 s. The fix stays, since the old bug stopped the whole fabric and needed no mistake.
-The membership tests' network has no links, and did not show it. Still to try: believe the claimant only on a link that the proposer dialled. The old stall also remains while the proposer runs the second release.
+**What followed.** The fix let [a wrong address lock a paused peer out](wrong-address-locked-a-paused-peer-out.md). It did not reach [a proposer of the second release](older-proposer-kept-restarts-out.md), or [answers from the wrong peer](answers-from-a-peer-at-anothers-address.md).
 
 **Option that lost.** Taking the restarted member's word for its address. A wrong `--advertise` would then put a running member down.

@@ -8,6 +8,7 @@ mod alarm;
 mod clock;
 mod drive;
 mod faults;
+mod listener;
 mod mailbox;
 mod pool;
 mod probes;

@@ -187,6 +187,38 @@ fn a_peer_that_claims_anothers_address_is_told_so_and_disturbs_nobody() {
 }
 
 #[test]
+fn a_peer_that_was_admitted_at_a_paused_peers_address_gives_it_back() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop(1, Signal::KILL);
+    lab.serves_at(&[FIRST[0], FIRST[2]]);
+    let paused = Pid::from_child(lab.peers[2].as_ref().unwrap());
+    kill_process(paused, Signal::STOP).unwrap();
+    lab.start(1, 7001, FIRST[2], &FIRST.join(","));
+    eventually("its admission", || {
+        lab.ask("peers", FIRST[0]).is_some_and(|roster| roster["peers"][1]["up"] == true)
+    });
+    kill_process(paused, Signal::CONT).unwrap();
+    eventually("its end", || lab.peers[1].as_mut().unwrap().try_wait().unwrap().is_some());
+    lab.peers[1] = None;
+    let log = std::fs::read_to_string(lab.dir.join("1.log")).unwrap();
+    assert!(log.lines().last().unwrap().contains("p1-0 needs another address"), "{log}");
+    lab.serves_at(&[FIRST[0], FIRST[2]]);
+}
+
+#[test]
+fn two_peers_that_advertise_each_others_addresses_both_serve() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop_all(Signal::KILL);
+    let crossed = [FIRST[0], FIRST[2], FIRST[1]];
+    (0..3).for_each(|n| lab.start(n, 7000 + n as u16, crossed[n], FIRST[0]));
+    lab.serves_at(&crossed);
+}
+
+#[test]
 fn peers_that_cannot_be_dialled_are_shown_and_serve_a_new_client() {
     let addresses = [FIRST[0], "10.9.0.99:7001", "10.9.0.99:7002"];
     let Some(mut lab) = Lab::enter("", &addresses) else { return };

@@ -19,6 +19,8 @@ pub struct Outputs {
     /// Addresses to open a bare connection to and close again, whatever links there are, to see
     /// whether they can be dialled. Each has its own timeout.
     pub dials: Vec<(SocketAddr, Duration)>,
+    /// Questions about who listens at this peer's own address. Each must be answered.
+    pub address_checks: Vec<AddressCheck>,
     /// Probes of other machines' kernels.
     pub kernel_probes: Vec<KernelProbe>,
     /// File operations to start.
@@ -31,6 +33,17 @@ pub struct Outputs {
     pub events: Vec<Event>,
     /// In a simulation, the handler that has done the most work in vain since this was last taken.
     pub work: Option<Work>,
+}
+
+/// Asks which peer answers a new connection to an address.
+#[derive(Clone, Debug)]
+pub struct AddressCheck {
+    /// Where to connect.
+    pub address: SocketAddr,
+    /// The peers that may be there, with the one that asks last.
+    pub names: Vec<crate::SmolStr>,
+    /// How long an answer may take.
+    pub timeout: Duration,
 }
 
 /// What one call of a handler did, counted and not timed.

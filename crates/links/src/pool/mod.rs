@@ -22,7 +22,7 @@ use rustls::{ClientConfig, ServerConfig};
 use selvedge_types::net::{
     Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr,
 };
-use selvedge_types::{ClientId, SmolStr, Table};
+use selvedge_types::{AddressCheck, ClientId, SmolStr, Table};
 use slotmap::{Key as _, SlotMap};
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
@@ -396,6 +396,11 @@ impl Links {
         rival: impl Fn(SocketAddr, &str) -> Option<SmolStr> + Send + 'static,
     ) {
         self.rival = Box::new(rival);
+    }
+
+    /// Which of the check's peers answers a new connection to its address, if any does in time.
+    pub fn identify(&self, check: AddressCheck) -> impl Future<Output = Option<SmolStr>> + use<> {
+        crate::listener::identify(self.config.clone(), check)
     }
 
     /// Breaks every link, and gives `new` as this peer's address on those that follow.

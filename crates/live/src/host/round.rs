@@ -216,6 +216,14 @@ impl EventLoop {
         for (to, timeout) in out.dials.drain(..) {
             tokio::spawn(dial_back(self.handle.clone(), to, timeout));
         }
+        for check in out.address_checks.drain(..) {
+            let (address, handle) = (check.address, self.handle.clone());
+            let found = links.identify(check);
+            tokio::spawn(async move {
+                let input = Input::AddressChecked { address, found: found.await };
+                handle.visit(move |host| host.handle(input)).await
+            });
+        }
         out.outcomes.drain(..).for_each(|(op, outcome)| self.mailbox.finish(op, outcome));
         for (op, effect) in out.outside.drain(..) {
             let witness = effect.witness.clone();

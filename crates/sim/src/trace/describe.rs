@@ -143,6 +143,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Dialled { to, connected } => format!("dial back to {to}: connected {connected}"),
         Input::Probed { to, ack } => format!("probe of {to}: {ack:?}"),
         Input::Removed => "removed".into(),
+        Input::AddressChecked { address, found } => format!("{found:?} listens at {address}"),
         Input::AddressTaken(_) => "address taken".into(),
         Input::Moved(address) => format!("moved to {address}"),
         Input::Seeds(_) => "new seeds".into(),

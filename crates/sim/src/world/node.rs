@@ -454,6 +454,11 @@ impl Node {
             let input = Happening::Input(Box::new(Input::Dialled { to, connected }));
             local.mailer.send(&shared.net, at + takes, id, self.boot, input);
         }
+        // No two simulated peers have one address, and each check names the peer itself last.
+        for mut check in out.address_checks.drain(..) {
+            let input = Input::AddressChecked { address: check.address, found: check.names.pop() };
+            local.mailer.send(&shared.net, at, id, self.boot, Happening::Input(Box::new(input)));
+        }
         let used = process.busy_until - local.now - wait.cpu;
         self.cpu += used;
         local.effort.cpu += used;

@@ -7,6 +7,7 @@ mod frames;
 mod grace;
 mod greeting;
 mod moving;
+mod own_address;
 mod proposing;
 mod removal;
 mod stopping;
@@ -28,6 +29,7 @@ use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use forgetting::Forgetting;
 use greeting::Greetings;
+use own_address::OwnAddress;
 use selvedge_detector::Detector;
 use selvedge_types::dating::{OrderId, Stamp};
 use selvedge_types::disk::{DiskDone, DiskError};
@@ -54,6 +56,7 @@ pub struct Membership {
     addresses: Addresses,
     /// When members first and last said that another has this peer's address.
     address_taken: Option<(Time, Time)>,
+    own_address: OwnAddress,
     voter: Voter,
     /// A call about a version that this peer has yet to reach.
     early_call: Option<PaxosCall>,
@@ -121,6 +124,7 @@ impl Membership {
             ahead: None,
             addresses: Addresses::default(),
             address_taken: None,
+            own_address: OwnAddress::default(),
             voter: Voter::default(),
             early_call: None,
             delegate: Delegate::default(),

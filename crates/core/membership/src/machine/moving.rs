@@ -22,6 +22,7 @@ impl Membership {
                 ChangeRequest::Member { member_request: MemberRequest::Address(_), .. }
             )
         });
+        self.own_address = Default::default();
         self.proposer_client.forgive();
         self.ask_for_needs(cx);
         self.work_at = Time(0);

@@ -62,8 +62,10 @@ impl Membership {
     }
 
     pub(super) fn ask_for_needs(&mut self, cx: &mut Cx) {
-        let need =
-            self.view.as_ref().and_then(|view| self.presence.needs(cx, view, &self.view_log));
+        let is_holding = self.view.as_ref().is_some_and(|view| self.doubts_address(view));
+        self.own_address.is_holding = is_holding;
+        let view = self.view.as_ref().filter(|_| !is_holding);
+        let need = view.and_then(|view| self.presence.needs(cx, view, &self.view_log));
         need.into_iter().for_each(|request| self.request(cx, request, Origin::Own));
     }
 
@@ -98,6 +100,8 @@ impl Membership {
             self.keep_checking(cx, &view);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
+            due = due.min(self.check_address(cx, &view));
+            self.step_in_for_older_proposer(cx, &view);
             let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
             if let Some(id) = id {
                 let Identity { address, ref seeds, .. } = self.presence.identity;
@@ -117,6 +121,7 @@ impl Membership {
             due = due.min(self.proposer_client.deadline()).min(self.keep_clocks(cx, &view));
         }
         due = due.min(self.wind_down(cx));
+        self.exit_for_address(cx);
         // A new view is more work. Anything else that is due at once can wait for a tick.
         let soonest = Time(cx.now.0 + 1);
         self.work_at = if self.next_version() == next { due.max(soonest) } else { Time(0) };
@@ -173,6 +178,7 @@ impl Membership {
             self.presence.needs(cx, view, &self.view_log).and_then(|request| request.edit(view));
         let cause = match edit.map(|edit| view.check(&edit)) {
             None => "its start is not on its disk",
+            _ if self.doubts_address(view) => "another member may be at its address",
             Some(Err(cause)) => cause,
             Some(Ok(())) => "too few members have voted",
         };

@@ -1,5 +1,6 @@
 //! Whole fabrics of membership machines, in virtual time.
 
+mod addresses;
 mod bad_input;
 mod chaos;
 mod failures;

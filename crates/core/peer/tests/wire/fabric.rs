@@ -233,6 +233,10 @@ impl Fabric {
                 return self.start(from);
             }
         }
+        for mut check in out.address_checks {
+            let found = check.names.pop();
+            self.give(from, Input::AddressChecked { address: check.address, found });
+        }
     }
 
     pub fn deliver(&mut self, Packet { from, to, frame }: Packet) {

@@ -115,10 +115,20 @@ impl View {
     /// The member at this address. If several have had it, one that is up, or was admitted last.
     pub fn peer_at(&self, endpoint: Endpoint) -> Option<PeerId> {
         let Endpoint::Peer(address) = endpoint else { return None };
+        let there = self.peers_at(address);
+        there.max_by_key(|&peer| self.member(peer).map(|it| (it.is_up(), it.admitted)))
+    }
+
+    /// The members of the roster that have this address, up or down.
+    pub fn listed_at(&self, address: SocketAddr) -> impl Iterator<Item = (PeerId, &Member)> {
+        let there = self.peers_at(address).filter_map(|peer| Some((peer, self.member(peer)?)));
+        there.filter(|(_, member)| member.is_listed())
+    }
+
+    fn peers_at(&self, address: SocketAddr) -> impl Iterator<Item = PeerId> {
         let peers = &self.body.layout().by_address;
         let from = peers.partition_point(|&peer| self.body.address(peer) < Some(address));
-        let there = peers[from..].iter().take_while(|&&p| self.body.address(p) == Some(address));
-        there.copied().max_by_key(|&peer| self.member(peer).map(|it| (it.is_up(), it.admitted)))
+        peers[from..].iter().copied().take_while(move |&p| self.body.address(p) == Some(address))
     }
 
     /// This view with some members at other addresses. It serves only to find paths, and is no view of the chain.

@@ -1,0 +1,44 @@
+//! Finding out which peer listens at an address, whatever links there are.
+
+use crate::stream;
+use crate::trust::tls::{self, ANY_PEER};
+use rustls::{ClientConfig, ClientConnection, Connection};
+use selvedge_types::{AddressCheck, SmolStr};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+/// The one of the check's names whose certificate is shown at its address. No hello is sent, so the
+/// connection never becomes a link.
+pub async fn identify(config: Arc<ClientConfig>, check: AddressCheck) -> Option<SmolStr> {
+    let handshake = tokio::time::timeout(check.timeout, shake_hands(config, check.address));
+    let tls = handshake.await.ok()?.ok()?;
+    check.names.into_iter().find(|name| tls::is_peer(&tls, name))
+}
+
+async fn shake_hands(config: Arc<ClientConfig>, address: SocketAddr) -> io::Result<Connection> {
+    let name = ANY_PEER.try_into().map_err(io::Error::other)?;
+    let mut tls = ClientConnection::new(config, name).map_err(io::Error::other)?;
+    let mut socket = stream::dial(address, true).await?;
+    let mut buffer = vec![0; 4096];
+    while tls.is_handshaking() {
+        let mut unsent = Vec::new();
+        while tls.wants_write() {
+            tls.write_tls(&mut unsent)?;
+        }
+        socket.write_all(&unsent).await?;
+        let read = socket.read(&mut buffer).await?;
+        let mut unread = &buffer[..read];
+        loop {
+            if tls.read_tls(&mut unread)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            tls.process_new_packets().map_err(io::Error::other)?;
+            if unread.is_empty() {
+                break;
+            }
+        }
+    }
+    Ok(tls.into())
+}
