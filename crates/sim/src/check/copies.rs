@@ -33,10 +33,17 @@ pub fn none_shed(before: &View, after: &View) -> Checked {
 
 /// Names a slot that lacks a copy which some peer could hold.
 pub fn short(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<String> {
+    let staying = || view.members().filter(|(_, it)| it.is_up() && !it.leaving);
     let is_failing = |it: &Member| it.disk.condition == Condition::Failing;
-    let able =
-        view.members().filter(|(_, it)| it.is_up() && !it.leaving && !is_failing(it)).count();
-    let is_short = |&slot: &SlotId| view.slot(slot).holders.len() < able.min(3) && must_work(slot);
+    let failing: Vec<_> =
+        staying().filter(|(_, it)| is_failing(it)).map(|(peer, _)| peer).collect();
+    let sound = staying().count() - failing.len();
+    let is_short = |&slot: &SlotId| {
+        // A failing disk takes no new copy, but one that is a holder stands in for no sound peer.
+        let holders = view.slot(slot).holders;
+        let able = sound + holders.iter().filter(|peer| failing.contains(peer)).count();
+        holders.len() < able.min(3) && must_work(slot)
+    };
     let slot = (0..view.slot_count()).map(SlotId).find(is_short)?;
     Some(format!("slot {slot} has too few holders: {:?}", view.slot(slot)))
 }
