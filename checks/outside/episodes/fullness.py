@@ -12,7 +12,7 @@ from .stage import Aimed, Stage
 
 # Each is answered with 4,000 messages. Together they are over four times what a client may add to.
 _SPRAYS, _DROPS, _OUTBOX = 90, 4000, 65_536
-# How many messages each must take after the faults.
+# How many messages each must take within every time for recovery, after the faults.
 _MORE = 1000
 
 
@@ -57,9 +57,9 @@ def _full_role(on: Stage, load: Any, batch: int, limit: int) -> None:
 
 
 def _full_outboxes(on: Stage) -> None:
-    """Two roles fill their outboxes for each other, amid faults. Messages still arrive in order.
+    """Two roles fill their outboxes for each other, amid faults. All arrive, once and in order.
 
-    They go one at a time, so the episode does not wait for them all.
+    They go one at a time, which can take half an hour. So the load ends once they flow again.
     """
     names, total = ("east", "west"), _SPRAYS * (1 + _DROPS)
 
@@ -80,14 +80,21 @@ def _full_outboxes(on: Stage) -> None:
     def taken() -> list[int]:
         return [_counts(on, name)["taken"] for name in names]
 
+    def until_taken(count: int) -> None:
+        mark = min(count, total)
+        on.until(f"both had taken {mark} of {total} messages", lambda: min(taken()) >= mark)
+
     on.until("both outboxes were full", are_full)
     on.rage(on.peers)
     on.probes.recover()
-    mark = max(taken()) + _MORE
-    on.until(f"both had taken {mark} messages", lambda: min(taken()) >= mark)
+    until_taken(max(taken()) + _MORE)
+    on.load.finish()
+    while (least := min(taken())) < total:
+        until_taken(least + _MORE)
+    due = {"sent": total, "taken": total, "strays": 0, "lodgers": 0}
     for name in names:
         seen = _counts(on, name)
-        on.expect(seen["sent"] == total and not seen["strays"], f"barn/{name} has {seen}")
+        on.expect(seen == due, f"barn/{name} has {seen}, and not {due}")
 
 
 _OF_BYTES = partial(_full_role, load={"bytes": 1_000_000}, batch=5, limit=(1 << 30) // 1_000_000)
