@@ -13,7 +13,7 @@ use crate::engine::undo::Stop;
 use crate::{Call, Effect, Env, Lifecycle, Machine, Registry, Result, Tuning, limits};
 use core::cell::{Cell, RefCell};
 use selvedge_types::operation::Invocation;
-use selvedge_types::{Duration, PinId, Rng, RoleId};
+use selvedge_types::{Bytes, Duration, PinId, Rng, RoleId};
 use serde::Serialize;
 
 /// One turn of one role. Everything done through it commits together, or not at all, and
@@ -37,6 +37,8 @@ pub struct Context<'a> {
     pub(crate) skew: Skew,
     /// Whether the last step has stored the role's value as it found it, only in another form.
     pub(crate) has_restated: bool,
+    /// The one-off timer that began this turn.
+    pub(crate) ringing: Option<Bytes>,
     pub(crate) edits: &'a Edits,
     /// The first invariant that the turn found broken.
     pub(crate) broken: Cell<Option<&'static str>>,
@@ -114,6 +116,7 @@ impl Context<'_> {
 
     /// Removes the named timer, and says whether it was set.
     pub fn cancel_timer(&mut self, name: &str) -> bool {
+        self.silence(name.as_bytes());
         self.disarm(name.as_bytes())
     }
 

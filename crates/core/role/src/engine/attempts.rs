@@ -101,6 +101,14 @@ impl Context<'_> {
         }
     }
 
+    /// The timer is cancelled. In its call's first turn it has no tie yet, but the step must write.
+    pub(crate) fn silence(&mut self, name: &[u8]) {
+        if self.ringing.as_deref() == Some(name) {
+            self.untie(name);
+            self.store.remove(attempt_of(name));
+        }
+    }
+
     /// A call whose journal had `before` entries has taken a turn, and goes on.
     pub(crate) fn keep_tie(&mut self, before: usize, call: Standing) {
         if let Some(tie) = self.take_tie(before, call.flow) {

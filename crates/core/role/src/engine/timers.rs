@@ -185,6 +185,7 @@ impl Runner<'_> {
             }
             Action::Once(call) => {
                 let running = self.cx.ledger.flows_running;
+                self.cx.ringing = Some(key.slice_ref(name));
                 if let Err(stop) = self.ring(name, call) {
                     self.turn.mark = Some("role-timer-retried");
                     self.mark_waiting(&stop);

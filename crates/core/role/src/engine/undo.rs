@@ -75,6 +75,7 @@ impl<'a> Context<'a> {
             rng: None,
             skew: Default::default(),
             has_restated: false,
+            ringing: None,
             edits,
             broken: Default::default(),
         }

@@ -55,6 +55,22 @@ impl Clock {
         cx.call(Clock::at("b").ring("done".into(), 5)).await
     }
 
+    pub fn give_up_later(&mut self, cx: &mut Context, awaits: bool, is_undone: bool) {
+        cx.set_timer("t", Duration::from_secs(1), Clock::at("a").give_up(awaits, is_undone));
+    }
+
+    async fn give_up(cx: Flow<'_, Self>, awaits: bool, is_undone: bool) -> Result {
+        _ = cx.step("cancel", |_, cx| {
+            cx.cancel_timer("t");
+            ensure!(!is_undone, "undone");
+            Ok(())
+        });
+        if awaits {
+            cx.sleep(Duration::from_secs(2)).await?;
+        }
+        cx.step("ring", |me, _| me.ring("done".into(), 5))
+    }
+
     pub fn nap_later(&mut self, cx: &mut Context) {
         cx.set_timer("nap", Duration::from_secs(1), Clock::at("a").nap());
     }
@@ -197,6 +213,17 @@ fn a_timer_that_is_cancelled_or_replaced_while_its_method_runs_is_not_tried_agai
     assert_eq!(after_errand(0, |it| drop(it.call(a.cancel("errand".into())))), ["", ""]);
     let set = a.set("errand".into(), 0, "a".into(), 0);
     assert_eq!(after_errand(0, |it| drop(it.call(set))), ["errand0", ""]);
+}
+
+#[test]
+fn nor_is_one_that_its_method_cancels_before_it_awaits() {
+    for (awaits, is_undone) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut world = world();
+        world.call(Clock::at("a").give_up_later(awaits, is_undone)).unwrap();
+        world.run(600_000);
+        let rung = world.call(Clock::at("a").read()).unwrap().1;
+        assert_eq!(rung, if is_undone { "done" } else { "" }, "{awaits}");
+    }
 }
 
 /// The second release finds no timer to cancel while its method runs, and so writes nothing.
