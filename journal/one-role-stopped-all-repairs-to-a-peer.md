@@ -11,4 +11,6 @@ An independent tester on live peers found it. It came with [passing over peers w
 
 **Cost.** The figure that stands for no memory has changed, under rules 3.
 
-**What is left.** A move that waits for memory counts among the peer's moves, as it always has. Enough such repairs, four at the least, hold up the others to that peer (`known_issue_enough_repairs_that_wait_for_a_peers_memory_hold_up_the_rest`). Nothing is rebalanced to it meanwhile.
+**More of the kind.** A review of the fix found that a move that waits for memory still counted among the peer's moves. Enough such repairs, four at the least, held up the others to that peer.
+A slow move to a peer without memory now counts for nobody, like one that waits for a lost holder. The test is `repairs_that_wait_for_a_peers_memory_do_not_hold_up_the_rest`, in which 91 of 400 slots never had their turn.
+The planner can't tell which slots have the large roles, so all the repairs that only this peer can take may come to run at once, a window's worth at a time. Its disk's size still limits them, and nothing is rebalanced to it meanwhile.

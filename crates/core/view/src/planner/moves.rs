@@ -191,7 +191,11 @@ impl Moves {
                 let is_staying =
                     |it: &PeerId| row.holders().contains(it) && !has_bad_disk(view, *it);
                 let staying: Holders = next.iter().copied().filter(is_staying).collect();
-                if is_slow && (running.ready.is_empty() || !running.is_ready(view, &staying)) {
+                // The same goes for a move that may wait for memory, since other slots may fit.
+                let is_blocked = running.ready.is_empty()
+                    || !running.is_ready(view, &staying)
+                    || row.incoming().is_some_and(|peer| lacks_memory(view, peer));
+                if is_slow && is_blocked {
                     continue;
                 }
                 slow += usize::from(is_slow);

@@ -221,8 +221,7 @@ fn slots_that_no_other_peer_can_take_go_to_one_without_memory_as_far_as_its_disk
 }
 
 #[test]
-#[should_panic(expected = "the other slots get their turn")]
-fn known_issue_enough_repairs_that_wait_for_a_peers_memory_hold_up_the_rest() {
+fn repairs_that_wait_for_a_peers_memory_do_not_hold_up_the_rest() {
     let mut fabric = Fabric::new(4, 4, 400);
     fabric.run(60);
     fabric.tell(3..4, Disk { space: Some(Space::without_memory(None)), ..Disk::default() });
