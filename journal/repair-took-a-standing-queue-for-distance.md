@@ -32,6 +32,6 @@ The baseline begins again once the average has 16 probes. Parts are allowed twic
 **Still open.**
 
 - Under jitter, three of 300 seeds are under 0.25. Another draw of 300 had none under 0.27. In the slowest, one source fell silent and then stayed idle for two minutes, while the other sent everything.
-  `known_issue_repair_returns_to_a_source_that_was_briefly_silent` shows that: a pause of 4 s costs about 70.
+  That has [since been fixed](repair-forgot-a-silent-source.md).
 - Eight peers behind one line take 0.36 of it beside a download, and took 0.34 before. Each keeps its floor of 100 kB/s. The test is `known_issue_eight_peers_behind_one_line_yield_to_a_download`.
 - With 80 ms of jitter the scenario's preload fails, as it did before. That is [the link's doing](wandering-delay-throttles-a-link.md).

@@ -125,10 +125,9 @@ fn no_sites_writes_wait_for_a_holder_on_a_thin_line() {
     (1..=12).for_each(|seed| drop(run_seed(text, seed)));
 }
 
-/// All that was asked of a silent source turns to the other, and stays there once it is back.
+/// A paused source answers late. One that was cut off may never get what it was asked.
 #[test]
-#[should_panic(expected = "one source was left idle")]
-fn known_issue_repair_returns_to_a_source_that_was_briefly_silent() {
+fn repair_returns_to_a_source_that_was_briefly_silent() {
     let mean_seconds = |pause: &str| {
         let text = format!(
             "name = 'x'
@@ -145,4 +144,7 @@ fn known_issue_repair_returns_to_a_source_that_was_briefly_silent() {
     let calm = mean_seconds("");
     let paused = mean_seconds("{ at = '2s', kind = 'pause', who = 'site:1', lasts = '4s' }");
     assert!(paused < calm + 25.0, "one source was left idle: {paused} s, not {calm}");
+    let cut = "{ at = '2s', kind = 'partition', who = 'site:1', from = 'site:0', lasts = '14s' }";
+    let cut = mean_seconds(cut);
+    assert!(cut < calm + 35.0, "one source was left idle after a cut: {cut} s, not {calm}");
 }

@@ -105,6 +105,13 @@ impl Downloads {
         self.counts.get(&source).copied().unwrap_or(0)
     }
 
+    /// The bodies that no part has been asked for yet, newest first.
+    pub fn unasked(&self) -> impl Iterator<Item = (Hash, Endpoint)> {
+        let newest = self.names.values().rev().map(|name| (*name, &self.by_name[name]));
+        let unasked = newest.filter(|(_, it)| it.next == 0 && it.parts.is_none());
+        unasked.map(|(name, it)| (name, it.source.link))
+    }
+
     pub fn class(&self) -> Class {
         self.class
     }
