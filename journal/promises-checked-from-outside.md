@@ -152,7 +152,7 @@ An independent tester judged P1 to P73 on live peers, on four shared cores. The 
 | P31, P39, P57, P59 | [After a shortage had ended, a role's next call was refused](roles-refused-in-a-full-fabric.md) as needing an operator, with a wrong cause | The same |
 
 The others held, P9 in one scenario only. Not checked were P72, the 24 hours of P13, overload in P52, the page, and P67 from 19a02d8.
-In the `full-fabric` that broke, 38 of 160 roles refused calls until a pin was dropped. The tester did not show whether the reserve was used up.
+In the `full-fabric` that broke, 38 of 160 roles refused calls until a pin was dropped. The tester did not show whether the reserve was used up, but [the record fits that](roles-refused-in-a-full-fabric.md).
 
 A second tester followed the operator's manual. [A copy from a fabric of one forked the views](copy-from-a-fabric-of-one.md), against P4 and P70, and
 [`drain --wait` succeeded for a peer with the only copy](drained-with-the-only-copy.md), against P46. The other testers' finds have files of their own.

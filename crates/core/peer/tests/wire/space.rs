@@ -1,6 +1,7 @@
 //! A full fabric reads, runs roles and deletes, also after a restart.
 
 use super::fabric::{Fabric, PEERS, list};
+use selvedge_role::Control;
 use selvedge_types::disk::DiskState;
 use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
 use selvedge_types::{Bytes, Hash, PinId};
@@ -12,7 +13,10 @@ struct Full(Fabric);
 
 impl Full {
     fn with_disks_of(size: usize) -> Full {
-        let mut fabric = Fabric::new(1);
+        Full::of(Fabric::new(1), size)
+    }
+
+    fn of(mut fabric: Fabric, size: usize) -> Full {
         (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
         FOUNDERS.for_each(|node| fabric.disks[node].size = size);
         let mut full = Full(fabric);
@@ -22,7 +26,8 @@ impl Full {
     }
 
     fn restart(&mut self) {
-        FOUNDERS.for_each(|node| self.0.start(node));
+        let running = Vec::from_iter(FOUNDERS.filter(|&node| self.0.peers[node].is_some()));
+        running.into_iter().for_each(|node| self.0.start(node));
         self.0.wait(10);
     }
 
@@ -159,8 +164,26 @@ fn peers_that_start_with_less_room_than_their_last_writes_run_roles_and_delete()
 
 #[test]
 fn a_role_stops_growing_when_its_replicas_are_full_though_its_owner_is_not() {
-    let mut full = Full::with_disks_of(SIZE);
-    let view = full.0.peers[0].as_ref().unwrap().view().unwrap();
+    stops_growing_beside_full_replicas(&mut Full::with_disks_of(SIZE));
+}
+
+#[test]
+fn a_role_heeds_full_replicas_while_another_peer_has_yet_to_be_upgraded() {
+    let mut fabric = Fabric::under_rules(1, 2);
+    fabric.wait(1);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    let holders = view.slot(list("read", "{}").role.slot(view.slot_count())).holders;
+    let other = FOUNDERS.clone().find(|&node| holders.iter().all(|it| it.0 as usize != node));
+    // The rules can't rise without this one.
+    let mut fabric = Fabric::under_rules(1, 2);
+    fabric.peers[other.unwrap()] = None;
+    let mut full = Full::of(fabric, SIZE);
+    stops_growing_beside_full_replicas(&mut full);
+    assert!(full.0.peers.iter().flatten().all(|peer| peer.view().unwrap().rules() == 2));
+}
+
+fn stops_growing_beside_full_replicas(full: &mut Full) {
+    let view = full.0.peers.iter().flatten().next().unwrap().view().unwrap();
     let owner = view.owner(&list("read", "{}").role).unwrap();
     full.0.disks[owner.0 as usize].size *= 16;
     full.0.wait(5);
@@ -266,4 +289,16 @@ fn no_start_is_marked_until_older_builds_refuse_the_folder() {
     fabric.wait(5);
     assert_eq!(fabric.peers[0].as_ref().unwrap().view().unwrap().rules(), 2);
     assert!(fabric.disks[0].files().all(|(name, _)| !name.contains("-start-")));
+}
+
+/// An older build could let the role journal fill its disk. Deleting the role would free most of it.
+#[test]
+#[should_panic(expected = "the role could not be deleted")]
+fn known_issue_a_role_journal_that_has_filled_its_disk_takes_no_deletion() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    full.append(&"x".repeat(900_000)).unwrap();
+    FOUNDERS.for_each(|node| full.0.disks[node].size = full.0.disks[node].bytes() + (64 << 10));
+    full.restart();
+    let outcome = full.run(Control::Delete.operation(list("read", "{}").role));
+    assert!(outcome.is_ok(), "the role could not be deleted: {outcome:?}");
 }
