@@ -151,20 +151,21 @@ impl Membership {
     }
 
     /// Goes on with duplicate checks while views wait for an order, since the order's view must admit
-    /// those who wait. Otherwise only a bid asks, and a stuck one does so once.
+    /// those who wait. A proposer also repeats those that would lapse between two of its bids.
     fn keep_checking(&mut self, cx: &mut Cx, view: &View) {
         if !self.pending.has_restarts() || cx.now - self.checked_at < self.tuning.repeat / 2 {
             return;
         }
         let is_recent = self.adopted_at.is_some_and(|at| cx.now - at < 2 * self.tuning.stuck_after);
-        if self.is_majority_stuck(cx.now)
-            || is_recent && self.pending.declared_losses().next().is_some()
-        {
-            self.checked_at = cx.now;
-            for (address, listed) in
-                self.pending.for_views().filter_map(|it| it.request.displaced(view))
-            {
-                self.duplicate_checks.is_gone(cx, address, listed, &self.tuning);
+        let awaits_order = self.is_majority_stuck(cx.now)
+            || is_recent && self.pending.declared_losses().next().is_some();
+        if !awaits_order && !self.lead.is_proposing() {
+            return;
+        }
+        self.checked_at = cx.now;
+        for listed in self.pending.for_views().filter_map(|it| it.request.displaced(view)) {
+            if awaits_order || self.duplicate_checks.is_due(cx.now, listed, &self.tuning) {
+                self.duplicate_checks.is_gone(cx, listed.0, listed.1, &self.tuning);
             }
         }
     }

@@ -80,6 +80,11 @@ impl DuplicateChecks {
         self.0.get(&listed).is_some_and(|call| call.has_ended(now, tuning))
     }
 
+    /// Whether the check has begun, and will soon lapse unless it is repeated.
+    pub fn is_due(&self, now: Time, listed: (SocketAddr, Incarnation), tuning: &Tuning) -> bool {
+        self.0.get(&listed).is_some_and(|call| now - call.asked >= tuning.repeat)
+    }
+
     /// Notes which process is at `address`, if any. Returns whether a wait has ended.
     pub fn on_found(&mut self, address: SocketAddr, found: Option<Incarnation>) -> bool {
         if let Some(found) = found {
