@@ -196,6 +196,25 @@ impl Drop for Peer {
 }
 
 #[test]
+fn a_host_runs_its_peers_though_its_listing_and_its_log_have_no_room() {
+    let home = tempfile::tempdir().unwrap();
+    let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 2, host], 0))).unwrap();
+    let [address, http] = [1, 2].map(|n| free(n).local_addr().unwrap());
+    shell(home.path(), &format!("selvedge init --dir f --slots 64 --host a,s,{address},2"));
+    // The second peer fails, which the host logs.
+    shell(home.path(), "cd f/hosts/a; ln -s /dev/full host.json; echo >credentials/a-1.toml");
+    let line = format!("--site s --advertise {address} --seed {address} --http {http}");
+    let mut host = Command::new(SELVEDGE);
+    host.current_dir(&home).args(["host", "--dir", "f/hosts/a"]).args(line.split(' '));
+    let log = fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut host = Peer(host.stderr(log).spawn().unwrap());
+    sleep(30 * STEP);
+    assert!(host.0.try_wait().unwrap().is_none(), "the host has ended");
+    eventually("its first peer", || support::get(http, "/healthz", "").is_some_and(|it| it.0));
+    assert!(home.path().join("f/hosts/a/host.json").symlink_metadata().is_err());
+}
+
+#[test]
 fn status_names_the_order_that_ends_the_wait_for_a_late_host_without_an_archive() {
     let home = tempfile::tempdir().unwrap();
     let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 0, host], 0))).unwrap();

@@ -40,6 +40,18 @@ async fn chunks_of_every_size_read_back_over_http_and_natively() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the read created the role")]
+async fn known_issue_a_gateway_that_lacks_a_method_sends_a_writers_read_as_a_call() {
+    let mut fabric = Fabric::start().await;
+    let (peer, tokens) = (fabric.peers[0].handle.clone(), &fabric.settings[0].credentials.tokens);
+    let gateway = selvedge_gateway::Gateway::new(peer, tokens.clone(), Default::default());
+    fabric.http = fabric.open(gateway, None);
+    let read = fabric.ask("POST /v1/roles/list/unused/read", "").await;
+    assert_eq!(read.status, 200);
+    assert!(read.headers["selvedge-generation"] == "0", "the read created the role");
+}
+
+#[tokio::test]
 async fn a_keyed_call_runs_once_and_outlives_its_owner() {
     let fabric = Fabric::start().await;
     let mut name = 0;

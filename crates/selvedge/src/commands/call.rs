@@ -3,8 +3,9 @@
 use crate::Program;
 use crate::cli::Fabric;
 use anyhow::{Context, Result, ensure};
-use selvedge_types::operation::Invocation;
-use selvedge_types::{MAX_MESSAGE_BYTES, RoleId};
+use selvedge_client::{Client, Reply};
+use selvedge_types::operation::{Failure, Invocation, RoleError};
+use selvedge_types::{MAX_MESSAGE_BYTES, RoleId, SmolStr};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use std::io::Read;
@@ -37,20 +38,39 @@ pub fn run(
     Args { role, method, argument, key, fabric }: Args,
     program: &Program,
 ) -> Result<ExitCode> {
-    // A build that lacks the kind still gets the right answer, since an owner runs read-only
-    // methods as calls too.
-    let is_query = program.registry().is_query(role.kind(), &method) == Some(true);
+    let is_query = program.registry().is_query(role.kind(), &method);
     fabric.run(async |session| {
         let invocation = Invocation { role, method: method.into(), args: read(argument)?.into() };
+        let key = key.map(Into::into);
         let reply = match is_query {
-            true => session.client.query(invocation).await?,
-            false => session.client.call(invocation, key.map(Into::into)).await?,
+            Some(true) => session.client.query(invocation).await?,
+            Some(false) => session.client.call(invocation, key).await?,
+            None => query_or_call(&session.client, invocation, key).await?,
         };
         let result = reply.result?;
         let result: &RawValue = serde_json::from_slice(&result)?;
         let report = Report { generation: reply.generation.0, result };
         session.output.print_verbatim(&report, result.get())
     })
+}
+
+/// For a method that this build lacks. A call would create the role, and need the write token, even
+/// if the method is read-only. A query runs no other.
+async fn query_or_call(
+    client: &Client,
+    invocation: Invocation,
+    key: Option<SmolStr>,
+) -> Result<Reply, Failure> {
+    let queried = client.query(invocation.clone()).await?;
+    match queried.result {
+        Err(RoleError::NoSuchMethod(_)) => client.call(invocation, key).await,
+        // That may be said before the method is looked at, and a call may still get through.
+        Err(RoleError::Suspended(_)) => match client.call(invocation, key).await {
+            Err(Failure::Forbidden(_)) => Ok(queried),
+            called => called,
+        },
+        _ => Ok(queried),
+    }
 }
 
 fn read(argument: String) -> Result<Vec<u8>> {

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use selvedge_scenario::Capacity;
 use serde_json::json;
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitCode, Stdio};
 use tokio::signal::unix::{SignalKind, signal};
@@ -69,7 +70,7 @@ impl Peers {
         self.0.retain_mut(|(name, child)| {
             let Ok(Some(status)) = child.try_wait() else { return true };
             if !status.success() {
-                eprintln!("the peer {name} ended with {status}");
+                warn(format!("the peer {name} ended with {status}"));
                 well &= status.code() == Some(super::peer::REMOVED.into());
             }
             false
@@ -150,6 +151,16 @@ fn start(args: &Args) -> Result<Peers> {
             "command": words.collect::<Vec<_>>(),
         }));
     }
-    std::fs::write(bundle.0.join("host.json"), format!("{:#}\n", json!({ "peers": listing })))?;
+    let path = bundle.0.join("host.json");
+    if let Err(error) = std::fs::write(&path, format!("{:#}\n", json!({ "peers": listing }))) {
+        // Scripts signal the processes that it lists, so an old or partial one must not stay.
+        let _ = std::fs::remove_file(&path);
+        warn(format!("can't write {}, and the peers run without it: {error}", path.display()));
+    }
     Ok(peers)
+}
+
+/// `eprintln!` panics if the log's disk is full, which would stop every peer.
+fn warn(text: String) {
+    let _ = writeln!(std::io::stderr(), "{text}");
 }
