@@ -185,7 +185,7 @@ So the last six have never been seen to catch a bug.
 ## The check of cefdae6a
 
 The release build ran on 32 cores, with seed 10301. The suites shared the machine and its disk. Each run was made once, and none was repeated or cut off.
-No run lost anything that was acknowledged, forked a view or gave a wrong answer. Nine broke a check of time.
+No run lost anything that was acknowledged, forked a view or gave a wrong answer. Nine broke a check of time. Those were [traced later](late-in-the-check-of-cefdae6a.md).
 
 | Run | Cores | Result |
 |---|---|---|
