@@ -1,6 +1,6 @@
 //! Clients' calls, each of which takes effect once however often it is sent.
 
-use super::expiry::{LARGE_STATE, answer_is_gone};
+use super::expiry::answer_is_gone;
 use super::flows::Caller;
 use super::layout::{self, Space};
 use super::pressure::Cause;
@@ -237,8 +237,9 @@ impl Context<'_> {
         self.store.remove(Bytes::copy_from_slice(key));
     }
 
+    /// Whether they are worth a timer. A single unit may be one small call that was rounded up.
     pub(crate) fn has_many_sessions(&self) -> bool {
-        self.ledger.session_units > LARGE_STATE / UNIT_BYTES
+        self.ledger.session_units > 1
     }
 
     /// Earlier builds took any stamp, and so could forget up to one that no later call can pass.

@@ -20,8 +20,8 @@ const INTERVAL: Duration = Duration::from_secs(60);
 /// A smaller reply costs about what its key does, and is kept as long.
 const LARGE_REPLY: usize = 256;
 
-/// What a smaller role remembers is not worth keeping it loaded.
-pub(crate) const LARGE_STATE: u64 = 1 << 20;
+/// A smaller role's keys are not worth keeping it loaded.
+const LARGE_STATE: u64 = 1 << 20;
 
 /// The same for what a deletion has left, which no operator can see or free.
 const LARGE_REMAINS: u64 = 4 << 10;

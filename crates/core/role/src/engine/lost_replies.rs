@@ -54,6 +54,7 @@ impl Context<'_> {
         for (_, effect) in crate::outbox(self.store.base, 0) {
             if let Effect::Message { invocation, .. } = effect
                 && invocation.method == method
+                && !invocation.args.is_empty()
             {
                 awaited.remove(&invocation.role);
             }
@@ -66,13 +67,18 @@ impl Context<'_> {
             for effects in effects.chunks(CALLS_PER_QUESTION) {
                 if self.check_turn().is_ok() {
                     let args = json::encode_message("the question", effects).unwrap_or_default();
-                    let (role, method) = (role.clone(), method.clone());
-                    let question = self.message(Invocation { role, method, args });
-                    self.post_regardless(&question);
+                    self.ask(role.clone(), args);
                 }
             }
         }
         self.watch_replies();
+    }
+
+    /// Sends `role` a question. An empty one asks nothing, and runs no code in any build.
+    pub(crate) fn ask(&mut self, role: RoleId, args: Bytes) {
+        let method = Subject::Request.write(0, QUESTION);
+        let question = self.message(Invocation { role, method, args });
+        self.post_regardless(&question);
     }
 
     fn awaited(&self) -> impl Iterator<Item = (RoleId, u64)> {
@@ -87,7 +93,7 @@ impl Context<'_> {
 impl Runner<'_> {
     /// Sends `asker` an error for each of its calls in `question` that does not run here.
     pub(crate) fn report_lost_replies(&mut self, asker: &RoleId, question: &[u8]) {
-        let asked: Vec<u64> = json::decode("the question", question).unwrap_or_default();
+        let Ok(asked) = json::decode::<Vec<u64>>("the question", question) else { return };
         let running: BTreeSet<u64> = self.cx.calls_from(asker).collect();
         for effect in asked.into_iter().take(CALLS_PER_QUESTION) {
             if !running.contains(&effect) {

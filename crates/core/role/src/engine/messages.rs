@@ -3,7 +3,6 @@
 //! A sender has one message under way to each receiver. If a message to an async method held that
 //! channel until the method ended, roles that call each other in a cycle would deadlock. So such a
 //! message is acknowledged at once with an empty reply, and the real one comes back as a message.
-//! So does a large reply, since the last one to each sender stays for good and a message does not.
 
 use super::flows::Caller;
 use super::layout::{self, Space};
@@ -19,9 +18,6 @@ use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Fence, Generation, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 use smol_str::format_smolstr;
-
-/// The largest reply that is kept for a sender that may ask again.
-const KEPT_REPLY_BYTES: usize = 1024;
 
 /// What a message is. All but `OneWay` put a sign and an effect's number before the method's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,7 +112,7 @@ impl Runner<'_> {
         Ok((generation, reply))
     }
 
-    /// Sends the result of a method to the role whose `effect` asked for it.
+    /// Sends the result of an async method to the role whose `effect` asked for it.
     pub(crate) fn answer(&mut self, role: RoleId, effect: u64, result: Result<Bytes>) {
         let (subject, args) = match result {
             Ok(reply) => (Subject::Reply, reply),
@@ -159,10 +155,6 @@ impl Runner<'_> {
             Subject::Request => {
                 return match self.invoke_for_role(method, args, Caller::Role(from.clone(), effect))
                 {
-                    Ok(Some(reply)) if reply.len() > KEPT_REPLY_BYTES => {
-                        self.answer(from.clone(), effect, Ok(reply));
-                        Ok(Ok(Bytes::new()))
-                    }
                     Ok(reply) => Ok(Ok(reply.unwrap_or_default())),
                     Err(Stop::Failed(error) | Stop::TooLarge(error)) => Ok(Err(error)),
                     Err(stop) => Err(self.put_off(from, seq, method, &stop)),

@@ -9,7 +9,10 @@ use crate::api::flow::Waiter;
 use crate::{Context, Effect, Result, State, limits};
 use core::ops::Bound;
 use selvedge_types::operation::Invocation;
-use selvedge_types::{Bytes, Hash};
+use selvedge_types::{Bytes, Hash, RoleId};
+
+/// The largest reply that a receiver is left to keep.
+const KEPT_REPLY_BYTES: usize = 1024;
 
 /// The unfinished effects whose numbers are above `after`, in order. No number is 0.
 ///
@@ -72,12 +75,24 @@ impl Context<'_> {
     }
 
     /// Roles and resources are counted in separate `class`es, as they may share a name.
-    fn next_seq(&mut self, class: u64, receiver: &str) -> u64 {
+    fn last_seq(&self, class: u64, receiver: &str) -> (Bytes, u64) {
         let key = Space::Receivers.key(&[class], receiver.as_bytes());
         let last = self.store.get(&key).and_then(|seq| self.decode(seq));
-        let seq = self.number_after(last.unwrap_or(0));
+        (key, last.unwrap_or(0))
+    }
+
+    fn next_seq(&mut self, class: u64, receiver: &str) -> u64 {
+        let (key, last) = self.last_seq(class, receiver);
+        let seq = self.number_after(last);
         self.store.set(key, layout::encode(&seq));
         seq
+    }
+
+    /// A receiver keeps its reply to message `seq` until the next one, so this makes sure of one.
+    fn release_reply(&mut self, role: RoleId, seq: u64) {
+        if self.last_seq(0, role.as_str()).1 == seq {
+            self.ask(role, Bytes::new());
+        }
     }
 
     /// The lower half of a number counts, and the upper half is the owner's view. So a role that
@@ -97,7 +112,8 @@ impl Runner<'_> {
         // An effect that stores a chunk is costly to read, and its result is a hash.
         let effect = (is_empty || is_long).then(|| self.cx.decode(&effect)).flatten();
         let is_outside = matches!(effect, Some(Effect::Outside { .. }));
-        let is_chunk = match effect {
+        let is_large = result.as_ref().is_ok_and(|it| it.len() > KEPT_REPLY_BYTES);
+        let is_chunk = match &effect {
             // An empty reply is no JSON. It says that the real one will come as a message.
             Some(Effect::Message { invocation, .. }) if is_empty => {
                 return self.cx.await_reply(number, &invocation.role);
@@ -117,6 +133,9 @@ impl Runner<'_> {
             (Some(waiter), Ok(chunk)) if is_chunk => self.give_chunk(waiter, chunk),
             (Some(waiter), result) => self.resume_flow(waiter, result, 0),
             (None, _) => {}
+        }
+        if let Some(Effect::Message { invocation, seq }) = effect.filter(|_| is_large) {
+            self.cx.release_reply(invocation.role, seq);
         }
     }
 

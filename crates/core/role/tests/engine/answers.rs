@@ -1,7 +1,8 @@
 //! What an async method is told, and what it tells its caller, is true of what was done.
 
 use crate::world::{World, id};
-use selvedge_role::{Control, Error, Flow, Input, Json, Registry, Result, outbox, role};
+use selvedge_role::{Control, Effect, Error, Flow, Input, Json, Registry, Result, outbox, role};
+use selvedge_types::{Fence, Generation, request::CallId};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -101,4 +102,37 @@ fn raw_json_that_is_null_does_not_pass_for_none() {
     assert!(
         matches!(look_up(" null"), Err(Error::Crashed(why)) if why.contains("`Some` of a null"))
     );
+}
+
+#[test]
+fn a_large_reply_waits_behind_no_message_and_grows_no_role_that_gave_one() {
+    let (mut world, hub) = (world(), id("till/hub"));
+    let size = |world: &World| world.roles[&hub].state.values().map(|it| it.len()).sum::<usize>();
+    let calls = [(); 20].map(|()| world.fresh_id());
+    calls.iter().for_each(|call| _ = world.send(call, Till::at("a").fetch(100_000)));
+    for call in &calls {
+        let (effect, Effect::Message { invocation: to, seq }) =
+            outbox(&world.roles[&id("till/a")].state, 0).next().unwrap()
+        else {
+            panic!("no message")
+        };
+        let from = Fence { role: id("till/a"), generation: Generation(1) };
+        let message = &CallId::Message { from, seq, backlog: 0 };
+        let turn =
+            world.turn(&hub, Input::Call { id: message, method: &to.method, args: &to.args });
+        let result = turn.reply.unwrap().unwrap().1;
+        world.turn(&id("till/a"), Input::Finished { effect, result });
+        assert_eq!(world.result(call), Some(Ok(100_000)));
+        assert!(size(&world) < 101_000);
+    }
+    assert_eq!(outbox(&world.roles[&id("till/a")].state, 0).count(), 1);
+}
+
+#[test]
+fn an_idle_role_keeps_no_large_reply_for_a_client() {
+    let mut world = world();
+    world.call(Till::at("a").page(50_000)).unwrap();
+    world.run(180_000);
+    let role = &world.roles[&id("till/a")];
+    assert!(role.state.values().all(|it| it.len() < 100) && role.next_timer.is_none());
 }
