@@ -131,7 +131,9 @@ impl LocalStore {
     pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Option<Vec<SlotId>> {
         let Remembered { ends, contents: Contents { trusted, earlier_segments, .. } } = remembered;
         let mut segments = earlier_segments.into_iter().chain([ends.last_segment]);
-        let is_whole = self.replicas.journal.was_found_at(ends.roles)
+        // A process that ended before it had read the journal knew nothing of it, and trusted no slot.
+        let is_unread = ends.roles == JournalEnd::default() && trusted.is_empty();
+        let is_whole = (is_unread || self.replicas.journal.was_found_at(ends.roles))
             && segments.all(|end| self.chunks.store().was_found_to(end));
         if !is_whole && !cx.bug("record-ignores-files") {
             cx.mark("record-differs");

@@ -34,6 +34,8 @@ pub struct Fabric {
     pub outside: Vec<(usize, OpId, OutsideEffect)>,
     pub warnings: Vec<String>,
     pub disks: Vec<Disk>,
+    /// What each machine keeps in its memory, unless every start follows a reboot.
+    pub boot_records: Option<[Vec<u8>; PEERS]>,
     /// The machine whose role logs and chunks take for ever to read.
     pub loading: Option<usize>,
     /// The area whose reads fail on every machine.
@@ -108,6 +110,7 @@ impl Fabric {
             net: Network::new(CLIENT + 1, Time(1)),
             client: None,
             disks: vec![Disk::new(seed); PEERS],
+            boot_records: None,
             loading: None,
             unreadable: None,
             unreadable_at: None,
@@ -177,7 +180,10 @@ impl Fabric {
                 tuning,
                 probe,
                 seed,
-                boot_record: Default::default(),
+                boot_record: self
+                    .boot_records
+                    .as_ref()
+                    .map_or(Bytes::new(), |it| it[node].clone().into()),
             };
             self.peers[node] = Some(Peer::boot(now, config, &mut out));
         }
@@ -213,6 +219,11 @@ impl Fabric {
     }
 
     fn carry_out(&mut self, from: usize, out: Outputs) {
+        if let Some(record) = self.boot_records.as_mut().and_then(|it| it.get_mut(from)) {
+            for start in out.boot_record {
+                record.splice(..start.len().min(record.len()), start);
+            }
+        }
         for send in out.sends {
             if let Some(to) = (0..=CLIENT).find(|&node| endpoint(node) == send.to) {
                 self.net.send(Packet { from, to, frame: send.frame }, Duration::ZERO);

@@ -1,10 +1,11 @@
 //! A full fabric reads, runs roles and deletes, also after a restart.
 
 use super::fabric::{Fabric, PEERS, list};
+use selvedge_peer::Input;
 use selvedge_role::Control;
 use selvedge_types::disk::DiskState;
 use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
-use selvedge_types::{Bytes, Hash, PinId};
+use selvedge_types::{Bytes, Fence, Generation, Hash, OpId, PinId};
 
 const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
 const SIZE: usize = 4 << 20;
@@ -301,4 +302,23 @@ fn known_issue_a_role_journal_that_has_filled_its_disk_takes_no_deletion() {
     full.restart();
     let outcome = full.run(Control::Delete.operation(list("read", "{}").role));
     assert!(outcome.is_ok(), "the role could not be deleted: {outcome:?}");
+}
+
+/// A role's writes leave a fence in each slot that they reach, whatever becomes of the role.
+#[test]
+#[should_panic(expected = "the disks stay full")]
+fn known_issue_the_fences_of_dropped_chunks_fill_a_disk() {
+    let mut full = Full::with_disks_of(SIZE / 2);
+    let pin = full.pin("all");
+    for number in 0..6000 {
+        let role = format!("list/{number:0200}").parse().unwrap();
+        let fence = Some(Fence { role, generation: Generation(1) });
+        let operation = Operation::PutPinned { bytes: chunk(number % 16, 32), pin, fence };
+        full.0.give(0, Input::Submit { op: OpId(1 << 40 | number), operation });
+        full.0.step(&mut |_, _| {});
+    }
+    full.drop_pin(pin);
+    full.0.wait(60);
+    let mut states = full.0.peers.iter().flatten().map(|peer| &peer.disk_health().unwrap().state);
+    assert!(states.all(|state| *state == DiskState::Sound), "the disks stay full");
 }

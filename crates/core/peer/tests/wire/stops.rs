@@ -178,6 +178,34 @@ fn a_stop_that_vouches_for_too_much_has_the_chunk_denied() {
     }
 }
 
+#[test]
+fn holders_that_end_while_they_load_their_disks_need_no_order_beside_a_dead_one() {
+    for is_orderly in [false, true] {
+        let mut fabric = settled();
+        fabric.boot_records = Some(Default::default());
+        let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+        let holders = view.slot(list("", "").role.slot(view.slot_count())).holders;
+        let [one, other, dead] = [0, 1, 2].map(|it| holders[it].0 as usize);
+        let append = || Operation::Call { invocation: list("append", r#"{"value":7}"#), key: None };
+        fabric.peers[dead] = None;
+        fabric.wait(15);
+        run(&mut fabric, append(), 5).unwrap();
+        for node in [one, other] {
+            fabric.loading = Some(node);
+            fabric.start(node);
+            fabric.wait(2);
+            if is_orderly {
+                stop(&mut fabric, node);
+            }
+        }
+        fabric.loading = None;
+        [one, other].into_iter().for_each(|node| fabric.start(node));
+        fabric.wait(10);
+        assert!(run(&mut fabric, append(), 5).is_some(), "{:?}", fabric.warnings);
+        assert!(!fabric.warnings.iter().any(|it| it.contains("not as the last process left it")));
+    }
+}
+
 /// Makes the stop's list of segments what the released builds write.
 fn drop_the_ends(disk: &mut Disk) {
     let mut bench = Bench { disk: disk.clone(), ..Bench::new(1) };
