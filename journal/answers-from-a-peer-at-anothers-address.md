@@ -20,4 +20,5 @@ Votes, acknowledgements, heartbeats and anti-entropy went by the sender's id alr
 
 **Cost.** A few bytes in each inspection, which older builds ignore. `status` waits for its timeout on such a member, as on any that is silent.
 
-**Limit.** An older build that is not admitted yet still answers inspections other than a status, whoever is meant.
+**Limit.** An older build that is not admitted yet still answers inspections other than a status, whoever is meant: `known_issue_an_older_build_that_is_not_admitted_reports_its_roles_for_another`.
+Its report looks like the member's own before its admission, and believing neither would leave a fabric that has restarted without a majority unable to report.

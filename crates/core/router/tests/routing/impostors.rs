@@ -19,6 +19,17 @@ fn a_status_counts_only_if_it_is_that_of_the_member_asked() {
     }
 }
 
+/// Such a report has no name, and an older build gives it whoever is meant.
+#[test]
+#[should_panic(expected = "the report was believed")]
+fn known_issue_an_older_build_that_is_not_admitted_reports_its_roles_for_another() {
+    let mut caller = Caller::new(3, 3, 4);
+    caller.submit(Operation::Inspect { peer: PeerId(1), topic: Topic::Roles(Vec::new()) });
+    let [sent] = caller.sent();
+    caller.answer_as(None, &sent, Response::Report, Bytes::from_static(b"[]"));
+    assert_eq!(caller.outcome(), None, "the report was believed");
+}
+
 #[test]
 fn a_process_that_is_not_listed_does_not_speak_for_a_members_cache() {
     let mut caller = Caller::new(3, 3, 4);
