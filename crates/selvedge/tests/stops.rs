@@ -42,6 +42,23 @@ fn the_manuals_archive_has_everything_but_the_cache_whatever_the_host_is_called(
 }
 
 #[test]
+fn the_manuals_backups_have_the_data_of_folders_that_are_links() {
+    let manual = || include_str!("../../../docs/backup.md").lines().map(str::trim);
+    let line = |start: &str| manual().find(|line| line.starts_with(start)).unwrap();
+    for linked in ["north/data", "north/data/north-0"] {
+        let home = tempfile::tempdir().unwrap();
+        shell(home.path(), "selvedge init --dir f --slots 64 --host north,s,127.0.0.1:1,2");
+        let hosts = home.path().join("f/hosts");
+        let list = |host: &str| shell(&hosts.join(host), "find data -type f | sort");
+        let files = list("north");
+        shell(&hosts, &format!("mv {linked} disk; ln -s \"$PWD/disk\" {linked}"));
+        shell(&hosts, &format!("{}\n{}", line("tar czf"), line("cp -a")));
+        shell(&hosts, "rm -r north disk; tar xzf north.tgz");
+        assert_eq!([list("north"), list("north.snapshot")], [files.as_str(); 2], "{linked}");
+    }
+}
+
+#[test]
 fn a_restores_mark_belongs_to_the_folders_owner_under_any_umask() {
     let home = tempfile::tempdir().unwrap();
     shell(home.path(), "selvedge init --dir f --slots 64 --host a,s,127.0.0.1:1");
