@@ -1,13 +1,16 @@
 //! What a view records about a member's disk.
 
 use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
-use crate::{Member, View};
+use crate::{Candidate, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Holders, PeerId};
 use serde::{Deserialize, Serialize};
 
 /// Moves fill a disk up to this many tenths, which leaves the rest for new writes.
 const FILL_TENTHS: u128 = 9;
+
+/// A small peer keeps about one part in this many of its size back from chunks.
+const KEPT_PART: u64 = 8;
 
 /// What a disk can still do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -84,12 +87,50 @@ impl View {
         space.slot_bytes = space.slot_bytes.min(self.slot_bytes_by_size().unwrap_or(u64::MAX));
         let own = member.candidate(PeerId(0));
         let all: Vec<_> = self.takers().map(|(peer, it)| it.candidate(peer)).chain([own]).collect();
-        let (shares, slots) = (Shares::among(&all), u128::from(self.slot_count()));
+        self.share_among(&all)(&own) <= space.slots()
+    }
+
+    /// About the most slots that the target for `all` gives one of them.
+    fn share_among(&self, all: &[Candidate]) -> impl Fn(&Candidate) -> u64 + use<> {
+        let (shares, slots) = (Shares::among(all), u128::from(self.slot_count()));
         let total: u128 = all.iter().map(|it| u128::from(shares.of(it))).sum();
         let percent = if shares.are_by_size() { CAP_PERCENT_BY_SIZE.into() } else { 110 };
-        let share = slots * 3 * u128::from(shares.of(&own)) * percent;
-        let share = share.div_ceil(total * 100).min(slots);
-        Disk { space: Some(space), ..member.disk }.fits(share as u64)
+        move |own| {
+            let share = slots * 3 * u128::from(shares.of(own)) * percent;
+            share.div_ceil(total * 100).min(slots) as u64
+        }
+    }
+
+    /// The most slots for each peer, whatever it says of their size: its share, or as many as fit by
+    /// the word of the others. Its own word lags while it fills, and is missing until half way.
+    pub(crate) fn slot_limits(&self) -> BTreeMap<PeerId, u64> {
+        let Some(slot_bytes) = self.reported_slot_bytes() else { return BTreeMap::new() };
+        let all: Vec<_> = self.takers().map(|(peer, it)| it.candidate(peer)).collect();
+        let share = self.share_among(&all);
+        let limit = |(peer, member): (PeerId, &Member)| {
+            let told = member.disk.space.filter(|it| it.slots_without_memory().is_none());
+            let by_size = member.disk.size.map(|size| size - size / KEPT_PART);
+            let capacity = told.map(|it| it.capacity).or(by_size)?;
+            Some((peer, Space { capacity, slot_bytes }.slots().max(share(&member.candidate(peer)))))
+        };
+        self.takers().filter_map(limit).collect()
+    }
+
+    /// The median of what the holders of all copies say that a slot takes, if most say anything.
+    fn reported_slot_bytes(&self) -> Option<u64> {
+        let word = |(peer, member): (PeerId, &Member)| {
+            let space = member.disk.space.filter(|_| !member.lacks_memory());
+            (space.map(|it| it.slot_bytes), self.slots_of(peer).len())
+        };
+        let current = self.members().filter(|(_, member)| member.is_up() && !member.out);
+        let mut words: Vec<_> = current.map(word).collect();
+        words.sort_unstable();
+        let (copies, mut counted) = (words.iter().map(|it| it.1).sum::<usize>(), 0);
+        let is_median = |word: &(_, usize)| {
+            counted += word.1;
+            counted * 2 >= copies
+        };
+        words.into_iter().find(is_median)?.0
     }
 
     fn takers(&self) -> impl Iterator<Item = (PeerId, &Member)> {

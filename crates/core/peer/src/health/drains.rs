@@ -61,6 +61,9 @@ fn why(view: &View, peer: PeerId, findings: &[Finding]) -> String {
     let targets: Vec<_> = incoming.iter().take(NAMED).map(|&peer| name(peer)).collect();
     let more = if incoming.len() > NAMED { " and others" } else { "" };
     let progress = match targets.is_empty() {
+        true if view.has_no_room_for_slots_of(peer) => {
+            "no other peer can take them and stay under nine tenths full, so add a peer".into()
+        }
         true => "no move of them is under way".into(),
         false => format!("they are being copied to {}{more}", targets.join(", ")),
     };

@@ -13,16 +13,28 @@ pub(super) struct Room<'a> {
     view: &'a View,
     /// The moves to each peer that this pass has started.
     taken: BTreeMap<PeerId, u64>,
+    /// The most slots for those peers that have such a limit.
+    limits: BTreeMap<PeerId, u64>,
     /// Those that had room at first, and mean to stay: the ones that take slots, and those that are out.
     spares: [Vec<PeerId>; 2],
     /// The same for those that have had no memory for some role.
     last_resorts: [Vec<PeerId>; 2],
 }
 
+impl View {
+    /// Whether `peer` has slots, and no other peer has room for any of them.
+    pub fn has_no_room_for_slots_of(&self, peer: PeerId) -> bool {
+        let room = Room::new(self);
+        let has_taker =
+            |slot| room.any_spare(slot, &self.slot(slot).holders, false, |_| 0).is_some();
+        self.slots_of(peer).len() > 0 && !self.slots_of(peer).any(has_taker)
+    }
+}
+
 impl<'a> Room<'a> {
     pub fn new(view: &'a View) -> Room<'a> {
         let (taken, spares, last_resorts) = Default::default();
-        let mut room = Room { view, taken, spares, last_resorts };
+        let mut room = Room { view, taken, limits: view.slot_limits(), spares, last_resorts };
         for (peer, member) in view.members() {
             if !member.draining && room.has_disk(peer) {
                 let lists =
@@ -45,6 +57,7 @@ impl<'a> Room<'a> {
         self.view
             .member(peer)
             .is_some_and(|member| member.can_write() && member.disk.fits_without_memory(slots))
+            && self.limits.get(&peer).is_none_or(|&most| slots <= most)
     }
 
     /// Counts a move to `peer`.

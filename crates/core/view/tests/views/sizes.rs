@@ -232,3 +232,33 @@ fn repairs_that_wait_for_a_peers_memory_do_not_hold_up_the_rest() {
     assert!(tried > 300, "some repairs have begun");
     assert_eq!(tried, 400, "the other slots get their turn");
 }
+
+/// Four peers whose slots take `slot_kb` each. A fifth of the same size joins, and the first is
+/// drained. The newcomer's word on its space has yet to come.
+fn after_a_replacement(slot_kb: u64) -> Fabric {
+    let mut fabric = Fabric::new(4, 4, 400);
+    let space = Some(Space { capacity: GB / 16 * 15, slot_bytes: slot_kb * 1000 });
+    fabric.tell(0..4, Disk { space, ..disk(Condition::Sound, None) });
+    fabric.run(60);
+    fabric.grow_to(5);
+    fabric.tell(4..5, disk(Condition::Sound, None));
+    fabric.run(120);
+    fabric.order(Order::Drain, 0);
+    fabric.run(600);
+    fabric
+}
+
+#[test]
+fn a_newcomer_gets_no_more_than_its_share_if_the_others_know_that_more_would_not_fit() {
+    let fabric = after_a_replacement(3000);
+    let held = fabric.view.slots_of(PeerId(4)).len();
+    assert!((300..=306).contains(&held), "the newcomer has {held} slots");
+    assert!(fabric.view.has_no_room_for_slots_of(PeerId(0)));
+}
+
+#[test]
+fn a_replacement_ends_if_every_share_fits() {
+    let fabric = after_a_replacement(2750);
+    assert_eq!(fabric.view.slots_of(PeerId(0)).len(), 0);
+    fabric.assert_at_target();
+}

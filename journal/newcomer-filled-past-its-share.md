@@ -1,0 +1,13 @@
+# A replacement filled the new peer past its share
+
+**How it showed.** An independent tester on live peers replaced one of four or five small peers, 78 to 85% full, by one of the same size. With no fault, the newcomer got up to 1.14 times its share and became full. The fabric was degraded, and `remove --wait` hung with no cause given.
+
+**Cause.** The peers that stayed were at nine tenths of their capacity, so they took no slots back, and a drain's slot goes to any spare then. The only limit on a spare was its own word. A newcomer says nothing until it is half full, and after that its figure lags behind the moves.
+
+**Fix.** `View::slot_limits` adds a limit that does not depend on that word. Beyond its share, a peer gets only the slots that fit by the median of what the holders of all copies report. Up to its share nothing changes, so a wrong median can't keep a peer from the slots of its target. A drain that finds no room says so.
+
+**Tests.** `a_newcomer_gets_no_more_than_its_share_if_the_others_know_that_more_would_not_fit` and `a_replacement_ends_if_every_share_fits`, in `view`'s `sizes.rs`. Live, five peers of 64 MiB at 78% now finish the removal. Four of 256 MiB at 85% stay healthy, and the drain asks for another peer.
+
+**Cost.** A removal whose shares are past nine tenths of the capacity waits, as the manual says. Near that level some used to end, because the newcomer took too much. Four peers of 256 MiB at 82% did in the tester's run, and now waited with 203 slots. No format or message changed.
+
+**Options that lost.** Applying the median to all moves would have stopped a fabric of three from giving a new third peer what the old one held. Letting a drain fill disks further breaks the promise of nine tenths, and reports may be a sixteenth out of date, so it would fill some. The bound that `slot_bytes_by_size` takes for a silent peer is an upper one, and would have kept slots from small peers in an empty fabric.
