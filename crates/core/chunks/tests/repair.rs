@@ -394,7 +394,8 @@ fn a_full_holder_does_not_go_on_naming_a_disk_that_can_be_read_again() {
     assert!(net.learn(0, 2));
     net.run(10 * SECOND);
     assert_eq!(net.nodes[0].chunks.waits_for(SlotId(0)), [PeerId(2)]);
-    let full = selvedge_store::Space { is_short: true, ..selvedge_store::Space::AMPLE };
+    let full =
+        selvedge_store::Space { for_repair: 0, is_short: true, ..selvedge_store::Space::AMPLE };
     net.nodes[0].chunks.store_mut().set_space(full);
     net.nodes[2].bench.disk.failing_reads = 0;
     net.run(60 * SECOND);

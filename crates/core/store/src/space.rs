@@ -5,6 +5,8 @@
 pub struct Space {
     /// How many more bytes of new bodies and new pins it may write.
     pub for_bodies: u64,
+    /// The same for the bodies of wanted names, which other holders have accepted.
+    pub for_repair: u64,
     /// How many more bytes of the names and pins that it learns from other holders.
     pub for_names: u64,
     /// How many more bytes compaction may copy before it has freed any.
@@ -13,7 +15,7 @@ pub struct Space {
     pub for_deletion: u64,
     /// Whether the disk has been measured. A start writes nothing again before that.
     pub is_measured: bool,
-    /// Whether space is so short that nothing is fetched, and less garbage is worth a compaction.
+    /// Whether space is so short that less garbage is worth a compaction.
     pub is_short: bool,
     /// A segment of several names stays within this size, so that compacting one fits in the reserve.
     pub segment_bytes: u64,
@@ -23,6 +25,7 @@ impl Space {
     /// No limit.
     pub const AMPLE: Space = Space {
         for_bodies: u64::MAX,
+        for_repair: u64::MAX,
         for_names: u64::MAX,
         for_copies: u64::MAX,
         for_deletion: u64::MAX,
@@ -34,6 +37,7 @@ impl Space {
     /// Counts a write, since new limits come only with the next flush.
     pub(crate) fn spend(&mut self, bytes: u64) {
         self.for_bodies = self.for_bodies.saturating_sub(bytes);
+        self.for_repair = self.for_repair.saturating_sub(bytes);
         self.for_names = self.for_names.saturating_sub(bytes);
     }
 }

@@ -163,3 +163,22 @@ fn a_disk_that_writes_but_does_not_read_is_failing_until_it_does() {
     rig.settle();
     assert_eq!(rig.store.failure(), None);
 }
+
+#[test]
+fn a_wanted_body_that_does_not_fit_makes_a_little_garbage_worth_compacting() {
+    let mut rig = Rig::new(1, Tuning::default());
+    assert!((1..2000).all(|number| rig.keep(number)));
+    let names = Vec::from_iter((2000..5000).map(|number| chunk(number).0));
+    rig.store.want(&mut rig.bench.cx(), common::permanent(&names), 0).unwrap();
+    rig.settle();
+    names[1..].iter().for_each(|name| rig.store.give_up(&mut rig.bench.cx(), name));
+    let (name, body) = chunk(2000);
+    let for_repair = body.len() as u64;
+    rig.store.set_space(Space { for_bodies: 0, for_repair, is_short: true, ..Space::AMPLE });
+    rig.wait(MINUTE);
+    let before = rig.store.stats().disk_bytes;
+    assert!(rig.store.fill(&mut rig.bench.cx(), name, body, 0).is_err() && rig.store.is_short());
+    rig.wait(MINUTE);
+    assert!(rig.store.stats().disk_bytes < before * 98 / 100);
+    assert!(rig.wait(MINUTE) < 10, "it compacts once");
+}

@@ -1,8 +1,8 @@
 //! How a disk's free space is shared out, so that what repairs a full fabric is refused last.
 //!
-//! As a disk fills, it refuses new chunks and pins, then calls that make a role larger, then names
-//! from other holders, then other role records. None of these takes the room that compacting a
-//! segment needs. What is left is for takedowns, seals and votes.
+//! As a disk fills, it refuses new chunks and pins, then the bodies that it lacks, then calls that
+//! make a role larger, then names from other holders, then other role records. None of these takes
+//! the room that compacting a segment needs. What is left is for takedowns, seals and votes.
 
 use selvedge_store::Space;
 use selvedge_types::MAX_CHUNK_BYTES;
@@ -106,8 +106,11 @@ impl Budget {
             true => self.free.saturating_sub(self.bottom()).min(FEW_NAMES),
             false => self.spare().saturating_sub(self.left_to_write() + self.floor() * 3 / 2),
         };
+        // The same chunks take a little more room on one holder than on another.
+        let leeway = if self.is_exceeded { 0 } else { self.base() / 16 };
         Space {
             for_bodies: self.free.saturating_sub(self.reserve()),
+            for_repair: self.free.saturating_sub(self.reserve() - leeway),
             for_names,
             for_copies: self.free.saturating_sub(self.left_to_write() + 2 * self.floor()),
             for_deletion: self.free.saturating_sub(self.promised() + self.bottom() / 2),

@@ -14,6 +14,9 @@ const UNSOUND_SURVEY_EVERY: Duration = Duration::from_millis(500);
 /// It is measured up to this much sooner if the peer is awake anyway.
 const SURVEY_EARLY: Duration = Duration::from_millis(100);
 
+/// A full disk is sound again once it has a second margin free, or has had the first for this long.
+const STEADY_FOR: Duration = Duration::from_secs(5);
+
 /// No journal's operation has this tag.
 pub const SURVEY: DiskTag = DiskTag { area: Area::Roles, id: u64::MAX };
 
@@ -44,6 +47,8 @@ pub struct Gauge {
     pub exhausted_since: Option<Time>,
     /// Whether chunks have come up to the reserve.
     pub is_short: bool,
+    /// Since when there has been room for the largest chunk.
+    roomy_since: Option<Time>,
     survey_failure: Option<DiskError>,
     running: Option<Baseline>,
     /// The last survey that succeeded, and the free space that it found.
@@ -105,7 +110,10 @@ impl Gauge {
             cx.disk(SURVEY, DiskOp::Survey);
         }
         let budget = &self.budget;
-        let margins = if self.is_short { 2 } else { 1 };
+        let is_roomy = budget.free >= budget.reserve() + budget.margin();
+        self.roomy_since = is_roomy.then(|| self.roomy_since.unwrap_or(cx.now));
+        let is_steady = self.roomy_since.is_some_and(|since| cx.now >= since + STEADY_FOR);
+        let margins = if self.is_short && !is_steady { 2 } else { 1 };
         self.health.reserve = budget.reserve() + margins * budget.margin();
         let is_early = cx.bug("size-full-early") && budget.free < budget.total / 3;
         self.is_short = budget.free < self.health.reserve || is_early;

@@ -3,6 +3,7 @@
 use super::fabric::{Fabric, PEERS, list};
 use selvedge_peer::Input;
 use selvedge_role::Control;
+use selvedge_store::testing::Disk;
 use selvedge_types::disk::DiskState;
 use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
 use selvedge_types::{Bytes, Fence, Generation, Hash, OpId, PinId};
@@ -134,6 +135,57 @@ fn roles_and_bursts_of_chunks_leave_room_to_compact() {
         full.assert_sound();
         full.assert_reads(chunk(3, 20_000));
     }
+}
+
+#[test]
+fn a_replaced_disk_in_a_full_fabric_gets_back_all_that_it_held() {
+    [2000, 20_000].into_iter().for_each(|size| replace_a_disk_full_of_chunks_of(size, SIZE));
+}
+
+/// The store counts each name at its largest cost, which hides the garbage that a refill leaves.
+#[test]
+#[should_panic(expected = "chunks of 128 bytes")]
+fn known_issue_a_replaced_disk_gets_back_all_of_a_full_fabrics_tiny_chunks() {
+    replace_a_disk_full_of_chunks_of(128, 4 * SIZE);
+}
+
+fn replace_a_disk_full_of_chunks_of(size: usize, disk: usize) {
+    let mut full = Full::with_disks_of(disk);
+    // Clients' writes go on until the reserve, which is a little over 1 MiB.
+    for number in 0.. {
+        let is_stored = full.run(put(chunk(number, size), PinId::PERMANENT)).is_ok();
+        if !is_stored || full.least_free() < (1 << 20) + 30_000 {
+            break;
+        }
+    }
+    full.0.wait(30);
+    let stats =
+        |full: &Full, node: usize| full.0.peers[node].as_ref().unwrap().status(full.0.now()).chunks;
+    let node = FOUNDERS.max_by_key(|&node| stats(&full, node).chunks).unwrap();
+    let before = stats(&full, node);
+    full.0.disks[node] = Disk::new(0);
+    full.0.disks[node].size = disk;
+    full.0.start(node);
+    full.0.wait(60);
+    let after = stats(&full, node);
+    assert_eq!((after.chunks, after.wanted), (before.chunks, 0), "chunks of {size} bytes");
+}
+
+#[test]
+fn a_disk_that_was_full_is_sound_again_at_any_level_at_which_it_was_sound_before() {
+    const STEP: usize = 64 << 10;
+    let mut full = Full::with_disks_of(4 * SIZE);
+    (0..40).for_each(|it| drop(full.run(put(chunk(it, 100_000), PinId::PERMANENT)).unwrap()));
+    let state =
+        |full: &Full| full.0.peers[0].as_ref().unwrap().disk_health().unwrap().state.clone();
+    full.0.disks[0].size = full.0.disks[0].bytes() + (2 << 20);
+    while state(&full) == DiskState::Sound {
+        full.0.disks[0].size -= STEP;
+        full.0.wait(5);
+    }
+    full.0.disks[0].size += 2 * STEP;
+    full.0.wait(7);
+    assert_eq!(state(&full), DiskState::Sound);
 }
 
 #[test]

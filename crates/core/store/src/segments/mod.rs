@@ -132,6 +132,8 @@ pub struct Segments<T> {
     tuning: Tuning,
     slots: u32,
     space: Space,
+    /// The size of the last wanted body, if it did not fit.
+    unfit: u64,
     jobs: Jobs<T>,
     recovery: Option<Recovery>,
     /// Until the store opens: whether it is damaged.
@@ -167,6 +169,7 @@ impl<T> Segments<T> {
             tuning,
             slots,
             space: Space::AMPLE,
+            unfit: 0,
             jobs,
             recovery,
             opening: Some(false),
@@ -331,13 +334,18 @@ impl<T> Segments<T> {
         body: Bytes,
         ticket: T,
     ) -> Result<(), Refusal> {
-        self.store(cx, name, body, Waiter { pins: pin.into(), ticket })
+        self.store(cx, name, body, Waiter { pins: pin.into(), ticket }, self.space.for_bodies)
     }
 
     /// Stores the body of a name that is wanted, and adds no pin.
     pub fn fill(&mut self, cx: &mut Cx, name: Hash, body: Bytes, ticket: T) -> Result<(), Refusal> {
         let pins = if cx.bug("repair-pins-for-good") { Pins::Permanent } else { Pins::none() };
-        self.store(cx, name, body, Waiter { pins, ticket })
+        let bytes = body.len() as u64 + self.cost_of_record(&name, &pins);
+        self.unfit = if self.fits(bytes, self.space.for_repair) { 0 } else { bytes };
+        if self.unfit > 0 {
+            self.upkeep.review_by(cx.now + self.tuning.compact_after);
+        }
+        self.store(cx, name, body, Waiter { pins, ticket }, self.space.for_repair)
     }
 
     fn store(
@@ -346,6 +354,7 @@ impl<T> Segments<T> {
         name: Hash,
         body: Bytes,
         waiter: Waiter<T>,
+        room: u64,
     ) -> Result<(), Refusal> {
         if body.len() > MAX_CHUNK_BYTES {
             return Err(Refusal::Invalid(format!("a chunk holds at most {MAX_CHUNK_BYTES} bytes")));
@@ -362,7 +371,7 @@ impl<T> Segments<T> {
                 self.admit(cx.now)?;
                 if !self.is_writing(&name) {
                     let bytes = body.len() as u64 + self.cost_of_record(&name, &waiter.pins);
-                    self.check_fit(cx, bytes, self.space.for_bodies)?;
+                    self.check_fit(cx, bytes, room)?;
                 }
                 self.writer.put(name, body, waiter);
             }
@@ -500,11 +509,11 @@ impl<T> Segments<T> {
         self.unreadable.failure.as_ref().or(backoff.error.as_ref())
     }
 
-    /// Whether a put would be taken now with most of the queue to spare.
+    /// Whether a wanted body would be taken now with most of the queue to spare.
     pub fn has_room(&self, now: Time) -> bool {
         self.admit(now).is_ok()
             && self.writer.unsynced < self.tuning.unsynced_bytes / 6
-            && !self.space.is_short
+            && !self.is_short()
     }
 
     /// Whether no write is unfinished.

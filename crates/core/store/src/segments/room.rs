@@ -39,9 +39,10 @@ impl<T> Segments<T> {
         self.space = space;
     }
 
-    /// Whether space is so short that nothing is fetched.
+    /// Whether space is so short that nothing is fetched. A body's size is known only once it has
+    /// come, so that is when the last did not fit, and still would not.
     pub fn is_short(&self) -> bool {
-        self.space.is_short
+        self.space.is_short && !self.fits(self.unfit.max(OVERHEAD), self.space.for_repair)
     }
 
     /// The free space with which any one segment can be compacted.
@@ -64,12 +65,16 @@ impl<T> Segments<T> {
 
     /// Refuses `bytes` unless they fit in `room`, beside all that is still to be written.
     pub(super) fn check_fit(&self, cx: &mut Cx, bytes: u64, room: u64) -> Result<(), Refusal> {
-        let index = self.open_segment().map_or(0, Segment::index_bytes);
-        if self.writer.unsynced as u64 + index + bytes > room {
+        if !self.fits(bytes, room) {
             cx.mark("segment-keeps-reserve");
             return Err(Refusal::Disk);
         }
         Ok(())
+    }
+
+    pub(super) fn fits(&self, bytes: u64, room: u64) -> bool {
+        let index = self.open_segment().map_or(0, Segment::index_bytes);
+        self.writer.unsynced as u64 + index + bytes <= room
     }
 
     fn open_segment(&self) -> Option<&Segment> {

@@ -161,12 +161,15 @@ impl<T> Segments<T> {
             self.holdings.salvage.iter().map(|(_, at)| at.segment).collect();
         let (mut sparse, mut small) = (Vec::new(), Vec::new());
         let (space, lacks_room) = (self.space, self.space.for_copies < self.upkeep.largest);
+        // A refill leaves records of names among the bodies, in room that the last bodies need.
+        let is_starved = self.unfit > 0 && self.is_short();
         self.holdings.counts.segments.retain(|&number, segment| {
             let is_below = |sixteenths| segment.live * 16 < segment.size * sixteenths;
             let busy = if self.space.is_short { 14 } else { 8 };
             // One that was written when the disk was larger is split, while there is room for that.
             let is_sparse = segment.is_condemned
                 || is_below(if self.upkeep.is_quiet { 15 } else { busy })
+                || is_starved && segment.live + LEAST_GAIN.max(segment.size / 64) < segment.size
                 || lacks_room && segment.live + LEAST_GAIN < segment.size
                 || segment.copy_bytes(&space).min(segment.size) / 2 > space.segment_bytes;
             if !is_sparse && is_below(15) {
