@@ -10,9 +10,14 @@ For everything that rests on its having every chunk, it counts as doubted: a 404
 
 - The doubt ends when the copy has caught up by the usual rule, in which a holder that was away before both others recorded their catching up is excused.
 - It also ends when the copy has taken the names of all other holders, whatever their state. Otherwise an upgrade of all peers at once would need an order if one of them had been wiped.
-- A stop of this release passes the doubt on, slot by slot. The boot record leaves such slots out.
+- A stop of this release passes the doubt on, slot by slot, and so does the boot record.
 
-**Tests.** The last four in `peer`'s `wire/stops.rs`. On live peers, from 020da4d: the cut segment, and the two upgrades beside an absent peer that the first attempt had broken.
+**Tests.** Those about an older release and its doubt in `peer`'s `wire/stops.rs`. On live peers, from 020da4d: the cut segment, and the two upgrades beside an absent peer that the first attempt had broken.
 
 **Cost.** If a peer goes away during the upgrade, before the others have caught up without it, the slots that it shares with an upgraded peer answer 503 in place of 404, and get no third copy, until it is back or declared lost. `status` names it.
-No rule can avoid that, since those disks look just as they would after a cut. A crash in that state counts as a loss of power for those slots. The list of slots follows the stop's last entry, in bytes that older builds ignore.
+No rule can avoid that, since those disks look just as they would after a cut. The list of slots follows the stop's last entry and the boot record, in bytes that older builds ignore.
+
+**What the fix broke.** An independent tester on live peers found two regressions beside a peer that had died during the upgrade.
+
+- The boot record first left such slots out, so a crash stopped their roles until an order. It now lists them apart: `a_crash_in_that_doubt_keeps_the_doubt_and_the_roles`.
+- After the grace time, every peer to which such a slot was to move answered 503 to `/readyz`, for as long as the move waited. Readiness now looks only at the slots that a peer holds: `a_move_that_waits_for_that_doubt_makes_no_peer_unready`. Peers that still run the second release do turn unready so, until they are upgraded or the wait ends.

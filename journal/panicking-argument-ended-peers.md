@@ -6,6 +6,8 @@
 
 **Fix.** Both run under the guard. An argument that panics counts as one that the build can't read: a client gets 500, and a message, timer or running call waits.
 
+Another tester then made the reading loop for ever. The method was set aside, but its timer still had the argument read, so each owner restarted in turn. Whether a method may run is now asked first.
+
 **Tests.** `panicking_arguments.rs` in the role engine.
 
 **Cost.** None but a second pass through the guard.

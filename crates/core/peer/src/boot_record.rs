@@ -42,7 +42,9 @@ pub fn read(bytes: &[u8]) -> Option<(Bookmark, Remembered)> {
         return None;
     }
     let (mut contents, rest): (Contents, _) = postcard::take_from_bytes(contents).ok()?;
-    contents.unsure = postcard::from_bytes(rest).unwrap_or(None);
+    let (unsure, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    (contents.unsure, contents.unvouched) =
+        (unsure, postcard::from_bytes(rest).unwrap_or_default());
     Some((bookmark, Remembered { ends, contents }))
 }
 
@@ -78,7 +80,7 @@ impl BootRecord {
 }
 
 fn encode(contents: &Contents) -> (Digest, Vec<u8>) {
-    let bytes = postcard::to_allocvec(&(contents, &contents.unsure))
+    let bytes = postcard::to_allocvec(&(contents, &contents.unsure, &contents.unvouched))
         .expect("lists of numbers can be encoded");
     (Digest { len: bytes.len() as u32, hash: Hash::of(&bytes) }, bytes)
 }

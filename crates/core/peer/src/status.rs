@@ -4,7 +4,7 @@ use crate::Peer;
 use crate::caller::Caller;
 use crate::data_plane::DataPlane;
 use crate::health::{self, Cause, Verdict};
-use crate::local_store::Pos;
+use crate::local_store::{Pos, Slot};
 use crate::peer::PeerState;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::disk::DiskState;
@@ -405,7 +405,12 @@ impl PeerState {
 }
 
 fn why_not_ready(data_plane: &DataPlane, status: &Status) -> Option<String> {
-    let (store, SlotCounts { doubted, blank, refilling, .. }) = (&data_plane.store, status.slots);
+    let (store, refilling) = (&data_plane.store, status.slots.refilling);
+    // A slot that is only moving here may wait for other peers, and nothing asks this one for it.
+    let is_untrusted = |(_, slot): (_, &Slot)| {
+        slot.trust_level != TrustLevel::Trusted
+            && store.me().is_some_and(|me| slot.config.holders.contains(&me))
+    };
     Some(match &store.disk_health().state {
         DiskState::Failing(cause) if status.disk.failing => {
             format!("the peer's disk is failing: {cause}")
@@ -414,7 +419,7 @@ fn why_not_ready(data_plane: &DataPlane, status: &Status) -> Option<String> {
         _ if data_plane.stall.is_stalled() => "the peer's disk has stalled".into(),
         _ if !status.majority => NO_MAJORITY.into(),
         _ if refilling > 0 => format!("the peer is still catching up on {refilling} slots"),
-        _ if doubted + blank > 0
+        _ if store.slots.iter().any(is_untrusted)
             || !store.me().is_some_and(|me| store.view.is_up(me))
             || data_plane.owners.is_starting_declared() =>
         {

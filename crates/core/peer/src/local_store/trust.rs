@@ -34,9 +34,13 @@ pub struct Contents {
     trusted: Vec<SlotId>,
     earlier_segments: Vec<Extent>,
     /// The trusted slots that may lack a body which the peer owes, or `None` if any may. The record
-    /// has it last, and may end without it.
+    /// has it next, and may end without it.
     #[serde(skip)]
     pub unsure: Option<Vec<SlotId>>,
+    /// The slots that are trusted for their roles alone, in order. They follow `unsure`, and are not
+    /// in `trusted`, where an older build would take them for more.
+    #[serde(skip)]
+    pub unvouched: Vec<SlotId>,
 }
 
 /// What a process recorded of its local store.
@@ -51,10 +55,12 @@ pub struct Trust {
     durable: Vec<SlotId>,
     /// Those of them that were not intact, in order.
     unsure: Vec<SlotId>,
-    /// Counts the changes to both lists.
+    /// Those of them whose chunks are in doubt, in order.
+    unvouched: Vec<SlotId>,
+    /// Counts the changes to the lists.
     revision: u32,
-    /// A longer list, which holds once the journal is durable so far.
-    next: Option<(Lsn, Vec<SlotId>, Vec<SlotId>)>,
+    /// Newer lists, which hold once the journal is durable so far.
+    next: Option<(Lsn, Vec<SlotId>, [Vec<SlotId>; 2])>,
     may_have_grown: bool,
     survey_at: Time,
 }
@@ -84,7 +90,11 @@ impl Trust {
 
     pub(super) fn flush(&mut self, cx: &Cx, slots: &Slots, chunks: &Chunks, journal: &Journal) {
         if self.deadline() <= cx.now {
-            let is_taken = |slot: &Slot| slot.is_wholly_trusted() || cx.bug("record-trusts-all");
+            let is_taken = |slot: &Slot| {
+                slot.trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all")
+            };
+            let is_unvouched = |slot: &Slot| slot.trust_in_all() != slot.trust_level;
+            let unvouched = slots.iter().filter(|(_, it)| is_unvouched(it)).map(|(id, _)| id);
             let trusted = slots.iter().filter(|(_, slot)| is_taken(slot));
             let trusted: Vec<_> = trusted.map(|(id, _)| id).collect();
             // Both are in order. A look-up for each slot would take much of a core in a mass move.
@@ -94,13 +104,14 @@ impl Trust {
                 intact.peek() != Some(slot)
             };
             let unsure = trusted.iter().copied().filter(is_unsure).collect();
-            self.next = Some((journal.last(), trusted, unsure));
+            self.next = Some((journal.last(), trusted, [unsure, unvouched.collect()]));
             (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL);
         }
-        if let Some((_, next, unsure)) = self.next.take_if(|(lsn, ..)| *lsn <= journal.durable())
-            && (next != self.durable || unsure != self.unsure)
+        if let Some((_, next, [unsure, unvouched])) =
+            self.next.take_if(|(lsn, ..)| *lsn <= journal.durable())
+            && (next != self.durable || unsure != self.unsure || unvouched != self.unvouched)
         {
-            (self.durable, self.unsure) = (next, unsure);
+            (self.durable, self.unsure, self.unvouched) = (next, unsure, unvouched);
             self.revision = self.revision.wrapping_add(1);
         }
     }
@@ -124,12 +135,17 @@ impl LocalStore {
     pub fn contents(&self) -> Contents {
         let earlier_segments = self.chunks.store().ends().rev().skip(1).collect();
         let unsure = (!self.chunks.store().has_lost_bodies()).then(|| self.trust.unsure.clone());
-        Contents { trusted: self.trust.durable.clone(), earlier_segments, unsure }
+        let is_vouched = |slot: &SlotId| self.trust.unvouched.binary_search(slot).is_err();
+        let (trusted, unvouched) = self.trust.durable.iter().copied().partition(is_vouched);
+        Contents { trusted, earlier_segments, unsure, unvouched }
     }
 
     /// The slots that the last process trusted, in order, if the start found all that it had written.
     pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Option<Vec<SlotId>> {
-        let Remembered { ends, contents: Contents { trusted, earlier_segments, .. } } = remembered;
+        let Remembered { ends, contents } = remembered;
+        let Contents { mut trusted, earlier_segments, unvouched, .. } = contents;
+        trusted.extend(unvouched);
+        trusted.sort_unstable();
         let mut segments = earlier_segments.into_iter().chain([ends.last_segment]);
         // A process that ended before it had read the journal knew nothing of it, and trusted no slot.
         let is_unread = ends.roles == JournalEnd::default() && trusted.is_empty();

@@ -258,6 +258,34 @@ fn the_doubt_about_an_older_releases_segments_outlasts_a_stop_and_the_grace_time
 }
 
 #[test]
+fn a_crash_in_that_doubt_keeps_the_doubt_and_the_roles() {
+    let (mut fabric, hash, [loser, ..]) = after_a_cut(true, |old| old);
+    fabric.boot_records = Some(Default::default());
+    stop(&mut fabric, loser);
+    for _ in 0..3 {
+        fabric.start(loser);
+        fabric.wait(10);
+        assert_not_denied(&mut fabric, hash);
+        let slots = fabric.peers[loser].as_ref().unwrap().status(fabric.now()).slots;
+        assert_eq!((slots.doubted, slots.blank), (0, 0));
+    }
+}
+
+#[test]
+fn a_move_that_waits_for_that_doubt_makes_no_peer_unready() {
+    let (mut fabric, ..) = after_a_cut(true, |old| old);
+    let statuses = |fabric: &Fabric| {
+        Vec::from_iter(fabric.peers.iter().flatten().map(|peer| peer.status(fabric.now())))
+    };
+    while statuses(&fabric).iter().all(|it| it.slots.moving == 0) {
+        fabric.wait(10);
+    }
+    fabric.wait(60);
+    assert!(statuses(&fabric).iter().any(|it| it.slots.blank > 0), "no move waits");
+    statuses(&fabric).iter().for_each(|it| assert_eq!(it.not_ready_because, None));
+}
+
+#[test]
 fn roles_and_writes_go_on_during_that_doubt_and_an_order_ends_it() {
     let (mut fabric, hash, [loser, keeper, _]) = after_a_cut(true, |old| old);
     for number in 0..16 {

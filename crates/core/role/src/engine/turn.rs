@@ -106,6 +106,8 @@ impl<'a> Runner<'a> {
         args: &Bytes,
         caller: Caller,
     ) -> Result<Option<Bytes>, Stop> {
+        // It may have been set aside for what reading its argument does.
+        self.cx.may_run(method).map_err(|why| Stop::Unable(format!("{why}")))?;
         self.invoke(method, args, || caller).map_err(|stop| match self.check_call(method, args) {
             Err(why) => Stop::Unable(format!("{why}")),
             Ok(()) => stop,

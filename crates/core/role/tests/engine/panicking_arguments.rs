@@ -2,7 +2,7 @@
 
 use crate::world::{World, id};
 use selvedge_role::{Call, Context, Error, Flow, Input, Registry, Result, role, waiting_messages};
-use selvedge_types::{Duration, request::CallId};
+use selvedge_types::{Duration, operation::Runaway, request::CallId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -81,5 +81,21 @@ fn a_timer_message_or_running_call_whose_argument_panics_waits_for_another_build
         world.deploy(Registry::default().with_role::<Lenient>());
         world.run(3_600_000);
         assert_eq!(world.call(closed()), Ok(1));
+    }
+}
+
+#[test]
+fn no_argument_is_read_for_a_method_that_is_set_aside() {
+    for head_start_ms in [1, 5000] {
+        let (mut world, role) =
+            (World::new(Registry::default().with_role::<Lenient>()), id("bills/a"));
+        world.call(Lenient::at("a").plan(Period { month: "May".into() }, 0)).unwrap();
+        world.run(head_start_ms);
+        let (method, cause) = ("close".into(), "it looped".into());
+        world.turn(&role, Input::SetAside(&Runaway { id: 1, role: role.clone(), method, cause }));
+        // With no guard, a panic stands for what no guard can catch.
+        world.registry = Registry::default().with_role::<Strict>();
+        world.run(60_000);
+        assert!(world.warnings.last().unwrap().contains("it looped"), "{:?}", world.warnings);
     }
 }
