@@ -262,3 +262,10 @@ fn a_replacement_ends_if_every_share_fits() {
     assert_eq!(fabric.view.slots_of(PeerId(0)).len(), 0);
     fabric.assert_at_target();
 }
+
+/// The peers that stay hand slots to the newcomer, and no move may fill them as far again.
+#[test]
+#[should_panic(expected = "the drain waits")]
+fn known_issue_a_replacement_ends_past_nine_tenths_if_the_same_sizes_held_everything() {
+    assert_eq!(after_a_replacement(3000).view.slots_of(PeerId(0)).len(), 0, "the drain waits");
+}
