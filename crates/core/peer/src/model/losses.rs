@@ -178,6 +178,46 @@ fn one_doubted_record_of_catching_up_excuses_nobody() {
     assert!(is_right(None) && !is_right(Some("level-believes-one-record")));
 }
 
+/// `B` catches up without `C`, and learns the name of a chunk that `A` can't read just now.
+fn one_body_is_yet_to_come(meanwhile: &[Step]) -> World {
+    let mut world = World::new(None);
+    world.play(&[Append(X, 1), Hold(Link(X, B)), Hold(Link(A, B)), Hold(Link(C, B)), Put(X, 1)]);
+    world.play(&[Cut(X), Cut(C), Down(C), FailReads(A), Wait, Release(Link(A, B))]);
+    world.play(&[Wait; 8]).play(meanwhile).play(&[Wait; 8]);
+    assert!(world.history.succeeded(1) && world.wants_any(B));
+    world
+}
+
+#[test]
+fn two_holders_restart_without_the_third_although_a_body_had_yet_to_come() {
+    let mut world = one_body_is_yet_to_come(&[]);
+    world.play(&[Kill(A), Kill(B), Mend(A), Restart(A), Restart(B)]).play(&[Wait; 8]);
+    world.play(&[Read(Y), Get(Y, 1), Get(Y, 2)]).play(&[Wait; 24]).history.check().unwrap();
+    assert_eq!(world.history.values(2), Some([1].into()));
+    assert!(matches!(world.history.outcome(3), Some(Ok(Done::Chunk(_)))));
+    assert_eq!(world.history.outcome(4), Some(&Ok(Done::Absent)));
+}
+
+#[test]
+fn they_do_not_deny_that_chunk_if_the_restart_has_cost_its_body() {
+    for order in [&[][..], &[Lose(C)]] {
+        let mut world = one_body_is_yet_to_come(order);
+        world.play(&[Kill(A), Kill(B), LoseBodies(A), Mend(A), Restart(A), Restart(B)]);
+        world.play(&[Wait; 40]).play(&[Replace(C), Get(Y, 1)]).play(&[Wait; 40]);
+        assert!(world.is_moving() && world.wants_any(A) && world.wants_any(B));
+        world.play(&[Heal, Up(C)]).play(&[Wait; 40]).play(&[Get(Y, 1), Wait, Wait]);
+        world.history.check().unwrap();
+        assert!(matches!(world.history.outcome(3), Some(Ok(Done::Chunk(_)))), "{order:?}");
+    }
+}
+
+#[test]
+fn an_empty_disk_stays_blank_until_the_bodies_have_come() {
+    let mut world = one_body_is_yet_to_come(&[Wipe(B)]);
+    assert_eq!(world.trust_level(B), Some(TrustLevel::Trusted));
+    assert_eq!(world.play(&[Cut(A), Restart(B)]).trust_level(B), Some(TrustLevel::Blank));
+}
+
 #[test]
 fn a_holder_that_lost_its_segments_vouches_for_no_forgotten_takedown_until_it_has_caught_up() {
     let mut world = World::under_rules(2);

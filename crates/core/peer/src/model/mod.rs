@@ -86,6 +86,8 @@ enum Step {
     Out(usize),
     /// Leaves the slot to `A` and `D`, once `B` and `C` are down and out.
     Refill,
+    /// Leaves it to these, once most of its holders are down.
+    RefillWith(&'static [usize]),
     /// An operator declares the peer lost.
     Lose(usize),
     /// The same, by an order that has been on its way since before any other had its view.

@@ -90,3 +90,21 @@ fn a_holder_that_only_handed_its_data_over_is_no_empty_disk() {
     assert_eq!(world.trust_level(C), Some(TrustLevel::Trusted));
     assert!(world.history.succeeded(2));
 }
+
+#[test]
+fn a_holder_that_caught_up_before_a_refill_does_not_make_a_stand_in_good() {
+    let is_right = |bug| {
+        // `A` catches up after all the others have started, and then hears from none of them.
+        let mut world = World::new(bug);
+        world.play(&[Restart(A), Wait, Wait]).play(&[B, C, D, X].map(|it| Hold(Link(it, A))));
+        world.play(&[Hold(Link(B, D)), Hold(Link(C, D)), Hold(Link(X, D)), Put(X, 1)]);
+        world.play(&[Down(B), Out(B), Up(B), Down(C), Out(C), Down(B), Hold(Link(A, D)), Refill]);
+        world.play(&[Down(D), Up(C), RefillWith(&[A, C]), Down(C), Up(B), Up(D)]);
+        // The orders complete the slot. `B` has the chunk, and is not given up, since it runs.
+        world.play(&[RefillWith(&[A, B, D]), Lose(B), Lose(C), Lose(D), Hold(Link(B, Y))]);
+        world.play(&[Hold(Link(C, Y)), Release(Link(A, D)), Release(Link(D, A))]).play(&[Wait; 12]);
+        world.play(&[Get(Y, 1), Wait, Wait]).play(&[Heal; 6]);
+        world.history.succeeded(0) && world.history.check().is_ok()
+    };
+    assert!(is_right(None) && !is_right(Some("level-ignores-held-since")));
+}

@@ -195,6 +195,11 @@ impl World {
         }
     }
 
+    fn refill(&mut self, nodes: &[usize]) {
+        let holders = nodes.iter().map(|&node| self.ids[node]).collect();
+        self.decide(Edit::Refill { slot: SLOT, holders });
+    }
+
     fn start_move(&mut self, from: Option<PeerId>, to: Option<PeerId>) {
         let staying = self.view.slot(SLOT).holders.into_iter().filter(|&peer| Some(peer) != from);
         self.decide(Edit::StartMove { slot: SLOT, next: staying.chain(to).take(3).collect() });
@@ -324,10 +329,8 @@ impl World {
                 news.for_each(|done| data_plane.store.on_chunks_disk(cx, done));
             }),
             Step::Out(node) => self.decide(Edit::Out(self.ids[node])),
-            Step::Refill => {
-                let holders = [A, D].map(|node| self.ids[node]).into_iter().collect();
-                self.decide(Edit::Refill { slot: SLOT, holders });
-            }
+            Step::Refill => self.refill(&[A, D]),
+            Step::RefillWith(nodes) => self.refill(nodes),
             Step::Lose(node) if self.view.rules() >= 3 => self.lose(node, self.view.version()),
             Step::LoseLate(node) => self.lose(node, ViewVersion(0)),
             Step::Lose(node) => {

@@ -8,6 +8,7 @@ mod following;
 mod lent_chunks;
 mod placement;
 mod planning;
+mod safety;
 mod schedules;
 mod site_names;
 mod sizes;
