@@ -40,8 +40,7 @@ Twenty-one were added. Each has a scripted test that runs with it and without. T
 
 About half give a wrong answer or a fork in their test. For the others, the test looks at the state that the rule is about. No script of the model had noticed `mending-mixes-epochs`, and no test of starts `file-spared-before-catching-up`.
 
-**Rules that still have none.** A view's own rules see no probe, so no bug can be planted in them: who may make way in a shift, a refill's two holders, whom an order gives up, and its new epoch and restarted move.
-And 54,000 mutated scripts got no wrong answer from ignoring `held_since`. That seems to need a refill that the model's four peers can't make.
+The rules of views, and `held_since`, [were tried later](mutating-the-rules-of-views.md).
 
 ## Tests that had not been seen to fail
 

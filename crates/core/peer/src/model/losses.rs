@@ -219,6 +219,14 @@ fn an_empty_disk_stays_blank_until_the_bodies_have_come() {
 }
 
 #[test]
+fn a_holder_that_lost_its_segments_records_nothing_until_it_has_the_bodies_again() {
+    let mut world = World::new(None);
+    world.play(&[Put(X, 1), Cut(C), FailReads(A), LoseBodies(B), Down(C)]).play(&[Wait; 8]);
+    world.play(&[Kill(A), Kill(B), Mend(A), Restart(A), Restart(B)]).play(&[Wait; 8]);
+    assert_eq!(world.trust_level(B), Some(TrustLevel::Doubted));
+}
+
+#[test]
 fn a_holder_that_lost_its_segments_vouches_for_no_forgotten_takedown_until_it_has_caught_up() {
     let mut world = World::under_rules(2);
     world.play(&[Put(X, 1), TakeDown(1)]).play(&[Wait; 20]).play(&[ForgetAndUpgrade, Kill(A)]);

@@ -108,3 +108,20 @@ fn a_holder_that_caught_up_before_a_refill_does_not_make_a_stand_in_good() {
     };
     assert!(is_right(None) && !is_right(Some("level-ignores-held-since")));
 }
+
+#[test]
+fn a_word_from_before_a_move_began_or_ended_counts_only_if_the_same_holders_were_needed() {
+    let begins_anew = |parts: &[&[Step]]| {
+        let (held_since, placed) = World::new(None).play(&parts.concat()).held_since_and_placed(A);
+        held_since == placed
+    };
+    let (begin, end): (&[Step], &[Step]) = (&[Hold(Disk(D)), Replace(C)], &[Heal; 4]);
+    let put: &[Step] = &[Put(X, 1)];
+    assert!(!begins_anew(&[put, begin]) && !begins_anew(&[put, begin, end]));
+    assert!(begins_anew(&[put, begin, &[Down(B), Up(B)], end]), "a next holder was away");
+    assert!(begins_anew(&[put, &[Hold(Views(A))], begin, &[Skip(A)]]), "views were skipped");
+    let refill: &[Step] = &[put, TWO_ARE_OUT, &[Refill, Lose(B)]].concat();
+    let completes = [Restart(B), Hold(Disk(B)), Add(B), Lose(C)];
+    assert!(begins_anew(&[refill, &completes]), "the slot was incomplete");
+    assert!(begins_anew(&[refill, &[Wipe(C), Add(C)], end]), "the slot is incomplete");
+}

@@ -513,6 +513,12 @@ impl World {
         Some(self.data_plane(node)?.store.slots.get(SLOT)?.trust_level)
     }
 
+    /// The peer's `held_since`, and the view in which the slot's last move began or ended.
+    pub fn held_since_and_placed(&self, node: usize) -> (ViewVersion, ViewVersion) {
+        let held = self.data_plane(node).and_then(|it| it.store.slots.get(SLOT)).unwrap();
+        (held.held_since, held.config.placed)
+    }
+
     pub fn holds(&self, node: usize, chunk: u8) -> bool {
         self.data_plane(node).is_some_and(|data_plane| data_plane.store.holds(&Hash::of(&[chunk])))
     }
