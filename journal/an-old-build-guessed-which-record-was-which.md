@@ -37,3 +37,8 @@ Two more differ only on values that no trial reaches, or at a price for every tu
 - Two records trade a value and are then sorted by it, so the list looks untouched. Trying it apart would add a dozen runs to each write of a value with a list, and stop all slow methods there.
 
 `known_issue_` tests show these two, and the first two pairs.
+
+## What the time limit refuses
+
+An independent tester on live peers found that it also refuses a quick edit of every entry of a large map: sometimes from 2,000 records with unknown fields, and always from 5,000, on a busy machine. The second release took 10,000 in 0.7 s, with no trials.
+Such a turn waits for the newer build, and nothing is lost. The limit stays, since without it the same turn holds up every other role on its peer for as long as its dozens of trials take.

@@ -11,4 +11,4 @@
 **Cost.** None once the rules have risen.
 
 **Limit.** A restarted peer that runs the second release itself waits as it did, unless the proposer is newer or the others become enough to convict the absent member: `known_issue_peers_of_the_second_release_wait_at_absent_peers_addresses`. Its request reaches only the proposer, so no newer peer can help. Starting it on the newer build ends that.
-The wait also stays among more than 128 members, where a start is slow by nature and more proposers would make it slower.
+An independent tester on live peers saw it stay for a newer peer behind NAT, which can't find itself at its address. The wait also stays among more than 128 members, where a start is slow by nature and more proposers would make it slower.

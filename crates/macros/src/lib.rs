@@ -2,6 +2,7 @@
 
 mod likeness;
 mod method;
+mod precedence;
 mod steps;
 
 use method::Method;
@@ -46,6 +47,7 @@ pub fn role(
     });
     syn::parse_macro_input!(attribute with parser);
     let mut block = syn::parse_macro_input!(item as ItemImpl);
+    precedence::keep(&mut block);
     let generated = expand(&options, &block).unwrap_or_else(Error::into_compile_error);
     for item in &mut block.items {
         if let ImplItem::Fn(function) = item {

@@ -4,6 +4,7 @@
 //! is written after the method's body, in a loop that runs it first.
 
 use crate::likeness::{self, has_word, is_sign};
+use crate::precedence;
 use proc_macro2::{Delimiter, Group, Ident, Span, TokenStream, TokenTree};
 use quote::{ToTokens, format_ident, quote};
 use syn::visit::{Visit, visit_expr_method_call, visit_pat_ident};
@@ -82,15 +83,17 @@ fn rewrite(code: TokenStream, flow: &Ident, comparisons: &mut Vec<Ident>) -> Opt
         }
         if is_flow && let Some((distance, arguments)) = step_at(&tokens[place + 1..]) {
             let name = format_ident!("__alike_{}", comparisons.len(), span = Span::mixed_site());
-            let given = arguments.stream();
+            let given = precedence::keep_in_tokens(arguments.stream());
             let arguments = refilled(arguments, quote!(#name, #given));
             tokens[place + 2] = Ident::new("step_compared", tokens[place + 2].span()).into();
             place += 1 + distance;
             tokens[place] = arguments;
             comparisons.push(name);
         } else if let TokenTree::Group(group) = &tokens[place] {
+            let before = comparisons.len();
             match rewrite(group.stream(), flow, comparisons) {
-                Some(code) => tokens[place] = refilled(group, code),
+                Some(_) if comparisons.len() == before => {}
+                Some(code) => tokens[place] = refilled(group, precedence::keep_in_tokens(code)),
                 None if is_in_macro => {}
                 None => return None,
             }
@@ -116,6 +119,7 @@ fn is_bound(next: Option<&TokenTree>) -> bool {
 fn step_at(tokens: &[TokenTree]) -> Option<(usize, &Group)> {
     let TokenTree::Ident(method) = tokens.get(1)? else { return None };
     (is_sign(tokens.first(), '.') && method == "step").then_some(())?;
+    (matches!(tokens.get(2)?, TokenTree::Group(_)) || is_sign(tokens.get(2), ':')).then_some(())?;
     let mut depth = 0;
     for (place, token) in tokens.iter().enumerate().skip(2) {
         match token {

@@ -40,6 +40,15 @@ impl Depot {
         cx.sleep(Duration::from_secs(2)).await.map(|()| "z".repeat(500))
     }
 
+    pub fn page(&self, bytes: usize) -> String {
+        "x".repeat(bytes)
+    }
+
+    pub async fn browse(cx: Flow<'_, Self>, delay: u64, bytes: usize) -> Result<usize> {
+        cx.sleep(Duration::from_secs(delay)).await?;
+        Ok(cx.call(Depot::at("hub").page(bytes)).await?.len())
+    }
+
     pub async fn measure(cx: Flow<'_, Self>, parts: Vec<Hash>) -> Result<usize> {
         let mut bytes = 0;
         for part in parts {
@@ -95,6 +104,22 @@ fn a_full_role_can_remove_a_small_entry() {
     call(&mut fabric, Depot::at("a").keep(0, 5)).unwrap();
     fill(&mut fabric, "a");
     assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("a").evict(0))), Ok(true));
+}
+
+#[test]
+fn roles_read_a_full_role_whatever_the_size_of_its_replies() {
+    let mut fabric = fabric();
+    (0..2).for_each(|caller| _ = call(&mut fabric, Depot::at(caller).browse(0, 20_000)).unwrap());
+    let reads = [(0, 3, 20_000), (1, 3, 20_000), (0, 5, 500), (1, 6, 40_000)];
+    let ops = reads.map(|(caller, delay, size)| {
+        (fabric.submit(Depot::at(caller).browse(delay, size).into_operation().unwrap()), size)
+    });
+    fill(&mut fabric, "hub");
+    fabric.wait(9);
+    for (op, size) in ops {
+        assert_eq!(fabric.outcome(op).cloned().map(Call::decode_outcome), Some(Ok(size)));
+    }
+    assert!(call(&mut fabric, Depot::at("hub").keep(1000, 10_000)).is_err());
 }
 
 #[test]

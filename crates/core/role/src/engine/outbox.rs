@@ -1,7 +1,7 @@
 //! Effects that wait to be done, and what happens when they are.
 
 use super::layout::{self, Space};
-use super::messages::Subject;
+use super::messages::{Subject, is_large};
 use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::error::{shorten, within};
@@ -10,9 +10,6 @@ use crate::{Context, Effect, Result, State, limits};
 use core::ops::Bound;
 use selvedge_types::operation::Invocation;
 use selvedge_types::{Bytes, Hash, RoleId};
-
-/// The largest reply that a receiver is left to keep.
-const KEPT_REPLY_BYTES: usize = 1024;
 
 /// The unfinished effects whose numbers are above `after`, in order. No number is 0.
 ///
@@ -112,7 +109,7 @@ impl Runner<'_> {
         // An effect that stores a chunk is costly to read, and its result is a hash.
         let effect = (is_empty || is_long).then(|| self.cx.decode(&effect)).flatten();
         let is_outside = matches!(effect, Some(Effect::Outside { .. }));
-        let is_large = result.as_ref().is_ok_and(|it| it.len() > KEPT_REPLY_BYTES);
+        let is_large = is_large(&result);
         let is_chunk = match &effect {
             // An empty reply is no JSON. It says that the real one will come as a message.
             Some(Effect::Message { invocation, .. }) if is_empty => {

@@ -136,3 +136,19 @@ fn an_idle_role_keeps_no_large_reply_for_a_client() {
     let role = &world.roles[&id("till/a")];
     assert!(role.state.values().all(|it| it.len() < 100) && role.next_timer.is_none());
 }
+
+#[test]
+fn one_large_reply_at_a_time_may_pass_the_memory_budget() {
+    let mut world = world();
+    world.has_memory = false;
+    let mut may_keep = |from: &str, seq, bytes: usize| {
+        let from = Fence { role: id(from), generation: Generation(1) };
+        let (message, args) =
+            (CallId::Message { from, seq, backlog: 0 }, format!(r#"{{"bytes":{bytes}}}"#));
+        let input = Input::Call { id: &message, method: "?1:page", args: &args.into() };
+        world.turn(&id("till/hub"), input).may_keep / 1000
+    };
+    assert_eq!([may_keep("till/a", 1, 5000), may_keep("till/b", 1, 5000)], [5, 0]);
+    assert_eq!([may_keep("till/a", 2, 5000), may_keep("till/a", 3, 0)], [0, 0]);
+    assert_eq!(may_keep("till/c", 1, 5000), 5);
+}

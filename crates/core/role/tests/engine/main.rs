@@ -27,3 +27,4 @@ mod upgrades;
 mod values;
 mod waiting;
 mod world;
+mod written_by_macros;

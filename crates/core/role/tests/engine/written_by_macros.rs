@@ -1,0 +1,55 @@
+//! `#[role]` does not change what its methods compute.
+
+use crate::world::World;
+use selvedge_role::{Flow, Registry, Result, role};
+use serde::{Deserialize, Serialize};
+use std::pin::pin;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Fee;
+
+/// Takes fields as `tracing` does.
+macro_rules! fields {
+    ($($owner:ident.$name:ident = $value:expr),*) => { [$(stringify!($name).len() + $value.len()),*] };
+}
+
+macro_rules! fee {
+    ($rate:expr, $debt:expr, $list:ty, $low:pat) => {
+        #[role(kind = "fee", crate = selvedge_role)]
+        impl Fee {
+            pub fn plain(&self) -> $list {
+                let low = match -1 {
+                    $low => 30,
+                    _ => 0,
+                };
+                vec![10 * $rate, { 10 * $rate }, low, $debt.abs()]
+                    .into_iter()
+                    .chain([10 * $rate, $debt.abs()])
+                    .collect()
+            }
+
+            pub async fn stepped(cx: Flow<'_, Self>) -> Result<$list> {
+                let outer = cx.step("outer", |_, _| Ok(10 * $rate))?;
+                let inner = pin!(async {
+                    let due = 10 * $rate;
+                    cx.step("inner", |_, _| Ok([due, 10 * $rate]))
+                });
+                let [due, nested] = inner.await?;
+                let mut all =
+                    vec![10 * $rate, cx.step("listed", |_, _| Ok::<i32, _>($debt.abs()))?];
+                all.extend(vec![10 * $rate, $debt.abs()]);
+                assert_eq!(fields!(cx.step = "debit", cx.role = cx.name()), [9, 5]);
+                Ok([outer, due, nested, 10 * $rate].into_iter().chain(all).collect())
+            }
+        }
+    };
+}
+
+fee!(2 + 1, -30i32, Vec<i32>, -1 | 0);
+
+#[test]
+fn an_expression_from_a_macro_keeps_its_precedence() {
+    let mut world = World::new(Registry::default().with_role::<Fee>());
+    assert_eq!(world.call(Fee::at("a").plain()), Ok(vec![30; 6]));
+    assert_eq!(world.call(Fee::at("a").stepped()), Ok(vec![30; 8]));
+}
