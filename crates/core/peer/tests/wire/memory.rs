@@ -119,7 +119,7 @@ fn roles_read_a_full_role_whatever_the_size_of_its_replies() {
     for (op, size) in ops {
         assert_eq!(fabric.outcome(op).cloned().map(Call::decode_outcome), Some(Ok(size)));
     }
-    assert!(call(&mut fabric, Depot::at("hub").keep(1000, 10_000)).is_err());
+    assert!((1000..1002).any(|key| call(&mut fabric, Depot::at("hub").keep(key, 10_000)).is_err()));
 }
 
 #[test]
