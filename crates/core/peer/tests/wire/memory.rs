@@ -114,8 +114,11 @@ fn roles_read_a_full_role_whatever_the_size_of_its_replies() {
     let ops = reads.map(|(caller, delay, size)| {
         (fabric.submit(Depot::at(caller).browse(delay, size).into_operation().unwrap()), size)
     });
-    fill(&mut fabric, "hub");
-    fabric.wait(9);
+    // Logs shrink as they commit, which would make room.
+    for _ in 0..8 {
+        fill(&mut fabric, "hub");
+        fabric.wait(1);
+    }
     for (op, size) in ops {
         assert_eq!(fabric.outcome(op).cloned().map(Call::decode_outcome), Some(Ok(size)));
     }
