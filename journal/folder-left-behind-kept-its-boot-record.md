@@ -12,7 +12,7 @@
 
 **One move to another machine is safe.** A start there can't void the record, but the moved peer's vote is doubted until a view admits it. So the quorum of that view shares another member with any majority.
 The folder left behind can only help to decide the same view again, and that view makes it blank. `one_folder_left_behind_decides_no_view_again_whoever_was_down` tries 800 schedules.
-An earlier test showed a fork here, but only because it let the moved peer keep its process, and so its trust. A review of the argument found that. A virtual machine that is cloned with its memory, and run twice, does fork in that way.
+An earlier test showed a fork here, but only because it let the moved peer keep its process, and so its trust. A review of the argument found that. A virtual machine that is cloned with its memory, and run twice, does fork in that way, so that test stays as `known_issue_a_machine_that_is_cloned_with_its_memory_still_has_a_trusted_vote`.
 
 **What stays.** Two cases take that other member away, and each has a test:
 

@@ -16,5 +16,6 @@ It does not ask to be admitted before the first result, or while the other answe
 
 **Wrong first versions.** One exited at once. Under a supervisor, its next process disturbed the links of the two that had to convict it, for 27 s in one run.
 One stopped two peers that advertised each other's addresses, which had served before. A member that is known to advertise another address no longer counts: `two_peers_that_advertise_each_others_addresses_both_serve`.
+An independent tester on live peers found that one of the two still exits, in 7 of 11 runs, if they start 3 s apart. If both stay, commands can't inspect them, since each is reached in the other's place. Both addresses are wrong, so that was left.
 
 **Option that lost.** Believing the claimant only on a link that the proposer has dialled. A pause that is long enough for a conviction would still end in the lock-out.

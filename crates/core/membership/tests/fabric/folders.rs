@@ -505,6 +505,19 @@ fn known_issue_a_folder_left_behind_forks_the_views_with_a_peer_that_was_declare
 
 #[test]
 #[should_panic(expected = "the chain forks")]
+fn known_issue_a_machine_that_is_cloned_with_its_memory_still_has_a_trusted_vote() {
+    let mut world = World::running(1, 3, 3);
+    let go_back = leave_behind(&mut world, [0, 1]);
+    // One has crashed, and the other goes on as its clone would.
+    world.kill(1);
+    world.run(ms(10_000));
+    world.kill(2);
+    go_back(&mut world);
+    world.run(ms(10_000));
+}
+
+#[test]
+#[should_panic(expected = "the chain forks")]
 fn known_issue_two_folders_that_were_left_behind_together_fork_the_views() {
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1]);
