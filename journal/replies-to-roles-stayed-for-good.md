@@ -6,7 +6,7 @@
 
 **Fix.** A sender that has got a reply of over 1 KiB, and has no later message for that role, sends an empty one. It is the question about lost replies, with nothing asked, which runs no code in any release.
 
-The same tester then stalled a burst of calls again. A kept reply counts as growth, so a full role had answered only with replies no larger than its last, and now that was gone.
+The tester who had broken the first attempt, below, then stalled a burst of calls again. A kept reply counts as growth, so a full role had answered only with replies no larger than its last, and now that was gone.
 Where only memory is short, a role may therefore keep one large reply beyond the budget, and the next caller gets its turn when that one is released. A small reply may grow for a sender that it knows.
 
 **Tests.** `roles_read_a_full_role_whatever_the_size_of_its_replies`, `one_large_reply_at_a_time_may_pass_the_memory_budget`, `a_role_keeps_no_large_reply_for_a_role_that_has_it`, and `a_large_reply_waits_behind_no_message_and_grows_no_role_that_gave_one` against the failed attempt.

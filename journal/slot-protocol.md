@@ -29,7 +29,7 @@ message at all. That lets A bring a returning C up to date when B dies at the sa
 
 **Names or bodies.** Waiting for bodies makes a role's failover depend on repair bandwidth. A holder
 is level once it has role logs, fences and chunk *names*. It answers "unavailable" for a name
-whose body it lacks. Only the end of a move waits for bodies. The journal record [did too](a-record-waited-for-bodies.md).
+whose body it lacks. The end of a move waits for bodies. The journal record does [only in three cases](a-record-waited-for-bodies.md).
 
 **Levelling on every epoch change.** At founding, each admission view changes most epochs, and each
 of 4,000 peers has about 98 fellow holders. A trusted holder among three that are up gains nothing
