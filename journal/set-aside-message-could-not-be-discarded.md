@@ -8,4 +8,4 @@
 
 **Test.** `a_message_whose_method_is_set_aside_is_reported_and_can_be_discarded`.
 
-**Cost.** A note and a warning for each sender that waits. A message that a peer refuses for want of memory or disk space still has no note, which would itself need room. `status` names that cause.
+**Cost.** A note and a warning for each sender that waits. A message that a peer refuses for want of memory or disk space still has no note, which would itself need room. `status` names that cause, and `known_issue_a_message_that_waits_for_memory_cannot_be_discarded` shows it.

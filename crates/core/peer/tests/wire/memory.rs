@@ -2,7 +2,7 @@
 
 use crate::fabric::{Fabric, PEERS};
 use selvedge_role::{Call, Context, Control, Flow, Map, Registry, Result, reject, role};
-use selvedge_types::operation::{Failure, Operation, Outcome};
+use selvedge_types::operation::{Failure, Invocation, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash, RoleId};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,14 @@ impl Depot {
 
     async fn nap(cx: Flow<'_, Self>) -> Result<String> {
         cx.sleep(Duration::from_secs(2)).await.map(|()| "z".repeat(500))
+    }
+
+    pub fn pass_on(&mut self, cx: &mut Context, bytes: usize) {
+        cx.set_timer("pass on", Duration::from_secs(3), Depot::at("hub").keep(1000, bytes));
+    }
+
+    pub fn size_of(&self, cx: &Context, key: u64) -> Result<usize> {
+        Ok(ITEMS.get(cx, &key)?.map_or(0, |it| it.len()))
     }
 
     pub fn page(&self, bytes: usize) -> String {
@@ -123,6 +131,37 @@ fn roles_read_a_full_role_whatever_the_size_of_its_replies() {
         assert_eq!(fabric.outcome(op).cloned().map(Call::decode_outcome), Some(Ok(size)));
     }
     assert!((1000..1002).any(|key| call(&mut fabric, Depot::at("hub").keep(key, 10_000)).is_err()));
+}
+
+#[test]
+#[should_panic(expected = "the read waits")]
+fn known_issue_a_large_reply_to_a_role_waits_where_disks_are_full() {
+    let mut fabric = fabric();
+    fabric.tuning = Default::default();
+    (0..PEERS - 1).for_each(|node| fabric.disks[node].size = 1 << 20);
+    restart(&mut fabric);
+    call(&mut fabric, Depot::at(0).browse(0, 20_000)).unwrap();
+    let op = fabric.submit(Depot::at(0).browse(5, 20_000).into_operation().unwrap());
+    for _ in 0..8 {
+        fill(&mut fabric, "hub");
+        fabric.wait(1);
+    }
+    assert!(matches!(fabric.outcome(op), Some(Ok(_))), "the read waits");
+}
+
+#[test]
+#[should_panic(expected = "no message from list/0 waits")]
+fn known_issue_a_message_that_waits_for_memory_cannot_be_discarded() {
+    let mut fabric = fabric();
+    call(&mut fabric, Depot::at(0).pass_on(10_000)).unwrap();
+    call(&mut fabric, Depot::at("hub").keep(0, BUDGET as usize)).unwrap();
+    fabric.wait(5);
+    let has_come = call(&mut fabric, Depot::at("hub").size_of(1000));
+    assert_eq!(Call::decode_outcome(has_come), Ok(0), "the message has not waited");
+    let (role, method) = ("list/hub".parse().unwrap(), Control::Discard.method().into());
+    let invocation = Invocation { role, method, args: r#"{"from": "list/0"}"#.into() };
+    Call::<()>::decode_outcome(run(&mut fabric, Operation::Call { invocation, key: None }))
+        .unwrap();
 }
 
 #[test]
