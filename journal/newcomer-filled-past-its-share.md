@@ -10,6 +10,8 @@
 
 **Cost.** A removal whose shares are past nine tenths of the capacity waits, as the manual says. Near that level some used to end, because the newcomer took too much. Four peers of 256 MiB at 82% did in the tester's run, and now waited with 203 slots. No format or message changed.
 
+**What the fix broke.** Another tester replaced a dead peer among three of unequal sizes, and 95 slots stayed on two copies. The share left out what a peer with over a third of the space can't hold. The limit now takes the target's own caps as its least: `a_dead_peers_replacement_gets_every_slot_beside_a_larger_peer`.
+
 **Options that lost.** Applying the median to all moves would have stopped a fabric of three from giving a new third peer what the old one held. Letting a drain fill disks further breaks the promise of nine tenths, and reports may be a sixteenth out of date, so it would fill some. The bound that `slot_bytes_by_size` takes for a silent peer is an upper one, and would have kept slots from small peers in an empty fabric.
 
 **Still open.** Past nine tenths, one new peer does not replace an old one, though the same sizes held everything. In a full fabric of three, a larger newcomer doesn't either. The peers that stay hand it slots before the order comes, and taking those back would fill them past nine tenths. Nothing in the view tells that from any other drain, so the promise forbids it. `known_issue_a_replacement_ends_past_nine_tenths_if_the_same_sizes_held_everything` shows it.

@@ -1,6 +1,6 @@
 //! What a view records about a member's disk.
 
-use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
+use crate::shares::{CAP_PERCENT_BY_SIZE, Shares, caps};
 use crate::{Candidate, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Holders, PeerId};
@@ -106,14 +106,19 @@ impl View {
     pub(crate) fn slot_limits(&self) -> BTreeMap<PeerId, u64> {
         let Some(slot_bytes) = self.reported_slot_bytes() else { return BTreeMap::new() };
         let all: Vec<_> = self.takers().map(|(peer, it)| it.candidate(peer)).collect();
-        let share = self.share_among(&all);
-        let limit = |(peer, member): (PeerId, &Member)| {
+        let (share, shares) = (self.share_among(&all), Shares::among(&all));
+        // What a large peer can't hold of its share falls to the others.
+        let each: Vec<_> = all.iter().map(|it| shares.of(it)).collect();
+        let copies = u64::from(self.slot_count()) * 3 * CAP_PERCENT_BY_SIZE / 100;
+        let caps = caps(&each, self.slot_count(), copies);
+        let limit = |((peer, member), cap): ((PeerId, &Member), u64)| {
             let told = member.disk.space.filter(|it| it.slots_without_memory().is_none());
             let by_size = member.disk.size.map(|size| size - size / KEPT_PART);
             let capacity = told.map(|it| it.capacity).or(by_size)?;
-            Some((peer, Space { capacity, slot_bytes }.slots().max(share(&member.candidate(peer)))))
+            let least = cap.max(share(&member.candidate(peer)));
+            Some((peer, Space { capacity, slot_bytes }.slots().max(least)))
         };
-        self.takers().filter_map(limit).collect()
+        self.takers().zip(caps).filter_map(limit).collect()
     }
 
     /// The median of what the holders of all copies say that a slot takes, if most say anything.

@@ -263,6 +263,21 @@ fn a_replacement_ends_if_every_share_fits() {
     fabric.assert_at_target();
 }
 
+#[test]
+fn a_dead_peers_replacement_gets_every_slot_beside_a_larger_peer() {
+    let mut fabric = Fabric::new(3, 3, 400);
+    let space = |size| Some(Space { capacity: size / 16 * 15, slot_bytes: 2_200_000 });
+    fabric.tell(0..2, Disk { space: space(GB), ..disk(Condition::Sound, None) });
+    let large = Disk { space: space(2 * GB), size: Some(2 * GB), ..disk(Condition::Sound, None) };
+    fabric.tell(2..3, large);
+    fabric.grow_to(4);
+    fabric.tell(3..4, disk(Condition::Sound, None));
+    fabric.kill([0]);
+    fabric.order(Order::Remove, 0);
+    fabric.run(1200);
+    assert_eq!(fabric.view.slots_of(PeerId(3)).len(), 400);
+}
+
 /// The peers that stay hand slots to the newcomer, and no move may fill them as far again.
 #[test]
 #[should_panic(expected = "the drain waits")]
