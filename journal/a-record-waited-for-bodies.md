@@ -3,21 +3,15 @@
 **How it showed.** A sweep, at seed 4201524. One holder was dead, and all other peers lost power 34 s after the last other fault. Two slots then waited for the dead one for good.
 
 **Cause.** The two holders that were left had caught up with each other 29 s before the power cut. But each recorded that only once it had every body of the slot, and one was still fetching.
-One doubted record counts for nothing, so after the restart the wait was right. It was the record's wait that was needless: it made a window of seconds as long as a repair, which may be hours.
+One doubted record counts for nothing, so after the restart the wait was right. The record's own wait makes a window of seconds as long as a repair, which may be hours.
 
 Repair was slow in that seed, at one part of 1 KiB in each round trip of 0.6 s. The fetcher had been frozen with probes under way, which seems to have made the path look shorter. That was left alone, since any thin line does the same.
 
-**Fix.** A holder records that it has caught up as soon as it has, with logs and names on its disk. A running holder already excuses the third on just that.
-After a restart one of the two disks is good, so both come to have every name. Neither is sure while it wants a body, so a body that only the third has gets 503. An order from before the restart does not give it up.
+**A fix that was undone.** A holder recorded that it had caught up once logs and names were on its disk, unless the slot was blank, the process had lost a body, or the rules were older than 3. A scenario that had failed on 18 seeds of 18 then failed on none, and 230,000 random schedules of the model held.
 
-The record still waits for bodies in three cases:
+An independent tester on live peers then lost an acknowledged chunk with it, in 6 of 6 runs. A holder was killed before it had synced a segment, and its syncs failed after the restart. It listed the chunk's name, which only the page cache had, and recorded its catching up.
+Both holders lost power, and the other lost its segments. The chunk got 404, and a move deleted the third holder's only copy. The model's crashes drop what is not synced, so it could not show that.
 
-- The slot is blank, since the record would end that.
-- The process has lost a body, since its name may then be only in memory.
-- The rules are older than 3, since older builds know nothing of being sure.
+A fourth exception closed that case. But the wait costs only time, and the early record had needed four exceptions to be safe as far as anyone had looked. So the record waits for bodies again.
 
-**Tests.** `power-fails-before-the-bodies-have-come.toml` failed on 18 seeds of 18, and now on none. `model/losses.rs` has the restart, the restart that costs the only body in reach, and the first two cases above. The restart's test fails without the fix, and each case's without its clause. The third case has no test.
-
-**Cost.** None in format, protocol or speed. The same record is written earlier.
-
-**Wrong guess.** That safety needed the wait, and that the checker's 30 s of quiet were too short. A script was to show a wrong 404 from an early record beside an order. It got 503, since a holder that restarts after an order counts what it lacks as a later loss. No checker was changed.
+**Still open.** `known_issue_two_holders_restart_without_the_third_although_a_body_had_yet_to_come` shows the wait. It ends when the third holder is back, or is declared lost. A sweep fails on it about once in 50,000 seeds.

@@ -3,9 +3,10 @@
 //! Such an expression comes in invisible delimiters, which the compiler ignores once a procedural
 //! macro has taken apart what surrounds them. So it gets real ones.
 
+use crate::likeness::is_sign;
 use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
 use syn::visit_mut::{VisitMut, visit_expr_mut};
-use syn::{Expr, ExprParen, ItemImpl, token::Paren};
+use syn::{BinOp, Expr, ExprBinary, ExprParen, ItemImpl, token::Paren};
 
 /// Sees to all but the arguments of macros, which stay as they came.
 pub(crate) fn keep(block: &mut ItemImpl) {
@@ -14,27 +15,44 @@ pub(crate) fn keep(block: &mut ItemImpl) {
 
 /// The same for one level of a macro's arguments that has been taken apart.
 pub(crate) fn keep_in_tokens(code: TokenStream) -> TokenStream {
-    let is_at_risk = |it: &Group| {
-        it.delimiter() == Delimiter::None
-            && syn::parse2(it.stream()).is_ok_and(|it| has_operator(&it))
-    };
-    let keep = |token| match token {
-        TokenTree::Group(group) if is_at_risk(&group) => {
+    let tokens = Vec::from_iter(code);
+    let keep = |(place, token): (usize, &TokenTree)| match token {
+        TokenTree::Group(group) if is_at_risk(group, &tokens[..place], &tokens[place + 1..]) => {
             let mut real = Group::new(Delimiter::Parenthesis, group.stream());
             real.set_span(group.span());
             real.into()
         }
-        token => token,
+        token => token.clone(),
     };
-    code.into_iter().map(keep).collect()
+    tokens.iter().enumerate().map(keep).collect()
+}
+
+/// Some patterns, types and literals parse as expressions too, and can't have parentheses. So those
+/// shapes get them only next to what would bind tighter.
+fn is_at_risk(group: &Group, before: &[TokenTree], after: &[TokenTree]) -> bool {
+    let is_postfix = is_sign(after.first(), '.') && !is_sign(after.get(1), '.')
+        || is_sign(after.first(), '?')
+        || matches!(after.first(), Some(TokenTree::Group(it)) if it.delimiter() != Delimiter::Brace);
+    let is_beside = |sign| is_sign(before.last(), sign) || is_sign(after.first(), sign);
+    let expr = (group.delimiter() == Delimiter::None).then(|| syn::parse2(group.stream()).ok());
+    match expr.flatten().as_ref().map(bare) {
+        Some(Expr::Unary(_) | Expr::Reference(_) | Expr::Field(_)) => is_postfix,
+        Some(Expr::Range(_) | Expr::Binary(ExprBinary { op: BinOp::BitOr(_), .. })) => {
+            is_postfix || "+-*/%^&!<".chars().any(is_beside)
+        }
+        expr => expr.is_some_and(has_operator),
+    }
+}
+
+fn bare(expr: &Expr) -> &Expr {
+    if let Expr::Group(group) = expr { bare(&group.expr) } else { expr }
 }
 
 fn has_operator(expr: &Expr) -> bool {
-    match expr {
-        Expr::Group(group) => has_operator(&group.expr),
-        Expr::Binary(_) | Expr::Cast(_) | Expr::Closure(_) | Expr::Range(_) => true,
-        Expr::Reference(_) | Expr::Unary(_) => true,
-        _ => false,
+    match bare(expr) {
+        Expr::Range(range) => range.start.is_some() || range.end.is_some(),
+        Expr::Binary(_) | Expr::Cast(_) | Expr::Closure(_) | Expr::Field(_) => true,
+        expr => matches!(expr, Expr::Reference(_) | Expr::Unary(_)),
     }
 }
 

@@ -310,14 +310,8 @@ impl Activation {
 
     /// Where memory or disk space is short, a call may only shrink its role.
     fn refuse_growth(&self, now: Time, store: &LocalStore, turn: &Turn) -> Option<Refusal> {
-        let has_disk = || {
-            store.lets_roles_grow()
-                && store.has_disk_for(&self.role)
-                && self.short.iter().all(|(_, short_of, _)| matches!(short_of, Resource::Memory))
-        };
         if self.has_room(store) && store.lets_roles_grow()
-            || store.replicas.get(&self.role)?.log.growth(&turn.writes)
-                <= turn.may_add + if has_disk() { turn.may_keep } else { 0 }
+            || store.replicas.get(&self.role)?.log.growth(&turn.writes) <= turn.may_add
         {
             return None;
         }

@@ -21,7 +21,8 @@ pub(crate) enum Space {
     KeyOrder,
     /// A role: its highest generation, its last message and the reply to that.
     Senders,
-    /// A role or resource: the number of the last message or effect that it was sent, or its lift.
+    /// A role or resource: the number of the last message or effect that it was sent, its lift, or a
+    /// note that it keeps a large reply.
     Receivers,
     /// An effect's number: the effect.
     Outbox,

@@ -208,6 +208,7 @@ impl Runner<'_> {
         let timers = cx.first_keys(Space::TimerNames);
         timers.iter().for_each(|key| _ = cx.disarm(&key[Space::TimerNames.prefix().len()..]));
         let mut is_done = timers.len() < SWEEP && !cx.forget_sessions_before(before, SWEEP);
+        is_done &= cx.release_replies(SWEEP);
         for space in [Space::Waiters, Space::Value, Space::Maps, Space::Limits, Space::Attempts] {
             let keys = cx.first_keys(space);
             is_done &= keys.len() < SWEEP;

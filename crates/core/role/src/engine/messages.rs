@@ -19,14 +19,6 @@ use selvedge_types::{Bytes, Fence, Generation, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 use smol_str::format_smolstr;
 
-/// Among the senders' records, the role whose reply last passed the budget. It is in no UTF-8.
-const BORROWER: u8 = 0xFE;
-
-/// Whether a reply is too large for its receiver to keep until the sender happens to send again.
-pub(crate) fn is_large(reply: &Result<Bytes>) -> bool {
-    reply.as_ref().is_ok_and(|it| it.len() > 1024)
-}
-
 /// What a message is. All but `OneWay` put a sign and an effect's number before the method's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Subject {
@@ -80,17 +72,6 @@ impl Context<'_> {
         let known = self.store.get(&Sender::key(role)).and_then(|it| self.unpack(it));
         known.unwrap_or((Sender::default(), Ok(Bytes::new())))
     }
-
-    /// Whether a large reply to `role` may pass the memory budget. One at a time may.
-    fn lend_room(&mut self, role: &RoleId) -> bool {
-        let key = Space::Senders.key(&[], &[BORROWER]);
-        let last = self.store.get(&key).and_then(|it| self.decode::<RoleId>(it));
-        let is_free = last.is_none_or(|last| last == *role || !is_large(&self.sender(&last).1));
-        if is_free {
-            self.store.set(key, layout::encode(role));
-        }
-        is_free
-    }
 }
 
 impl Runner<'_> {
@@ -126,15 +107,8 @@ impl Runner<'_> {
                 format!("its state lacks {lost} messages from {} that it had taken", from.role);
             self.turn.warning = Some(gap);
         }
-        // The call that waits for the reply may hold the memory that is short.
-        let before = (!self.cx.machine.has_memory).then(|| self.cx.store.change());
-        let may_keep = before.is_some()
-            && if is_large(&reply) { self.cx.lend_room(&from.role) } else { sender.seq > 0 };
         let sender = Sender { fence: from.generation, seq, answered_in: generation };
         self.cx.store.set(key, layout::pack(&sender, &reply));
-        if let Some(before) = before.filter(|_| may_keep) {
-            self.turn.may_keep = (self.cx.store.change() - before).max(0) as u64;
-        }
         Ok((generation, reply))
     }
 

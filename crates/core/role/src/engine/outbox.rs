@@ -1,15 +1,23 @@
 //! Effects that wait to be done, and what happens when they are.
 
 use super::layout::{self, Space};
-use super::messages::{Subject, is_large};
+use super::messages::Subject;
+use super::overlay::{Direction, Span};
 use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::error::{shorten, within};
 use crate::api::flow::Waiter;
 use crate::{Context, Effect, Result, State, limits};
+use alloc::vec::Vec;
 use core::ops::Bound;
 use selvedge_types::operation::Invocation;
 use selvedge_types::{Bytes, Hash, RoleId};
+
+/// A larger reply is not left with the role that gave it, once its caller is deleted.
+const LARGE_REPLY: usize = 1024;
+
+/// The class of the notes of such replies, among the receivers.
+const KEEPERS: u64 = 3;
 
 /// The unfinished effects whose numbers are above `after`, in order. No number is 0.
 ///
@@ -85,11 +93,22 @@ impl Context<'_> {
         seq
     }
 
-    /// A receiver keeps its reply to message `seq` until the next one, so this makes sure of one.
-    fn release_reply(&mut self, role: RoleId, seq: u64) {
-        if self.last_seq(0, role.as_str()).1 == seq {
-            self.ask(role, Bytes::new());
+    /// A receiver keeps its last reply until the next message, and a deleted role would send none.
+    /// So this sends up to `most` empty ones, and says whether that was all.
+    pub(crate) fn release_replies(&mut self, most: usize) -> bool {
+        let span = Span::of_prefix(Space::Receivers.key(&[KEEPERS], &[]).into());
+        let notes = self.store.scan(span, Direction::Up).take(most);
+        let notes: Vec<_> =
+            notes.map(|(key, it)| (Bytes::copy_from_slice(key), it.clone())).collect();
+        for (key, note) in &notes {
+            self.store.remove(key.clone());
+            if let Some((role, seq)) = self.decode::<(RoleId, u64)>(note)
+                && self.last_seq(0, role.as_str()).1 == seq
+            {
+                self.ask(role, Bytes::new());
+            }
         }
+        notes.len() < most
     }
 
     /// The lower half of a number counts, and the upper half is the owner's view. So a role that
@@ -109,7 +128,7 @@ impl Runner<'_> {
         // An effect that stores a chunk is costly to read, and its result is a hash.
         let effect = (is_empty || is_long).then(|| self.cx.decode(&effect)).flatten();
         let is_outside = matches!(effect, Some(Effect::Outside { .. }));
-        let is_large = is_large(&result);
+        let is_large = result.as_ref().is_ok_and(|it| it.len() > LARGE_REPLY);
         let is_chunk = match &effect {
             // An empty reply is no JSON. It says that the real one will come as a message.
             Some(Effect::Message { invocation, .. }) if is_empty => {
@@ -132,7 +151,11 @@ impl Runner<'_> {
             (None, _) => {}
         }
         if let Some(Effect::Message { invocation, seq }) = effect.filter(|_| is_large) {
-            self.cx.release_reply(invocation.role, seq);
+            let key = Space::Receivers.key(&[KEEPERS], invocation.role.as_str().as_bytes());
+            self.cx.store.set(key, layout::encode(&(invocation.role, seq)));
+            if self.cx.lifecycle.is_deleted() {
+                self.cx.release_replies(2);
+            }
         }
     }
 

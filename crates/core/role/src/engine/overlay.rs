@@ -145,8 +145,7 @@ impl<'a> Overlay<'a> {
         self.change() < 0
     }
 
-    /// By how much they change its size.
-    pub(crate) fn change(&self) -> i64 {
+    fn change(&self) -> i64 {
         let last: BTreeMap<_, _> = self.writes.iter().map(|(key, value)| (key, value)).collect();
         let size = |key: &Bytes, value: Option<&Bytes>| value.map_or(0, |v| key.len() + v.len());
         let added: usize = last.iter().map(|(key, value)| size(key, value.as_ref())).sum();

@@ -104,8 +104,6 @@ pub struct Turn {
     pub has_effects: bool,
     /// How many bytes a call's turn may add to a role that must not grow.
     pub may_add: u64,
-    /// How many more if only memory is short, for the reply that it keeps for another role.
-    pub may_keep: u64,
     /// The role can't take the chunk or answer that it was given. Its effect is to be done again.
     pub is_put_off: bool,
     /// When the earliest timer is due, by the wall clock.

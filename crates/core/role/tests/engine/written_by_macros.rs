@@ -14,7 +14,7 @@ macro_rules! fields {
 }
 
 macro_rules! fee {
-    ($rate:expr, $debt:expr, $list:ty, $low:pat) => {
+    ($rate:expr, $debt:expr, $list:ty, $low:pat, $least:literal) => {
         #[role(kind = "fee", crate = selvedge_role)]
         impl Fee {
             pub fn plain(&self) -> $list {
@@ -34,6 +34,8 @@ macro_rules! fee {
                     let due = 10 * $rate;
                     cx.step("inner", |_, _| Ok([due, 10 * $rate]))
                 });
+                assert!(matches!(cx.step("range", |_, _| Ok(0))?, $least..=5));
+                assert!(matches!(cx.step("choice", |_, _| Ok(0))?, $low));
                 let [due, nested] = inner.await?;
                 let mut all =
                     vec![10 * $rate, cx.step("listed", |_, _| Ok::<i32, _>($debt.abs()))?];
@@ -45,7 +47,7 @@ macro_rules! fee {
     };
 }
 
-fee!(2 + 1, -30i32, Vec<i32>, -1 | 0);
+fee!(2 + 1, -30i32, Vec<i32>, -1 | 0, -5);
 
 #[test]
 fn an_expression_from_a_macro_keeps_its_precedence() {
