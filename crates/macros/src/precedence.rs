@@ -33,12 +33,17 @@ fn is_at_risk(group: &Group, before: &[TokenTree], after: &[TokenTree]) -> bool 
     let is_postfix = is_sign(after.first(), '.') && !is_sign(after.get(1), '.')
         || is_sign(after.first(), '?')
         || matches!(after.first(), Some(TokenTree::Group(it)) if it.delimiter() != Delimiter::Brace);
-    let is_beside = |sign| is_sign(before.last(), sign) || is_sign(after.first(), sign);
+    let is_operator = |token: Option<&TokenTree>| match token {
+        Some(TokenTree::Punct(sign)) => !",;".contains(sign.as_char()),
+        Some(TokenTree::Ident(word)) => word == "as",
+        _ => false,
+    };
+    let ends_pattern = is_sign(after.first(), '=') && is_sign(after.get(1), '>');
     let expr = (group.delimiter() == Delimiter::None).then(|| syn::parse2(group.stream()).ok());
     match expr.flatten().as_ref().map(bare) {
         Some(Expr::Unary(_) | Expr::Reference(_) | Expr::Field(_)) => is_postfix,
         Some(Expr::Range(_) | Expr::Binary(ExprBinary { op: BinOp::BitOr(_), .. })) => {
-            is_postfix || "+-*/%^&!<".chars().any(is_beside)
+            is_postfix || is_operator(before.last()) || is_operator(after.first()) && !ends_pattern
         }
         expr => expr.is_some_and(has_operator),
     }

@@ -14,7 +14,7 @@ macro_rules! fields {
 }
 
 macro_rules! fee {
-    ($rate:expr, $debt:expr, $list:ty, $low:pat, $least:literal) => {
+    ($rate:expr, $debt:expr, $list:ty, $low:pat, $least:literal, $bits:expr, $span:expr) => {
         #[role(kind = "fee", crate = selvedge_role)]
         impl Fee {
             pub fn plain(&self) -> $list {
@@ -36,6 +36,10 @@ macro_rules! fee {
                 });
                 assert!(matches!(cx.step("range", |_, _| Ok(0))?, $least..=5));
                 assert!(matches!(cx.step("choice", |_, _| Ok(0))?, $low));
+                assert_eq!(64 >> $bits, cx.step("shift", |_, _| Ok(8))?);
+                assert_eq!($bits >> 1, cx.step("half", |_, _| Ok(1))?);
+                assert_eq!($bits as usize, cx.step("cast", |_, _| Ok(3))?);
+                assert_eq!($span == (0..3), cx.step("same", |_, _| Ok(true))?);
                 let [due, nested] = inner.await?;
                 let mut all =
                     vec![10 * $rate, cx.step("listed", |_, _| Ok::<i32, _>($debt.abs()))?];
@@ -47,7 +51,7 @@ macro_rules! fee {
     };
 }
 
-fee!(2 + 1, -30i32, Vec<i32>, -1 | 0, -5);
+fee!(2 + 1, -30i32, Vec<i32>, -1 | 0, -5, 1u8 | 2, 0..3);
 
 #[test]
 fn an_expression_from_a_macro_keeps_its_precedence() {
