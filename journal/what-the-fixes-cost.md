@@ -41,3 +41,15 @@ Seed 1, three times each and alternately, on 32 idle cores. No request failed.
 | 156 ms | 155 ms | 132 and 132 ms | 0.97 and 0.93 s |
 
 The peers' median CPU time was 195 s against 189. At `2fcaf49b`, 6,000 fresh seeds of `sweep` and 6,000 with overlapping faults had no failure.
+
+## At `b34e2757`
+
+Each seed once for each release build, alternately, on 32 idle AMD EPYC cores. Every promise held in all six runs.
+
+| Seed | Storm p99 at `b34e2757` | At `020da4d` | Calm p99s | Longest without an owner | Failed requests |
+|---|---|---|---|---|---|
+| 1 | 156 ms | 156 ms | 131 and 133 ms | 0.92 and 0.87 s | 0 and 0 |
+| 2 | 154 ms | 141 ms | 132 and 132 ms | 0.95 and 0.93 s | 0 and 0 |
+| 3 | 175 ms | 166 ms | 132 and 132 ms | 0.97 and 0.89 s | 0 and 0 |
+
+The median storm p99 is 156 ms for both builds. At `b34e2757` the storm p99 was 13 and 9 ms higher with seeds 2 and 3, and the longest time without an owner was 24 to 76 ms longer with every seed. Three pairs can't tell that from noise: at `020da4d` itself, those two seeds gave storm p99s 9 ms higher in the comparison with `edbfe6c9`. The peers' median CPU time was 200 s against 196.
