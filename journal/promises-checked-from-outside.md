@@ -1,6 +1,6 @@
 # Each promise, checked from outside
 
-The numbers are those of [the list](../checks/promises.md). All runs were live. [The verdicts](#verdicts) come from [the check of cefdae6a](#the-check-of-cefdae6a) alone: no run lost data or gave a wrong answer, and some on a saturated machine were too slow.
+The numbers are those of [the list](../checks/promises.md). All runs were live. [The verdicts](#verdicts) come from [the check of cf93f655](#the-check-of-cf93f655) and the README's known issues. No run of that check showed a loss or a wrong answer, and seven on a saturated machine did not hold.
 The sections before it are about older commits. The check of ad271f9 used release builds on 16 cores, that of 0f83492 five cores, and the earlier ones optimised dev builds on four.
 
 ## Aimed episodes
@@ -202,47 +202,91 @@ No run lost anything that was acknowledged, forked a view or gave a wrong answer
 - **A read of a 100 kB chunk took 13.0 s, and got the right bytes (P41).** That was in `undead`, before its first fault. A chunk has 10 s from when it last moved, and the check allows for that only where it knows the size, which this read's record lacks. So the record shows no breach, and can't rule one out.
   The fabric was slow as a whole: `status` took a median of 0.27 s, and 34 calls of the busiest courier got 504, most with no fault under way. That scene does not judge those.
 
+## The check of cf93f655
+
+The release build ran on 32 cores, with seed 10402. Each run was made once, and none was repeated. The suites shared the machine with two large simulations at idle priority, and its load average was about 140 halfway through.
+No run showed a loss of anything that was acknowledged, a forked view or a wrong answer. Seven of 112 did not hold. Six of those read their data back, and `cycles` ended before its read-back.
+
+| Run | Cores | Result |
+|---|---|---|
+| The 21 fabrics of `everything`, all at once | 24 | 20 held. One broke `answers` |
+| `aimed`, with both older releases, 22 fabrics at once | The same 24, afterwards | 58 of 59 held. `cycles` broke |
+| The second checker's 32 runs at full length, 10 at once | 8 | 27 held. `leave`, `undead`, `refilled-long-ago`, `full-fabric` and `chaos` on 15 peers broke |
+
+`full-outboxes` is left out. It ran apart, with seed 10401, and had not ended when this was written.
+
+- **A ring of calls had not ended 60 s after recovery (P18, P79).** In `cycles`, 24 calls each go 59 hops round three roles at distant sites. The first had not given its result, though the fabric was `healthy` and no request of the load failed.
+  It was slow, and not stuck: the ring's records run to the end of each peer's role journal. Started on copies of those disks, over loopback, the peers gave all 24 keys the right result within 2.2 s, and each role had counted exactly its 480 hops.
+  The episode does not record the answers that it got while it waited. Neither promise gives a time, and the 60 s are the checker's.
+- **A removal took 68 s, where 60 are allowed (P46).** In `leave`, one of four peers left over lossy distant links. That time runs from the order's repeat after two restarts, and it was 103 s from the first order. In the first 58 of those, its slots fell only from 890 to 825.
+  It finished, and cost no copy. The scene was also too slow at edbfe6c9 and cefdae6a, and this run fits [delay that wanders](late-in-the-check-of-cefdae6a.md#a-removal-of-67-s-repair-yields-to-delay). Repair's rate was not measured.
+- **A fabric took 100 s to be `healthy` after a rollback (P39).** In `undead`, the refill took about 47 s. Another peer was then named for 50 s as lacking a body in one slot, and third copies of new chunks were late throughout. It ended with no order.
+  When the check gave up, every peer was ready and all 160 lists took calls. The run's 65 answers of 504 were all for the busiest courier.
+- **A read of a 300 kB chunk had no answer when its client gave up, after 14 s (P41).** That was in `undead` too, before any fault. The check took it for a small chunk, since a read's record lacks the size. Another such read at that gateway had ended 1.9 s earlier, and the next read of this chunk got the right bytes.
+  Six more reads took 11 to 19.5 s, and succeeded. A chunk has 10 s from when it or its queue last moved, so the record shows no breach, and can't rule one out.
+- **A fabric of 16 had not settled 75 s after an order (P39).** In `chaos`, one slot waited after a rollback and a loss of power, as the manual says, and `declare-lost` ended that. Third copies then stayed late, and peers said now and then that they had no majority.
+  When the check gave up, 166 slots were still moving after a join, and all 162 lists took calls. Every peer said `healthy` from at most 7 s later, with no further order.
+- **Twice in six blackouts, a fabric was not `healthy` within the scene's 20 s.** In `refilled-long-ago`, every peer was ready and all 160 lists took calls. Only third copies of new chunks were late, in one or two slots, and the peer that lacked them changed.
+  P39 allows 60 s. The scene then gave `declare-lost`, so the record does not show how long it would have taken.
+- **In a full fabric, 6 of 160 lists refused calls until a pin was dropped (P57).** The refusals named a full disk, and reads, drops and takedowns went on. The second filling held.
+  That fits [roles that have used up the reserve](roles-refused-in-a-full-fabric.md), which P57 allows. The reserve is not in the record, so this is undecided.
+- **Fifteen requests had no answer in 30 s, all at peers that the checker had paused.** That was seed 1040211 of `everything`. Its `refusals` left four of seven peers paused for 42 s, where it means at most 15. A paused gateway owes no answer.
+  The three that ran took up to 14.2 s, around a stall of the machine of 2.7 s, and `deadline` held.
+
+In `leave`, `undead`, `refilled-long-ago` and `chaos`, a request for `status` took a median of 0.1 to 0.4 s for most of the slow part, and about 10 ms or less once the load had ended. So starved cores can explain those four, but no run on a quiet machine confirms it.
+
 ## Verdicts
 
-They are for cefdae6a, from [its check](#the-check-of-cefdae6a) alone. *Held* means that none of those runs showed it broken, and that the runs named here tried to.
-The README's [known issues](../README.md#known-issues) break some of these promises in cases that these runs do not repeat.
+They are for cf93f655. *Held* means that no run of [its check](#the-check-of-cf93f655) showed it broken, and that the runs named here tried to.
+A promise is also *broken* if one of the README's [known issues](../README.md#known-issues) breaks it. Those verdicts come from reading the issues against the list, and the runs do not repeat their cases.
 
 | Promises | Verdict | Behind it |
 |---|---|---|
-| P1, P8, P10 to P20, P22, P27 to P30, P33, P38 | Held | The load and checks of every run; `large-reply`, `passed-call`, `role-pins`, `lent-chunk`, `wrong-clocks`. Not 24 real hours for P13 |
-| P2, P3, P82, P83 | Held | The episodes of `losses`, `forks` and `orders`; `many-takedowns`; random faults |
-| P4, P5 | Held | Every peer's digest, and every calm, in fabrics of 3 to 25 peers; `copy-of-one` |
-| P6, P7, P55 | Held | `order-behind-a-cut`, `refusals`, `unopened`, `minority-reads`, and random cuts |
+| P1, P4, P6, P8, P10, P11, P28, P38, P83 | **Broken** by known issues; held in these runs | A cut-off copy from a fabric of one, or a folder that a move left behind, can fork the views. The copy then denies chunks and acknowledges calls that are lost, and nothing that rests on one history is safe there. Held: the load and checks of every run; the episodes of `losses` and `forks`; `order-behind-a-cut`, `unopened`, and random cuts |
+| P2, P3, P82 | Held | The episodes of `losses`, `forks` and `orders`; `many-takedowns`; random faults |
+| P5 | Held | Every calm, in fabrics of 3 to 25 peers. The known view of over 30 s on a saturated machine is within its limits |
+| P7 | Held | `minority-reads`, and random cuts |
 | P9, P76 | Held lightly | `tools`: one scenario, in two processes and on one and three threads |
+| P12 to P17, P20, P22, P27, P29, P30, P33 | Held | The load and checks of every run; `large-reply`, `passed-call`, `role-pins`, `lent-chunk`, `wrong-clocks`. Not 24 real hours for P13 |
+| P18, P79 | **Broken** in time, once, and otherwise held | `cycles` was too slow for its check, and each hop happened once. `large-turns`, `full-of-bytes`, `full-of-timers` and the couriers' calls held. Not `full-outboxes` |
+| P19, P90 | **Broken** by known issues; held in these runs | After [some restores](../docs/backup.md#outside-resources), a resource takes a new effect for a repeat. Held: `outside-effects` in every run; `snapshot`, `restores`, `restored` |
 | P21 | Held | `uncommitted-suspension`, and the second checker's `refusals` |
-| P23, P49 to P52, P59, P65 | Held | `ownerless`, `nat`, `new-address`, `twin`, `stalled-readers`, `memory`, `ghost`, `overload`, `hot-role`, `full-of-bytes` |
-| P24, P25, P60, P62, P63, P73 | Held | The episodes of `interface` |
+| P23, P49, P51, P52, P65 | Held | `ownerless`, `nat`, `twin`, `stalled-readers`, `ghost`, `overload`, `hot-role` |
+| P24 | **Broken** by a known issue; held in these runs | A skipped field or a nested untagged variant can read back as another value. Held: `exact-values` |
+| P25 | **Broken** by a known issue; held in these runs | A gateway whose build lacks a read-only method creates the role. Held: the episodes of `interface` |
 | P26 | Held | `runaway` |
-| P31 | Held | `new-build`, `requests`, `limits` |
-| P32, P68, P70 | Held | `missing-file`, `short-segment`, `unreadable-start`, `wrong-folder`, `later-format`, `rot`, `wipe`, `slow-refill` |
-| P34 to P37 | Held | `dropped-pin`, `file-takedowns`, `halted-takedown`, `read-by-a-role`, `many-takedowns`, `undead`, `dead-bytes` |
-| P39 | **Broken** in seven fabrics at one time, probably by the machine's disk | One call in each got 504 after recovery. `recovery` itself held in every run |
-| P40, P42, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `short-segment`, `upgrade` |
-| P41 | **Undecided** for one read, and otherwise held | The 13.0 s in the second checker's `undead`; `deadline` in every other run |
+| P31 | Held | `new-build`, `requests`, `limits`. The one break of `answers` was the checker's own pause |
+| P32, P70 | **Broken** by known issues; held in these runs | A replaced disk in a completely full fabric can stay short, and the copy from a fabric of one breaks P70 too. Held: `missing-file`, `short-segment`, `rot`, `wipe`, `slow-refill` |
+| P34, P36, P37 | Held | `dropped-pin`, `file-takedowns`, `halted-takedown`, `read-by-a-role`, `many-takedowns`, `dead-bytes`, and these checks in `undead` |
+| P35 | **Broken** by a known issue; held in these runs | The fences of roles' chunks keep their space for good. Held: `dead-bytes`, and the second checker's searches for unpinned chunks |
+| P39 | **Broken** in time, twice, on saturated cores; and by known issues | `undead` and `chaos` on 15 peers both recovered late. Known: roles on a saturated machine, a full peer that keeps losing power, and a stand-in that is too small |
+| P40, P47 | Held | Every run; `stop-beside-dead`, `gone-and-restart`, `upgrade` |
+| P41 | **Broken** by a known issue; undecided for the slow reads in `undead` | A list of over 256 stored roles can take over 10 s. `deadline` held in every other run |
+| P42, P50 | **Broken** by known issues; held in these runs | Under a proposer of the second release, a restart at an absent peer's address can wait. The old folders that fork the views break P42 too. Held: `stop-beside-dead`, `gone-and-restart`, `short-segment`, `new-address`, `all-move` |
 | P43, P44 | Held | `dead-machine`, `site-loss`, `hiccups`, `one-fault` |
-| P45, P58 | Held | `full-survivor`, `repair-in-a-roll`, `repair-amid-pins`, `full-disk` |
-| P46 | **Broken** in time, once, on saturated cores | The second checker's `leave` took 67 s, and cost no copy. `drained-keeper`, `reversed-order` and `slow-joiners` held, and the drain of `drain` finished |
-| P48 | Held | `holes`, `partial`, `bridge` |
-| P53, P54 | Held | The second checker's searches of the disks; `commands`. Not that the page agrees |
-| P56, P57 | Held | Both checkers' `full-fabric`; `small-size` |
+| P45 | Held | `full-survivor`, `repair-in-a-roll`, `repair-amid-pins`, `full-disk` |
+| P46 | **Broken** in time, once, on saturated cores; and by known issues | `leave` took 68 s, and cost no copy. Known: past nine tenths full a replacement can wait for one more peer, and wandering delay can make a removal take minutes. `drained-keeper`, `reversed-order`, `slow-joiners` and `drain` held |
+| P48 | **Broken** by a known issue; held in these runs | Views can wait with a lasting cut between two peers and a very slow disk. Held: `holes`, `partial`, `bridge` |
+| P53, P55 | **Broken** by a known issue; held in these runs | An idle peer whose disk dies can stay ready and `healthy` for a minute. Held: the second checker's searches of the disks; `unopened`, and random cuts |
+| P54 | Held | `commands`, and the causes that health named in the late runs. Not that the page agrees |
+| P56 | Held | Both checkers' `full-fabric`; `small-size` |
+| P57, P58 | **Broken** by known issues; P57 undecided in one run | A stand-in that is too small is filled again and again, and writes are refused. A journal that an older build let fill its disk takes no deletion. A full peer that keeps losing power may not catch up. Six lists refused calls in the second checker's `full-fabric`. The other `full-fabric`, `full-survivor` and `full-disk` held |
+| P59 | **Broken** by known issues; held in these runs | Fences are outside the budget, deleted roles are never wholly freed, and a role that can't grow can make another's read wait. Held: `memory`, `full-of-bytes` |
+| P60, P62, P63, P73 | Held | The episodes of `interface` |
 | P61, P64 | Held | `tokens`, `requests`, `strangers`, `options` |
 | P66 | Held | `rotation` |
-| P67, P69 | Held | `first-release`, `upgrade`, `new-build`, `nested-fields`, and random faults after an upgrade from 19a02d8. Not the changelog's steps |
-| P71, P90 | Held in these runs | `snapshot`, `restores`, `restored`. [Some restores](../docs/backup.md#outside-resources) still break P90 |
+| P67 | Held | `first-release`, `upgrade`, and random faults after an upgrade from 19a02d8. Not the changelog's steps |
+| P68 | Held | `short-segment`, `unreadable-start`, `wrong-folder`, `later-format` |
+| P69, P80 | **Broken** by known issues; held in these runs | An old build can hand on or lose a record's newer fields, and its trials can make turns wait. Held: `upgrade`, `new-build`, `nested-fields`. Not parameters or changed steps |
+| P71 | **Broken** by a known issue; held in these runs | If a host without its archive and one more start after the grace time, their slots wait for `declare-lost`. Held: `snapshot`, `restores`, `restored` |
 | P72, P89 | Not checked | These runs use neither the Python client nor the page. Both have tests in `checks/users` |
-| P74, P75 | Held | `site-restart`, `short-pauses`, in fabrics of 9 and 10 peers |
+| P74 | **Broken** by a known issue; held in these runs | On a saturated machine, roles can wait over a minute after a site's restart. Held: `site-restart` |
+| P75 | Held | `short-pauses` |
 | P77, P78 | Held | `starts`, `ticks` |
-| P79 | Held | `large-turns`, `cycles`, `full-of-bytes`, `full-of-timers`, `full-outboxes` |
-| P80 | Held in part | `new-build`: a field, a method, a migration and a rollback; `nested-fields`. Not parameters or changed steps |
-| P81 | Held | `listings`, in a whole fabric |
+| P81 | **Broken** by known issues; held in these runs | An older build at another member's address can report for it, and a message that waits for room is not listed. Held: `listings`, in a whole fabric |
 | P84 | Held | `cut-orders`, `waiting-order`, and the episodes of `orders` |
 | P85 | Held in part | `site-restart` for the return of roles. Not the removal after 7 days |
-| P86 | Held between distant sites | `lines`. Not that repair yields to other traffic |
+| P86 | **Broken** by a known issue; held in part in these runs | Repair does not yield below 100 kB/s for each peer. Held: `lines`, between distant sites, which does not check yielding |
 | P87 | Held | `limits`, `large-reply`, `stalled-readers`. Not the 120 s of an unread reply |
 | P88 | Held | `options`, `wrong-folder` |
 | P91, P93 | Held in part | `tools`. Not `sweep`, `report` or the planted bugs |
