@@ -15,3 +15,5 @@
 **Options that lost.** Applying the median to all moves would have stopped a fabric of three from giving a new third peer what the old one held. Letting a drain fill disks further breaks the promise of nine tenths, and reports may be a sixteenth out of date, so it would fill some. The bound that `slot_bytes_by_size` takes for a silent peer is an upper one, and would have kept slots from small peers in an empty fabric.
 
 **Still open.** Past nine tenths, one new peer does not replace an old one, though the same sizes held everything. In a full fabric of three, a larger newcomer doesn't either. The peers that stay hand it slots before the order comes, and taking those back would fill them past nine tenths. Nothing in the view tells that from any other drain, so the promise forbids it. `known_issue_a_replacement_ends_past_nine_tenths_if_the_same_sizes_held_everything` shows it.
+
+A third tester saw the five peers at 78% end their removal with full disks in 3 of 13 runs. The two that it watched were healthy 45 s later. That was not traced.
