@@ -14,4 +14,4 @@ Both holders lost power, and the other lost its segments. The chunk got 404, and
 
 A fourth exception closed that case. But the wait costs only time, and the early record had needed four exceptions to be safe as far as anyone had looked. So the record waits for bodies again.
 
-**Still open.** `known_issue_two_holders_restart_without_the_third_although_a_body_had_yet_to_come` shows the wait. It ends when the third holder is back, or is declared lost. A sweep fails on it about once in 50,000 seeds.
+**Still open.** `known_issue_two_holders_restart_without_the_third_although_a_body_had_yet_to_come` shows the wait. It ends when the third holder is back, or is declared lost. It has failed one seed of a sweep in about 150,000.

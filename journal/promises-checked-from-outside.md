@@ -213,11 +213,12 @@ No run showed a loss of anything that was acknowledged, a forked view or a wrong
 | `aimed`, with both older releases, 22 fabrics at once | The same 24, afterwards | 58 of 59 held. `cycles` broke |
 | The second checker's 32 runs at full length, 10 at once | 8 | 27 held. `leave`, `undead`, `refilled-long-ago`, `full-fabric` and `chaos` on 15 peers broke |
 
-`full-outboxes` is left out. It ran apart, with seed 10401, and had not ended when this was written.
+`full-outboxes` ran apart, with seed 10401, for about 40 minutes, and held.
 
 - **A ring of calls had not ended 60 s after recovery (P18, P79).** In `cycles`, 24 calls each go 59 hops round three roles at distant sites. The first had not given its result, though the fabric was `healthy` and no request of the load failed.
   It was slow, and not stuck: the ring's records run to the end of each peer's role journal. Started on copies of those disks, over loopback, the peers gave all 24 keys the right result within 2.2 s, and each role had counted exactly its 480 hops.
   The episode does not record the answers that it got while it waited. Neither promise gives a time, and the 60 s are the checker's.
+  With that seed the episode failed again three times of three, and as often on cefdae6a. A copy of it that only watched for longer saw steady progress, and the right counts.
 - **A removal took 68 s, where 60 are allowed (P46).** In `leave`, one of four peers left over lossy distant links. That time runs from the order's repeat after two restarts, and it was 103 s from the first order. In the first 58 of those, its slots fell only from 890 to 825.
   It finished, and cost no copy. The scene was also too slow at edbfe6c9 and cefdae6a, and this run fits [delay that wanders](late-in-the-check-of-cefdae6a.md#a-removal-of-67-s-repair-yields-to-delay). Repair's rate was not measured.
 - **A fabric took 100 s to be `healthy` after a rollback (P39).** In `undead`, the refill took about 47 s. Another peer was then named for 50 s as lacking a body in one slot, and third copies of new chunks were late throughout. It ended with no order.
@@ -248,7 +249,7 @@ A promise is also *broken* if one of the README's [known issues](../README.md#kn
 | P7 | Held | `minority-reads`, and random cuts |
 | P9, P76 | Held lightly | `tools`: one scenario, in two processes and on one and three threads |
 | P12 to P17, P20, P22, P27, P29, P30, P33 | Held | The load and checks of every run; `large-reply`, `passed-call`, `role-pins`, `lent-chunk`, `wrong-clocks`. Not 24 real hours for P13 |
-| P18, P79 | **Broken** in time, once, and otherwise held | `cycles` was too slow for its check, and each hop happened once. `large-turns`, `full-of-bytes`, `full-of-timers` and the couriers' calls held. Not `full-outboxes` |
+| P18, P79 | **Broken** in time, once, and otherwise held | `cycles` was too slow for its check, and each hop happened once. `large-turns`, `full-of-bytes`, `full-of-timers` and the couriers' calls held, and so did `full-outboxes` |
 | P19, P90 | **Broken** by known issues; held in these runs | After [some restores](../docs/backup.md#outside-resources), a resource takes a new effect for a repeat. Held: `outside-effects` in every run; `snapshot`, `restores`, `restored` |
 | P21 | Held | `uncommitted-suspension`, and the second checker's `refusals` |
 | P23, P49, P51, P52, P65 | Held | `ownerless`, `nat`, `twin`, `stalled-readers`, `ghost`, `overload`, `hot-role` |

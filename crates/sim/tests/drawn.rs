@@ -1,0 +1,28 @@
+//! Schedules that a sweep has drawn, and in which the fabric still costs more time than it may.
+
+use selvedge_role::Registry;
+use selvedge_sim::{Scenario, Simulator};
+
+fn assert_ok(text: &str, seed: u64) {
+    let scenario = Scenario::parse(text).unwrap();
+    let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+    assert!(report.ok, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "takes the machine of peer-1 for dead")]
+fn known_issue_a_peer_behind_a_partial_cut_is_taken_for_dead_as_others_join() {
+    assert_ok(include_str!("drawn/taken-for-dead.toml"), 6503273);
+}
+
+#[test]
+#[should_panic(expected = "nothing is moving on the line to its holders")]
+fn known_issue_reads_are_refused_beside_four_dead_peers_of_nine_under_a_drawn_tuning() {
+    assert_ok(include_str!("drawn/bare-majority.toml"), 6602110);
+}
+
+#[test]
+#[should_panic(expected = "the caller has too many unfinished requests")]
+fn known_issue_repair_and_reads_crawl_over_lossy_tcp_under_a_drawn_tuning() {
+    assert_ok(include_str!("drawn/lossy-tcp.toml"), 6608849);
+}
