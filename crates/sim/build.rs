@@ -33,8 +33,13 @@ fn scan(path: &Path, marks: &mut BTreeSet<String>) -> io::Result<()> {
 fn main() -> io::Result<()> {
     let (core, mut marks) = (Path::new("../core"), BTreeSet::new());
     if core.join("peer").is_dir() {
-        println!("cargo::rerun-if-changed=../core");
-        scan(core, &mut marks)?;
+        for entry in fs::read_dir(core)? {
+            let source = entry?.path().join("src");
+            if source.is_dir() {
+                println!("cargo::rerun-if-changed={}", source.display());
+                scan(&source, &mut marks)?;
+            }
+        }
     }
     let out = env::var_os("OUT_DIR").ok_or(io::ErrorKind::NotFound)?;
     fs::write(Path::new(&out).join("marks.rs"), format!("&{:?}", Vec::from_iter(marks)))

@@ -8,6 +8,7 @@ mod folders;
 mod grace;
 mod lifecycle;
 mod measure;
+mod model_check;
 mod orders;
 mod pace;
 mod schedules;

@@ -1,0 +1,8 @@
+//! Journals and segments on a model disk.
+
+mod bad_disks;
+mod common;
+mod formats;
+mod journal;
+mod pins;
+mod segments;

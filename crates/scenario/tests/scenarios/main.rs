@@ -1,0 +1,5 @@
+//! Scenario files, their faults and their load.
+
+mod faults;
+mod files;
+mod load;

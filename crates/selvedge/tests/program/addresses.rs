@@ -1,0 +1,265 @@
+//! Addresses that change or clash, and names, on real sockets.
+//!
+//! Each test runs in namespaces of its own, with its own addresses and its own `/etc/hosts`.
+
+use crate::support::eventually;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+const INSIDE: &str = "ADDRESS_TEST_FOLDER";
+
+/// A fabric of peers `p0-0`, `p1-0` and so on.
+struct Lab {
+    dir: PathBuf,
+    peers: Vec<Option<Child>>,
+}
+
+fn shell(line: &str) {
+    assert!(Command::new("sh").args(["-ec", line]).status().unwrap().success(), "{line}");
+}
+
+impl Lab {
+    /// Runs the calling test again in new namespaces, where this gives it a fabric to start.
+    fn enter(hosts: &str, founders: &[&str]) -> Option<Lab> {
+        let Some(dir) = std::env::var_os(INSIDE).map(PathBuf::from) else {
+            let probe = Command::new("unshare").args(["-rnm", "ip", "link"]).output();
+            if !probe.is_ok_and(|output| output.status.success()) {
+                eprintln!("skipped: this needs user namespaces and `ip`");
+                return None;
+            }
+            let (folder, thread) = (tempfile::tempdir().unwrap(), std::thread::current());
+            let mut test = Command::new("unshare");
+            test.arg("-rnm").arg(std::env::current_exe().unwrap()).env(INSIDE, folder.path());
+            assert!(test.args(["--exact", thread.name().unwrap()]).status().unwrap().success());
+            return None;
+        };
+        let lab = Lab { dir, peers: founders.iter().map(|_| None).collect() };
+        lab.set_hosts(hosts);
+        shell(&format!(
+            "mount --bind {}/hosts /etc/hosts; ip link set lo up
+            ip link add near type veth peer name far; ip link set near up; ip link set far up
+            ip addr add 10.9.0.1/24 dev near; ip addr add 10.8.0.1/24 dev near",
+            lab.dir.display()
+        ));
+        let hosts = founders.iter().enumerate().map(|(n, at)| format!(" --host p{n},s{n},{at}"));
+        let line = format!("init --dir f --slots 64 --roles 1{}", String::from_iter(hosts));
+        assert!(lab.command(&line).status().unwrap().success());
+        Some(lab)
+    }
+
+    fn set_hosts(&self, hosts: &str) {
+        std::fs::write(self.dir.join("hosts"), format!("127.0.0.1 localhost\n{hosts}\n")).unwrap();
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
+        command.current_dir(&self.dir).args(line.split_whitespace());
+        command
+    }
+
+    fn start(&mut self, n: usize, port: u16, advertise: &str, seeds: &str) {
+        let line = format!(
+            "peer --credentials f/hosts/p{n}/credentials/p{n}-0.toml --dir f/hosts/p{n}/data/p{n}-0 \
+             --site s{n} --listen 0.0.0.0:{port} --advertise {advertise} --seed {seeds} \
+             --http 127.0.0.1:800{n}"
+        );
+        let log = std::fs::File::create(self.dir.join(format!("{n}.log"))).unwrap();
+        self.peers[n] = Some(self.command(&line).stderr(log).spawn().unwrap());
+    }
+
+    /// Starts the nth peer at the nth address, with all of them as its seeds.
+    fn start_all(&mut self, addresses: &[&str]) {
+        for (n, address) in addresses.iter().enumerate() {
+            let port = address.rsplit_once(':').unwrap().1.parse().unwrap();
+            self.start(n, port, address, &addresses.join(","));
+        }
+    }
+
+    fn stop(&mut self, n: usize, signal: Signal) {
+        if let Some(mut peer) = self.peers[n].take() {
+            let _ = kill_process(Pid::from_child(&peer), signal);
+            peer.wait().unwrap();
+        }
+    }
+
+    fn stop_all(&mut self, signal: Signal) {
+        (0..self.peers.len()).for_each(|n| self.stop(n, signal));
+    }
+
+    fn ask(&self, line: &str, seeds: &str) -> Option<Value> {
+        let mut command =
+            self.command(&format!("{line} --json --client f/admin.toml --seed {seeds}"));
+        let output = command.stderr(Stdio::null()).output().unwrap();
+        serde_json::from_slice(&output.stdout).ok().filter(|_| output.status.success())
+    }
+
+    /// Waits until exactly these addresses are listed as up, in this order, and a role takes a call.
+    #[track_caller]
+    fn serves_at(&self, addresses: &[&str]) {
+        let seeds = addresses.join(",");
+        eventually(&format!("a roster of {seeds}"), || {
+            let Some(roster) = self.ask("peers", &seeds) else { return false };
+            let up = roster["peers"].as_array().unwrap().iter().filter(|peer| peer["up"] == true);
+            up.map(|peer| peer["address"].as_str().unwrap()).eq(addresses.iter().copied())
+        });
+        eventually("a call", || self.ask(r#"call list/0 append {"value":1}"#, &seeds).is_some());
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        self.stop_all(Signal::KILL);
+    }
+}
+
+const FIRST: [&str; 3] = ["10.9.0.1:7000", "10.9.0.1:7001", "10.9.0.1:7002"];
+const SECOND: [&str; 3] = ["10.8.0.1:7000", "10.8.0.1:7001", "10.8.0.1:7002"];
+
+#[test]
+fn peers_come_back_at_new_addresses_and_then_at_each_others() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    let elsewhere = ["10.8.0.1:7100", "10.8.0.1:7101", "10.8.0.1:7102"];
+    let rotated = [elsewhere[1], elsewhere[2], elsewhere[0]];
+    for (addresses, end) in
+        [(FIRST, Signal::TERM), (elsewhere, Signal::KILL), (rotated, Signal::KILL)]
+    {
+        lab.start_all(&addresses);
+        lab.serves_at(&addresses);
+        lab.stop_all(end);
+    }
+}
+
+#[test]
+fn running_peers_follow_their_names() {
+    let named = ["home.test:7000", "home.test:7001", "home.test:7002"];
+    let Some(mut lab) = Lab::enter("10.9.0.1 home.test", &named) else { return };
+    lab.start_all(&named);
+    lab.serves_at(&FIRST);
+    shell("ip addr del 10.9.0.1/24 dev near");
+    lab.set_hosts("10.8.0.1 home.test");
+    lab.serves_at(&SECOND);
+}
+
+#[test]
+fn a_running_peer_follows_its_machines_address() {
+    let addresses = [SECOND[0], SECOND[1], FIRST[2]];
+    let Some(mut lab) = Lab::enter("", &addresses) else { return };
+    lab.start_all(&addresses);
+    lab.serves_at(&addresses);
+    shell("ip addr del 10.9.0.1/24 dev near");
+    lab.serves_at(&SECOND);
+}
+
+#[test]
+fn dead_names_and_addresses_are_passed_over_and_the_hosts_own_name_is_not_loopback() {
+    let hosts = "127.0.1.1 own.test\n10.7.0.1 both.test\n10.9.0.1 both.test";
+    let Some(mut lab) = Lab::enter(hosts, &["own.test:7000"]) else { return };
+    lab.start(0, 7000, "own.test:7000", "own.test:7000,retired.invalid:7000");
+    lab.serves_at(&FIRST[..1]);
+    let seeds = "retired.invalid:7000,both.test:7000";
+    assert!(lab.ask("status", seeds).is_some());
+    assert!(lab.command("issue --dir f --host p1").status().unwrap().success());
+    lab.peers.push(None);
+    lab.start(1, 7001, "own.test:7001", seeds);
+    lab.serves_at(&FIRST[..2]);
+}
+
+#[test]
+fn a_peer_that_claims_anothers_address_is_told_so_and_disturbs_nobody() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    let since = |lab: &Lab| lab.ask("peers", FIRST[0]).unwrap()["peers"][1]["since_view"].clone();
+    let before = since(&lab);
+    assert!(lab.command("issue --dir f --host p3").status().unwrap().success());
+    lab.peers.push(None);
+    lab.start(3, 7003, FIRST[1], &FIRST.join(","));
+    eventually("its end", || lab.peers[3].as_mut().unwrap().try_wait().unwrap().is_some());
+    lab.peers.pop();
+    let log = std::fs::read_to_string(lab.dir.join("3.log")).unwrap();
+    assert!(log.lines().last().unwrap().contains("p1-0 is up at 10.9.0.1:7001"), "{log}");
+    lab.serves_at(&FIRST);
+    assert_eq!(since(&lab), before);
+}
+
+#[test]
+fn a_peer_that_was_admitted_at_a_paused_peers_address_gives_it_back() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop(1, Signal::KILL);
+    lab.serves_at(&[FIRST[0], FIRST[2]]);
+    let paused = Pid::from_child(lab.peers[2].as_ref().unwrap());
+    kill_process(paused, Signal::STOP).unwrap();
+    lab.start(1, 7001, FIRST[2], &FIRST.join(","));
+    eventually("its admission", || {
+        lab.ask("peers", FIRST[0]).is_some_and(|roster| roster["peers"][1]["up"] == true)
+    });
+    kill_process(paused, Signal::CONT).unwrap();
+    eventually("its end", || lab.peers[1].as_mut().unwrap().try_wait().unwrap().is_some());
+    lab.peers[1] = None;
+    let log = std::fs::read_to_string(lab.dir.join("1.log")).unwrap();
+    assert!(log.lines().last().unwrap().contains("p1-0 needs another address"), "{log}");
+    lab.serves_at(&[FIRST[0], FIRST[2]]);
+}
+
+#[test]
+fn two_peers_that_advertise_each_others_addresses_both_serve() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop_all(Signal::KILL);
+    let crossed = [FIRST[0], FIRST[2], FIRST[1]];
+    (0..3).for_each(|n| lab.start(n, 7000 + n as u16, crossed[n], FIRST[0]));
+    lab.serves_at(&crossed);
+}
+
+#[test]
+fn peers_that_cannot_be_dialled_are_shown_and_serve_a_new_client() {
+    let addresses = [FIRST[0], "10.9.0.99:7001", "10.9.0.99:7002"];
+    let Some(mut lab) = Lab::enter("", &addresses) else { return };
+    shell("ip neighbour add 10.9.0.99 lladdr 02:00:00:00:00:09 dev near");
+    lab.start_all(&addresses);
+    eventually("two peers behind NAT", || {
+        let Some(roster) = lab.ask("peers", FIRST[0]) else { return false };
+        let peers = roster["peers"].as_array().unwrap().iter();
+        peers.map(|peer| peer["behind_nat"].as_bool()).eq([false, true, true].map(Some))
+    });
+    assert_eq!(lab.ask("status", FIRST[0]).unwrap()["peers_behind_nat"], 2);
+    // A write needs two of the three.
+    eventually("a put", || lab.ask("put hosts", FIRST[0]).is_some());
+}
+
+#[test]
+fn two_of_three_are_restored_elsewhere_and_the_third_is_declared_lost() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop_all(Signal::KILL);
+    // A restored folder has no boot record. With theirs, the two would go on by themselves.
+    for n in 0..2 {
+        selvedge_live::erase_boot_record(&lab.dir.join(format!("f/hosts/p{n}/data/p{n}-0")));
+    }
+    let elsewhere = ["10.8.0.1:7100", "10.8.0.1:7101"];
+    lab.start_all(&elsewhere);
+    eventually("a status that names the moves", || {
+        let status = lab.ask("status", elsewhere[0]).unwrap_or_default();
+        status["problems"].to_string().contains("new address of p0-0, p1-0")
+    });
+    assert!(lab.ask("declare-lost p2-0 --accept-data-loss", elsewhere[0]).is_some());
+    lab.serves_at(&elsewhere);
+}
+
+#[test]
+fn an_orderly_restart_beside_a_dead_peer_stops_nothing() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop(2, Signal::KILL);
+    lab.serves_at(&FIRST[..2]);
+    lab.stop(1, Signal::TERM);
+    lab.start(1, 7001, FIRST[1], FIRST[0]);
+    lab.serves_at(&FIRST[..2]);
+}

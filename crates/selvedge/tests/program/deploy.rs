@@ -1,0 +1,188 @@
+//! `init`, `issue`, `rotate`, `host` and `peer`, as an operator uses them.
+
+use crate::support;
+use crate::support::{assert_refused, eventually};
+use rustix::process::{Pid, Signal, kill_process};
+use selvedge_live::{ClientCredentials, Happened, read_records};
+use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+fn selvedge(dir: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
+    command.current_dir(dir).args(line.split(' ')).stdout(Stdio::null());
+    command
+}
+
+fn succeed(dir: &Path, line: &str) {
+    assert!(selvedge(dir, line).status().unwrap().success(), "{line}");
+}
+
+/// A port on a loopback address that no other test binds or dials from.
+fn free_address(host: u8) -> SocketAddr {
+    TcpListener::bind(SocketAddr::from(([127, 77, 0, host], 0))).unwrap().local_addr().unwrap()
+}
+
+struct Host(Child);
+
+impl Host {
+    fn stop(&mut self) -> bool {
+        if self.0.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        }
+        self.0.wait().unwrap().success()
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+#[test]
+fn a_second_host_joins_a_founded_fabric_and_both_stop_in_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, seed) = (folder.path(), free_address(1));
+    succeed(dir, &format!("init --dir f --slots 64 --roles 4 --host a,one,{seed}"));
+    succeed(dir, "issue --dir f --host b");
+    for secret in ["f/authority.toml", "f/admin.toml", "f/hosts/b/credentials/b-0.toml"] {
+        assert_eq!(dir.join(secret).metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    let hosts = [("a", seed, free_address(2)), ("b", free_address(3), free_address(4))];
+    let hosts = hosts.map(|(name, address, http)| {
+        let place = format!("--site {name} --advertise {address} --http {http} --seed {seed}");
+        let line = format!("host --dir f/hosts/{name} {place} --records r -- --log warn");
+        (name, Host(selvedge(dir, &line).spawn().unwrap()))
+    });
+    let has = |name: &str, what: Happened| {
+        let records = read_records(dir.join(format!("r/{name}-0.jsonl")), &mut 0).unwrap();
+        records.iter().any(|record| record.what == what)
+    };
+    eventually("the second host", || has("b", Happened::Ready));
+    for (name, mut host) in hosts.into_iter().rev() {
+        assert!(host.stop() && has(name, Happened::Stopped), "{name}");
+    }
+}
+
+#[test]
+fn a_rotation_fails_no_call_and_shuts_out_the_old_credentials() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, names) = (folder.path(), ["a", "b", "c"]);
+    let (addresses, https) = ([11, 12, 13].map(free_address), [14, 15, 16].map(free_address));
+    let seeds = addresses.map(|address| address.to_string()).join(",");
+    let founders = [0, 1, 2].map(|n| format!("--host {0},{0},{1}", names[n], addresses[n]));
+    succeed(dir, &format!("init --dir f --slots 64 --roles 1 {}", founders.join(" ")));
+    std::fs::copy(dir.join("f/write.toml"), dir.join("old.toml")).unwrap();
+
+    let start = |n: usize| {
+        let place = format!("--site {} --advertise {} --http {}", names[n], addresses[n], https[n]);
+        let line = format!("host --dir f/hosts/{} {place} --seed {seeds} -- --log warn", names[n]);
+        Host(selvedge(dir, &line).spawn().unwrap())
+    };
+    let await_ready = |n: usize| {
+        let is_ready = || support::get(https[n], "/readyz", "").is_some_and(|(ok, _)| ok);
+        eventually("a ready peer", is_ready);
+    };
+    let append = |client: &str| format!(r#"call list/0 append {{"value":1}} --client {client}"#);
+    let mut hosts = [0, 1, 2].map(start);
+    (0..3).for_each(await_ready);
+    let mut renew_under_load = |client: &str| {
+        std::thread::scope(|threads| {
+            let restarts = threads.spawn(|| {
+                for (n, host) in hosts.iter_mut().enumerate() {
+                    succeed(dir, &format!("issue --dir f --host {}", names[n]));
+                    assert!(host.stop());
+                    *host = start(n);
+                    await_ready(n);
+                }
+            });
+            while !restarts.is_finished() {
+                succeed(dir, &format!("{} --seed {seeds}", append(client)));
+            }
+        });
+    };
+
+    assert_refused(&mut selvedge(dir, "rotate --dir f --finish"), "no rotation");
+    succeed(dir, "rotate --dir f");
+    let begun = std::fs::read(dir.join("f/write.toml")).unwrap();
+    succeed(dir, "rotate --dir f");
+    assert_eq!(std::fs::read(dir.join("f/write.toml")).unwrap(), begun, "a repeat changes nothing");
+    renew_under_load("f/retiring/write.toml");
+    succeed(dir, "rotate --dir f --finish");
+    renew_under_load("f/write.toml");
+
+    let old_call = selvedge(dir, &format!("{} --seed {seeds}", append("old.toml"))).output();
+    let error = String::from_utf8(old_call.unwrap().stderr).unwrap();
+    assert!(error.contains("can't use the peer"), "{error}");
+    for (client, is_served) in [("old.toml", false), ("f/write.toml", true)] {
+        let token = ClientCredentials::load(dir.join(client)).unwrap().token;
+        assert_eq!(support::get(https[0], "/v1/status", &token).unwrap().0, is_served);
+    }
+    assert!(!dir.join("f/retiring").exists());
+}
+
+#[test]
+fn a_scenario_is_founded_on_hosts_that_fit_it_and_lists_its_faults() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let scenario = "name = 'x'\nduration = '9s'
+        fabric = { peers = 4, sites = 2, roles = 1, slots = 64 }
+        fault = [{ at = '2s', kind = 'pause', who = 'site:1', lasts = '1s' }]";
+    std::fs::write(dir.join("x.toml"), scenario).unwrap();
+    let init = "init --dir f --scenario x.toml --host a,site-0,127.0.0.1:1,2";
+    assert_refused(&mut selvedge(dir, init), "the hosts have 2 peers");
+    let misplaced = format!("{init} --host b,site-0,127.0.0.2:1,2");
+    assert_refused(&mut selvedge(dir, &misplaced), "peer-2 at site-1");
+    succeed(dir, &format!("{init} --host b,site-1,127.0.0.2:1,2"));
+    assert!(dir.join("f/hosts/b/credentials/peer-3.toml").is_file());
+
+    let listed = selvedge(dir, "faults x.toml").stdout(Stdio::piped()).output().unwrap().stdout;
+    let listed = serde_json::Deserializer::from_slice(&listed).into_iter::<serde_json::Value>();
+    let expected = [(2.0, "Pause", 2), (2.0, "Pause", 3), (3.0, "Resume", 2), (3.0, "Resume", 3)]
+        .map(|(at, action, peer)| serde_json::json!({ "at_s": at, "action": { action: peer } }));
+    assert_eq!(listed.map(Result::unwrap).collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn bad_options_are_refused_with_their_cause() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    succeed(dir, "init --dir f --slots 64 --host a,one,127.0.0.1:1");
+    let config = "credentials = 'hosts/a/credentials/a-0.toml'\ndir = 'd'\nsite = 's'\n";
+    std::fs::write(dir.join("f/peer.toml"), format!("{config}weight = 1")).unwrap();
+    std::fs::write(dir.join("f/typo.toml"), format!("{config}sight = 1")).unwrap();
+    std::fs::write(dir.join("f/torn.toml"), "format = 1\nkey = 'secret").unwrap();
+    for (line, cause) in [
+        ("peer --config f/peer.toml --credentials f/torn.toml", "line 2"),
+        ("init --dir f --host a,one,127.0.0.1:1", "founded only once"),
+        ("init --dir g --host ../a,one,127.0.0.1:1", "not a peer's name"),
+        ("init --dir g --host a,one,127.0.0.1:65535,2", "too few ports"),
+        ("init --dir g --host a,one,127.0.0.1:1 --roles ghost=1", "ghost"),
+        ("init --dir g --host a,one,127.0.0.1:1 --host a,two,127.0.0.1:2", "can't found"),
+        ("init --dir g --host a,one,127.0.0.1:1,2 --host b,two,127.0.0.1:2", "a-1 and b-0"),
+        ("init --dir g --host a,one,0.0.0.0:1", "can't dial"),
+        ("issue --dir f --host b --peers 0", "--peers"),
+        ("peer --dir d --site s --listen 0.0.0.0:0", "without credentials"),
+        ("peer --config f/typo.toml", "sight"),
+        ("peer --config f/peer.toml --credentials f/read.toml", "a client's credentials"),
+        ("peer --config f/peer.toml --listen 0.0.0.0:1", "advertise"),
+        ("peer --config f/peer.toml --http 0.0.0.0:0", "would expose tokens"),
+        ("peer --config f/peer.toml --seed 127.0.0.1", "HOST:PORT"),
+    ] {
+        assert_refused(&mut selvedge(dir, line), cause);
+    }
+    let mut overridden = selvedge(dir, "peer --config f/peer.toml");
+    assert_refused(overridden.env("SELVEDGE_PEER_WEIGHT", "0"), "weight is at least 1");
+    assert!(!dir.join("g").exists() && !dir.join("f/d").exists());
+}
+
+#[test]
+fn init_tells_the_user_of_another_program_to_run_that_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut init = selvedge(folder.path(), "init --dir f --slots 64 --host a,one,127.0.0.1:1");
+    let output = init.arg0("/opt/ledger").stdout(Stdio::piped()).output().unwrap();
+    assert!(String::from_utf8(output.stdout).unwrap().contains("\n  ledger host --dir a "));
+}

@@ -1,0 +1,238 @@
+//! Whole data folders of each released format still open, with their views, roles and chunks.
+
+use crate::support::{eventually, noise};
+use selvedge::Hash;
+use serde_json::{Value, json};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+/// Each folder of samples, from `crates/`, with a hash of its files. A line here never changes.
+const FROZEN: [(&str, &str); 3] = [
+    (
+        "selvedge/tests/fixtures/format-1",
+        "c22cb7ee5ba2f443d78d10ad4a190dfdcebebb3330bebd9a90c9032ee3b47eed",
+    ),
+    (
+        "core/store/tests/fixtures/format-1",
+        "4c0693b80b633be8b3aeea26bc1b893225dfed09872e96580c9b3efa438b5fd0",
+    ),
+    (
+        "selvedge/tests/fixtures/rules-2",
+        "59fb89477e9c1f9f74aa11ea79f97ef06fd9794f2d4b885aba5b0460949bfc54",
+    ),
+];
+
+/// A host's name, site and address. A sample's view lists them.
+type Host = [&'static str; 3];
+
+const LONE: [Host; 1] = [["a", "one", "127.78.0.1:17000"]];
+
+const SURVIVORS: [Host; 3] = [
+    ["a", "oslo", "127.78.1.1:17000"],
+    ["b", "Oslo", "127.78.1.2:17000"],
+    ["c", "bergen", "127.78.1.3:17000"],
+];
+
+const PUBLISHERS: [Host; 4] = [
+    ["a", "site-a", "127.78.2.1:17000"],
+    ["b", "site-b", "127.78.2.2:17000"],
+    ["c", "site-c", "127.78.2.3:17000"],
+    ["d", "site-d", "127.78.2.4:17000"],
+];
+
+const CHUNK_SIZES: [usize; 3] = [1, 100, 5000];
+
+fn fixtures() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+/// Peers that have only a sample's data folders to get their data from.
+struct Sample {
+    hosts: &'static [Host],
+    home: tempfile::TempDir,
+    processes: Vec<Child>,
+    /// Keeps the addresses from other runs of this test.
+    _turn: fs::File,
+}
+
+impl Sample {
+    /// Starts a peer on a copy of each folder. They have no keys, so new credentials are given
+    /// their fabric's id.
+    fn start(hosts: &'static [Host], folders: &[PathBuf]) -> Sample {
+        let turn = fs::File::create(std::env::temp_dir().join("selvedge-formats.lock")).unwrap();
+        turn.lock().unwrap();
+        let home = tempfile::tempdir().unwrap();
+        let mut sample = Sample { hosts, home, processes: Vec::new(), _turn: turn };
+        let founders: Vec<_> = hosts.iter().map(|host| host.join(",")).collect();
+        sample.output(&format!("init --dir f --slots 64 --host {}", founders.join(" --host ")));
+        for ([host, site, address], folder) in hosts.iter().zip(folders) {
+            let credentials = format!("f/hosts/{host}/credentials/{host}-0.toml");
+            let path = sample.home.path().join(&credentials);
+            let label = fs::read_to_string(folder.join("OWNER")).unwrap();
+            let mut table: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+            table["fabric"] = label.split(' ').nth(1).unwrap().into();
+            fs::write(path, table.to_string()).unwrap();
+            copy_files(folder, &sample.home.path().join(host));
+            let line = format!(
+                "peer --credentials {credentials} --dir {host} --site {site} --listen {address} \
+                 --http 127.0.0.1:0 --log warn"
+            );
+            sample.processes.push(sample.command(&line).stdout(Stdio::null()).spawn().unwrap());
+        }
+        eventually("an owner", || {
+            for process in &mut sample.processes {
+                assert!(process.try_wait().unwrap().is_none(), "a peer has ended");
+            }
+            sample.command("call list/3 read").output().unwrap().status.success()
+        });
+        sample
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
+        command.current_dir(&self.home).args(line.split(' '));
+        command.env("SELVEDGE_CLIENT", "f/admin.toml").env("SELVEDGE_SEEDS", self.hosts[0][2]);
+        command
+    }
+
+    fn values(&self, role: &str) -> Value {
+        self.json(&format!(r#"call {role} read {{"from":0}}"#))["result"]["values"].take()
+    }
+
+    #[track_caller]
+    fn output(&self, line: &str) -> Vec<u8> {
+        let output = self.command(line).output().unwrap();
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
+    }
+
+    #[track_caller]
+    fn json(&self, line: &str) -> Value {
+        serde_json::from_slice(&self.output(&format!("{line} --json"))).unwrap()
+    }
+}
+
+impl Drop for Sample {
+    fn drop(&mut self) {
+        for process in &mut self.processes {
+            let _ = process.kill();
+            process.wait().unwrap();
+        }
+    }
+}
+
+/// A hash of the names and bytes of everything in or below `path`.
+fn digest(path: &Path) -> Hash {
+    let Ok(entries) = fs::read_dir(path) else { return Hash::of(&fs::read(path).unwrap()) };
+    let mut lines: Vec<_> = (entries.map(Result::unwrap))
+        .map(|entry| format!("{} {}\n", entry.file_name().display(), digest(&entry.path())))
+        .collect();
+    lines.sort();
+    Hash::of(lines.concat().as_bytes())
+}
+
+#[test]
+fn the_samples_are_as_they_were_released() {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let found = FROZEN.map(|(folder, _)| digest(&crates.join(folder)).to_string());
+    assert_eq!(found, FROZEN.map(|(_, digest)| digest), "a released format's samples never change");
+}
+
+#[test]
+fn every_sample_opens_whole_and_takes_new_writes() {
+    for folder in ["killed", "stopped"] {
+        let lone = Sample::start(&LONE, &[fixtures().join("format-1").join(folder)]);
+        assert_eq!(lone.json("roles")["total"], 6);
+        for bytes in CHUNK_SIZES.map(noise) {
+            assert!(lone.output(&format!("get --raw {}", Hash::of(&bytes))) == bytes);
+        }
+        let file = lone.json("call list/files read")["result"]["values"][0].take();
+        assert!(lone.output(&format!("get {}", file.as_str().unwrap())) == noise(5000));
+
+        let repeated = lone.json(r#"call list/0 append {"value":"keyed"} --key once"#);
+        let added = lone.json(r#"call list/0 append {"value":"new"}"#);
+        assert!(added["generation"].as_u64() > repeated["generation"].as_u64());
+        assert_eq!(lone.values("list/0"), json!(["keyed", [1, 2], "new"]));
+    }
+}
+
+/// Five peers took five rounds of writes. Between them c was killed, b stopped, e declared lost and
+/// d removed, so the 21 views have moves in them. In the end a was stopped, and b and c killed.
+/// Each stored change has the digest of the view that it makes, which a start checks.
+#[test]
+fn a_fabric_with_a_history_opens_whole_and_takes_new_writes() {
+    let folders = SURVIVORS.map(|[host, ..]| fixtures().join(format!("format-1/fabric/{host}-0")));
+    let fabric = Sample::start(&SURVIVORS, &folders);
+    let roster = String::from_utf8(fabric.output("peers")).unwrap();
+    assert!(roster.contains("declared lost") && !roster.contains("d-0"), "{roster}");
+    assert_eq!(fabric.json("roles")["total"], 6);
+    for role in (0..6).map(|name| format!("list/{name}")) {
+        fabric.json(&format!(r#"call {role} append {{"value":5}}"#));
+        assert_eq!(fabric.values(&role), json!([0, 1, 2, 3, 4, 5]));
+    }
+    let files = fabric.values("list/files");
+    for round in 0..5 {
+        let file = fabric.output(&format!("get {}", files[round].as_str().unwrap()));
+        assert_eq!(file, format!("chunk {round}").as_bytes());
+    }
+    fabric.json(r#"call list/keyed append {"value":"keyed"} --key once"#);
+    assert_eq!(fabric.values("list/keyed"), json!(["keyed"]));
+}
+
+/// Five peers stored eight chunks of each kind below. Then e was killed and declared lost, and d was
+/// killed. So d missed the drop of a pin and 1,116 takedowns, of which the views list the last 1,024:
+/// the late chunks' and not the early ones'. In the end a was stopped, and b and c killed.
+#[test]
+fn a_fabric_with_drops_and_forgotten_takedowns_opens_whole() {
+    let folders = PUBLISHERS.map(|[host, ..]| fixtures().join(format!("rules-2/{host}-0")));
+    let fabric = Sample::start(&PUBLISHERS, &folders);
+    let roster = String::from_utf8(fabric.output("peers")).unwrap();
+    assert!(roster.contains("declared lost"), "{roster}");
+    for role in (0..6).map(|name| format!("list/{name}")) {
+        fabric.json(&format!(r#"call {role} append {{"value":3}}"#));
+        assert_eq!(fabric.values(&role), json!([0, 1, 2, 3]));
+    }
+    fabric.json(r#"call list/keyed append {"value":"keyed"} --key once"#);
+    assert_eq!(fabric.values("list/keyed"), json!(["keyed"]));
+
+    let pins = fabric.json("pin list")["pins"].take();
+    assert_eq!((&pins[0]["name"], &pins[1]), (&json!("kept"), &Value::Null));
+    // Exactly two ids have been used. The next one may skip, since the peers have restarted.
+    fabric.json("pin drop 2");
+    let unused = fabric.command("pin drop 3").output().unwrap();
+    assert!(String::from_utf8_lossy(&unused.stderr).contains("no pin 3"), "{unused:?}");
+    let id = fabric.json("pin create dropped")["id"].as_u64();
+    assert!(id >= Some(3), "an id is never used again");
+
+    let chunks = |kind| (0..8).map(move |number| format!("{kind} chunk {number}"));
+    let read = |chunk: &str| format!("get --raw {}", Hash::of(chunk.as_bytes()));
+    for chunk in ["permanent", "kept", "shared"].into_iter().flat_map(chunks) {
+        assert_eq!(fabric.output(&read(&chunk)), chunk.as_bytes());
+    }
+    for chunk in ["early", "late"].into_iter().flat_map(chunks) {
+        let output = fabric.command(&read(&chunk)).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("taken down"), "{output:?}");
+    }
+    eventually("a view that lists the forgotten takedowns again", || {
+        let views = fs::read_dir(fabric.home.path().join("d")).unwrap().map(Result::unwrap);
+        let views = views.filter(|file| file.file_name().to_string_lossy().starts_with("views-"));
+        let bytes: Vec<u8> = views.flat_map(|file| fs::read(file.path())).flatten().collect();
+        chunks("early").all(|chunk| bytes.windows(32).any(|it| it == Hash::of(chunk.as_bytes()).0))
+    });
+    eventually("the erasure of what d had missed", || {
+        let files = fs::read_dir(fabric.home.path().join("d")).unwrap().map(Result::unwrap);
+        // A file that compaction has just removed may have a successor that was not listed.
+        files.map(|file| fs::read(file.path())).all(|bytes| {
+            let text = bytes.map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+            text.is_ok_and(|text| !text.contains("early chunk") && !text.contains("late chunk"))
+        })
+    });
+}

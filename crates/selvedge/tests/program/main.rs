@@ -1,0 +1,16 @@
+//! The program and the library, as users run them.
+
+mod addresses;
+mod bench;
+mod commands;
+mod deploy;
+mod formats;
+mod internet;
+mod live;
+mod logging;
+mod own_roles;
+mod stops;
+#[path = "../support/mod.rs"]
+mod support;
+mod verdicts;
+mod workloads;

@@ -1,0 +1,148 @@
+//! Peers that share a host wait for each other, and a run on such hosts still replays.
+
+use rayon::prelude::*;
+use selvedge_role::Registry;
+use selvedge_scenario::{Promise, Violation};
+use selvedge_sim::{Options, Run, Scenario, Settings, Simulator};
+
+fn scenario(fabric: &str, host: &str) -> Scenario {
+    let text = format!(
+        r#"
+        name = "hosts"
+        duration = "2s"
+        fabric = {{ {fabric}, roles = 20, slots = 256, wan_rtt = ["10ms", "20ms"] }}
+        load = {{ rate = 1000, preload_chunks = 50 }}
+        fault = [{{ at = "1500ms", kind = "power_loss", who = "peers:2", lasts = "200ms" }}]
+        sim.host = {{ {host} }}
+        "#
+    );
+    Scenario::parse(&text).unwrap()
+}
+
+fn run(scenario: &Scenario, threads: usize) -> Run {
+    let options = Options { threads, ..Options::default() };
+    let run = Simulator::new(Registry::stock()).run_with(scenario, 1, options).unwrap();
+    assert!(run.report.ok, "{:?}", run.report.violations);
+    run
+}
+
+#[test]
+fn peers_queue_for_the_cores_of_their_host() {
+    let on = |cores| {
+        let host = format!("peers = 4, cores = {cores}, packet_us = 600");
+        run(&scenario("peers = 12, sites = 3", &host), 1)
+    };
+    let (crowded, roomy) = (on(1), on(4));
+    let busy = |run: &Run| run.busy_percent_by_second[0];
+    assert!(busy(&crowded) <= 101 && busy(&crowded) > 3 * busy(&roomy), "{}", busy(&crowded));
+    assert!(crowded.report.calm_p99_ms > roomy.report.calm_p99_ms);
+}
+
+#[test]
+fn sites_queue_for_the_cores_of_one_machine() {
+    let on = |cores, threads| {
+        let host = format!("machine_cores = {cores}, packet_us = 600");
+        run(&scenario("peers = 12, sites = 3", &host), threads)
+    };
+    let (crowded, roomy) = (on(2, 1), on(12, 1));
+    assert!(crowded.busy_percent_by_second[0] > 4 * roomy.busy_percent_by_second[0]);
+    assert!(crowded.report.calm_p99_ms > roomy.report.calm_p99_ms);
+    assert_eq!(crowded.report.trace_hash, on(2, 2).report.trace_hash);
+}
+
+#[test]
+fn threads_change_nothing_when_a_split_site_shares_hosts() {
+    let host = "peers = 7, cores = 2, slowness_percent = [100, 200], packet_us = 20, \
+                handshake_us = 300, first_window_kb = 2, sync_busy_us = 100, client_cores = 1";
+    let scenario = scenario("peers = 150, sites = 4, largest_site = 128", host);
+    assert_eq!(run(&scenario, 1).report.trace_hash, run(&scenario, 2).report.trace_hash);
+}
+
+#[test]
+fn a_role_whose_packets_would_drown_its_hosts_is_served_in_fewer() {
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/hot-owner.toml")).unwrap();
+    assert_eq!(run(&scenario, 1).report.views, 0);
+}
+
+#[test]
+fn misses_go_round_the_cache_only_while_its_site_is_short_of_cpu() {
+    let on = |megabyte_us| {
+        let text = format!(
+            r#"
+            name = "cold"
+            duration = "2s"
+            fabric = {{ peers = 40, sites = 8, roles = 8, slots = 256, wan_rtt = ["20ms", "40ms"] }}
+            load = {{ rate = 1500, preload_chunks = 2000, chunk_skew = 0.9, chunk_sizes = {{ 64KiB = 1 }} }}
+            expect = {{ failed = 0 }}
+            sim = {{ stand_ins = true, host = {{ peers = 5, megabyte_us = {megabyte_us} }} }}
+            "#
+        );
+        run(&Scenario::parse(&text).unwrap(), 1).marks.contains_key("router-spares-busy-cache")
+    };
+    assert!(on(40_000) && !on(1000));
+}
+
+#[test]
+fn a_host_that_cannot_be_is_refused_by_name() {
+    for (host, key) in [("cores = 0", "host.cores"), ("slowness_percent = [200, 100]", "[1]")] {
+        let error = Settings::of(&scenario("peers = 3, sites = 1", host)).unwrap_err();
+        assert!(error.to_string().contains(key), "{error}");
+    }
+}
+
+/// The time varies twofold from seed to seed, so a mean shows how much room the 30 s have.
+#[test]
+fn hosts_that_are_starved_by_handshakes_come_to_one_view_with_time_to_spare() {
+    let text = include_str!("../../../../scenarios/one-view-takes-over-30-s.toml");
+    let scenario = Scenario::parse(text).unwrap();
+    let took = |seed| {
+        let options = Options { threads: 1, ..Options::default() };
+        let run = Simulator::new(Registry::stock()).run_with(&scenario, seed, options).unwrap();
+        assert!(run.report.ok, "seed {seed}: {:?}", run.report.violations);
+        run.report.view_convergence_ms.unwrap()
+    };
+    let mean = (1..9).into_par_iter().map(took).sum::<f64>() / 8.0;
+    assert!(mean < 22_500.0, "{mean} ms");
+}
+
+/// The calm load already takes the whole core.
+#[test]
+fn a_saturated_host_comes_to_one_view_within_30_s() {
+    let text = r#"
+        name = "saturated"
+        duration = "40s"
+        fabric = { peers = 120, sites = 8, largest_site = 30, roles = 360, wan_rtt = ["10ms", "120ms"] }
+        load = { rate = 100, preload_chunks = 50 }
+        fault = [{ at = "10s", kind = "kill", who = "site:0", lasts = ["5s", "7s"] }]
+        sim.cpu_cost_percent = 3600
+        sim.host = { peers = 120, cores = 1, packet_us = 300, handshake_us = 7200 }
+    "#;
+    let (scenario, options) = (Scenario::parse(text).unwrap(), Options::default());
+    let report = Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap().report;
+    let is_late = |it: &Violation| matches!(it.promise, Promise::Convergence | Promise::Liveness);
+    assert!(report.violations.iter().all(is_late), "an answer was wrong");
+    let is_in_time = report.view_convergence_ms.is_some_and(|ms| ms <= 30_000.0);
+    assert!(is_in_time, "the peers did not hold one view within 30s");
+    assert!(report.ok, "{report}");
+}
+
+/// The calm load is more than the whole machine can serve.
+#[test]
+#[should_panic(expected = "a role waited for over 30 s")]
+fn known_issue_roles_on_a_saturated_machine_wait_over_30_s_for_an_owner() {
+    let text = r#"
+        name = "saturated"
+        duration = "50s"
+        fabric = { peers = 120, sites = 8, largest_site = 30, roles = 360, slots = 1024, wan_rtt = ["10ms", "120ms"] }
+        load = { rate = 500, preload_chunks = 50 }
+        fault = [{ at = "10s", kind = "kill", who = "site:0", lasts = ["5s", "7s"] }]
+        sim.cpu_cost_percent = 3600
+        sim.host = { machine_cores = 4, packet_us = 300, handshake_us = 7200 }
+    "#;
+    let (scenario, options) = (Scenario::parse(text).unwrap(), Options::default());
+    let report = Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap().report;
+    let is_late = |it: &Violation| matches!(it.promise, Promise::Convergence | Promise::Liveness);
+    assert!(report.violations.iter().all(is_late), "an answer was wrong");
+    assert!(report.longest_role_gap_ms <= 30_000.0, "a role waited for over 30 s");
+    assert!(report.ok, "{report}");
+}

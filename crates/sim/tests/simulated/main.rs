@@ -1,0 +1,21 @@
+//! Whole fabrics in the simulator.
+
+mod addresses;
+mod cache;
+mod drawn;
+mod failovers;
+mod floods;
+mod holes;
+mod hosts;
+mod lines;
+mod nat;
+mod network;
+mod replacements;
+mod replay;
+mod sizes;
+mod sleep;
+mod spinning;
+mod support;
+mod sweeps;
+mod takedowns;
+mod transfers;
