@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub const VERSION: u8 = 2;
 
 /// The newest view rules that this build knows.
-pub const KNOWN_RULES: u16 = 3;
+pub const KNOWN_RULES: u16 = 4;
 
 /// A message on lane 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ struct Snapshot {
 
 /// Follows the snapshot if any member has said something of its disk, which takes rules 2.
 /// The pins and takedowns follow it in turn, once there have been any, and under rules 3 what lasts of them.
+/// From rules 4 on, all three are always there, so that more can follow.
 type Disks = Vec<(PeerId, Disk)>;
 
 impl View {
@@ -45,7 +46,7 @@ impl View {
             let mut bytes = encode(&fields, Vec::new());
             let disks = (0..).map(PeerId).zip(members.iter().map(|member| member.disk));
             let disks: Disks = disks.filter(|(_, disk)| *disk != Disk::default()).collect();
-            if self.body.deletions.digest(header.rules).is_some() {
+            if header.rules >= 4 || self.body.deletions.digest(header.rules).is_some() {
                 bytes = encode(&(disks, &self.body.deletions), bytes);
                 if header.rules >= 3 {
                     bytes = encode(&self.body.deletions.lasting, bytes);
@@ -70,16 +71,16 @@ impl View {
         if header.rules > RULES {
             return Err(DecodeError::Rules(header.rules));
         }
-        let (disks, rest) = take_addition::<Disks>(rest).map_err(damaged)?;
+        let (disks, rest) = take_addition::<Disks>(rest, &header).map_err(damaged)?;
         for (peer, disk) in disks {
             if members.get(peer.0).is_none() {
                 return Err(DecodeError::Damaged("it lists the disk of no member".into()));
             }
             members.get_mut(peer.0).disk = disk;
         }
-        let (mut deletions, rest) = take_addition::<Deletions>(rest).map_err(damaged)?;
+        let (mut deletions, rest) = take_addition::<Deletions>(rest, &header).map_err(damaged)?;
         if header.rules >= 3 {
-            (deletions.lasting, _) = take_addition(rest).map_err(damaged)?;
+            (deletions.lasting, _) = take_addition(rest, &header).map_err(damaged)?;
         }
         if !deletions.is_sound() {
             return Err(DecodeError::Damaged("its pins and takedowns don't fit together".into()));
@@ -95,9 +96,16 @@ impl View {
     }
 }
 
-/// Reads a part that a snapshot may end without.
-fn take_addition<T: Default + DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(T, &[u8])> {
-    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
+/// Reads a part that a snapshot may end without, before rules 4.
+fn take_addition<'a, T: Default + DeserializeOwned>(
+    bytes: &'a [u8],
+    header: &Header,
+) -> postcard::Result<(T, &'a [u8])> {
+    if bytes.is_empty() && header.rules < 4 {
+        Ok((T::default(), bytes))
+    } else {
+        postcard::take_from_bytes(bytes)
+    }
 }
 
 pub(super) fn encode(value: &impl Serialize, buffer: Vec<u8>) -> Vec<u8> {
