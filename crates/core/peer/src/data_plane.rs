@@ -1,22 +1,24 @@
 //! The peer's data plane: routes inputs among the local store and the machines that work on it.
 
 use crate::Tuning;
-use crate::anti_entropy::{self, AntiEntropy, AntiEntropyMessage, Sparing};
-use crate::caller::Caller;
-use crate::deletion::Deletion;
 use crate::disk_report::DiskReport;
-use crate::health::Health;
-use crate::home::{Home, Reader};
-use crate::local_store::{Admitted, LocalStore, Pinned};
-use crate::owner::{OwnerCx, Owners, Report, Reported, Resource, Work};
-use crate::parts::Uploads;
-use crate::replication::{self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step};
-use crate::serving::{Put, Serving};
 use crate::stall::Stall;
-use crate::upcalls::{QuorumCheck, Upcalls};
 use alloc::sync::Arc;
 use selvedge_chunks::Notice;
+use selvedge_holder::caller::Caller;
+use selvedge_holder::local_store::{Admitted, LocalStore, Pinned};
+use selvedge_holder::replication::{
+    self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step,
+};
+use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
+use selvedge_owner::{OwnerCx, Owners, Report, Reported, Resource, Work};
+use selvedge_repair::anti_entropy::{self, AntiEntropy, AntiEntropyMessage, Sparing};
+use selvedge_repair::health::Health;
 use selvedge_role::Registry;
+use selvedge_serve::deletion::Deletion;
+use selvedge_serve::home::{Home, Reader};
+use selvedge_serve::parts::Uploads;
+use selvedge_serve::serving::{Put, Serving};
 
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
@@ -49,7 +51,13 @@ impl DataPlane {
         deletion.tell_cache(cx, &view, &mut home);
         DataPlane {
             deletion,
-            store: LocalStore::open(cx, view, tuning),
+            store: LocalStore::open(
+                cx,
+                view,
+                tuning.data_plane,
+                tuning.journal.clone(),
+                tuning.chunks.clone(),
+            ),
             anti_entropy: AntiEntropy::new(),
             sparing: Sparing::default(),
             owners: Owners::new(registry),

@@ -30,7 +30,7 @@ pub fn describe(frame: &Frame) -> Result<String, WireError> {
             }
             message => Ok(format!("{message:?}")),
         },
-        Protocol::Health => text::<crate::health::HealthMessage>(envelope),
+        Protocol::Health => text::<selvedge_repair::health::HealthMessage>(envelope),
         Protocol::Follow => text::<selvedge_view::FollowMessage>(envelope),
         Protocol::Membership => text::<selvedge_membership::MembershipMessage>(envelope),
         Protocol::Detector => text::<selvedge_detector::DetectorMessage>(envelope),

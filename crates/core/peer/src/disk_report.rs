@@ -1,7 +1,7 @@
 //! Tells the view how the disk is doing, once that has lasted or has changed by enough to matter.
 //! The same report says when there is no memory for more slots.
 
-use crate::local_store::LocalStore;
+use selvedge_holder::local_store::LocalStore;
 use selvedge_types::disk::{DiskHealth, DiskState};
 use selvedge_types::{Duration, PeerId, SlotId, Time};
 use selvedge_view::{Condition, Disk, Member, MemberRequest, Space};

@@ -6,67 +6,46 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `local_store` | What the peer holds: slots, role replicas, fences and chunks |
-//! | `boot_record` | Telling a crash from a rollback |
-//! | `anti_entropy` | Catching up with the other holders of a slot |
-//! | `replication` | A replica's side of seals and role logs |
-//! | `owner` | Activating roles, running their turns and gating their outputs |
-//! | `admission` | How much of the offered load the peer takes |
-//! | `health` | Whether everything has three durable copies |
+//! | `peer` | Handing each input to its machine, and each notice to the next |
+//! | `data_plane` | Joining the holder, the owner, repair and serving |
+//! | `orders` | Operators' orders |
+//! | `status` | What the peer tells about itself |
+//! | `quota` | Keeping to the peer's size |
 //! | `stall` | Noticing that the disk has stalled |
 //! | `disk_report` | Telling the view that the disk is full, failing or short of space |
-//! | `serving` | A holder's side of chunk requests |
-//! | `home` | Serving the site's cache, and fetching for it |
-//! | `heat` | Which chunks need more peers to serve them |
 #![no_std]
 
 extern crate alloc;
 
-mod admission;
-mod anti_entropy;
-mod boot_record;
-mod caller;
 mod data_plane;
-mod delay_probe;
-mod deletion;
 mod describe;
 mod disk_report;
-mod health;
-mod heat;
-mod home;
-mod ingress_pacer;
 mod listing;
-mod local_store;
 #[cfg(test)]
 mod model;
 mod orders;
-mod owner;
 mod parking;
-mod parts;
 mod peer;
 mod quota;
-mod replication;
-mod restore;
-mod serving;
 mod stall;
 mod status;
 pub mod survey;
 mod tuning;
-mod upcalls;
 
-pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;
-pub use anti_entropy::AntiEntropyMessage;
 pub use describe::describe;
-pub use health::{Cause, Condition, Drain, Trouble, Verdict};
-pub use home::{CacheCounters, CacheStatus};
-pub use local_store::{Pos, Record};
 pub use peer::{Config, Input, Peer};
-pub use replication::{ReplicationMessage, Step};
-pub use restore::Restoring;
+pub use selvedge_holder::DataPlaneTuning;
+pub use selvedge_holder::local_store::{Pos, Record};
+pub use selvedge_holder::replication::{ReplicationMessage, Step};
+pub use selvedge_load::admission::{AdmissionTuning, Pressure};
 pub use selvedge_membership::{Identity, founding_files};
+pub use selvedge_repair::anti_entropy::AntiEntropyMessage;
+pub use selvedge_repair::health::{Cause, Condition, Drain, Trouble, Verdict};
+pub use selvedge_repair::restore::Restoring;
+pub use selvedge_serve::home::{CacheCounters, CacheStatus};
 pub use status::{Counters, DiskStatus, RoleStatus, SlotCounts, Status, WaitingSlot};
-pub use tuning::{DataPlaneTuning, Tuning};
+pub use tuning::Tuning;
 
 /// The names of every planted bug in the core.
 pub fn planted() -> Vec<&'static str> {

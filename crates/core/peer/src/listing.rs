@@ -1,8 +1,8 @@
 //! The peer's part of a list of the fabric's roles.
 
-use crate::local_store::LocalStore;
 use alloc::vec::Vec;
 use core::ops::Bound;
+use selvedge_holder::local_store::LocalStore;
 use selvedge_role::Lifecycle;
 use selvedge_role::listing::{Copy, Listed};
 use selvedge_types::operation::Topic;

@@ -1,12 +1,12 @@
 //! What a peer tells an operator, or a checker, about itself.
 
 use crate::Peer;
-use crate::caller::Caller;
 use crate::data_plane::DataPlane;
-use crate::health::{self, Cause, Verdict};
-use crate::local_store::{Pos, Slot};
 use crate::peer::PeerState;
 use alloc::{format, string::String, vec::Vec};
+use selvedge_holder::caller::Caller;
+use selvedge_holder::local_store::{Pos, Slot};
+use selvedge_repair::health::{self, Cause, Verdict};
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
 use selvedge_types::net::SocketAddr;

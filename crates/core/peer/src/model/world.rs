@@ -2,13 +2,13 @@
 
 use super::history::History;
 use super::{A, C, Channel, D, Step, X, Y};
-use crate::caller::Caller;
 use crate::data_plane::DataPlane;
-use crate::local_store::{Admitted, Remembered};
-use crate::upcalls::QuorumCheck;
 use crate::{ReplicationMessage, Tuning};
 use alloc::collections::BTreeMap;
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
+use selvedge_holder::caller::Caller;
+use selvedge_holder::local_store::{Admitted, Remembered};
+use selvedge_holder::upcalls::QuorumCheck;
 use selvedge_role::{Context, Registry, Result, role};
 use selvedge_router::Router;
 use selvedge_store::testing::Disk;

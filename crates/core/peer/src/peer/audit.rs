@@ -1,7 +1,7 @@
 //! Lets a checker compare holders' copies of a role.
 
 use super::Peer;
-use crate::local_store::Pos;
+use selvedge_holder::local_store::Pos;
 use selvedge_types::RoleId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

@@ -7,7 +7,7 @@ use super::PeerState;
 use crate::data_plane::DataPlane;
 use crate::orders;
 use crate::parking::Arrival;
-use crate::restore::may_precede_skip;
+use selvedge_repair::restore::may_precede_skip;
 use selvedge_role::Control;
 use selvedge_types::Cx;
 use selvedge_types::operation::{Invocation, Order};

@@ -1,10 +1,10 @@
 //! Takes a caller's order to declare a peer lost: once, and only with a date.
 
 use super::PeerState;
-use crate::caller::Caller;
 use crate::orders;
 use crate::parking::Arrival;
 use alloc::vec;
+use selvedge_holder::caller::Caller;
 use selvedge_membership::Began;
 use selvedge_types::dating::{self, Dating, OrderId};
 use selvedge_types::operation::Order;

@@ -1,0 +1,136 @@
+//! What the local store does about a disk that is short of space, unreadable or losing files.
+
+use super::LocalStore;
+use super::gauge::Traffic;
+use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
+use selvedge_types::{Cx, Hash, PeerId, RoleId, Time};
+use selvedge_view::Condition;
+
+/// Roughly what a slot takes in a whole view.
+const VIEW_BYTES_PER_SLOT: u64 = 8;
+/// The journal of views grows to twice a view before it is written again, so these count twice.
+const VIEW_BYTES_PER_TAKEDOWN: u64 = 2 * 36;
+const VIEW_BYTES_PER_PIN: u64 = 2 * 100;
+
+impl LocalStore {
+    /// The space that the site's cache takes on the same disk.
+    pub fn cache_bytes(&self) -> u64 {
+        self.cache.bytes
+    }
+
+    /// Notes what the site's cache takes of the disk.
+    pub fn set_cache_usage(&mut self, usage: selvedge_cache::Usage) {
+        self.cache = usage;
+    }
+
+    /// Takes why the journal of views is failing, if it is.
+    pub fn set_views_failure(&mut self, failure: Option<DiskError>) {
+        self.gauge.views_failure = failure;
+    }
+
+    /// Takes whether the data folder holds more than the peer's size.
+    pub fn set_size_exceeded(&mut self, is_exceeded: bool) {
+        self.gauge.budget.is_exceeded = is_exceeded;
+    }
+
+    /// How the disk was doing at the last flush.
+    pub fn disk_health(&self) -> &DiskHealth {
+        &self.gauge.health
+    }
+
+    /// Whether the free space is known, and counts every segment that has gone.
+    pub fn knows_free_space(&self) -> bool {
+        self.gauge.health.total > 0
+            && !self.gauge.is_surveying()
+            && !self.chunks.store().is_removing()
+    }
+
+    /// Whether chunks have come up to the reserve.
+    pub fn is_short_of_space(&self) -> bool {
+        self.gauge.is_short
+    }
+
+    /// Whether there is a body to serve. One that a full disk has yet to write again is not
+    /// [held](LocalStore::holds), but its reader checks it.
+    pub fn can_read(&self, hash: &Hash) -> bool {
+        self.chunks.store().size(hash).is_some()
+    }
+
+    /// Since when the disk has kept this peer from running roles.
+    pub fn stalled_since(&self) -> Option<Time> {
+        let journal = self.replicas.journal.stalled_since();
+        let others = [self.gauge.exhausted_since, self.chunks.store().unreadable_since()];
+        others.into_iter().chain([journal]).flatten().min()
+    }
+
+    /// Whether the start has met a file that it can't read. A disk that is only slow has none.
+    pub fn fails_to_read(&self) -> bool {
+        self.replicas.journal.is_failing() || self.chunks.store().unreadable_since().is_some()
+    }
+
+    /// Whether role records can't be written, and no checkpoint is about to change that.
+    pub fn refuses_records(&self) -> bool {
+        self.replicas.journal.is_failing() || self.gauge.exhausted_since.is_some()
+    }
+
+    /// Whether the disk has room for roles to grow.
+    pub fn lets_roles_grow(&self) -> bool {
+        self.gauge.budget.lets_roles_grow()
+    }
+
+    /// Whether this peer lets `role` grow, whoever owns it. With no room it rather falls behind, if
+    /// the other holders can do without it until it has been replaced.
+    pub fn has_disk_for(&self, role: &RoleId) -> bool {
+        let is_full = |&peer: &PeerId| {
+            let member = self.view.member(peer).filter(|_| Some(peer) != self.me);
+            member.is_some_and(|it| it.disk.condition == Condition::Full)
+        };
+        self.lets_roles_grow()
+            || self.gauge.budget.is_overrun()
+            || !self.view.slot(self.slot_of(role)).holders.iter().any(is_full)
+                && !self.view.is_full()
+    }
+
+    pub(super) fn share_space(&mut self, cx: &mut Cx) {
+        let (journal, budget) = (&self.replicas.journal, &mut self.gauge.budget);
+        let progress = self.checkpoint.progress(&self.replicas);
+        budget.checkpoint = self.checkpoint.size(&self.replicas);
+        budget.rewritten = progress.or(budget.rewritten);
+        budget.segment = self.chunks.store().room_to_compact();
+        budget.is_copying = self.chunks.store().is_compacting(cx.now);
+        budget.views = u64::from(self.view.slot_count()) * VIEW_BYTES_PER_SLOT
+            + self.view.takedowns() * VIEW_BYTES_PER_TAKEDOWN
+            + self.view.pins().len() as u64 * VIEW_BYTES_PER_PIN;
+        let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
+        let (chunk_bytes, removed_segments) =
+            (chunk_bytes + self.cache.written, removed_segments + self.cache.removed);
+        let (journal_bytes, is_compacting) = (journal.written_bytes(), progress.is_some());
+        let traffic = Traffic { journal_bytes, chunk_bytes, removed_segments, is_compacting };
+        self.gauge.reckon(cx, journal, traffic);
+        let space = self.gauge.budget.for_chunks(self.gauge.is_short, self.gauge.has_surveyed());
+        self.chunks.store_mut().set_space(space);
+        if self.gauge.has_surveyed() && !self.replicas.journal.is_replaying() {
+            self.replicas.journal.set_spare(self.gauge.budget.slack());
+        }
+    }
+
+    /// Says whether a start may go on without files that it has long failed to read.
+    pub fn may_skip_unreadable(&mut self, is_spare: bool) {
+        self.replicas.journal.may_skip_unreadable(is_spare);
+        self.chunks.store_mut().may_skip_unreadable(is_spare);
+    }
+
+    /// Takes the result of an operation on the chunk files.
+    pub fn on_chunks_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        // Until the lost names are written again, a restart must not believe that it has them.
+        if matches!(&done.result, Err(DiskError::Vanished(files)) if selvedge_store::has_segment(files))
+        {
+            if self.me.is_some() || self.closing && self.is_open() {
+                self.replicas.forget_caught_up(false);
+            } else {
+                self.lost_segments = true;
+            }
+        }
+        self.chunks.on_disk(cx, done);
+    }
+}

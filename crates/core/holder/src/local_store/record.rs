@@ -1,0 +1,64 @@
+//! One turn's changes, and their place in a role's log.
+
+use alloc::vec::Vec;
+use selvedge_role::Write;
+use selvedge_types::Bytes;
+pub use selvedge_types::Pos;
+use serde::{Deserialize, Serialize};
+
+/// The values of a record up to this size share its allocation. Those of a larger one are
+/// copied, or one small entry could keep megabytes of replaced values alive.
+const SHARED_BYTES: usize = 512;
+
+/// One turn's changes to a role's state. They are encoded once, by the owner, and the same bytes
+/// go on the wire, into each journal and into memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Its place.
+    pub pos: Pos,
+    writes: Bytes,
+}
+
+impl Record {
+    /// Encodes the writes.
+    pub fn new(pos: Pos, writes: &[Write]) -> Record {
+        let size = |write| postcard::experimental::serialized_size(write).unwrap_or_default();
+        let mut bytes = Vec::with_capacity(writes.iter().map(size).sum());
+        for write in writes {
+            bytes = postcard::to_extend(write, bytes).expect("a write is only bytes");
+        }
+        Record { pos, writes: bytes.into() }
+    }
+
+    /// Keys with their new values, or `None` to remove them.
+    pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
+        let keep = |value: &[u8]| match self.writes.len() {
+            ..=SHARED_BYTES => self.writes.slice_ref(value),
+            _ => Bytes::copy_from_slice(value),
+        };
+        self.borrowed_writes().map(move |(key, value)| (key, value.map(keep)))
+    }
+
+    /// Its writes as they are stored and sent.
+    pub fn encoded(&self) -> &Bytes {
+        &self.writes
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.borrowed_writes().map(|(key, _)| key)
+    }
+
+    pub(crate) fn borrowed_writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        let mut rest = &self.writes[..];
+        core::iter::from_fn(move || {
+            let (write, after) = postcard::take_from_bytes(rest).ok()?;
+            rest = after;
+            Some(write)
+        })
+    }
+
+    /// Roughly the memory that it takes in a log.
+    pub fn size(&self) -> u64 {
+        self.writes.len() as u64 + 128
+    }
+}

@@ -1,0 +1,166 @@
+//! The local store's part of the boot record: which slots a start after a crash may trust, and how
+//! it knows that the files are the same.
+
+use super::{LocalStore, Slot, Slots};
+use alloc::vec::Vec;
+use selvedge_chunks::Chunks;
+use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
+use selvedge_types::{Cx, Duration, SlotId, Time, TrustLevel};
+use serde::{Deserialize, Serialize};
+
+/// Listing the trusted slots visits them all, so it is done at most this often.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What changes with a sync.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ends {
+    roles: JournalEnd,
+    last_segment: Extent,
+    segments: u32,
+    revision: u32,
+}
+
+impl Ends {
+    /// Whether the same [`Contents`] go with both.
+    pub fn has_same_contents(&self, other: &Ends) -> bool {
+        let key = |it: &Ends| (it.last_segment.segment(), it.segments, it.revision);
+        key(self) == key(other)
+    }
+}
+
+/// What seldom changes.
+#[derive(Serialize, Deserialize)]
+pub struct Contents {
+    trusted: Vec<SlotId>,
+    earlier_segments: Vec<Extent>,
+    /// The trusted slots that may lack a body which the peer owes, or `None` if any may. The record
+    /// has it next, and may end without it.
+    #[serde(skip)]
+    pub unsure: Option<Vec<SlotId>>,
+    /// The slots that are trusted for their roles alone, in order. They follow `unsure`, and are not
+    /// in `trusted`, where an older build would take them for more.
+    #[serde(skip)]
+    pub unvouched: Vec<SlotId>,
+}
+
+/// What a process recorded of its local store.
+pub struct Remembered {
+    /// Where its files ended.
+    pub ends: Ends,
+    /// What else it knew of them.
+    pub contents: Contents,
+}
+
+/// The slots that are trusted for what is on the disk, and not only in memory.
+#[derive(Default)]
+pub struct Trust {
+    durable: Vec<SlotId>,
+    /// Those of them that were not intact, in order.
+    unsure: Vec<SlotId>,
+    /// Those of them whose chunks are in doubt, in order.
+    unvouched: Vec<SlotId>,
+    /// Counts the changes to the lists.
+    revision: u32,
+    /// Newer lists, which hold once the journal is durable so far.
+    next: Option<(Lsn, Vec<SlotId>, [Vec<SlotId>; 2])>,
+    may_have_grown: bool,
+    survey_at: Time,
+}
+
+impl Trust {
+    /// Some slot may have become trusted.
+    pub fn on_caught_up(&mut self) {
+        self.may_have_grown = true;
+    }
+
+    /// Nothing is wanted in the slot any more.
+    pub fn on_filled(&mut self, slot: SlotId) {
+        self.may_have_grown |= self.next.is_some() || self.unsure.binary_search(&slot).is_ok();
+    }
+
+    /// A view may have taken slots away, and that must show before their data goes.
+    pub(super) fn on_view(&mut self, slots: &Slots) {
+        let is_trusted = |slot: &SlotId| {
+            slots.get(*slot).is_some_and(|it| it.trust_level == TrustLevel::Trusted)
+        };
+        let before = self.durable.len();
+        self.durable.retain(is_trusted);
+        self.next.iter_mut().for_each(|(_, next, _)| next.retain(is_trusted));
+        self.revision = self.revision.wrapping_add((self.durable.len() != before).into());
+        self.may_have_grown |= self.durable.len() < slots.count();
+    }
+
+    pub(super) fn flush(&mut self, cx: &Cx, slots: &Slots, chunks: &Chunks, journal: &Journal) {
+        if self.deadline() <= cx.now {
+            let is_taken = |slot: &Slot| {
+                slot.trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all")
+            };
+            let is_unvouched = |slot: &Slot| slot.trust_in_all() != slot.trust_level;
+            let unvouched = slots.iter().filter(|(_, it)| is_unvouched(it)).map(|(id, _)| id);
+            let trusted = slots.iter().filter(|(_, slot)| is_taken(slot));
+            let trusted: Vec<_> = trusted.map(|(id, _)| id).collect();
+            // Both are in order. A look-up for each slot would take much of a core in a mass move.
+            let mut intact = chunks.intact_slots().peekable();
+            let is_unsure = |slot: &SlotId| {
+                while intact.next_if(|other| other < slot).is_some() {}
+                intact.peek() != Some(slot)
+            };
+            let unsure = trusted.iter().copied().filter(is_unsure).collect();
+            self.next = Some((journal.last(), trusted, [unsure, unvouched.collect()]));
+            (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL);
+        }
+        if let Some((_, next, [unsure, unvouched])) =
+            self.next.take_if(|(lsn, ..)| *lsn <= journal.durable())
+            && (next != self.durable || unsure != self.unsure || unvouched != self.unvouched)
+        {
+            (self.durable, self.unsure, self.unvouched) = (next, unsure, unvouched);
+            self.revision = self.revision.wrapping_add(1);
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        if self.may_have_grown && self.next.is_none() { self.survey_at } else { Time::NEVER }
+    }
+}
+
+impl LocalStore {
+    /// Where the files end now.
+    pub fn ends(&self) -> Ends {
+        let mut segments = self.chunks.store().ends();
+        Ends {
+            roles: self.replicas.journal.end(),
+            segments: segments.len() as u32,
+            last_segment: segments.next_back().unwrap_or_default(),
+            revision: self.trust.revision << 1 | u32::from(self.chunks.store().has_lost_bodies()),
+        }
+    }
+
+    /// What a boot record keeps about the files, apart from their ends.
+    pub fn contents(&self) -> Contents {
+        let earlier_segments = self.chunks.store().ends().rev().skip(1).collect();
+        let unsure = (!self.chunks.store().has_lost_bodies()).then(|| self.trust.unsure.clone());
+        let is_vouched = |slot: &SlotId| self.trust.unvouched.binary_search(slot).is_err();
+        let (trusted, unvouched) = self.trust.durable.iter().copied().partition(is_vouched);
+        Contents { trusted, earlier_segments, unsure, unvouched }
+    }
+
+    /// The slots that the last process trusted, in order, if the start found all that it had written.
+    pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Option<Vec<SlotId>> {
+        let Remembered { ends, contents } = remembered;
+        let Contents { mut trusted, earlier_segments, unvouched, .. } = contents;
+        trusted.extend(unvouched);
+        trusted.sort_unstable();
+        let mut segments = earlier_segments.into_iter().chain([ends.last_segment]);
+        // A process that ended before it had read the journal knew nothing of it, and trusted no slot.
+        let is_unread = ends.roles == JournalEnd::default() && trusted.is_empty();
+        let is_whole = (is_unread || self.replicas.journal.was_found_at(ends.roles))
+            && segments.all(|end| self.chunks.store().was_found_to(end));
+        if !is_whole && !cx.bug("record-ignores-files") {
+            cx.mark("record-differs");
+            cx.warn("the data folder is not as the last process left it; catching up".into());
+            return None;
+        }
+        cx.mark("record-restores-trust");
+        Some(trusted)
+    }
+}

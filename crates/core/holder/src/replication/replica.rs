@@ -1,0 +1,119 @@
+//! The fence itself: what a replica accepts from an owner, and what it acknowledges.
+
+use super::{DirectReply, Pulls, ReplicationMessage, Step};
+use crate::local_store::{LocalStore, Pos, Record};
+use alloc::vec::Vec;
+use selvedge_types::net::Lane;
+use selvedge_types::request::{Answer, Refusal, Response};
+use selvedge_types::{Cx, Generation, PeerId, RoleId, ViewVersion};
+
+/// Who says that it owns a role.
+pub struct OwnerClaim<'a> {
+    /// The peer that claims the role.
+    pub owner: PeerId,
+    /// The role.
+    pub role: &'a RoleId,
+    /// The epoch of the role's slot at the owner.
+    pub epoch: ViewVersion,
+}
+
+/// Takes a seal, with the records that come with it, and answers.
+pub fn on_append(
+    cx: &mut Cx,
+    store: &mut LocalStore,
+    pulls: &mut Pulls,
+    OwnerClaim { owner, role, .. }: OwnerClaim,
+    generation: Generation,
+    log: Option<(Pos, Vec<Record>)>,
+) {
+    let open = store
+        .trusted_slot(store.slot_of(role))
+        .is_some_and(|slot| generation.view() >= slot.config.floor);
+    if open && store.takes(log.as_ref().map_or(&[], |(_, records)| records)) {
+        store.replicas.seal(role, generation);
+        let current = store.replicas.seal_of(role) == generation;
+        if !current {
+            cx.mark("replica-refuses-stale-owner");
+        }
+        let ignore_seal = cx.bug("replica-ignores-seal");
+        if let Some((after, records)) = log.filter(|_| current || ignore_seal) {
+            let end = records.last().map_or(after, |record| record.pos);
+            let taken = store.replicas.patch(role, after, records, u64::MAX);
+            if !taken && store.replicas.last_of(role) < end {
+                cx.mark("replica-finds-gap");
+                pulls.start(cx, store, role, owner, end);
+                if pulls.source_of(role) != Some(owner) {
+                    let epoch = store.epoch(store.slot_of(role));
+                    let message =
+                        ReplicationMessage { role: role.clone(), epoch, step: Step::NotReady };
+                    return store.send(cx, owner, Lane::Data, &message);
+                }
+            }
+        }
+    }
+    report(cx, store, owner, role);
+}
+
+/// Tells `to` what this replica has, once that is on disk. The epoch is today's, because from now
+/// on anyone who catches up with this peer sees all of it.
+pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
+    let (slot, knows_full) = (store.slot_of(role), store.view.knows_rules(to, 3));
+    let (Some(to), Some(held)) = (store.view.endpoint(to), store.slots.get(slot)) else { return };
+    let message = |step| ReplicationMessage { role: role.clone(), epoch: held.config.epoch, step };
+    match store.trusted_slot(slot).and(store.replicas.get(role)) {
+        Some(replica) => {
+            let last = replica.log.last();
+            assert!(replica.seal >= last.generation, "{role} has a record above its seal");
+            let seal = if cx.bug("replica-ignores-seal") && last.index > 0 {
+                last.generation
+            } else {
+                replica.seal
+            };
+            let has_memory = store.has_memory_for(role);
+            let state = message(match has_memory && !store.has_memory_for_results(role) {
+                // An older owner knows of no shortage but that of memory.
+                _ if has_memory && knows_full && !store.has_disk_for(role) => {
+                    Step::Full { seal, last }
+                }
+                true if store.view.rules() >= 3 => Step::Crowded { seal, last },
+                is_crowded => Step::State { seal, last, has_memory: has_memory && !is_crowded },
+            });
+            store.send_after(cx, replica.lsn, to, &state);
+        }
+        None => cx.send(to, Lane::Data, &message(Step::NotReady)),
+    }
+}
+
+/// Passes on a reply if this replica and the owner are a quorum that has its record. The seal is
+/// checked after the request began, so that the reply is current as well as committed.
+pub fn on_direct_reply(
+    cx: &mut Cx,
+    store: &mut LocalStore,
+    OwnerClaim { owner, role, epoch }: OwnerClaim,
+    direct_reply: DirectReply,
+) {
+    let DirectReply { pos, to, op, generation, result } = direct_reply;
+    let (Some(slot), Some(replica)) =
+        (store.trusted_slot(store.slot_of(role)), store.replicas.get(role))
+    else {
+        return;
+    };
+    let quorum = slot.config.epoch == epoch
+        && slot.config.is_quorum(|peer| peer == owner || Some(peer) == store.me());
+    if quorum && replica.seal == pos.generation && replica.log.last() >= pos {
+        cx.mark("replica-hands-over-reply");
+        let answer = Answer { op, epoch, response: Response::Reply { generation, result } };
+        store.send_after(cx, replica.lsn, to, &answer);
+    }
+}
+
+/// What this member says to a reader of `role`. A seal that is not yet on disk only errs high.
+pub fn witness(cx: &Cx, store: &LocalStore, role: &RoleId) -> Response {
+    let slot = store.slot_of(role);
+    match store.trusted_slot(slot) {
+        Some(_) if cx.bug("witness-hides-seal") => Response::Sealed(Generation(0)),
+        Some(_) => Response::Sealed(store.replicas.seal_of(role)),
+        None if store.slots.get(slot).is_some() => Response::Refused(Refusal::CatchingUp),
+        None => Response::Refused(Refusal::Misdirected),
+    }
+}

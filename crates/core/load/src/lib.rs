@@ -1,0 +1,8 @@
+//! How much of the offered load a Selvedge peer takes.
+#![no_std]
+
+extern crate alloc;
+
+pub mod admission;
+mod delay_probe;
+pub mod ingress_pacer;

@@ -1,0 +1,352 @@
+//! The roles that the peer owns: activating them, running their turns and gating their outputs.
+
+mod activation;
+mod forgotten;
+mod gate;
+mod intake;
+mod outbox;
+mod residency;
+mod runaways;
+mod turns;
+
+use activation::Activation;
+use alloc::boxed::Box;
+use alloc::collections::{BTreeSet, BinaryHeap, VecDeque};
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+use intake::Intake;
+use outbox::Target;
+use residency::Wakeups;
+pub use runaways::Reported;
+use runaways::Runaways;
+use selvedge_holder::caller::Caller;
+use selvedge_holder::local_store::{LocalStore, Pos, RoleMemory};
+use selvedge_holder::replication::{Exports, Pulls};
+use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
+use selvedge_role::Registry;
+use selvedge_store::Lsn;
+use selvedge_types::operation::RoleError;
+use selvedge_types::request::Refusal;
+use selvedge_types::{
+    Bytes, Cx, Duration, Finding, Generation, OpId, PeerId, RoleId, SlotId, Table, Time,
+    ViewVersion,
+};
+pub use turns::Work;
+
+/// How often records are sent in the interval that callers leave between their packets.
+const BATCHES_PER_INTERVAL: u32 = 8;
+
+/// The rest of the peer, as an owner needs it.
+pub struct OwnerCx<'a> {
+    /// What the peer holds.
+    pub store: &'a mut LocalStore,
+    /// The copies that it is pulling.
+    pub pulls: &'a mut Pulls,
+    /// The copies that others pull from it.
+    pub exports: &'a Exports,
+    /// What is wanted of membership and the router.
+    pub upcalls: &'a mut Upcalls,
+    /// What is known about reaching a majority.
+    pub quorum_check: QuorumCheck,
+}
+
+/// A member's answer to a seal or an append.
+#[derive(Clone, Copy)]
+pub struct Report {
+    /// The holder that reports.
+    pub from: PeerId,
+    /// The slot's epoch there.
+    pub epoch: ViewVersion,
+    /// Its seal and the end of its log, both on disk. `None` if it can't take records yet.
+    pub stored: Option<(Generation, Pos)>,
+    /// What it lacks for the role to grow.
+    pub lacks: Option<Resource>,
+    /// Whether it lacks only the memory for more results of async calls.
+    pub is_crowded: bool,
+}
+
+/// What a holder can be short of.
+#[derive(Clone, Copy)]
+pub enum Resource {
+    /// Memory for roles.
+    Memory,
+    /// Space on its disk.
+    Disk,
+}
+
+/// What every activation shares.
+struct Shared {
+    registry: Registry,
+    /// Roles with records that have not been sent.
+    unsent: Vec<RoleId>,
+    /// What this peer's own replica will have acknowledged, once the journal is durable.
+    syncing: VecDeque<(Lsn, RoleId, Generation, Pos)>,
+    /// Roles that wait only for a proof of majority contact.
+    unproven: BTreeSet<RoleId>,
+    /// The shortest recent round trip to each fellow holder, and when it was measured.
+    round_trips: Table<PeerId, (Duration, Time)>,
+    effects: Table<OpId, (RoleId, Generation, Target)>,
+    runaways: Runaways,
+    intake: Intake,
+}
+
+/// The roles that this peer owns and has activated.
+pub struct Owners {
+    active: Table<RoleId, Box<Activation>>,
+    /// How many of them act as the owner.
+    acting: usize,
+    /// Roles that were first activated before their slot was trusted, so that no replica names
+    /// them.
+    unborn: Table<SlotId, Vec<RoleId>>,
+    /// An entry counts only while it equals its activation's `armed`.
+    timers: BinaryHeap<Reverse<(Time, RoleId)>>,
+    /// No records are sent before this.
+    next_batch: Time,
+    wakeups: Wakeups,
+    shared: Shared,
+}
+
+impl Owners {
+    /// With no role active.
+    pub fn new(registry: Registry) -> Owners {
+        let (unsent, syncing, unproven, round_trips, effects, runaways) = Default::default();
+        let intake = Intake::default();
+        let shared =
+            Shared { registry, unsent, syncing, unproven, round_trips, effects, runaways, intake };
+        let (active, unborn, timers, wakeups) = Default::default();
+        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, shared }
+    }
+
+    /// The role types of this build.
+    pub fn registry(&self) -> &Registry {
+        &self.shared.registry
+    }
+
+    /// Gives the role's activation an input, if it has one, and sets its timer afterwards.
+    fn with(
+        &mut self,
+        cx: &mut Cx,
+        ocx: &mut OwnerCx,
+        role: &RoleId,
+        input: impl FnOnce(&mut Activation, &mut Cx, &mut OwnerCx, &mut Shared),
+    ) {
+        let Some(activation) = self.active.get_mut(role) else { return };
+        self.acting -= acts(activation);
+        activation.check_seal(cx, ocx, &mut self.shared);
+        activation.follow_declarations(cx, ocx.store);
+        input(activation, cx, ocx, &mut self.shared);
+        self.acting += acts(activation);
+        let deadline = activation.deadline();
+        if deadline < activation.armed {
+            activation.armed = deadline;
+            self.timers.push(Reverse((deadline, role.clone())));
+        }
+    }
+
+    /// Starts to activate the role if the view gives it to this peer, and says whether it does.
+    fn consider(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) -> bool {
+        let is_new = !self.active.contains_key(role);
+        if is_new {
+            if !owns(ocx.store, role) {
+                return false;
+            }
+            let mut activation = Activation::new(role.clone(), ocx.store.slot_of(role));
+            activation.is_declared = ocx.store.view.is_declared(role);
+            activation.keep_for(cx.now, self.idle_time(ocx.store));
+            self.active.insert(role.clone(), Box::new(activation));
+        }
+        self.with(cx, ocx, role, Activation::advance);
+        if is_new && ocx.store.replicas.get(role).is_none() {
+            self.unborn.entry(ocx.store.slot_of(role)).or_default().push(role.clone());
+        }
+        true
+    }
+
+    /// Gives up the roles that a new view takes away, and has the others follow it.
+    pub fn on_view(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, skipped: bool) {
+        for (_, mut activation) in self.active.extract_if(|role, _| !owns(ocx.store, role)) {
+            self.acting -= acts(&activation);
+            activation.end(cx, ocx.store);
+        }
+        for role in self.active.keys().cloned().collect::<Vec<_>>() {
+            if let Some(activation) = self.active.get_mut(&role) {
+                self.acting -= acts(activation);
+                activation.on_view(cx, ocx, &mut self.shared, skipped);
+                self.acting += acts(activation);
+            }
+            self.with(cx, ocx, &role, Activation::advance);
+        }
+        let store = &*ocx.store;
+        self.unborn.retain(|_, roles| {
+            roles.retain(|it| self.active.contains_key(it) && store.replicas.get(it).is_none());
+            !roles.is_empty()
+        });
+        self.wake_all(cx, ocx, Vec::new());
+    }
+
+    /// Takes a view that changes no member and no slot, so that no role has to hear of it at once.
+    pub fn on_same_placement(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        self.wake_all(cx, ocx, self.active.keys().cloned().collect());
+    }
+
+    /// Hands a call to its role, which is activated if need be.
+    pub fn on_request(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, caller: Caller, work: Work) {
+        let role = work.invocation.role.clone();
+        if !self.active.contains_key(&role) {
+            let store = &*ocx.store;
+            let (registry, epoch) = (&self.shared.registry, store.epoch(store.slot_of(&role)));
+            // A role that has cost a process is created, so that it can record that.
+            let is_harmless = self.shared.runaways.of(&role).next().is_none();
+            if store.replicas.get(&role).is_none() && owns(store, &role) && is_harmless {
+                if self.shared.runaways.awaits_verdict(cx.now, &role) {
+                    return caller.refuse(cx, epoch, Refusal::CatchingUp);
+                } else if work.id.is_none() {
+                    return turns::query_unused(cx, store, registry, caller, &work);
+                } else if let Some(refusal) = turns::refuse_to_create(store, registry, &work) {
+                    return caller.refuse(cx, epoch, refusal);
+                }
+            }
+            if !self.consider(cx, ocx, &role) {
+                return caller.refuse(cx, epoch, Refusal::Misdirected);
+            }
+        }
+        let idle_time = self.idle_time(ocx.store);
+        self.with(cx, ocx, &role, |it, cx, ocx, shared| {
+            it.keep_for(cx.now, idle_time);
+            it.serve(cx, ocx, shared, caller, work)
+        });
+    }
+
+    /// Takes a holder's report of its copy of a role.
+    pub fn on_state(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId, report: Report) {
+        self.with(cx, ocx, role, |it, cx, ocx, shared| it.on_state(cx, ocx, shared, report));
+    }
+
+    /// `from` has this `memory` for the results of async calls.
+    pub fn on_room(&mut self, now: Time, from: PeerId, memory: RoleMemory) {
+        self.shared.intake.on_room(now, from, memory);
+    }
+
+    /// Goes on with the roles that waited for this peer's journal.
+    pub fn on_durable(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        let durable = ocx.store.replicas.journal().durable();
+        while let Some((_, role, generation, pos)) =
+            self.shared.syncing.pop_front_if(|(lsn, ..)| *lsn <= durable)
+        {
+            self.with(cx, ocx, &role, |it, cx, ocx, shared| {
+                it.on_durable(cx, ocx, shared, generation, pos)
+            });
+        }
+    }
+
+    /// Goes on with the roles that waited for a proof of majority contact.
+    pub fn on_proof(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        for role in core::mem::take(&mut self.shared.unproven) {
+            self.with(cx, ocx, &role, Activation::on_proof);
+        }
+    }
+
+    /// Sends again, without waiting, what has been sent again already and still has no answer.
+    pub fn resend(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        let stuck = self.active.values().filter(|it| it.is_resending()).map(|it| it.role.clone());
+        for role in stuck.collect::<Vec<_>>() {
+            self.with(cx, ocx, &role, |it, cx, ocx, _| it.prompt(cx, ocx.store));
+        }
+    }
+
+    /// An effect ended with this result, or with `None` if it must be sent again.
+    pub fn on_effect(
+        &mut self,
+        cx: &mut Cx,
+        ocx: &mut OwnerCx,
+        op: OpId,
+        result: Option<Result<Bytes, RoleError>>,
+        finding: Finding,
+    ) {
+        if let Some((role, generation, target)) = self.shared.effects.remove(&op) {
+            self.with(cx, ocx, &role, |it, cx, ocx, shared| {
+                if it.generation == generation {
+                    it.finish_effect(cx, ocx, shared, &target, result, finding);
+                }
+            });
+        }
+    }
+
+    /// Whether `op` is an effect on chunks or pins, which every peer judges alike.
+    pub fn is_about_chunks(&self, op: OpId) -> bool {
+        matches!(self.shared.effects.get(&op), Some((.., Target::Chunks(_) | Target::Pins)))
+    }
+
+    /// Sends the records that a batch of inputs has made.
+    pub fn flush(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        self.take_wakeups(cx, ocx);
+        if self.shared.unsent.is_empty() || cx.now < self.next_batch {
+            return;
+        }
+        // A crowded peer spares its replicas and itself packets, as its callers do.
+        self.next_batch = cx.now
+            + Duration::from_millis(cx.sender.send_interval_ms.into()) / BATCHES_PER_INTERVAL;
+        while let Some(role) = self.shared.unsent.pop() {
+            self.with(cx, ocx, &role, Activation::replicate);
+        }
+        // Records that waited for their batch may be on this peer's disk already.
+        self.on_durable(cx, ocx);
+    }
+
+    /// Does what is due.
+    pub fn tick(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        for (role, target) in self.shared.intake.poll(cx, ocx.store) {
+            self.with(cx, ocx, &role, |it, cx, _, _| it.read_again(cx.now, target));
+        }
+        let mut due = Vec::new();
+        while self.next_timer() <= cx.now {
+            due.extend(self.timers.pop());
+        }
+        for Reverse((at, role)) in due {
+            self.unload_if_idle(cx, ocx, &role);
+            self.with(cx, ocx, &role, |it, cx, ocx, shared| {
+                if it.armed == at {
+                    it.armed = Time::NEVER;
+                    it.tick(cx, ocx, shared);
+                }
+            });
+        }
+    }
+
+    /// When `tick` is next due.
+    pub fn deadline(&self) -> Time {
+        let batch = if self.shared.unsent.is_empty() { Time::NEVER } else { self.next_batch };
+        self.next_timer().min(batch).min(self.wakeups.deadline()).min(self.shared.intake.deadline())
+    }
+
+    fn next_timer(&self) -> Time {
+        self.timers.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
+    }
+
+    /// The generation in which the peer acts as the role's owner, and its last committed index.
+    pub fn acting(&self, role: &RoleId) -> Option<(Generation, u64)> {
+        self.active.get(role)?.acting()
+    }
+
+    /// How many roles the peer acts as the owner of, and how many more it is activating.
+    pub fn counts(&self) -> (usize, usize) {
+        debug_assert_eq!(self.acting, self.active.values().map(|it| acts(it)).sum::<usize>());
+        (self.acting, self.active.len() - self.acting)
+    }
+
+    /// Whether a declared role is still being activated. Others start all day, as calls name them.
+    pub fn is_starting_declared(&self) -> bool {
+        let is_starting = |it: &Activation| it.is_declared && it.acting().is_none();
+        self.wakeups.has_declared()
+            || self.acting < self.active.len() && self.active.values().any(|it| is_starting(it))
+    }
+}
+
+/// What the activation adds to the count of those that act.
+fn acts(activation: &Activation) -> usize {
+    activation.acting().is_some().into()
+}
+
+fn owns(store: &LocalStore, role: &RoleId) -> bool {
+    store.me().is_some() && store.view.owner(role) == store.me()
+}

@@ -1,0 +1,180 @@
+//! Which of the roles that the peer owns are active.
+//!
+//! A role is activated without a call only if it is declared, or has timers or effects. Those go a
+//! few at a time, so that calls to other roles get between them. The rest are unloaded when idle.
+
+use super::activation::{Activation, Phase};
+use super::{OwnerCx, Owners, owns};
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+use selvedge_holder::local_store::LocalStore;
+use selvedge_types::{Cx, Duration, Generation, RoleId, SlotId, Time};
+
+/// The time between steps, how many slots and roles each looks at, and how many roles it starts.
+const STEP: Duration = Duration::from_millis(2);
+const LOOKS_PER_STEP: usize = 2048;
+const STARTS_PER_STEP: usize = 128;
+/// While this many activations are unfinished, a step starts only one more.
+const MOST_STARTING: usize = 512;
+/// With this many active roles, idle ones are unloaded so many times sooner.
+const CROWD: usize = 4096;
+const CROWD_HASTE: u32 = 60;
+/// A view has only so many generations for each role, and each activation takes one.
+const MOST_RELOADS: u64 = 512;
+
+/// What may have to be activated.
+#[derive(Default)]
+pub struct Wakeups {
+    /// For their declared roles.
+    slots: BTreeSet<SlotId>,
+    declared: Vec<RoleId>,
+    roles: BTreeSet<RoleId>,
+    /// Active roles that may not have seen the latest view.
+    untold: Vec<RoleId>,
+    next_step: Time,
+}
+
+impl Wakeups {
+    pub fn has_declared(&self) -> bool {
+        !self.slots.is_empty() || !self.declared.is_empty()
+    }
+
+    pub fn deadline(&self) -> Time {
+        let is_done = !self.has_declared() && self.roles.is_empty() && self.untold.is_empty();
+        if is_done { Time::NEVER } else { self.next_step }
+    }
+}
+
+impl Owners {
+    /// A view may have given the peer any of its roles.
+    pub(super) fn wake_all(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, untold: Vec<RoleId>) {
+        let store = &*ocx.store;
+        self.shared.runaways.expire(cx.now);
+        let slots = store.slots.iter().map(|(slot, _)| slot);
+        let slots = slots.filter(|_| store.me().is_some() && !store.view.declared().is_empty());
+        (self.wakeups.slots, self.wakeups.declared) = (slots.collect(), Vec::new());
+        self.wakeups.roles = store.replicas.working().clone();
+        self.wakeups.roles.extend(self.shared.runaways.all().map(|it| it.role.clone()));
+        self.wakeups.untold = untold;
+        self.take_wakeups(cx, ocx);
+    }
+
+    /// Takes the role's activation further if it has one, and sees whether it needs one if not.
+    pub fn wake(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
+        let store = &*ocx.store;
+        if self.active.contains_key(role) {
+            self.with(cx, ocx, role, Activation::advance);
+        } else if store.replicas.working().contains(role) || store.view.is_declared(role) {
+            self.wakeups.roles.insert(role.clone());
+        }
+    }
+
+    /// The peer now trusts its copy of the slot.
+    pub fn wake_slot(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, slot: SlotId) {
+        let created = ocx.store.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
+        let active = created.filter(|role| self.active.contains_key(*role)).cloned();
+        let roles: Vec<_> =
+            active.chain(self.unborn.get(&slot).into_iter().flatten().cloned()).collect();
+        roles.iter().for_each(|role| self.with(cx, ocx, role, Activation::advance));
+    }
+
+    pub(super) fn take_wakeups(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        if cx.now < self.wakeups.deadline() {
+            return;
+        }
+        let room = MOST_STARTING.saturating_sub(self.active.len() - self.acting);
+        let most = self.active.len() + room.clamp(1, STARTS_PER_STEP);
+        for _ in 0..LOOKS_PER_STEP {
+            let wakeups = &mut self.wakeups;
+            if self.active.len() >= most {
+                break;
+            } else if let Some(role) = wakeups.roles.pop_first() {
+                self.wake_working(cx, ocx, &role);
+            } else if let Some(role) = wakeups.untold.pop() {
+                self.with(cx, ocx, &role, Activation::advance);
+            } else if let Some(role) = wakeups.declared.pop() {
+                self.wake_declared(cx, ocx, &role);
+            } else if let Some(slot) = wakeups.slots.pop_first() {
+                wakeups.declared.extend(ocx.store.view.declared_in(slot));
+            } else {
+                return;
+            }
+        }
+        self.wakeups.next_step = cx.now + STEP;
+    }
+
+    fn wake_declared(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
+        let store = &*ocx.store;
+        if !self.active.contains_key(role)
+            && (store.has_memory_for(role) || store.replicas.get(role).is_some())
+        {
+            self.consider(cx, ocx, role);
+        }
+    }
+
+    fn wake_working(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
+        let store = &*ocx.store;
+        if store.view.is_declared(role) {
+            self.wake_declared(cx, ocx, role);
+        } else if !owns(store, role) {
+            // The owner's copy may lack the turn that gave the role its work.
+            ocx.upcalls.audits.push(store.slot_of(role));
+        } else if !cx.bug("idle-despite-timers") {
+            self.consider(cx, ocx, role);
+        }
+    }
+
+    /// How long from now a role must have nothing to do, to be unloaded.
+    pub(super) fn idle_time(&self, store: &LocalStore) -> Duration {
+        store.tuning.unload_after / if self.active.len() > CROWD { CROWD_HASTE } else { 1 }
+    }
+
+    pub(super) fn unload_if_idle(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
+        let later = cx.now + self.idle_time(ocx.store);
+        let Some(activation) = self.active.get_mut(role).filter(|it| it.unload_at <= cx.now) else {
+            return;
+        };
+        activation.unload_at = later;
+        if activation.is_idle(ocx.store) {
+            cx.mark("owner-unloads");
+            activation.end(cx, ocx.store);
+            self.active.remove(role);
+            self.acting -= 1;
+        }
+    }
+}
+
+impl Activation {
+    /// Keeps the role active for `time` more, or for good if it is declared.
+    pub fn keep_for(&mut self, now: Time, time: Duration) {
+        self.unload_at = if self.is_declared { Time::NEVER } else { now + time };
+    }
+
+    /// Sees whether the role has become declared, or has ceased to be.
+    pub fn follow_declarations(&mut self, cx: &mut Cx, store: &LocalStore) {
+        let version = store.view.version();
+        if core::mem::replace(&mut self.declared_as_of, version) == version
+            || self.is_declared == store.view.is_declared(&self.role)
+        {
+            return;
+        }
+        self.is_declared = !self.is_declared;
+        // Many may cease to be declared at once.
+        self.keep_for(cx.now, cx.rng.between(Duration::ZERO, store.tuning.unload_after / 4));
+        if self.is_declared && self.phase == Phase::Running {
+            // Its next tick creates it again, if it was deleted.
+            self.timer_at = self.timer_at.min(cx.now);
+        }
+    }
+
+    fn is_idle(&self, store: &LocalStore) -> bool {
+        let reloads = self.generation.0 - Generation::first_in(self.generation.view()).0;
+        self.phase == Phase::Running
+            && self.gate.commit == store.replicas.last_of(&self.role).index
+            && self.acting().is_some()
+            && !self.is_resending()
+            && self.unfinished.is_empty()
+            && !store.replicas.working().contains(&self.role)
+            && reloads < MOST_RELOADS
+    }
+}

@@ -1,0 +1,280 @@
+//! When rounds begin, and when their questions are asked and asked again.
+
+use super::flow::BatchNumber;
+use super::initial_rounds::InitialRounds;
+use super::report::{AntiEntropyMessage, Question};
+use super::{AntiEntropy, Progress, Round, is_moving, must_catch_up};
+use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
+use arrayvec::ArrayVec;
+use selvedge_holder::local_store::LocalStore;
+use selvedge_holder::replication::Pulls;
+use selvedge_holder::upcalls::Upcalls;
+use selvedge_types::net::Lane;
+use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time};
+
+/// Rounds that no request waits for begin in steps, of this many for each member of the roster. In
+/// a small fabric one view changes every slot, and comparing them all at once would hold up the
+/// roles that must fail over. Each step costs a message to each fellow holder, so larger fabrics
+/// take fewer.
+const ROUNDS_PER_MEMBER: usize = 40;
+const STEP: Duration = Duration::from_millis(2);
+/// A turn also asks up to so many others of a distant fellow's site, and puts the next off for each.
+/// Their questions and answers then wake the trunk's ends once, and not once each.
+const MATES_PER_TURN: usize = 7;
+/// How many times further apart the turns are while the peer recovers.
+const RECOVERY_SLOWDOWN: u32 = 10;
+/// With fewer members than this the turns are closer together. Each fellow then shares thousands
+/// of slots, and the questions of many steps in one message would hold up the requests behind it.
+const FULL_INTERVAL_ROSTER: u32 = 32;
+
+/// When a late fellow is probed in an overloaded fabric. It has some hundred fellows, each of which
+/// probes it for being late, and each probe makes it later.
+const STRAINED_PROBES: Backoff = Backoff::new(Duration::from_secs(5), 2);
+
+/// The time between the turns of all fellows that are overloaded, or of all if this peer is, and how
+/// many times longer it is while the peer recovers.
+const STRAINED_TURNS: Duration = Duration::from_secs(1);
+const STRAINED_RECOVERY_SLOWDOWN: u32 = 4;
+
+/// The time between one fellow's turn and the next.
+pub(super) fn interval(store: &LocalStore) -> Duration {
+    let members = (store.view.roster_len() as u32).min(FULL_INTERVAL_ROSTER);
+    store.tuning.question_interval * members / FULL_INTERVAL_ROSTER
+}
+
+/// How long a round waits for answers, after this many retries.
+fn retry_wait(store: &LocalStore, retries: u32) -> Duration {
+    Backoff::new(2 * store.tuning.resend, 2).wait(retries)
+}
+
+impl AntiEntropy {
+    pub(super) fn begin(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+        store.replicas.sum_up(slot);
+        let (Some(me), Some(held)) = (store.me(), store.slots.get(slot)) else { return };
+        if !held.config.up.contains(&me) {
+            return;
+        }
+        let others = held.config.up.iter().filter(|&&peer| peer != me);
+        let sources: ArrayVec<_, 3> = others.map(|&peer| (peer, Progress::Listed)).collect();
+        let has_roles = store.replicas.contents(slot).is_some_and(|it| !it.roles.is_empty());
+        let is_urgent = is_moving(store, slot) || has_roles && store.trusted_slot(slot).is_none();
+        let retry_at = cx.now + 2 * store.tuning.resend;
+        self.retry_at = self.retry_at.min(retry_at);
+        let round = Round {
+            sources,
+            paged: BTreeMap::new(),
+            retry_at,
+            retries: 0,
+            is_urgent,
+            has_heard_all: false,
+            copying_since: None,
+        };
+        self.rounds.insert(slot, Box::new(round));
+        self.dispatch(cx, slot);
+        self.review(cx, store, slot);
+    }
+
+    /// Something waits for this peer to be trusted with the slot, if it is not yet.
+    pub fn hurry(&mut self, cx: &mut Cx, store: &LocalStore, slot: SlotId) {
+        let Some(round) = self.rounds.get_mut(&slot) else { return };
+        if !round.is_urgent && store.wholly_trusted_slot(slot).is_none() {
+            cx.mark("level-hurried");
+            round.is_urgent = true;
+            self.dispatch(cx, slot);
+        }
+    }
+
+    /// Puts the round's listed questions in the queue, or if it is urgent, asks them.
+    pub(super) fn dispatch(&mut self, cx: &Cx, slot: SlotId) {
+        let Some(round) = self.rounds.get(&slot) else { return };
+        let listed = round.sources.iter().filter(|(_, it)| matches!(it, Progress::Listed));
+        for &(fellow, _) in listed {
+            if round.is_urgent {
+                self.flow.add(cx.now, fellow, slot, true);
+            } else {
+                self.queue.add(fellow, slot);
+            }
+        }
+    }
+
+    /// Sends as many of the questions that are still listed as the fellows' windows have room for.
+    pub(super) fn send_questions(&mut self, cx: &mut Cx, store: &LocalStore) {
+        let now = cx.now;
+        let mut question = |fellow, slot, number| {
+            let (held, round) = (store.slots.get(slot)?, self.rounds.get_mut(&slot)?);
+            let (_, progress @ Progress::Listed) =
+                round.sources.iter_mut().find(|(peer, _)| *peer == fellow)?
+            else {
+                return None;
+            };
+            *progress = Progress::Asked(number);
+            round.retry_at = now + retry_wait(store, round.retries);
+            self.retry_at = self.retry_at.min(round.retry_at);
+            let after = round.paged.get(&fellow).map(|(role, _)| role.clone());
+            Some(Question::about(store, slot, held, after))
+        };
+        while let Some((fellow, number, batch)) = self.flow.next(now, &mut question) {
+            store.send(cx, fellow, Lane::Data, &AntiEntropyMessage::Questions(batch, number));
+        }
+    }
+
+    /// `fellow` has answered a batch, so the questions of earlier ones are asked again.
+    pub(super) fn on_answer(&mut self, cx: &mut Cx, fellow: PeerId, number: BatchNumber) {
+        for slot in self.flow.on_answer(cx.now, fellow, number) {
+            let Some(round) = self.rounds.get_mut(&slot) else { continue };
+            for (_, progress) in round.sources.iter_mut().filter(|(peer, _)| *peer == fellow) {
+                if matches!(progress, Progress::Asked(earlier) if *earlier < number) {
+                    cx.mark("level-loses-question");
+                    *progress = Progress::Listed;
+                    self.flow.add(cx.now, fellow, slot, round.is_urgent);
+                }
+            }
+        }
+    }
+
+    pub(super) fn ask_all(&mut self, cx: &Cx, fellow: PeerId, interval: Duration) {
+        for slot in self.queue.take(cx.now, interval, fellow) {
+            self.flow.add(cx.now, fellow, slot, false);
+        }
+    }
+
+    /// Asks the fellows whose turn has come. `is_recovering` says whether the peer lacks a proof of
+    /// majority contact or has roles to activate, which are what the processors are needed for.
+    pub fn take_turns(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        is_recovering: impl FnOnce() -> bool,
+    ) {
+        if cx.now < self.queue.next_turn().min(self.next_initial_round()) {
+            return;
+        }
+        let is_recovering = is_recovering();
+        if let Some(slot) =
+            self.initial_rounds.as_mut().and_then(|it| it.turn(cx.now, is_recovering))
+        {
+            if !self.rounds.contains_key(&slot) {
+                self.begin(cx, store, slot);
+            }
+            self.initial_rounds.take_if(|initial_rounds| initial_rounds.is_over());
+        }
+        let for_size =
+            ((store.view.roster_len() / cx.probe.scale.members_per_slowdown) as u32).max(1);
+        let slowdown =
+            if is_recovering { RECOVERY_SLOWDOWN } else { for_size.min(RECOVERY_SLOWDOWN) };
+        let interval = interval(store) * slowdown;
+        let me = store.me().unwrap_or(PeerId(0));
+        let rest = STRAINED_TURNS * if is_recovering { STRAINED_RECOVERY_SLOWDOWN } else { 1 };
+        let is_strained = |fellow| self.strain.covers(cx, &store.view, fellow);
+        if let Some(fellow) = self.queue.deferred_turn(cx.now, rest, me, is_strained) {
+            self.ask_all(cx, fellow, interval);
+        }
+        while let Some(fellow) = self.queue.turn(cx.now, me) {
+            if self.strain.covers(cx, &store.view, fellow) {
+                cx.mark("level-spares-overloaded");
+                self.queue.defer(cx.now, rest, fellow);
+                continue;
+            }
+            self.ask_all(cx, fellow, interval);
+            let site_of = |peer| store.view.member(peer).map(|member| member.site);
+            if site_of(fellow) != store.me().and_then(site_of) {
+                let mates = self.queue.fellows().filter(|&it| site_of(it) == site_of(fellow));
+                let mates = mates.filter(|&it| !self.strain.covers(cx, &store.view, it));
+                for mate in Vec::from_iter(mates.take(MATES_PER_TURN)) {
+                    self.ask_all(cx, mate, interval);
+                }
+            }
+        }
+    }
+
+    /// Asks and repeats the questions that are due.
+    pub fn tick(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        pulls: &mut Pulls,
+        upcalls: &mut Upcalls,
+        is_strained: bool,
+    ) {
+        if cx.now >= self.retry_at {
+            let probes =
+                if is_strained { STRAINED_PROBES } else { Backoff::new(store.tuning.resend, 3) };
+            let due = self.rounds.iter().filter(|(_, round)| round.retry_at <= cx.now);
+            for slot in due.map(|(&slot, _)| slot).collect::<Vec<_>>() {
+                upcalls.unanswered.extend(self.blockers(store, slot));
+                self.retry(cx, store, pulls, slot, probes);
+            }
+            let next = self.rounds.values().map(|round| round.retry_at).min();
+            self.retry_at =
+                next.map_or(Time::NEVER, |next| next.max(cx.now + Duration::from_millis(100)));
+        }
+        if cx.now >= self.audit_at {
+            self.audit_at = Time::NEVER;
+            self.unbegun.append(&mut self.unaudited);
+            self.unbegun.extend(self.written.take());
+            self.begin_at = cx.now;
+        }
+        if cx.now >= self.begin_at {
+            for _ in 0..ROUNDS_PER_MEMBER * store.view.roster_len() {
+                match self.unbegun.pop_first() {
+                    Some(slot) if self.rounds.contains_key(&slot) => {
+                        self.audit_later(cx, store, slot)
+                    }
+                    Some(slot) => self.begin(cx, store, slot),
+                    None => break,
+                }
+            }
+            self.begin_at = if self.unbegun.is_empty() { Time::NEVER } else { cx.now + STEP };
+        }
+    }
+
+    fn retry(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        pulls: &mut Pulls,
+        slot: SlotId,
+        probes: Backoff,
+    ) {
+        let (Some(_), Some(round)) = (store.slots.get(slot), self.rounds.get_mut(&slot)) else {
+            self.rounds.remove(&slot);
+            return;
+        };
+        if round.retries >= 3 && !must_catch_up(store, slot) {
+            self.rounds.remove(&slot);
+            return self.audit_later(cx, store, slot);
+        }
+        let is_listed = |(_, progress): &(_, Progress)| matches!(progress, Progress::Listed);
+        round.retries += u32::from(!round.sources.iter().any(is_listed));
+        round.retry_at = cx.now + retry_wait(store, round.retries);
+        // If every answer is in and they aren't enough, only different answers can help.
+        let stuck =
+            round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));
+        for (peer, progress) in &mut round.sources {
+            self.flow.probe(cx.now, *peer, probes);
+            match progress {
+                Progress::Taking { logs, .. } => {
+                    logs.iter().for_each(|(role, last)| pulls.queue(role, *peer, *last));
+                }
+                Progress::Taken(_) if !stuck => {}
+                Progress::Asked(number) if self.flow.is_awaited(*peer, *number) => {}
+                _ => *progress = Progress::Listed,
+            }
+        }
+        self.dispatch(cx, slot);
+        if stuck {
+            cx.mark("level-waits-for-holder");
+        }
+        self.review(cx, store, slot);
+    }
+
+    /// When `tick` is next due.
+    pub fn deadline(&self) -> Time {
+        let turns = self.queue.deadline().min(self.next_initial_round());
+        self.retry_at.min(self.audit_at).min(self.begin_at).min(turns)
+    }
+
+    fn next_initial_round(&self) -> Time {
+        self.initial_rounds.as_ref().map_or(Time::NEVER, InitialRounds::deadline)
+    }
+}

@@ -1,0 +1,563 @@
+//! Holders catching up with each other.
+//!
+//! A member asks the others what they have of a slot in the present epoch, and takes whatever it
+//! lacks: seals, fences and role logs in full, and chunks by name. It is *caught up* once it has
+//! done so with enough of them to have seen everything acknowledged in earlier epochs. That ends a
+//! restarted disk's doubt, fills an incoming holder, and lets two holders carry on as if a third
+//! that is down did not count. The same exchange, some time after a write, restores third copies.
+
+mod asking;
+mod enough;
+mod flow;
+mod initial_rounds;
+mod queue;
+mod report;
+mod sparing;
+mod strain;
+mod survivor;
+mod written;
+
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::{boxed::Box, vec::Vec};
+use arrayvec::ArrayVec;
+pub use enough::CopyState;
+use enough::is_enough;
+use flow::{BatchNumber, Flow};
+use initial_rounds::InitialRounds;
+use queue::QuestionQueue;
+use report::Report;
+pub use report::{AntiEntropyMessage, disclaim};
+use selvedge_holder::local_store::{LocalStore, Pinned, Pos, Slot};
+use selvedge_holder::replication::Pulls;
+use selvedge_holder::upcalls::Upcalls;
+use selvedge_store::Lsn;
+use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion};
+use selvedge_view::MemberRequest;
+pub use sparing::Sparing;
+use strain::Strain;
+use survivor::Survivors;
+use written::Written;
+
+/// When peers go down, trusted holders let the roles fail over first. They wait for up to this long
+/// for each peer that is down, and within the limit, since the crowd is what has to be spread out.
+const WAIT_PER_DOWN_PEER: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// Roles move on while their logs are copied. After a copy that took longer than this, a peer that
+/// is catching up compares again.
+const BRIEF_COPY: Duration = Duration::from_secs(2);
+
+/// How far the peer has got with one other member.
+enum Progress {
+    /// The question is in the queue, or waits for room in the window.
+    Listed,
+    Asked(BatchNumber),
+    /// Waiting for these logs, and for the chunk names if there is a ticket.
+    Taking {
+        copy: CopyState,
+        logs: Vec<(RoleId, Pos)>,
+        ticket: Option<u64>,
+        /// The last role of this page, if another follows.
+        until: Option<RoleId>,
+    },
+    Taken(CopyState),
+}
+
+struct Round {
+    sources: ArrayVec<(PeerId, Progress), 3>,
+    /// For a source whose report takes several pages: the last role taken, and the least that
+    /// the source has claimed, since it may restart between pages.
+    paged: BTreeMap<PeerId, (RoleId, CopyState)>,
+    retry_at: Time,
+    retries: u32,
+    /// Whether a role, a request or a move waits for it, so that its questions skip the queue.
+    is_urgent: bool,
+    /// Whether all that were asked have answered at least once.
+    has_heard_all: bool,
+    /// Since when it has been copying role logs, if it had to.
+    copying_since: Option<Time>,
+}
+
+/// Compares each slot with its other holders' copies, and fetches what is lacking.
+pub struct AntiEntropy {
+    rounds: BTreeMap<SlotId, Box<Round>>,
+    retry_at: Time,
+    /// Slots whose rounds are yet to begin, and when the next of them may.
+    unbegun: BTreeSet<SlotId>,
+    begin_at: Time,
+    /// Questions wait for the end of the batch, so that each pair of peers shares a message.
+    flow: Flow,
+    queue: QuestionQueue,
+    /// Which fellows are short of CPU.
+    pub strain: Strain,
+    initial_rounds: Option<InitialRounds>,
+    /// Slots whose copies may differ, and when to compare them.
+    unaudited: BTreeSet<SlotId>,
+    audit_at: Time,
+    written: Written,
+    /// Moves that this peer is ready for, once the journal is durable.
+    ready: VecDeque<(Lsn, SlotId, ViewVersion)>,
+    /// The return that the peer has caught up with, and what must be durable before it says so.
+    caught_up: Option<(ViewVersion, Option<Lsn>)>,
+    survivors: Survivors,
+    trusted: Vec<SlotId>,
+    compared: Vec<SlotId>,
+    tickets: u32,
+}
+
+impl Default for AntiEntropy {
+    fn default() -> AntiEntropy {
+        AntiEntropy::new()
+    }
+}
+
+impl AntiEntropy {
+    /// With no round under way.
+    pub fn new() -> AntiEntropy {
+        AntiEntropy {
+            rounds: BTreeMap::new(),
+            retry_at: Time::NEVER,
+            unbegun: BTreeSet::new(),
+            begin_at: Time::NEVER,
+            flow: Flow::default(),
+            queue: QuestionQueue::default(),
+            strain: Strain::default(),
+            initial_rounds: None,
+            unaudited: BTreeSet::new(),
+            audit_at: Time::NEVER,
+            written: Written::default(),
+            ready: VecDeque::new(),
+            caught_up: None,
+            survivors: Survivors::default(),
+            trusted: Vec::new(),
+            compared: Vec::new(),
+            tickets: 0,
+        }
+    }
+
+    /// Takes the slots that a view has put in a new epoch.
+    pub fn on_view(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        upcalls: &mut Upcalls,
+        entered: &[SlotId],
+        skipped: bool,
+    ) {
+        self.flow.on_view(&store.view);
+        self.survivors.on_view(cx, store, entered, skipped, |member_request| {
+            upcalls.member_requests.push(member_request)
+        });
+        entered.iter().for_each(|&slot| self.on_epoch(cx, store, slot));
+        self.caught_up.take_if(|(since, _)| store.slots.caught_up() != Some(*since));
+    }
+
+    /// Earlier answers about the slot count for nothing now.
+    fn on_epoch(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+        self.rounds.remove(&slot);
+        if store.slots.get(slot).is_none_or(|held| held.trust_level != TrustLevel::Trusted) {
+            store.chunks.unmark_intact(slot);
+        }
+        let must = must_catch_up(store, slot);
+        let may_settle = !must || store.slots.get(slot).is_some_and(Slot::has_gathered);
+        if must && store.wholly_trusted_slot(slot).is_none() {
+            self.begin(cx, store, slot);
+        } else if must || store.slots.get(slot).is_some_and(has_moved_since_level) {
+            self.unbegun.insert(slot);
+            if is_moving(store, slot) {
+                self.begin_at = self.begin_at.min(cx.now);
+            } else if self.begin_at == Time::NEVER {
+                let down = (store.view.roster_len() - store.view.up_count()) as u32;
+                let wait = (WAIT_PER_DOWN_PEER * down).min(LONGEST_WAIT);
+                self.begin_at = cx.now + cx.rng.between(wait / 3, wait);
+            }
+        } else {
+            self.audit_later(cx, store, slot);
+        }
+        if may_settle {
+            self.settle(cx, store, slot);
+        }
+    }
+
+    /// Another member may lack something of the slot, or have something that this one lacks.
+    pub fn audit_later(&mut self, cx: &mut Cx, store: &LocalStore, slot: SlotId) {
+        self.unaudited.insert(slot);
+        self.plan_audit(cx, store);
+    }
+
+    /// The slot was sent a chunk, which another member may have missed.
+    pub fn on_stored(&mut self, cx: &mut Cx, store: &LocalStore, chunk: Pinned) {
+        let slot = chunk.slot(store);
+        // A question that is asked again may tell one member of the chunk, and not the other.
+        match self.rounds.contains_key(&slot) {
+            true => _ = self.unaudited.insert(slot),
+            false => self.written.on_stored(slot, chunk),
+        }
+        self.plan_audit(cx, store);
+    }
+
+    /// The members that this one listens for have the chunk too.
+    pub fn on_receipts(&mut self, store: &LocalStore, chunk: Pinned) {
+        self.written.on_receipts(chunk.slot(store), chunk);
+    }
+
+    fn plan_audit(&mut self, cx: &mut Cx, store: &LocalStore) {
+        if self.audit_at == Time::NEVER {
+            let after = store.tuning.audit_after;
+            self.audit_at = cx.now + cx.rng.between(after / 2, after);
+        }
+    }
+
+    /// The peer may lack takedowns, which the rounds under way may have asked too early to find.
+    pub fn compare_all(&mut self, cx: &Cx, store: &LocalStore) {
+        self.rounds.clear();
+        self.unbegun.extend(store.slots.iter().map(|(slot, _)| slot));
+        self.begin_at = cx.now;
+    }
+
+    /// The peer was away, so it should look for what it missed without delay.
+    pub fn audit_now(&mut self, cx: &Cx) {
+        self.audit_at = cx.now;
+    }
+
+    /// The peer is new. It may have missed something too, but more likely all others are new as well.
+    pub fn begin_initial_rounds(&mut self, cx: &mut Cx, store: &LocalStore) {
+        self.initial_rounds = InitialRounds::plan(cx, store);
+        match self.initial_rounds {
+            Some(_) => self.unaudited.clear(),
+            None => self.audit_now(cx),
+        }
+    }
+
+    /// Takes a fellow holder's questions or answers.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        pulls: &mut Pulls,
+        from: PeerId,
+        message: AntiEntropyMessage,
+    ) {
+        match message {
+            AntiEntropyMessage::Questions(questions, number) => {
+                for (slot, same) in report::answer(cx, store, from, &questions, number) {
+                    if same {
+                        self.written.forget(slot);
+                    } else if store.slots.get(slot).is_some_and(|held| !held.has_gathered())
+                        && !must_catch_up(store, slot)
+                        && !self.rounds.contains_key(&slot)
+                    {
+                        // The asker may have restarted, and forgotten that this peer missed a write.
+                        self.begin(cx, store, slot);
+                    } else {
+                        self.audit_later(cx, store, slot);
+                    }
+                }
+                // The link is open now, and the questions share a packet with the answers.
+                self.ask_all(cx, from, asking::interval(store));
+            }
+            AntiEntropyMessage::Reports(reports, number) => {
+                for report in reports {
+                    // The present question may be lost, and this answer keeps it from being repeated.
+                    if number.is_some_and(|it| self.has_asked_since(from, report.slot, it)) {
+                        self.audit_later(cx, store, report.slot);
+                    }
+                    self.take(cx, store, pulls, from, report);
+                }
+                if let Some(number) = number {
+                    self.on_answer(cx, from, number);
+                }
+            }
+            AntiEntropyMessage::CanSpare(admitted) => sparing::answer(cx, store, from, admitted),
+            AntiEntropyMessage::Spares { .. } => {}
+        }
+    }
+
+    /// Whether the slot's round waits for `fellow` to answer a later batch than `number`.
+    fn has_asked_since(&self, fellow: PeerId, slot: SlotId, number: BatchNumber) -> bool {
+        let mut sources = self.rounds.get(&slot).into_iter().flat_map(|round| &round.sources);
+        sources
+            .any(|(peer, it)| *peer == fellow && matches!(it, Progress::Asked(at) if *at > number))
+    }
+
+    fn take(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        pulls: &mut Pulls,
+        from: PeerId,
+        report: Report,
+    ) {
+        let Report { slot, epoch, copy, same_chunks, is_suspect, logs, fences, after, until } =
+            report;
+        let current = store.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
+        // This answers an earlier question. The present one will now never be asked, and it might
+        // have shown the member that it lacks something.
+        let is_unasked =
+            |(peer, it): &(_, Progress)| *peer == from && matches!(it, Progress::Listed);
+        if current && self.rounds.get(&slot).is_some_and(|it| it.sources.iter().any(is_unasked)) {
+            self.audit_later(cx, store, slot);
+        }
+        let Some(round) = self.rounds.get_mut(&slot).filter(|_| current) else { return };
+        let paged = round.paged.get(&from);
+        if paged.map(|(role, _)| role) != after.as_ref() {
+            return;
+        }
+        let copy = paged.map_or(copy, |(_, earlier)| copy.least(*earlier));
+        let asked = |(peer, progress): &&mut (PeerId, Progress)| {
+            *peer == from && matches!(progress, Progress::Asked(_) | Progress::Listed)
+        };
+        let Some((_, progress)) = round.sources.iter_mut().find(asked) else { return };
+        // This disk may have lost the very record that would keep such a chunk out.
+        if is_suspect && !same_chunks && store.wholly_trusted_slot(slot).is_none() {
+            store.suspect(slot);
+        }
+        for fence in &fences {
+            store.replicas.raise_fence(slot, fence);
+        }
+        let mut lacking = Vec::new();
+        for (role, seal, last) in logs {
+            store.replicas.seal(&role, seal);
+            if store.replicas.last_of(&role) < last {
+                pulls.queue(&role, from, last);
+                lacking.push((role, last));
+            }
+        }
+        if !lacking.is_empty() {
+            round.copying_since.get_or_insert(cx.now);
+        }
+        let ticket = (!same_chunks && until.is_none()).then(|| {
+            self.tickets = self.tickets.wrapping_add(1);
+            let ticket = u64::from(self.tickets) << 32 | u64::from(slot.0);
+            store.chunks.learn(cx, slot, from, epoch, ticket);
+            ticket
+        });
+        *progress = Progress::Taking { copy, logs: lacking, ticket, until };
+        self.review(cx, store, slot);
+    }
+
+    /// Notes that the names of a slot's chunks have been learned, or could not be.
+    pub fn on_learned(&mut self, cx: &mut Cx, store: &mut LocalStore, learned: u64, ok: bool) {
+        let slot = SlotId(learned as u32);
+        for (_, progress) in
+            self.rounds.get_mut(&slot).into_iter().flat_map(|round| &mut round.sources)
+        {
+            match progress {
+                Progress::Taking { ticket, .. } if *ticket == Some(learned) && ok => *ticket = None,
+                Progress::Taking { ticket, .. } if *ticket == Some(learned) => {
+                    *progress = Progress::Asked(0)
+                }
+                _ => {}
+            }
+        }
+        self.review(cx, store, slot);
+    }
+
+    /// Sees whether the slot's round has got anywhere.
+    pub fn review(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+        let Some(round) = self.rounds.get_mut(&slot) else { return };
+        let mut copies = ArrayVec::<(PeerId, CopyState), 4>::new();
+        let mut turns_page = false;
+        for (peer, progress) in &mut round.sources {
+            if let Progress::Taking { copy, logs, ticket, until } = progress {
+                // From the end only, so that a slot of many roles isn't searched after each pull.
+                while logs.pop_if(|(role, last)| store.replicas.last_of(role) >= *last).is_some() {}
+                if logs.is_empty() && ticket.is_none() {
+                    *progress = if let Some(until) = until.take() {
+                        round.paged.insert(*peer, (until, *copy));
+                        (round.retries, turns_page) = (0, true);
+                        Progress::Listed
+                    } else {
+                        round.paged.remove(peer);
+                        Progress::Taken(*copy)
+                    };
+                }
+            }
+            if let Progress::Taken(copy) = progress {
+                copies.push((*peer, *copy));
+            }
+        }
+        let heard_all = copies.len() == round.sources.len();
+        round.has_heard_all |= heard_all;
+        self.compared.extend(heard_all.then_some(slot));
+        let is_fresh = round.copying_since.is_none_or(|since| cx.now - since <= BRIEF_COPY);
+        if turns_page {
+            self.dispatch(cx, slot);
+        }
+        // No other disk could show that a segment was cut short, whatever these say of themselves.
+        let is_heard = |&peer: &_| Some(peer) == store.me() || copies.iter().any(|it| it.0 == peer);
+        let has_heard_holders = store.slots.get(slot).is_some_and(|Slot { config, .. }| {
+            config.missing.is_empty() && config.holders.iter().all(is_heard)
+        });
+        if has_heard_holders && store.slots.doubt_chunks(slot, false) {
+            store.on_caught_up();
+        }
+        let (Some(me), Some(held)) = (store.me(), store.slots.get(slot)) else { return };
+        let is_fellow =
+            |(peer, _): &(PeerId, CopyState)| *peer != me && held.config.up.contains(peer);
+        assert!(copies.iter().all(is_fellow), "a round counts only its own epoch's members");
+        let hasty = cx.bug("level-from-any-one") && !copies.is_empty();
+        copies.push((me, CopyState::own(store, slot, held)));
+        let is_vouched = store.is_restored && crate::restore::is_vouched_for(&held.config, &copies);
+        if !held.is_caught_up()
+            && (is_enough(cx, &store.view, held, &copies, heard_all) || is_vouched || hasty)
+        {
+            assert!(held.config.up.contains(&me), "a holder that is down catches up with nobody");
+            if held.trust_level != TrustLevel::Trusted {
+                self.survivors.forget(slot);
+            }
+            store.slots.mark_trusted(slot);
+            self.trusted.push(slot);
+            self.settle(cx, store, slot);
+        } else if heard_all && !held.config.missing.is_empty() && !held.has_gathered() {
+            store.slots.mark_merged(slot);
+            self.settle(cx, store, slot);
+        }
+        let is_whole = |held: &Slot| held.is_caught_up() && held.config.missing.is_empty();
+        if heard_all && store.slots.get(slot).is_some_and(is_whole) {
+            store.slots.clear_suspect(slot);
+        }
+        if heard_all && is_fresh {
+            store.slots.clear_behind(slot);
+        }
+        if heard_all && store.slots.is_behind(slot) {
+            cx.mark("level-catches-up-again");
+            self.begin(cx, store, slot);
+        } else if heard_all && !must_catch_up(store, slot) {
+            self.rounds.remove(&slot);
+        }
+    }
+
+    /// Acts on a slot that is caught up and has every chunk's bytes.
+    pub fn settle(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+        let (Some(me), Some(held)) = (store.me(), store.slots.get(slot)) else { return };
+        let (config, is_filled) = (&held.config, store.chunks.is_filled(slot));
+        if cx.bug("holder-is-sure-before-copy") && held.is_wholly_trusted() {
+            store.chunks.mark_intact(slot);
+        }
+        if is_filled && held.is_wholly_trusted() {
+            store.chunks.mark_intact(slot);
+            let recorded = || store.replicas.caught_up_in(slot);
+            let newly_down = |&peer: &PeerId| !enough::is_excused(&store.view, peer, recorded());
+            let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
+            // A blank slot's last body may come after the epoch has changed, when it is not caught
+            // up.
+            let is_repaired = store.replicas.is_blank(slot) && held.caught_up_in > ViewVersion(0);
+            if is_repaired {
+                store.replicas.record_caught_up(slot, held.caught_up_in, store.chunks.extent());
+            } else if held.is_caught_up() && down.any(newly_down) {
+                let (chunks, members) = (store.chunks.extent(), store.view.roster_len());
+                store.replicas.note_caught_up(cx, slot, held.caught_up_in, chunks, members);
+            }
+        }
+        if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {
+            return;
+        }
+        if let Some(next) = &config.next
+            && next.contains(&me)
+            && next.iter().all(|peer| config.up.contains(peer))
+        {
+            assert!(
+                held.trust_level == TrustLevel::Trusted || !config.missing.is_empty(),
+                "only a trusted holder is ready for a complete slot's move"
+            );
+            self.ready.push_back((store.replicas.journal().last(), slot, config.placed));
+        }
+    }
+
+    /// The slots that caught up since the last call.
+    pub fn take_trusted(&mut self) -> Vec<SlotId> {
+        core::mem::take(&mut self.trusted)
+    }
+
+    /// The slots of which all that the other members have has been taken since the last call.
+    pub fn take_compared(&mut self) -> Vec<SlotId> {
+        core::mem::take(&mut self.compared)
+    }
+
+    /// The slots that have not been compared in this epoch, though a holder is down or a round has
+    /// been retried. A member that went down or restarted may have been the only one to know that
+    /// this peer missed a write.
+    pub fn uncompared<'a>(&'a self, store: &'a LocalStore) -> impl Iterator<Item = SlotId> + 'a {
+        let is_open = |(_, progress): &(PeerId, Progress)| !matches!(progress, Progress::Taken(_));
+        let slots = store.slots.iter().filter(|(_, held)| !held.has_gathered());
+        let slots = slots.filter(move |(slot, held)| match self.rounds.get(slot) {
+            Some(round) => {
+                (held.has_loss() || round.retries > 0) && round.sources.iter().any(is_open)
+            }
+            None => held.has_loss(),
+        });
+        let is_holder =
+            |held: &Slot| store.me().is_some_and(|me| held.config.holders.contains(&me));
+        slots.filter(move |(_, held)| is_holder(held)).map(|(slot, _)| slot)
+    }
+
+    /// How many of the peer's complete slots stay untrusted though every member that is up has answered.
+    pub fn count_stuck(&self, store: &LocalStore) -> usize {
+        let rounds = self.rounds.iter().filter(|(_, round)| round.has_heard_all);
+        let is_stuck = |held: &&Slot| {
+            held.trust_level != TrustLevel::Trusted
+                && held.config.missing.is_empty()
+                && store.me().is_some_and(|me| held.config.holders.contains(&me))
+        };
+        rounds.filter_map(|(&slot, _)| store.slots.get(slot)).filter(is_stuck).count()
+    }
+
+    /// The holders of the slot that are silent, or whose answers count as silence.
+    pub fn waiting_for(&self, store: &LocalStore, slot: SlotId) -> Vec<PeerId> {
+        let (Some(held), Some(round)) = (store.slots.get(slot), self.rounds.get(&slot)) else {
+            return Vec::new();
+        };
+        let trust_level = |holder| match round.sources.iter().find(|(peer, _)| *peer == holder) {
+            Some((_, Progress::Taken(copy))) => copy.trust_level,
+            _ if store.me() == Some(holder) => held.trust_level,
+            _ => TrustLevel::Blank,
+        };
+        held.config
+            .holders
+            .iter()
+            .copied()
+            .filter(|&peer| trust_level(peer) == TrustLevel::Blank)
+            .collect()
+    }
+
+    /// Sends questions, and ends the rounds whose results are durable.
+    pub fn flush(&mut self, cx: &mut Cx, store: &LocalStore, upcalls: &mut Upcalls) {
+        self.send_questions(cx, store);
+        let durable = store.replicas.journal().durable();
+        while let Some((_, slot, placed)) = self.ready.pop_front_if(|(lsn, ..)| *lsn <= durable) {
+            cx.mark("move-ready");
+            upcalls.member_requests.push(MemberRequest::MoveReady { slot, placed });
+        }
+        if let Some(since) = store.slots.caught_up() {
+            let fresh = (since, Some(store.replicas.journal().last()));
+            let (_, lsn) = self.caught_up.get_or_insert(fresh);
+            if lsn.take_if(|lsn| *lsn <= durable).is_some() {
+                upcalls.member_requests.push(MemberRequest::CaughtUp { since });
+            }
+        }
+    }
+
+    /// The members that have yet to answer, if requests wait for the slot meanwhile.
+    fn blockers(&self, store: &LocalStore, slot: SlotId) -> impl Iterator<Item = PeerId> + '_ {
+        let round = self.rounds.get(&slot).filter(|_| store.wholly_trusted_slot(slot).is_none());
+        let sources = round.into_iter().flat_map(|round| &round.sources);
+        let is_late = |(peer, progress): &&(PeerId, Progress)| match progress {
+            Progress::Listed => self.flow.is_silent(*peer),
+            _ => matches!(progress, Progress::Asked(_)),
+        };
+        sources.filter(is_late).map(|(peer, _)| *peer)
+    }
+}
+
+fn is_moving(store: &LocalStore, slot: SlotId) -> bool {
+    store.slots.get(slot).is_some_and(|held| held.config.next.is_some())
+}
+
+/// The member that a move took away may have been the only one to know that another missed a write.
+fn has_moved_since_level(held: &Slot) -> bool {
+    ViewVersion(0) < held.caught_up_in && held.caught_up_in < held.config.placed
+}
+
+fn must_catch_up(store: &LocalStore, slot: SlotId) -> bool {
+    store.slots.must_catch_up(slot)
+}

@@ -1,0 +1,224 @@
+//! The fabric's health as commands, metrics and the web page all show it.
+
+use super::drains::{Drain, drains};
+use super::summary::{Cause, Finding, Losses, Space, Summary};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{format, string::String, vec::Vec};
+use selvedge_types::{Duration, PeerId, SlotId, SmolStr, ViewVersion};
+use selvedge_view::View;
+use serde::{Deserialize, Serialize};
+
+/// The fabric's health in one word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Every peer that is up has reported, and everything has three durable copies.
+    Healthy,
+    /// Something has fewer, or is on a disk that can't take the next write.
+    Degraded,
+    /// Some slots have no quorum, are incomplete, or wait for an operator.
+    Unavailable,
+    /// Nothing is known to be wrong, but some peers have not been heard from.
+    #[default]
+    Unknown,
+}
+
+/// One thing that is wrong with one peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trouble {
+    /// The peer's name.
+    pub peer: SmolStr,
+    /// What is wrong.
+    pub cause: Cause,
+    /// How many slots it concerns.
+    pub slots: u32,
+    /// The same in a sentence.
+    pub text: String,
+}
+
+/// The whole fabric's health, as far as one peer has heard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// In one word.
+    pub condition: Condition,
+    /// In one sentence.
+    pub text: String,
+    /// The view that it rests on.
+    pub view: ViewVersion,
+    /// How long ago the peers' reports were gathered. `None` if this peer has heard none lately, or
+    /// has no majority in reach, so that the rest is only what it knows by itself.
+    pub age_ms: Option<u64>,
+    /// How many slots there are.
+    pub slots: u32,
+    /// Those short of three durable copies. One with several causes may be counted for each.
+    pub slots_short: u32,
+    /// Those that have no quorum, are incomplete, or wait for an operator.
+    pub slots_unavailable: u32,
+    /// The gravest first.
+    pub troubles: Vec<Trouble>,
+    /// How many more there are.
+    pub unlisted: u32,
+    /// The peers that are draining and still hold slots, or whose removal waits.
+    pub drains: Vec<Drain>,
+    /// The free bytes of the peers that reported. A disk that peers share is counted for each.
+    pub free_bytes: u64,
+    /// The size of their disks.
+    pub total_bytes: u64,
+    /// The peer with the fewest free bytes.
+    pub fullest_peer: Option<SmolStr>,
+    /// How many it has.
+    pub fullest_free_bytes: u64,
+}
+
+impl Verdict {
+    pub(super) fn new(view: &View, heard: Option<(&Summary, Duration)>, own: &Summary) -> Verdict {
+        let mut summary = Summary::default();
+        let members = view.members().map(|(peer, _)| peer).filter(|_| heard.is_some());
+        let report = heard.map(|(summary, _)| summary);
+        let losses = Losses::after(view, report.into_iter());
+        summary.add(view, &losses, members, report.or(Some(own)));
+        // The peer's own findings take seconds to go up the tree and come back.
+        let is_news = |own: &&Finding| {
+            let is_same = |it: &Finding| (it.cause, it.peer) == (own.cause, own.peer);
+            view.is_up(own.peer) && !summary.findings.iter().any(is_same)
+        };
+        let news: Vec<_> = own.findings.iter().filter(is_news).collect();
+        summary.findings.extend(news);
+        let Summary { findings: reported, unlisted, unlisted_slots, space, .. } = summary.trimmed();
+        let (mut findings, short) = from_view(view);
+        // Several peers may have reported the same slot of one.
+        findings.extend(reported.into_iter().map(|finding| {
+            let held = view.slots_of(finding.peer).len() as u32;
+            Finding { slots: finding.slots.min(held), ..finding }
+        }));
+        findings.sort_unstable();
+        // Writes stall on a full or failing disk too, and that is the cause to name.
+        let bad =
+            findings.iter().filter(|it| matches!(it.cause, Cause::DiskFull | Cause::DiskFailing));
+        let bad: BTreeSet<_> = bad.map(|it| it.peer).collect();
+        findings.retain(|it| it.cause != Cause::DiskStalled || !bad.contains(&it.peer));
+
+        let is_unavailable = |slot: &&SlotId| {
+            let config = view.slot(**slot);
+            !config.is_quorum(|_| true) || !config.missing.is_empty()
+        };
+        // The slots of one peer's causes mostly overlap.
+        let mut by_peer = BTreeMap::<PeerId, u32>::new();
+        for finding in findings.iter().filter(|finding| finding.cause > Cause::Down) {
+            let slots = by_peer.entry(finding.peer).or_default();
+            *slots = finding.slots.max(*slots);
+        }
+        let counts = by_peer.into_values().chain([unlisted_slots, short.len() as u32]);
+        let stuck = findings.iter().filter(|it| it.cause == Cause::Stuck).map(|it| it.slots);
+        let unavailable = stuck.fold(short.iter().filter(is_unavailable).count() as u32, u32::max);
+        let troubles: Vec<_> = findings.iter().filter_map(|it| Trouble::new(view, it)).collect();
+        let Space { free, total, least } = space;
+        let verdict = Verdict {
+            view: view.version(),
+            age_ms: heard.map(|(_, age)| age.as_millis() as u64),
+            slots: view.slot_count(),
+            slots_short: counts.fold(0, u32::saturating_add).min(view.slot_count()),
+            slots_unavailable: unavailable,
+            drains: drains(view, &findings),
+            troubles,
+            unlisted,
+            free_bytes: free,
+            total_bytes: total,
+            fullest_peer: least.and_then(|(_, peer)| Some(view.member(peer)?.name.clone())),
+            fullest_free_bytes: least.map_or(0, |(free, _)| free),
+            ..Verdict::default()
+        };
+        let (condition, text) = verdict.judge();
+        Verdict { condition, text, ..verdict }
+    }
+
+    /// The verdict of a peer that has no view yet.
+    pub fn unknown() -> Verdict {
+        let (condition, text) = Verdict::default().judge();
+        Verdict { condition, text, ..Verdict::default() }
+    }
+
+    fn judge(&self) -> (Condition, String) {
+        let Verdict { slots, slots_short: short, slots_unavailable: unavailable, .. } = *self;
+        if unavailable > 0 {
+            (Condition::Unavailable, format!("{unavailable} of {slots} slots can't serve"))
+        } else if short > 0 {
+            let text = format!("up to {short} of {slots} slots are short of three durable copies");
+            (Condition::Degraded, text)
+        } else if self.age_ms.is_none() {
+            (Condition::Unknown, "there is no recent report from the fabric".into())
+        } else if self.unlisted > 0 || self.troubles.iter().any(|it| it.cause >= Cause::Unreported)
+        {
+            (Condition::Unknown, "some peers have not reported".into())
+        } else {
+            (Condition::Healthy, "everything has three durable copies".into())
+        }
+    }
+}
+
+/// What the view alone shows, and the slots that it leaves short.
+fn from_view(view: &View) -> (Vec<Finding>, BTreeSet<SlotId>) {
+    let (mut findings, mut short) = (Vec::new(), BTreeSet::new());
+    for (peer, member) in view.members().filter(|(_, it)| !it.is_up() || it.stalled) {
+        let cause = if member.is_up() { Cause::DiskStalled } else { Cause::Down };
+        let slots = view.slots_of(peer).filter(|&slot| view.slot(slot).holders.contains(&peer));
+        let slots: Vec<_> = slots.collect();
+        findings.push(Finding { cause, peer, slots: slots.len() as u32 });
+        short.extend(slots.into_iter().filter(|_| cause == Cause::Down));
+    }
+    let mut missed = BTreeMap::<PeerId, u32>::new();
+    for slot in view.unusual_slots() {
+        let config = view.slot(slot);
+        config.missing.iter().for_each(|&peer| *missed.entry(peer).or_default() += 1);
+        short.extend((!config.missing.is_empty() || !config.is_quorum(|_| true)).then_some(slot));
+    }
+    let missed = missed.into_iter();
+    findings.extend(missed.map(|(peer, slots)| Finding {
+        cause: Cause::NotHandedOver,
+        peer,
+        slots,
+    }));
+    if !view.is_redundant() {
+        let slots = (0..view.slot_count()).map(SlotId);
+        short.extend(slots.filter(|&slot| view.slot(slot).holders.len() < 3));
+    }
+    (findings, short)
+}
+
+impl Cause {
+    /// What follows the peer's name in a sentence.
+    pub(super) fn words(self) -> &'static str {
+        match self {
+            Cause::NotHandedOver => "was replaced before it handed its data over",
+            Cause::Stuck => {
+                "can't serve until a holder that `status` names is back, or is given `declare-lost`"
+            }
+            Cause::Down => "is down",
+            Cause::DiskFailing => "has a failing disk",
+            Cause::DiskFull => "has a full disk",
+            Cause::DiskStalled => "has a stalled disk",
+            Cause::Refilling => "is refilling",
+            Cause::MissingBodies => "lacks the bodies of some chunks",
+            Cause::RoleBehind => "is behind with its copy of some roles",
+            Cause::Uncompared => "has yet to compare its copies since it lost a fellow holder",
+            Cause::Undelivered => "has not received its copy of some new chunks",
+            Cause::Unreported => "has not reported on its copies",
+        }
+    }
+}
+
+impl Trouble {
+    fn new(view: &View, &Finding { cause, peer, slots }: &Finding) -> Option<Trouble> {
+        let peer = view.describe(peer)?;
+        let mut text = format!("{} {}", peer.id, cause.words());
+        if let Some(why) = peer.notes.first().filter(|_| cause == Cause::Down) {
+            text += &format!(": {why}");
+        }
+        match slots {
+            0 => {}
+            1 => text += " (1 slot)",
+            _ => text += &format!(" ({slots} slots)"),
+        }
+        Some(Trouble { peer: peer.id, cause, slots, text })
+    }
+}

@@ -1,0 +1,264 @@
+//! A holder's side of chunk requests.
+
+use crate::heat::Heat;
+use crate::parts::SendChunk;
+use alloc::{boxed::Box, format};
+use selvedge_chunks::Presence;
+use selvedge_holder::caller::Caller;
+use selvedge_holder::local_store::{Gated, LocalStore, Pinned};
+use selvedge_holder::upcalls::QuorumCheck;
+use selvedge_load::admission::{Place, ReadQueue};
+use selvedge_net::flow::Recent;
+use selvedge_types::request::{Answer, Hints, Refusal, Response};
+use selvedge_types::{
+    Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, PinId, SlotId, Table, ViewVersion,
+};
+
+/// How many peers share a chunk's reads, until homes do.
+const HOLDERS: u8 = 3;
+
+/// The most disk operations that may wait at once.
+const MAX_WAITING: usize = 8192;
+const BUSY: Refusal = Refusal::Busy { retry_after_ms: 50 };
+
+struct Ticket {
+    caller: Caller,
+    hash: Hash,
+    /// The pin of a write.
+    pin: Option<PinId>,
+    fence: Option<Fence>,
+    /// A read's place in the disk's queue.
+    place: Option<Place>,
+}
+
+/// A request to store a chunk.
+pub struct Put {
+    /// The chunk's hash.
+    pub hash: Hash,
+    /// What keeps it.
+    pub pin: PinId,
+    /// The writer's generation, if the write is fenced.
+    pub fence: Option<Fence>,
+    /// `None` when the caller only asks the holder to acknowledge the chunk again.
+    pub body: Option<Bytes>,
+}
+
+/// A holder's side of chunk requests.
+#[derive(Default)]
+pub struct Serving {
+    tickets: Table<u64, Ticket>,
+    issued: u64,
+    reads: ReadQueue,
+    heat: Heat,
+    recent: Recent,
+    /// Whether a body did not fit since the disk became full. It then takes no smaller ones either, so
+    /// that it can tell a writer in advance.
+    is_out_of_room: bool,
+}
+
+impl Serving {
+    fn ticket(&mut self, ticket: Ticket) -> Result<u64, Refusal> {
+        if self.tickets.len() >= MAX_WAITING {
+            return Err(BUSY);
+        }
+        self.issued += 1;
+        self.tickets.insert(self.issued, ticket);
+        Ok(self.issued)
+    }
+
+    /// Bytes that match their hash are right whoever serves them. Only absence needs a trusted
+    /// copy.
+    pub fn get(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        quorum_check: QuorumCheck,
+        caller: Caller,
+        hash: Hash,
+        denial: Response,
+    ) -> Result<(), Refusal> {
+        let presence = match store.chunks.lookup(&hash) {
+            Presence::Wanted if store.can_read(&hash) => Presence::Held,
+            Presence::Wanted if cx.bug("holder-denies-wanted") => Presence::Absent,
+            presence => presence,
+        };
+        match presence {
+            Presence::TakenDown => Err(Refusal::TakenDown),
+            _ if caller.send_more(cx, &self.recent, Hints::default(), &hash) => Ok(()),
+            Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => {
+                Err(BUSY)
+            }
+            Presence::Held => {
+                let place = Some(self.reads.join(cx.now));
+                let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place })?;
+                store.chunks.read(cx, hash, ticket);
+                Ok(())
+            }
+            Presence::Wanted => Err(Refusal::CatchingUp),
+            Presence::Absent => {
+                let slot = slot_of(store, &hash);
+                store.slots.get(slot).ok_or(Refusal::Misdirected)?;
+                let config = &store.wholly_trusted_slot(slot).ok_or(Refusal::CatchingUp)?.config;
+                if !config.missing.is_empty() {
+                    return Err(Refusal::Incomplete);
+                }
+                // The caller would ask for a confirmation in vain.
+                if !quorum_check.majority {
+                    return Err(Refusal::NoMajority);
+                }
+                caller.answer(cx, config.epoch, denial);
+                Ok(())
+            }
+        }
+    }
+
+    /// Answers the caller whose read of the disk has ended.
+    pub fn on_read(&mut self, cx: &mut Cx, store: &LocalStore, ticket: u64, bytes: Option<Bytes>) {
+        let Some(Ticket { caller, hash, place, .. }) = self.tickets.remove(&ticket) else { return };
+        place.into_iter().for_each(|place| self.reads.leave(cx.now, place));
+        if let Err(refusal) = store.view.check_not_deleted(&hash, PinId::PERMANENT) {
+            return caller.refuse(cx, epoch_of(store, &hash), refusal);
+        }
+        match bytes {
+            Some(bytes) => {
+                let homes = self.heat.count(cx, hash, bytes.len(), HOLDERS);
+                let hints = Hints { homes: if homes > HOLDERS { homes } else { 0 }, source: None };
+                caller.send_chunk(cx, &mut self.recent, hints, hash, bytes);
+            }
+            None => caller.refuse(cx, epoch_of(store, &hash), Refusal::Disk),
+        }
+    }
+
+    /// Stores a chunk, and has it acknowledged once it is durable.
+    pub fn put(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        caller: Caller,
+        Put { hash, pin, fence, body }: Put,
+    ) -> Result<(), Refusal> {
+        let slot = slot_of(store, &hash);
+        may_ack(cx, store, slot, fence.as_ref())?;
+        match &body {
+            // The peer has held this back until its view was confirmed.
+            _ if !store.view.knows_pin(pin) => {
+                return Err(Refusal::Invalid(format!("there is no pin {pin}")));
+            }
+            Some(body) if body.len() > MAX_CHUNK_BYTES => {
+                return Err(Refusal::Invalid(format!(
+                    "a chunk is at most {MAX_CHUNK_BYTES} bytes"
+                )));
+            }
+            Some(body) if Hash::of(body) != hash => {
+                return Err(Refusal::Invalid("the bytes don't match the hash".into()));
+            }
+            _ if is_given_up(cx, store) => return Err(Refusal::Disk),
+            _ if self.is_out_of_room && store.is_short_of_space() && !store.holds(&hash) => {
+                return Err(Refusal::Disk);
+            }
+            None if !store.holds(&hash) => return Err(Refusal::NeedBody),
+            None => store.chunks.store().check_pin(cx, &hash, &pin.into())?,
+            Some(_) => {}
+        }
+        fence.iter().for_each(|fence| store.replicas.raise_fence(slot, fence));
+        let ticket = self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None })?;
+        match body {
+            Some(body) => {
+                let result = store.chunks.put(cx, hash, pin, body, ticket);
+                self.is_out_of_room = store.is_short_of_space()
+                    && (self.is_out_of_room || result == Err(Refusal::Disk));
+                result.inspect_err(|_| drop(self.tickets.remove(&ticket)))
+            }
+            None => {
+                store.chunks.ack(cx, hash, pin, ticket);
+                Ok(())
+            }
+        }
+    }
+
+    /// Records a takedown, and acknowledges it as for a chunk.
+    pub fn take_down(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        caller: Caller,
+        hash: Hash,
+    ) -> Result<(), Refusal> {
+        may_ack(cx, store, slot_of(store, &hash), None)?;
+        let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place: None })?;
+        store.chunks.take_down(cx, hash, ticket).inspect_err(|_| drop(self.tickets.remove(&ticket)))
+    }
+
+    /// Acknowledges a chunk in today's epoch, since from now on anti-entropy finds it. Returns its
+    /// name and its pin.
+    pub fn on_stored(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        ticket: u64,
+        ok: bool,
+    ) -> Option<(Hash, PinId)> {
+        let Ticket { caller, hash, pin, fence, .. } = self.tickets.remove(&ticket)?;
+        let (slot, epoch) = (slot_of(store, &hash), epoch_of(store, &hash));
+        let ok = ok && !(pin.is_some() && is_given_up(cx, store) || store.holds_alone(cx, slot));
+        let chunk = pin.map(|pin| Pinned { hash, pin });
+        match (may_ack(cx, store, slot, fence.as_ref()), fence) {
+            (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),
+            (Ok(()), None) if ok => {
+                let instead = chunk.and_then(|chunk| chunk.check_stored(store).err());
+                caller.answer(cx, epoch, instead.unwrap_or(Response::Stored));
+            }
+            (Ok(()), Some(fence)) if ok => {
+                let answer = Answer { op: caller.op, epoch, response: Response::Stored };
+                let mut gated = Gated::new(cx, store.replicas.journal().last(), caller.to, &answer);
+                gated.write = chunk.map(|chunk| Box::new((caller, chunk, epoch)));
+                if cx.probe.marks {
+                    gated.event = Some(Event::FencedPut { slot, epoch, hash, fence }.into());
+                }
+                store.gate(cx, gated);
+            }
+            // The bytes may be on the disk all the same, so this is no refusal.
+            _ => caller.answer(cx, epoch, Response::Deposed),
+        }
+        if store.slots.get(slot).is_none() {
+            store.chunks.drop_late_writes(cx, slot);
+        }
+        Some((hash, pin.unwrap_or_default()))
+    }
+}
+
+fn may_ack(
+    cx: &mut Cx,
+    store: &LocalStore,
+    slot: SlotId,
+    fence: Option<&Fence>,
+) -> Result<(), Refusal> {
+    let up = |held: &&selvedge_holder::local_store::Slot| {
+        store.me().is_some_and(|me| held.config.up.contains(&me))
+    };
+    let held = store.slots.get(slot).filter(up).ok_or(Refusal::Misdirected)?;
+    let Some(fence) = fence else { return Ok(()) };
+    store.trusted_slot(slot).ok_or(Refusal::CatchingUp)?;
+    if !held.config.missing.is_empty() {
+        return Err(Refusal::Incomplete);
+    }
+    let highest = store.replicas.fence_of(slot, &fence.role);
+    if fence.generation < highest && !cx.bug("put-ignores-fence") {
+        cx.mark("put-fenced");
+        return Err(Refusal::Fenced(highest));
+    }
+    Ok(())
+}
+
+/// The others no longer wait for this peer's bodies, so it must promise no more of them.
+fn is_given_up(cx: &Cx, store: &LocalStore) -> bool {
+    store.me().is_some_and(|me| store.view.is_given_up(me)) && !cx.bug("given-up-holder-acks")
+}
+
+fn slot_of(store: &LocalStore, hash: &Hash) -> SlotId {
+    hash.slot(store.view.slot_count())
+}
+
+fn epoch_of(store: &LocalStore, hash: &Hash) -> ViewVersion {
+    store.epoch(slot_of(store, hash))
+}
