@@ -1,5 +1,6 @@
 //! A peer's data folder, and the lock that keeps it to one process.
 
+use crate::durable;
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_types::{Bytes, FabricId};
 use selvedge_view::View;
@@ -11,8 +12,6 @@ use std::sync::{Mutex, PoisonError};
 
 /// Says whose folder this is. The core's files never have this name.
 pub const LABEL: &str = "OWNER";
-/// The label, and the journal that holds the founding view.
-const FOUNDING_FILES: usize = 2;
 
 /// A data folder that this process has locked. The lock ends with the process.
 pub struct DataFolder {
@@ -29,7 +28,6 @@ impl DataFolder {
         let open = || -> Result<_> {
             fs::create_dir_all(path)?;
             let lock = Mutex::new(lock(path)?);
-            sync_if_unused(path)?;
             claim(path, fabric, name)?;
             Ok(DataFolder { path: path.into(), fabric, name: name.into(), lock })
         };
@@ -83,29 +81,6 @@ pub fn lock(path: &Path) -> Result<File> {
     Ok(folder)
 }
 
-/// A founder's first folder may have been copied here, and copying syncs nothing.
-fn sync_if_unused(folder: &Path) -> Result<()> {
-    // A mount point also has `lost+found`, which only root may open.
-    let files = fs::read_dir(folder)?.flatten().map(|it| it.path()).filter(|path| path.is_file());
-    let files: Vec<_> = files.take(FOUNDING_FILES + 1).collect();
-    if files.len() == FOUNDING_FILES {
-        for path in files.into_iter().chain([folder.into()]) {
-            File::open(path)?.sync_all()?;
-        }
-        sync_name(folder)?;
-    }
-    Ok(())
-}
-
-/// Makes the folder's own name durable. Its parent may be unreadable, or on a file system that is
-/// read-only and has no sync. Syncing the folder's whole file system is slower, but needs neither.
-fn sync_name(folder: &Path) -> Result<()> {
-    match File::open(folder.join("..")).and_then(|parent| parent.sync_all()) {
-        Err(_) => Ok(rustix::fs::syncfs(File::open(folder)?)?),
-        Ok(()) => Ok(()),
-    }
-}
-
 fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
     let label = match fs::read(folder.join(LABEL)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
@@ -122,8 +97,7 @@ fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
         // A rotten label must not keep a peer down. The core checks its own files' fabric too.
         None => {
             write_synced(&folder.join(LABEL), &[label_of(fabric, name).into()])?;
-            File::open(folder)?.sync_all()?;
-            sync_name(folder)
+            Ok(durable::sync_name(&folder.join(LABEL))?)
         }
     }
 }

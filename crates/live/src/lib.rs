@@ -7,11 +7,14 @@
 mod boot_record;
 mod build;
 mod disk;
+mod durable;
 mod folder;
 mod host;
 mod memory;
 mod records;
 mod restored;
+#[cfg(test)]
+mod volumes;
 mod watchdog;
 
 pub use boot_record::erase_boot_record;

@@ -1,5 +1,6 @@
 //! The mark on a data folder that was put back from a backup.
 
+use crate::durable::sync_folder;
 use crate::folder::{LABEL, lock};
 use anyhow::{Context, Result, ensure};
 use selvedge_peer::Restoring;
@@ -28,7 +29,7 @@ pub fn mark_restored(root: &Path) -> Result<Vec<PathBuf>> {
     }
     ensure!(!found.is_empty(), "{} has no peer's data folder", root.display());
     let mark = |(folder, locked): (PathBuf, File)| {
-        let written = write_mark(&folder.join(MARK), &locked);
+        let written = write_mark(&folder.join(MARK), &locked).and_then(|()| sync_folder(&folder));
         written.with_context(|| format!("can't write to {}", folder.display())).map(|()| folder)
     };
     found.into_iter().map(mark).collect()
@@ -46,9 +47,7 @@ fn write_mark(path: &Path, folder: &File) -> io::Result<()> {
     // Some file systems have no modes, and only root may change an owner.
     let mode = Permissions::from_mode(like.mode() & 0o666 | 0o644);
     unless(ErrorKind::PermissionDenied, mark.set_permissions(mode))?;
-    unless(ErrorKind::PermissionDenied, fchown(&mark, Some(like.uid()), Some(like.gid())))?;
-    mark.sync_all()?;
-    folder.sync_all()
+    unless(ErrorKind::PermissionDenied, fchown(&mark, Some(like.uid()), Some(like.gid())))
 }
 
 /// A mark that a start has found.

@@ -4,7 +4,9 @@ use super::stage::Stage;
 use rustix::fs::{OFlags, fcntl_setfl};
 use selvedge_types::Bytes;
 use std::fs::File;
-use std::io::{self, ErrorKind, IoSlice, Write};
+use std::io::{self, ErrorKind, IoSlice};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Instant;
 
 /// Beyond this much a second, appends go straight to the disk. Filling new pages of the cache would
@@ -65,13 +67,25 @@ impl Bypass {
     }
 }
 
-/// A file that is open for appending.
+/// A file that is open for appending. Each write names its offset, since FUSE sends the pieces of a
+/// direct write at once, and `O_APPEND` would have them land in the order of their arrival.
 pub struct Appender {
     pub file: File,
     pub length: u64,
 }
 
 impl Appender {
+    /// Opens the file, and creates it if need be.
+    pub fn open(path: &Path) -> io::Result<Appender> {
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        Ok(Appender { length: file.metadata()?.len(), file })
+    }
+
+    /// Whether the file still has a name, and ends where this left it.
+    pub fn is_untouched(&self) -> io::Result<bool> {
+        self.file.metadata().map(|found| found.nlink() > 0 && found.len() == self.length)
+    }
+
     /// Appends `parts`. With a stage, their whole pages go past the cache.
     pub fn append(&mut self, parts: &[Bytes], stage: Option<&mut Stage>) -> io::Result<()> {
         let parts = parts.iter().filter(|part| !part.is_empty());
@@ -94,10 +108,10 @@ impl Appender {
 
     /// What the file system won't take directly goes through the cache.
     fn write_direct(&mut self, mut pages: &[u8]) -> io::Result<()> {
-        if fcntl_setfl(&self.file, OFlags::APPEND | OFlags::DIRECT).is_ok() {
+        if fcntl_setfl(&self.file, OFlags::DIRECT).is_ok() {
             let before = self.length;
             let result = self.write(&mut [IoSlice::new(pages)]);
-            fcntl_setfl(&self.file, OFlags::APPEND)?;
+            fcntl_setfl(&self.file, OFlags::empty())?;
             match result {
                 Err(error) if error.kind() == ErrorKind::InvalidInput => {}
                 result => return result,
@@ -110,7 +124,7 @@ impl Appender {
     fn write(&mut self, mut slices: &mut [IoSlice]) -> io::Result<()> {
         IoSlice::advance_slices(&mut slices, 0);
         while !slices.is_empty() {
-            match self.file.write_vectored(slices) {
+            match rustix::io::pwritev(&self.file, slices, self.length).map_err(io::Error::from) {
                 Ok(0) => return Err(ErrorKind::WriteZero.into()),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 result => {
@@ -147,8 +161,7 @@ mod tests {
     #[test]
     fn direct_and_cached_appends_of_any_shape_read_back_in_order() {
         let (mut rng, named) = (Rng::new(1), tempfile::NamedTempFile::new().unwrap());
-        let file = File::options().append(true).open(&named).unwrap();
-        let (mut appender, mut expected) = (Appender { file, length: 0 }, Vec::new());
+        let (mut appender, mut expected) = (Appender::open(named.path()).unwrap(), Vec::new());
         let sizes = [0, 1, 40, ALIGNMENT - 1, ALIGNMENT, DIRECT_BYTES, STAGE_BYTES + 7];
         let mut shapes = vec![vec![DIRECT_BYTES], vec![STAGE_BYTES, ALIGNMENT]];
         shapes.extend((0..24).map(|count| (0..count % 5).map(|_| rng.pick(&sizes)).collect()));
@@ -161,6 +174,7 @@ mod tests {
             appender.append(&parts, Some(&mut stage)).unwrap();
             assert_eq!(appender.length, expected.len() as u64);
             assert!(std::fs::read(&named).unwrap() == expected);
+            assert!(!rustix::fs::fcntl_getfl(&appender.file).unwrap().contains(OFlags::APPEND));
         }
     }
 }

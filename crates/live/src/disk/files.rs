@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
@@ -125,7 +124,9 @@ impl Files {
                 if opened.is_err_and(|it| it.kind() == ErrorKind::PermissionDenied) {
                     return Err(io::Error::other(DiskError::Denied(name.into())));
                 }
-                files.push((name.into(), entry.metadata()?.len()));
+                // A link's own length says nothing of the file that it leads to.
+                let found = fs::metadata(entry.path()).or_else(|_| entry.metadata())?;
+                files.push((name.into(), found.len()));
             }
         }
         files.sort_unstable();
@@ -152,6 +153,8 @@ impl Files {
             return Err(error);
         }
         let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
+        // A write past the end of a file that was cut short would hide the cut behind zeros.
+        check_untouched(appender, name)?;
         let start = appender.length;
         self.unsynced.entry(name.clone()).or_insert(start);
         let mut result = appender.append(parts, self.bypass.stage(Instant::now(), bytes, sync));
@@ -175,10 +178,7 @@ impl Files {
             return Err(Errno::IO.into());
         }
         open.appender.file.sync_data()?;
-        let synced = open.appender.file.metadata()?;
-        if synced.nlink() == 0 || synced.len() != open.appender.length {
-            return Err(io::Error::other(format!("another program has deleted or changed {name}")));
-        }
+        check_untouched(&open.appender, name)?;
         if !open.named {
             open_waiting(&self.path, OFlags::empty())?.sync_all()?;
             open.named = true;
@@ -200,6 +200,11 @@ impl Files {
     }
 }
 
+fn check_untouched(appender: &Appender, name: &str) -> io::Result<()> {
+    let changed = || io::Error::other(format!("another program has deleted or changed {name}"));
+    appender.is_untouched()?.then_some(()).ok_or_else(changed)
+}
+
 fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
@@ -218,7 +223,6 @@ fn appending<'a>(
     name: &SmolStr,
 ) -> io::Result<&'a mut Appending> {
     open.try_get_or_insert_mut_ref(name, || {
-        let file = File::options().create(true).append(true).open(folder.join(name.as_str()))?;
-        Ok(Appending { appender: Appender { length: file.metadata()?.len(), file }, named: false })
+        Ok(Appending { appender: Appender::open(&folder.join(name.as_str()))?, named: false })
     })
 }

@@ -18,6 +18,8 @@ pub struct Inventory {
     known: BTreeSet<SmolStr>,
     /// The folder's device, inode and time of change when all were last found.
     stamp: Option<(u64, u64, SystemTime)>,
+    /// Whether all that the start found is on the disk. The core hears of no file until then.
+    is_durable: bool,
 }
 
 impl Inventory {
@@ -48,6 +50,10 @@ impl Inventory {
         }
         let began = SystemTime::now();
         folder.restore()?;
+        if !self.is_durable {
+            crate::durable::sync_folder(folder.path())?;
+            self.is_durable = true;
+        }
         let entries = match fs::read_dir(folder.path()) {
             // The open files can still be written, and a sync checks its own.
             Err(error) if is_shortage(&error) => return Ok(Vec::new()),

@@ -13,6 +13,8 @@ mod stage;
 #[cfg(test)]
 mod tests;
 
+pub use reading::open_waiting;
+
 use crate::folder::DataFolder;
 use ballast::Ballast;
 use cached::CachedReads;

@@ -54,6 +54,15 @@ async fn reads_follow_appends_and_removals() {
 }
 
 #[tokio::test]
+async fn a_linked_file_is_listed_at_its_own_length() {
+    let (folder, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    std::fs::write(elsewhere.path().join("a"), "x").unwrap();
+    std::os::unix::fs::symlink(elsewhere.path().join("a"), folder.path().join("a")).unwrap();
+    let listed = run(&mut start(&folder), DiskOp::List { prefix: "a".into() }).await;
+    assert_eq!(listed, Ok(DiskReply::Files(vec![("a".into(), 1)])));
+}
+
+#[tokio::test]
 async fn a_power_cut_keeps_exactly_what_was_synced() {
     let folder = tempfile::tempdir().unwrap();
     let disk = &mut start(&folder);
@@ -142,7 +151,8 @@ fn the_folder_stays_locked_until_a_stalled_write_has_ended() {
     disk.start_on_thread(DiskRequest { tag: DiskTag { area: Area::Roles, id: 0 }, op });
     drop(disk);
     assert!(open().is_err());
-    assert_eq!(std::fs::read(&pipe).unwrap(), b"late");
+    // This lets the opening end. A pipe has no offsets, so the write then fails.
+    std::fs::read(&pipe).unwrap();
     while open().is_err() {
         std::thread::yield_now();
     }
