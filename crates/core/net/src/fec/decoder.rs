@@ -3,7 +3,7 @@
 use super::{GROUP_PACKETS, LABEL_BYTES, MOST_PARITY, add_scaled, unpad, weight};
 use alloc::vec::Vec;
 use core::ops::Range;
-use reed_solomon_erasure::galois_8;
+use rustfs_erasure_codec::galois_8;
 
 /// How many groups may be open at once, on a path that reorders packets.
 const OPEN_GROUPS: usize = 4;

@@ -13,7 +13,7 @@ mod encoder;
 pub use decoder::Decoder;
 pub use encoder::Encoder;
 
-use reed_solomon_erasure::galois_8;
+use rustfs_erasure_codec::galois_8;
 
 /// What each datagram has before its payload.
 pub const HEADER_BYTES: usize = 5;
