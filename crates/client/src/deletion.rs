@@ -1,6 +1,7 @@
 //! Pins, takedowns, and the space that chunks take.
 
 use crate::Client;
+use selvedge_types::file::TakedownMode;
 use selvedge_types::operation::{Failure, Operation, Order};
 use selvedge_types::{Bytes, Hash, PinId, file};
 use selvedge_view::{LENT_TIMES, SpaceReport};
@@ -30,12 +31,18 @@ impl Client {
         file::take_down_chunk(hash, |operation| self.execute(operation), lent).await
     }
 
-    /// The same for every chunk of a file, even one that other files share. Gives their number.
+    /// The same for a file's name, or for its parts too, as `mode` says. Gives the number of chunks.
+    /// Without a mode it is [`Failure::Invalid`], and does nothing, unless the file has no parts.
     /// It is also [`Failure::Gone`] if a list of the file's chunks can't be found, so that some may be left.
-    pub async fn take_down_file(&self, name: Hash) -> Result<u64, Failure> {
-        let is_done = |part: &Hash| self.view().is_some_and(|view| view.keeps_takedown(part));
+    pub async fn take_down_file(
+        &self,
+        name: Hash,
+        mode: Option<TakedownMode>,
+    ) -> Result<u64, Failure> {
+        let view = self.current_view().await?;
         let lent = async { self.lent(LENT_TIMES.map(sleep)).await };
-        file::take_down(name, |operation| self.persist(operation), is_done, lent).await
+        let execute = |operation| self.persist(operation);
+        file::take_down(name, mode, execute, |least| view.takedown_from(least), lent).await
     }
 
     async fn lent(&self, times: [Sleep; 2]) -> Result<file::Lent, Failure> {

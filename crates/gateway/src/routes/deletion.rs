@@ -5,11 +5,14 @@ use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply};
 use hyper::http::request::Parts;
+use selvedge_types::file::TakedownMode;
 use selvedge_types::net::Access;
 use selvedge_types::operation::{Failure, Operation, Order};
 use selvedge_types::{Hash, PinId, file};
+use selvedge_view::LENT_TIMES;
 use serde::Deserialize;
 use serde_json::json;
+use tokio::time::{Sleep, sleep};
 
 /// A misspelt key is refused, or the write would be kept for good.
 #[derive(Deserialize)]
@@ -51,25 +54,40 @@ pub async fn drop_pin(gateway: &Gateway, granted: Granted, id: &str) -> Answer {
     Ok(reply::json(&json!({ "dropped": pin })))
 }
 
-pub async fn take_down(gateway: &Gateway, granted: Granted, hash: Hash, is_file: bool) -> Answer {
+pub async fn take_down_chunk(gateway: &Gateway, granted: Granted, hash: Hash) -> Answer {
     granted.require(Access::Admin)?;
+    let lent = find_lent(gateway, LENT_TIMES.map(sleep));
+    file::take_down_chunk(hash, |operation| gateway.peer.execute(operation), lent).await?;
+    Ok(reply::json(&json!({ "hash": hash, "chunks": 1 })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TakedownQuery {
+    mode: Option<TakedownMode>,
+}
+
+pub async fn take_down_file(
+    gateway: &Gateway,
+    granted: Granted,
+    head: &Parts,
+    hash: Hash,
+) -> Answer {
+    granted.require(Access::Admin)?;
+    let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
+    let TakedownQuery { mode } = query.map_err(Error::invalid)?;
+    let view = gateway.current_view().await?;
+    // These times begin only once the parts are done, however long they need.
+    let lent = async { find_lent(gateway, LENT_TIMES.map(sleep)).await };
     let execute = |operation| gateway.peer.execute(operation);
-    // A file's takedown takes as long as its parts need.
-    let times = || selvedge_view::LENT_TIMES.map(tokio::time::sleep);
-    let begun = (!is_file).then(times);
-    let lent = async {
-        let has_ended = |_| Failure::Unknown("it is taken down, but the peer has ended".into());
-        let view = gateway.view().await.map_err(has_ended)?;
-        view.find_lent(execute, begun.unwrap_or_else(times)).await
-    };
-    let chunks = match is_file {
-        true => {
-            let view = gateway.view().await?;
-            file::take_down(hash, execute, |part| view.keeps_takedown(part), lent).await?
-        }
-        false => file::take_down_chunk(hash, execute, lent).await.map(|()| 1)?,
-    };
-    Ok(reply::json(&json!({ "chunks": chunks })))
+    let chunks = file::take_down(hash, mode, execute, |it| view.takedown_from(it), lent).await?;
+    Ok(reply::json(&json!({ "hash": hash, "chunks": chunks })))
+}
+
+async fn find_lent(gateway: &Gateway, times: [Sleep; 2]) -> Result<file::Lent, Failure> {
+    let has_ended = |_| Failure::Unknown("it is taken down, but the peer has ended".into());
+    let view = gateway.view().await.map_err(has_ended)?;
+    view.find_lent(|operation| gateway.peer.execute(operation), times).await
 }
 
 pub async fn space(gateway: &Gateway) -> Answer {

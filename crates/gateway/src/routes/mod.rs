@@ -169,9 +169,13 @@ async fn route(
             is("order", "PUT").map_err(|_| Error::wrong_method("PUT, DELETE"))?;
             deletion::create_pin(gateway, granted, &decode(name)?).await
         }
-        ["v1", "takedowns", what @ ("chunks" | "files"), hash] => {
+        ["v1", "takedowns", "chunks", hash] => {
             is("order", "PUT")?;
-            deletion::take_down(gateway, granted, parse_hash(hash)?, what == "files").await
+            deletion::take_down_chunk(gateway, granted, parse_hash(hash)?).await
+        }
+        ["v1", "takedowns", "files", hash] => {
+            is("order", "PUT")?;
+            deletion::take_down_file(gateway, granted, head, parse_hash(hash)?).await
         }
         ["v1", "space"] => {
             is("space", "GET")?;

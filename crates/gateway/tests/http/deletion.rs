@@ -45,12 +45,41 @@ async fn a_chunk_goes_with_its_last_pin_and_a_file_with_its_takedown() {
 
     let file = put("files", "shared").await;
     for _ in 0..2 {
-        assert_eq!(fabric.ask(&format!("PUT /v1/takedowns/files/{file}"), "").await.status, 200);
+        let request = format!("PUT /v1/takedowns/files/{file}?mode=erase-parts");
+        assert_eq!(fabric.ask(&request, "").await.status, 200);
     }
     for request in [format!("GET /v1/files/{file}"), format!("GET /v1/chunks/{shared}")] {
         assert_eq!(fabric.ask(&request, "").await.status, 410, "{request}");
     }
     assert_eq!(fabric.ask("POST /v1/files", "shared").await.status, 410);
+}
+
+#[tokio::test]
+async fn a_files_takedown_spares_a_part_that_another_shares_until_it_is_told_to_erase_it() {
+    let fabric = Fabric::start().await;
+    let image = |end: &str| [&vec![0; PART_BYTES], end.as_bytes()].concat();
+    let put = async |end| fabric.ask("POST /v1/files", image(end)).await;
+    let (bad, good) = (put("bad").await.json()["hash"].take(), put("good").await.json()["hash"].take());
+    let (bad, good) = (bad.as_str().unwrap(), good.as_str().unwrap());
+    let take_down = async |query| fabric.ask(&format!("PUT /v1/takedowns/files/{bad}{query}"), "").await;
+    let read = async |path: String| fabric.ask(&format!("GET /v1/{path}"), "").await;
+
+    for query in ["", "?mode=name", "?mode=name-only&mode=erase-parts", "?erase"] {
+        assert_eq!(take_down(query).await.status, 400, "{query}");
+    }
+    let cause = take_down("").await.json()["cause"].to_string();
+    assert!(cause.contains("?mode=name-only") && cause.contains("?mode=erase-parts"), "{cause}");
+    assert_eq!(read(format!("files/{bad}")).await.status, 200);
+
+    assert_eq!(take_down("?mode=name-only").await.json(), json!({ "hash": bad, "chunks": 1 }));
+    assert_eq!((read(format!("files/{bad}")).await.status, put("bad").await.status), (410, 410));
+    assert!(read(format!("files/{good}")).await.body == image("good"));
+    assert_eq!(put("new").await.status, 201);
+
+    assert_eq!(take_down("?mode=erase-parts").await.json()["chunks"], 3);
+    for part in [Hash::of(b"bad"), Hash::of(&image(""))] {
+        assert_eq!(read(format!("chunks/{part}")).await.status, 410);
+    }
 }
 
 #[tokio::test]
@@ -60,7 +89,7 @@ async fn a_takedown_says_when_it_cannot_find_a_files_parts() {
     let (file, absent) = (file.as_str().unwrap(), &*"7".repeat(64));
     assert_eq!(fabric.ask(&format!("PUT /v1/takedowns/chunks/{file}"), "").await.status, 200);
     for name in [file, absent, absent] {
-        let answer = fabric.ask(&format!("PUT /v1/takedowns/files/{name}"), "").await;
+        let answer = fabric.ask(&format!("PUT /v1/takedowns/files/{name}?mode=erase-parts"), "").await;
         assert_eq!(answer.status, 410);
         assert!(answer.json()["cause"].as_str().unwrap().contains("that it names are left"));
         assert_eq!(fabric.ask(&format!("GET /v1/files/{name}"), "").await.status, 410);

@@ -4,21 +4,27 @@ use crate::Program;
 use crate::cli::Fabric;
 use anyhow::Result;
 use selvedge_types::Hash;
+use selvedge_types::file::TakedownMode;
 use serde_json::json;
 use std::process::ExitCode;
 
-/// Erase a file whatever its pins, and refuse its chunks for good
+/// Refuse a file or a chunk for good, whatever its pins
 #[derive(clap::Args)]
 pub struct Args {
     /// The hash that `put` printed
     hash: Hash,
-    /// Take down this one chunk, and not the file that it lists
-    // Spares the chunks that the list names. Off, since the file's bytes would then stay. Turn it
-    // on if other files need them. The gain is not measured. See
-    // journal/takedown-of-a-file-missed-parts.md.
-    #[arg(long)]
+    /// Ban the file and record its parts, which stay for the other files that have them
+    // None of the three modes is a default, since only the operator knows whether the bytes or
+    // other files matter more. The gain is not measured. See journal/takedown-spares-shared-parts.md.
+    #[arg(long, group = "mode")]
+    name_only: bool,
+    /// Erase and ban the file's parts, also after --name-only. It breaks every file that shares one
+    #[arg(long, group = "mode")]
+    erase_parts: bool,
+    /// Erase and ban this one chunk, and record nothing of a file that it lists
+    #[arg(long, group = "mode")]
     chunk: bool,
-    /// Confirm that this can't be undone, and breaks every file that shares a chunk
+    /// Confirm that this can't be undone
     // Lets the takedown go ahead. Off, so that nobody erases data by a slip. Turn it on once you
     // have checked the hash. The gain is not measured. See journal/deletion.md.
     #[arg(long, required = true)]
@@ -27,14 +33,16 @@ pub struct Args {
     fabric: Fabric,
 }
 
-pub fn run(Args { hash, chunk, fabric, .. }: Args, _: &Program) -> Result<ExitCode> {
+pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
+    let Args { hash, name_only, erase_parts, chunk, fabric, .. } = args;
+    let mode = name_only.then_some(TakedownMode::NameOnly);
+    let mode = mode.or(erase_parts.then_some(TakedownMode::EraseParts));
     fabric.run(async |session| {
         let chunks = match chunk {
             true => session.client.take_down(hash).await.map(|()| 1)?,
-            false => session.client.take_down_file(hash).await?,
+            false => session.client.take_down_file(hash, mode).await?,
         };
-        session
-            .output
-            .print(&json!({ "chunks": chunks }), || format!("chunks taken down: {chunks}"))
+        let report = json!({ "hash": hash, "chunks": chunks });
+        session.output.print(&report, || format!("chunks taken down: {chunks}"))
     })
 }

@@ -157,7 +157,9 @@ fn files_are_pinned_dropped_and_taken_down() {
 
     assert_eq!(fabric.json(&["put", "file"]), stored);
     let hash = stored["hash"].as_str().unwrap();
-    assert_eq!(fabric.json(&["takedown", hash, "--for-good"])["chunks"], 4);
+    fails(&fabric, &["takedown", hash, "--for-good"], 2, "--name-only");
+    assert_eq!(fabric.json(&["takedown", hash, "--for-good", "--name-only"])["chunks"], 1);
+    assert_eq!(fabric.json(&["takedown", hash, "--for-good", "--erase-parts"])["chunks"], 4);
     eventually("the bytes are erased", || on_disk() < 100_000);
     fails(&fabric, &["get", hash], 1, "taken down");
     fails(&fabric, &["put", "file"], 1, "taken down");

@@ -4,10 +4,11 @@
 //! that would be too long names further lists. Everything that stores files cuts them the same
 //! way, so equal files get equal names and share their chunks.
 
+mod record;
 mod takedown;
 mod transfer;
 
-pub use takedown::{Lent, take_down, take_down_chunk};
+pub use takedown::{Lent, TakedownMode, take_down, take_down_chunk};
 pub use transfer::{FIRST_WINDOW, WINDOW, WriteError, persist, read, write};
 
 use crate::{Bytes, Hash, operation::Failure};

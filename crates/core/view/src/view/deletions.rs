@@ -200,6 +200,11 @@ impl View {
         rest.copied().take_while(move |hash| hash.slot(slots) == slot)
     }
 
+    /// The first listed takedown that is not below `least`.
+    pub fn takedown_from(&self, least: Hash) -> Option<Hash> {
+        self.body.deletions.listed.keys_from(move |hash| *hash < least).next().copied()
+    }
+
     /// Whether the order may be a late copy of one whose pin has been made and dropped since.
     pub fn is_outdated(&self, order: &Order) -> bool {
         self.body.deletions.is_outdated(order)
