@@ -8,9 +8,20 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import combinations_with_replacement
 
 import pytest
-from selvedge_client import Client, RefusedError, RequestError, SelvedgeError, UnknownOutcomeError
+import urllib3
+from blake3 import blake3
+from selvedge_client import (
+    Client,
+    RefusedError,
+    RequestError,
+    SelvedgeError,
+    UnknownOutcomeError,
+    WrongAnswerError,
+    lists,
+)
 
 from .conftest import Fabric
 
@@ -20,13 +31,15 @@ SIZE = len(DATA)
 
 
 @contextmanager
-def proxy(answer: Callable[[str], Answer]) -> Iterator[Client]:
-    """A client of a server that answers each request from its `Range`."""
+def proxy(answer: Callable[[str], Answer], *then: Fabric) -> Iterator[Client]:
+    """A client of a server that answers each request from its path, and `then` of a gateway."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            status, headers, body = answer(self.headers.get("Range", ""))
+            while "Transfer-Encoding" in self.headers and (size := int(self.rfile.readline(), 16)):
+                self.rfile.read(size + 2)
+            status, headers, body = answer(self.path)
             self.send_response(status)
             for name, value in {"Content-Length": str(len(body)), **headers}.items():
                 if value:
@@ -35,16 +48,13 @@ def proxy(answer: Callable[[str], Answer]) -> Iterator[Client]:
             with suppress(ConnectionError):
                 self.wfile.write(body)
 
-        def do_POST(self) -> None:
-            self.do_GET()
-
-        def do_PUT(self) -> None:
-            self.do_GET()
+        do_POST = do_PUT = do_DELETE = do_GET
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         try:
-            yield Client([f"http://127.0.0.1:{server.server_port}"], "token")
+            peers = [f"http://127.0.0.1:{server.server_port}", *(it.url(0) for it in then)]
+            yield Client(peers, then[0].token if then else "token")
         finally:
             server.shutdown()
 
@@ -92,40 +102,129 @@ def test_keys_that_differ_are_different_calls(fabric: Fabric) -> None:
         client.call("list/0", "append", {"value": 1}, key="a\t")
 
 
-def blocks(asked: str) -> Answer:
-    """Answers with the block of 100,000 bytes that has the first byte asked for."""
-    first = int(asked.removeprefix("bytes=").split("-")[0] or 0) // 100_000 * 100_000
-    if first >= SIZE:
-        return 416, {}, b'{"error": "bad_range", "cause": ""}'
-    given = f"bytes {first}-{first + 99_999}/{SIZE}"
-    return 206, {"Content-Range": given}, DATA[first : first + 100_000]
+def nested(put: Callable[[bytes], str]) -> list[str]:
+    """Stores `DATA` as a list of two lists of seven parts. Gives the chunks as they are read."""
+    chunks = []
+
+    def list_of(depth: int, parts: list[str], size: bytes) -> str:
+        rows = b"".join(bytes.fromhex(it) + size for it in parts)
+        return put(b"selvedge file 1\n" + bytes([depth, len(parts)]) + rows)
+
+    for half in (0, SIZE // 2):
+        parts = [put(DATA[at : at + 50_000]) for at in range(half, half + SIZE // 2, 50_000)]
+        chunks += [list_of(0, parts, b"\xd0\x86\x03"), *parts]
+    return [list_of(1, chunks[::8], b"\xb0\xae\x15"), *chunks]
 
 
-@pytest.mark.parametrize(("start", "stop"), [(0, None), (2, 6), (300_000, 10**6), (SIZE, None)])
-def test_a_range_is_right_whatever_part_a_proxy_sends(start: int, stop: int | None) -> None:
-    bodies = iter([DATA[:400_000], DATA])
-    for answer in [lambda _: (200, {"Content-Length": str(SIZE)}, next(bodies)), blocks]:
-        with proxy(answer) as client:
-            assert b"".join(client.read_file("f", start, stop)) == DATA[start:stop]
+class Store(dict[str, bytes]):
+    """The chunks behind a proxy."""
+
+    def put(self, data: bytes) -> str:
+        """Keeps a chunk under its hash."""
+        self[name := blake3(data).hexdigest()] = data
+        return name
+
+    def answer(self, path: str) -> Answer:
+        """Serves whatever is kept under a name, with that name as its `ETag`."""
+        name = path.removeprefix("/v1/chunks/")
+        return 200, {"ETag": f'"{name}"', "Content-Length": ""}, self[name]
 
 
-@pytest.mark.parametrize("answer", [blocks("bytes=100000-"), (200, {"Content-Length": ""}, b"x")])
-def test_a_download_that_cannot_be_right_fails(answer: Answer) -> None:
-    with proxy(lambda _: answer) as client, pytest.raises(SelvedgeError, match="the answer"):
-        next(client.read_file("f"))
+def test_every_range_of_nested_lists_is_what_a_gateway_serves(fabric: Fabric) -> None:
+    client = Client.local(fabric.folder)
+    name, *chunks = nested(client.put)
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    assert urllib3.request("GET", f"{fabric.url(0)}/v1/files/{name}", headers=headers).data == DATA
+    edges = [0, 1, 49_999, 50_000, SIZE // 2, SIZE // 2 + 1, SIZE - 1, SIZE, SIZE + 1]
+    for start, stop in combinations_with_replacement(edges, 2):
+        assert b"".join(client.read_file(name, start, stop)) == DATA[start:stop]
+    with pytest.raises(RequestError, match="not a file"):
+        next(client.read_file(chunks[1]))
+    lying = client.put(b"selvedge file 1\n\0\1" + bytes.fromhex(chunks[1]) + b"\7")
+    with pytest.raises(RequestError, match="malformed"):
+        next(client.read_file(lying))
 
 
-def test_a_download_that_is_cut_short_keeps_every_byte_and_then_gives_the_cause() -> None:
-    def cut_at_100(wanted: str) -> Answer:
-        if wanted == "bytes=100-":
-            return 410, {}, b'{"error": "gone", "cause": "taken down"}'
-        return 206, {"Content-Range": "bytes 1-999/1000", "Content-Length": "999"}, DATA[1:100]
+def test_a_long_files_name_is_that_of_its_nested_lists(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(lists, "LIST_PARTS", 7)
+    name, *chunks = nested(Store().put)
+    assert lists.name_of([lists.Part(it, 50_000) for it in chunks[1:8] + chunks[9:]]) == name
 
-    got = bytearray()
-    with proxy(cut_at_100) as client, pytest.raises(RequestError, match="taken down"):
-        for piece in client.read_file("f", 1):
+
+@pytest.mark.parametrize("start", [0, 70_000])
+@pytest.mark.parametrize("spoil", [b"", b"<h1>Back soon</h1>", slice(-1), slice(None, None, -1)])
+def test_no_byte_of_a_spoilt_answer_is_returned(start: int, spoil: bytes | slice) -> None:
+    store = Store()
+    chunks = nested(store.put)
+    with proxy(store.answer) as client:
+        assert b"".join(client.read_file(chunks[0], start)) == DATA[start:]
+        for name in [chunks[at] for at in (0, 1, 3, 9, -1)]:
+            good, got = store[name], bytearray()
+            store[name] = spoil if isinstance(spoil, bytes) else good[spoil]
+            with pytest.raises(WrongAnswerError, match=name):
+                for piece in client.read_file(chunks[0], start):
+                    got += piece
+            assert DATA[start:].startswith(got)
+            store[name] = good
+
+
+def test_a_download_keeps_every_part_before_one_that_is_gone_and_then_gives_the_cause() -> None:
+    store, got = Store(), bytearray()
+    chunks = nested(store.put)
+    gone: Answer = 410, {}, b'{"error": "gone", "cause": "taken down"}'
+    with (
+        proxy(lambda path: gone if chunks[4] in path else store.answer(path)) as client,
+        pytest.raises(RequestError, match="taken down"),
+    ):
+        for piece in client.read_file(chunks[0], 1):
             got += piece
-    assert got == DATA[1:100]
+    assert got == DATA[1:100_000]
+
+
+PAGES = [b"", b"<html>", b"{}", b'{"hash": "00", "id": 1, "name": "a", "dropped": 1, "chunks": 1}']
+
+
+@pytest.mark.parametrize("page", PAGES)
+def test_a_proxys_success_answers_nothing(page: bytes) -> None:
+    name = "0" * 64
+    with proxy(lambda _: (200, {}, page)) as client:
+        writes: list[Callable[[], object]] = [
+            lambda: client.put(b"x"),
+            lambda: client.put_file(io.BytesIO(b"x")),
+            lambda: client.call("list/0", "append"),
+            lambda: client.create_pin("b"),
+            lambda: client.drop_pin(2),
+            lambda: client.take_down(name),
+            lambda: client.take_down_file(name, "name-only"),
+        ]
+        for write in writes:
+            with pytest.raises(UnknownOutcomeError):
+                write()
+        reads: list[Callable[[], object]] = [
+            lambda: next(client.read_file(name, 0, 0)),
+            lambda: client.placement("list/0"),
+            lambda: next(client.roles()),
+            client.pins,
+            client.space,
+            client.status,
+        ]
+        for read in reads:
+            with pytest.raises(WrongAnswerError):
+                read()
+
+
+@pytest.mark.parametrize(("length", "body"), [("", b"12"), ("6", b"<html>")])
+def test_a_reply_that_may_be_cut_or_is_no_json_settles_no_call(length: str, body: bytes) -> None:
+    answer: Answer = 200, {"Selvedge-Generation": "7", "Content-Length": length}, body
+    with proxy(lambda _: answer) as client, pytest.raises(UnknownOutcomeError):
+        client.call("list/0", "append")
+
+
+def test_a_request_goes_past_a_proxys_page_to_the_next_peer(fabric: Fabric) -> None:
+    with proxy(lambda _: (200, {}, b"{}"), fabric) as client:
+        name = client.put_file(io.BytesIO(DATA))
+    with proxy(lambda _: (200, {}, b"{}"), fabric) as client:
+        assert b"".join(client.read_file(name)) == DATA
 
 
 def test_retry_after_is_honoured(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -145,11 +244,11 @@ def test_retry_after_is_honoured(monkeypatch: pytest.MonkeyPatch) -> None:
 def test_a_refusal_that_needs_an_operator_is_final_if_nothing_may_have_run() -> None:
     body = b'{"error": "refused", "cause": "suspended"}'
     refusal: Answer = 503, {"Selvedge-Needs-Operator": "true"}, body
-    answers = iter([refusal, (504, {}, b""), refusal, (200, {}, b"{}")])
+    answers = iter([refusal, (504, {}, b""), refusal, (200, {}, b'{"id": "a", "ready": true}')])
     with proxy(lambda _: next(answers)) as client:
         with pytest.raises(RefusedError, match="suspended"):
             client.status()
-        assert client.status() == {}
+        assert client.status()["id"] == "a"
 
 
 @pytest.mark.parametrize(("generation", "is_final"), [("0", False), ("7", True)])

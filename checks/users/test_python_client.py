@@ -182,6 +182,13 @@ def test_a_file_is_kept_by_its_pins_until_it_is_taken_down(fabric: Fabric) -> No
         with pytest.raises(RequestError, match="has been dropped"):
             client.put(b"late", pin=old)
         assert b"".join(client.read_file(name)) == data
-        client.take_down_file(name)
+        with pytest.raises(RequestError, match=r"name-only.*erase-parts"):
+            client.take_down_file(name)
+        part = client.put(data[: 1 << 20], pin=new)
+        client.take_down_file(name, "name-only")
         with pytest.raises(RequestError, match="taken down"):
-            client.get(name)
+            next(client.read_file(name))
+        assert client.get(part) == data[: 1 << 20]
+        client.take_down_file(name, "erase-parts")
+        with pytest.raises(RequestError, match="taken down"):
+            client.get(part)

@@ -50,7 +50,7 @@ def _file_takedowns(on: Stage) -> None:
     on.sleep(3, 3)
     on.ask("DELETE", f"/v1/pins/{pin}")
     on.until("the list was freed", lambda: ask(0, "GET", f"/v1/chunks/{name}")[0] == 404)
-    status, answer = ask(0, "PUT", f"/v1/takedowns/files/{name}")
+    status, answer = ask(0, "PUT", f"/v1/takedowns/files/{name}?mode=erase-parts")
     on.sleep(5, 5)
     reads = [ask(peer, "GET", f"/v1/files/{name}", cached=True)[0] for peer in on.peers]
     on.expect(200 not in reads, f"after its takedown ({status} {answer!r}), a file reads {reads}")
@@ -60,7 +60,7 @@ def _file_takedowns(on: Stage) -> None:
     body = on.rng.randbytes(500_000)
     name, part = (on.ask("POST", f"/v1/{kind}", body)["hash"] for kind in ("files", "chunks"))
     on.ask("PUT", f"/v1/takedowns/chunks/{name}")
-    if ask(0, "PUT", f"/v1/takedowns/files/{name}")[0] == 200:
+    if ask(0, "PUT", f"/v1/takedowns/files/{name}?mode=erase-parts")[0] == 200:
         status = ask(0, "GET", f"/v1/chunks/{part}")[0]
         on.expect(status == 410, f"a file's takedown succeeded, and its part reads {status}")
 
@@ -85,7 +85,8 @@ def _halted_takedown(on: Stage) -> None:
 
     def take_down(chunks: list[str]) -> int:
         with closing(Client(on.fabric, on.history)) as client:
-            status, answer = client.ask(gateway, "PUT", f"/v1/takedowns/files/{chunks[0]}")
+            path = f"/v1/takedowns/files/{chunks[0]}?mode=erase-parts"
+            status, answer = client.ask(gateway, "PUT", path)
         on.fabric.note(f"the takedown got {status} {answer!r}")
         return status
 

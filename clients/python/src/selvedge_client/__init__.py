@@ -1,6 +1,7 @@
 """A client for the HTTP gateway of a Selvedge fabric."""
 
-from .client import Client, Pin, Placement, Reply
+from .answers import Reply
+from .client import Client, Pin, Placement
 from .errors import (
     RefusedError,
     RequestError,

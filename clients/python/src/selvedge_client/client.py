@@ -4,27 +4,20 @@ import json
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import nullcontext
-from dataclasses import dataclass
 from pathlib import Path
-from typing import IO, Any, Self, TypedDict, cast
+from typing import IO, Any, Literal, Self, TypedDict, cast
 from urllib.parse import quote, urlencode
 
 from blake3 import blake3
 
-from .download import download
-from .errors import RequestError, WrongAnswerError
+from . import answers
+from .answers import Reply
+from .errors import RequestError
+from .files import Upload, download
 from .keys import Keys
 from .transport import Transport
 
 _ROLES_PER_PAGE = 1000
-
-
-@dataclass(frozen=True)
-class Reply:
-    """What a role's method returned, and the generation that ran it."""
-
-    value: Any
-    generation: int
 
 
 class Placement(TypedDict):
@@ -81,21 +74,19 @@ class Client:
 
     def put(self, data: bytes, *, pin: int | None = None) -> str:
         """Stores a chunk of up to 4 MiB until `pin` is dropped, or for good, and gives its hash."""
-        name = str(self._transport.request("POST", _pinned("/v1/chunks", pin), data).json()["hash"])
-        _check_chunk(name, data)
+        name, path = blake3(data).hexdigest(), _pinned("/v1/chunks", pin)
+        self._transport.request("POST", path, lambda it: answers.fields(it, hash=name), bytes(data))
         return name
 
     def get(self, name: str) -> bytes | None:
         """Reads the chunk with this hash. `None` means that it is certainly absent."""
         try:
-            data = self._transport.request("GET", f"/v1/chunks/{_segment(name)}").data
+            return self._fetch(name)
         except RequestError as error:
             # A path that does not exist has the same code, and names no chunk.
             if error.code == "not_found" and f"chunk {name.lower()} " in error.cause:
                 return None
             raise
-        _check_chunk(name, data)
-        return data
 
     def call(
         self,
@@ -110,16 +101,14 @@ class Client:
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
         path = f"/v1/roles/{_role_path(role)}/{_segment(method)}"
         with self._keys.next() if key is None else nullcontext(key) as sent:
-            headers = {"Content-Type": "application/json"}
-            response = self._transport.request("POST", path, body, headers, key=sent)
-        return Reply(response.json(), int(response.headers["Selvedge-Generation"]))
+            return self._transport.request("POST", path, answers.reply, body, key=sent)
 
     def roles(self, kind: str | None = None) -> Iterator[dict[str, Any]]:
         """Yields the roles that have state, in order of address."""
         query = {"limit": str(_ROLES_PER_PAGE)} | ({} if kind is None else {"kind": kind})
         while True:
             path = f"/v1/stored-roles?{urlencode(query)}"
-            page = self._transport.request("GET", path).json()["roles"]
+            page = self._ask("GET", path, "roles")["roles"]
             yield from page
             if len(page) < _ROLES_PER_PAGE:
                 return
@@ -139,55 +128,69 @@ class Client:
 
     def put_file(self, file: IO[bytes], *, pin: int | None = None) -> str:
         """Stores the rest of a seekable file, of any size, and gives its name."""
-        return str(self._transport.request("POST", _pinned("/v1/files", pin), file).json()["hash"])
+        upload, path = Upload(file), _pinned("/v1/files", pin)
+        answer = self._transport.request(
+            "POST", path, lambda it: answers.fields(it, hash=upload.name), upload
+        )
+        return str(answer["hash"])
 
     def read_file(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[bytes]:
-        """Yields a file's bytes from `start` up to `stop`, and resumes if a peer fails."""
+        """Yields a file's bytes from `start` up to `stop`, each part once it matches its hash."""
         if start < 0 or (stop is not None and stop < start):
             raise ValueError(f"there are no bytes from {start} to {stop}")
-        yield from download(self._transport, f"/v1/files/{_segment(name)}", start, stop)
+        yield from download(self._fetch, name, start, stop)
 
     def create_pin(self, name: str) -> int:
         """Makes a pin, or finds the live one with this name, and gives its id."""
-        return int(self._transport.request("PUT", f"/v1/pins/{_segment(name)}").json()["id"])
+        return int(self._ask("PUT", f"/v1/pins/{_segment(name)}", "id", name=name)["id"])
 
     def pins(self) -> list[Pin]:
         """The live pins, oldest first."""
-        return cast("list[Pin]", self._transport.request("GET", "/v1/pins").json()["pins"])
+        return cast("list[Pin]", self._ask("GET", "/v1/pins", "view", "pins")["pins"])
 
     def drop_pin(self, pin: int) -> None:
         """Drops a pin for good, which frees the chunks that have no other."""
-        self._transport.request("DELETE", f"/v1/pins/{_segment(str(pin))}")
+        self._ask("DELETE", f"/v1/pins/{_segment(str(pin))}", dropped=int(pin))
 
     def take_down(self, name: str) -> None:
         """Erases a chunk whatever its pins, and refuses it from then on."""
-        self._transport.request("PUT", f"/v1/takedowns/chunks/{_segment(name)}")
+        self._ask("PUT", f"/v1/takedowns/chunks/{_segment(name)}", "chunks", hash=name.lower())
 
-    def take_down_file(self, name: str) -> None:
-        """Takes down every chunk of a file, even one that other files share."""
-        self._transport.request("PUT", f"/v1/takedowns/files/{_segment(name)}")
+    def take_down_file(
+        self, name: str, mode: Literal["name-only", "erase-parts"] | None = None
+    ) -> None:
+        """Refuses a file for good. One that has parts needs a `mode`, since others may share them.
+
+        `name-only` records the parts and leaves them. `erase-parts` erases them, then or later,
+        which breaks every other file that has one.
+        """
+        query = "" if mode is None else f"?mode={_segment(mode)}"
+        path = f"/v1/takedowns/files/{_segment(name)}{query}"
+        self._ask("PUT", path, "chunks", hash=name.lower())
 
     def space(self) -> dict[str, Any]:
         """The space that chunks take, by pin, peer and site."""
-        return dict(self._transport.request("GET", "/v1/space").json())
+        return self._ask("GET", "/v1/space", "total", "pins")
 
     def placement(self, role: str) -> Placement:
         """Who holds and owns a role."""
         path = f"/v1/placement/roles/{_role_path(role)}"
-        return cast("Placement", self._transport.request("GET", path).json())
+        return cast("Placement", self._ask("GET", path, "holders", role=role))
 
     def status(self) -> dict[str, Any]:
         """The state of the peer that answers."""
-        return dict(self._transport.request("GET", "/v1/status").json())
+        return self._ask("GET", "/v1/status", "id", "ready")
+
+    def _fetch(self, name: str) -> bytes:
+        path = f"/v1/chunks/{_segment(name)}"
+        return self._transport.request("GET", path, lambda it: answers.chunk(it, name))
+
+    def _ask(self, method: str, path: str, *keys: str, **echoed: object) -> dict[str, Any]:
+        return self._transport.request(method, path, lambda it: answers.fields(it, *keys, **echoed))
 
 
 def _pinned(path: str, pin: int | None) -> str:
     return path if pin is None else f"{path}?pin={_segment(str(pin))}"
-
-
-def _check_chunk(name: str, data: bytes) -> None:
-    if (actual := blake3(data).hexdigest()) != name.lower():
-        raise WrongAnswerError(f"the bytes of the chunk {name} have the hash {actual}")
 
 
 def _segment(text: str) -> str:

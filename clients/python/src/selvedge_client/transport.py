@@ -1,21 +1,20 @@
 """Sends each request to one peer after another, until one gives a final answer."""
 
-import io
 import json
 import os
 import random
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
-from typing import IO
+from typing import Protocol, TypeVar
 
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
-from .errors import RefusedError, RequestError, UnknownOutcomeError
+from .errors import RefusedError, RequestError, UnknownOutcomeError, WrongAnswerError
 from .keys import header_of
 
 FIRST_PAUSE = 0.02
@@ -32,6 +31,16 @@ TRANSIENT = (HTTPStatus.BAD_GATEWAY, HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.
 # The code of an answer that is not a gateway's. It does not say whether the request ran.
 FOREIGN = "http"
 
+T = TypeVar("T")
+
+
+class Blocks(Protocol):
+    """A body that gives its blocks from the start each time that it is iterated."""
+
+    def __len__(self) -> int: ...
+
+    def __iter__(self) -> Iterator[bytes]: ...
+
 
 class Transport:
     """Connections to some gateways. It keeps to one for as long as that answers."""
@@ -43,20 +52,14 @@ class Transport:
             raise ValueError("give a list of one or more peers")
         if not all(peer.startswith(("http://", "https://")) for peer in peers):
             raise ValueError("a peer's address begins with http:// or https://")
-        self.patience = patience
+        self._patience = patience
         self._timeout = timeout
         self._peers = [peer.rstrip("/") for peer in peers]
         self._current = 0
         self._authorization = {"Authorization": f"Bearer {token}"}
         # Reading the file now reports a bad one as such, and not as a peer's failure.
         tls = None if ca_file is None else ssl.create_default_context(cafile=ca_file)
-        self._new_pool = partial(
-            urllib3.PoolManager,
-            maxsize=16,
-            ssl_context=tls,
-            retries=False,
-            blocksize=BLOCK_BYTES,
-        )
+        self._new_pool = partial(urllib3.PoolManager, maxsize=16, ssl_context=tls, retries=False)
         self._pools: dict[int, urllib3.PoolManager] = {}
 
     @property
@@ -71,46 +74,37 @@ class Transport:
         """Closes the idle connections."""
         self._pool.clear()
 
-    def move_on(self) -> None:
-        """Makes the next request start at another peer, after a pause."""
-        self._current += 1
-        time.sleep(FIRST_PAUSE)
-
     def request(
         self,
         method: str,
         path: str,
-        body: bytes | IO[bytes] | None = None,
-        headers: Mapping[str, str] | None = None,
+        read: Callable[[urllib3.BaseHTTPResponse], T],
+        body: bytes | Blocks = b"",
         *,
         key: str | None = None,
-        stream: bool = False,
-    ) -> urllib3.BaseHTTPResponse:
-        """Gives a successful response. The request must be safe to send more than once."""
-        headers = {**self._authorization, **(headers or {})}
+    ) -> T:
+        """Gives what `read` makes of a success. The request must be safe to send more than once.
+
+        An answer that `read` finds wrong sends it on, until every peer has given one.
+        """
+        headers = dict(self._authorization)
         if key is not None:
-            headers["Idempotency-Key"] = header_of(key)
-        if isinstance(body, bytes) and len(body) > BLOCK_BYTES:
+            headers |= {"Idempotency-Key": header_of(key), "Content-Type": "application/json"}
+        if body and isinstance(body, bytes):
             headers["Content-Length"] = str(len(body))
-            body = io.BytesIO(body)
-        start, size = (0, 0) if isinstance(body, bytes | None) else _extent(body)
-        on_its_way = min(size, BUFFERED_BYTES) / SLOWEST_BYTES_PER_S
+        on_its_way = min(len(body), BUFFERED_BYTES) / SLOWEST_BYTES_PER_S
         timeout = urllib3.Timeout(connect=self._timeout, read=self._timeout + on_its_way)
         turn, pause, may_have_run = self._current, FIRST_PAUSE, False
         deadline, not_before = None, [0.0] * len(self._peers)
+        wrong: dict[str, str] = {}
         while True:
             peer = self._peers[turn % len(self._peers)]
             try:
                 response = self._pool.request(
-                    method,
-                    peer + path,
-                    body=body,
-                    headers=headers,
-                    timeout=timeout,
-                    preload_content=not stream,
+                    method, peer + path, body=_blocks(body), headers=headers, timeout=timeout
                 )
-                if _is_success(method, key, response):
-                    return response
+                if response.status < HTTPStatus.MULTIPLE_CHOICES:
+                    return read(response)
                 error = _error_of(response)
                 cause = f"{peer}: {error}"
                 if not _is_transient(error):
@@ -123,31 +117,33 @@ class Transport:
                 if "Selvedge-Needs-Operator" in response.headers and not may_have_run:
                     raise RefusedError(cause)
                 not_before[turn % len(self._peers)] = time.monotonic() + _retry_after(response)
+            except WrongAnswerError as answer:
+                cause = wrong[peer] = f"{peer}: {answer}"
+                may_have_run = True
             except HTTPError as broken:
                 cause = f"{peer}: {broken}"
                 may_have_run |= not _was_never_sent(broken)
 
             # Patience runs from the first failure, or a long upload would get no second try.
             now = time.monotonic()
-            deadline = deadline or now + self.patience
+            deadline = deadline or now + self._patience
             turn, wait = _next_turn(turn, [max(at - now, 0) for at in not_before])
-            if now >= deadline or wait > max(deadline - now, SHORT_WAIT):
-                if may_have_run:
-                    raise UnknownOutcomeError(cause, key)
-                raise RefusedError(cause)
+            is_futile = wrong.keys() >= {*self._peers}
+            if is_futile or now >= deadline or wait > max(deadline - now, SHORT_WAIT):
+                if wrong and method == "GET":
+                    raise WrongAnswerError("; ".join(wrong.values()))
+                raise UnknownOutcomeError(cause, key) if may_have_run else RefusedError(cause)
             self._current = turn
             time.sleep(wait + random.uniform(pause / 2, pause))
             pause = min(2 * pause, LONGEST_PAUSE)
-            if not isinstance(body, bytes | None):
-                body.seek(start)
 
 
-def _extent(body: IO[bytes]) -> tuple[int, int]:
-    """Where `body` stands, and how much of it is left."""
-    start = body.tell()
-    end = body.seek(0, os.SEEK_END)
-    body.seek(start)
-    return start, end - start
+def _blocks(body: bytes | Blocks) -> bytes | Iterator[bytes] | None:
+    if not isinstance(body, bytes):
+        return iter(body)
+    if len(body) <= BLOCK_BYTES:
+        return body or None
+    return (body[at : at + BLOCK_BYTES] for at in range(0, len(body), BLOCK_BYTES))
 
 
 def _next_turn(turn: int, waits: Sequence[float]) -> tuple[int, float]:
@@ -160,18 +156,6 @@ def _retry_after(response: urllib3.BaseHTTPResponse) -> float:
     with suppress(HTTPError):
         return urllib3.Retry().get_retry_after(response) or 0
     return 0
-
-
-def _is_success(method: str, key: str | None, response: urllib3.BaseHTTPResponse) -> bool:
-    """A proxy's own page, such as one to log in, must not acknowledge a write."""
-    if response.status >= HTTPStatus.MULTIPLE_CHOICES:
-        return False
-    if key is not None:
-        return "Selvedge-Generation" in response.headers
-    try:
-        return method == "GET" or isinstance(response.json(), dict)
-    except ValueError:
-        return False
 
 
 def _is_transient(error: RequestError) -> bool:

@@ -59,9 +59,11 @@ async fn a_files_takedown_spares_a_part_that_another_shares_until_it_is_told_to_
     let fabric = Fabric::start().await;
     let image = |end: &str| [&vec![0; PART_BYTES], end.as_bytes()].concat();
     let put = async |end| fabric.ask("POST /v1/files", image(end)).await;
-    let (bad, good) = (put("bad").await.json()["hash"].take(), put("good").await.json()["hash"].take());
+    let (bad, good) =
+        (put("bad").await.json()["hash"].take(), put("good").await.json()["hash"].take());
     let (bad, good) = (bad.as_str().unwrap(), good.as_str().unwrap());
-    let take_down = async |query| fabric.ask(&format!("PUT /v1/takedowns/files/{bad}{query}"), "").await;
+    let take_down =
+        async |query| fabric.ask(&format!("PUT /v1/takedowns/files/{bad}{query}"), "").await;
     let read = async |path: String| fabric.ask(&format!("GET /v1/{path}"), "").await;
 
     for query in ["", "?mode=name", "?mode=name-only&mode=erase-parts", "?erase"] {
@@ -89,7 +91,8 @@ async fn a_takedown_says_when_it_cannot_find_a_files_parts() {
     let (file, absent) = (file.as_str().unwrap(), &*"7".repeat(64));
     assert_eq!(fabric.ask(&format!("PUT /v1/takedowns/chunks/{file}"), "").await.status, 200);
     for name in [file, absent, absent] {
-        let answer = fabric.ask(&format!("PUT /v1/takedowns/files/{name}?mode=erase-parts"), "").await;
+        let answer =
+            fabric.ask(&format!("PUT /v1/takedowns/files/{name}?mode=erase-parts"), "").await;
         assert_eq!(answer.status, 410);
         assert!(answer.json()["cause"].as_str().unwrap().contains("that it names are left"));
         assert_eq!(fabric.ask(&format!("GET /v1/files/{name}"), "").await.status, 410);

@@ -245,9 +245,12 @@ mod tests {
                     Operation::GetHeld(hash) if self.is_down(&hash) => {
                         Err(Failure::Gone("taken down".into()))
                     }
-                    Operation::GetHeld(hash) | Operation::SearchCaches(hash) => {
-                        Ok(self.chunks.borrow().get(&hash).cloned().map_or(Done::Absent, Done::Chunk))
-                    }
+                    Operation::GetHeld(hash) | Operation::SearchCaches(hash) => Ok(self
+                        .chunks
+                        .borrow()
+                        .get(&hash)
+                        .cloned()
+                        .map_or(Done::Absent, Done::Chunk)),
                     _ if left.borrow_mut().next().is_none() => {
                         Err(Failure::Refused { cause: "cut".into(), retry_after: Duration::ZERO })
                     }
