@@ -188,12 +188,9 @@ impl Client {
     }
 
     /// A view that has every order which was acknowledged before this call. It needs a majority.
-    /// While only peers from before rules 3 are up, none can confirm one, so the view may be older.
     pub async fn current_view(&self) -> Result<Arc<View>, Failure> {
-        if self.view().is_none_or(|view| view.confirmers().next().is_some()) {
-            self.execute(Operation::ConfirmView).await?;
-        }
-        Ok(self.view().expect("a view was there, or has been confirmed"))
+        self.execute(Operation::ConfirmView).await?;
+        Ok(self.view().expect("a view has been confirmed"))
     }
 
     /// The links' counters.

@@ -3,7 +3,7 @@
 use crate::durable;
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_types::{Bytes, FabricId};
-use selvedge_view::View;
+use selvedge_view::{RULES, View};
 use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
@@ -12,6 +12,9 @@ use std::sync::{Mutex, PoisonError};
 
 /// Says whose folder this is. The core's files never have this name.
 pub const LABEL: &str = "OWNER";
+/// Joins the release to the name in the label. Programs from before rules 4 take the whole for
+/// another peer's name, and that is their only check which comes before any write.
+const USED_UNDER: &str = "/needs-the-release-with-rules-";
 
 /// A data folder that this process has locked. The lock ends with the process.
 pub struct DataFolder {
@@ -23,7 +26,7 @@ pub struct DataFolder {
 
 impl DataFolder {
     /// Locks the folder of the peer `name`, and creates it if need be. A folder that is in use,
-    /// or is another peer's, is refused and left as it is.
+    /// or is another peer's or a later release's, is refused and left as it is.
     pub fn open(path: &Path, fabric: FabricId, name: &str) -> Result<DataFolder> {
         let open = || -> Result<_> {
             fs::create_dir_all(path)?;
@@ -87,13 +90,22 @@ fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
         result => result?,
     };
     match read_label(&label) {
-        Some((other, _)) if other != fabric => {
+        Some((other, ..)) if other != fabric => {
             bail!("it belongs to fabric {other}, and the credentials are for fabric {fabric}")
         }
-        Some((_, other)) if other != name => {
+        Some((_, other, _)) if other != name => {
             bail!("it belongs to the peer {other}, and the credentials are for {name}")
         }
-        Some(_) => Ok(()),
+        Some((.., RULES)) => Ok(()),
+        Some((.., rules)) if rules > RULES => {
+            bail!("a later release has used it (view rules {rules}, and this build has {RULES})")
+        }
+        // In place, which needs no room on a full disk. No earlier label is longer.
+        Some(_) => {
+            let mut file = File::options().write(true).open(folder.join(LABEL))?;
+            file.write_all(label_of(fabric, name).as_bytes())?;
+            Ok(file.sync_data()?)
+        }
         // A rotten label must not keep a peer down. The core checks its own files' fabric too.
         None => {
             write_synced(&folder.join(LABEL), &[label_of(fabric, name).into()])?;
@@ -103,14 +115,20 @@ fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
 }
 
 fn label_of(fabric: FabricId, name: &str) -> String {
-    let text = format!("selvedge-1 {fabric} {name}");
+    sealed(&format!("selvedge-1 {fabric} {name}{USED_UNDER}{RULES}"))
+}
+
+fn sealed(text: &str) -> String {
     format!("{text} {:.8}\n", selvedge_types::Hash::of(text.as_bytes()))
 }
 
-fn read_label(label: &[u8]) -> Option<(FabricId, &str)> {
-    let mut words = str::from_utf8(label).ok()?.split(' ').skip(1);
-    let (fabric, name) = (FabricId(words.next()?.parse().ok()?), words.next()?);
-    (label_of(fabric, name).as_bytes() == label).then_some((fabric, name))
+/// The fabric, the peer, and the view rules of the last release that used the folder, or 0.
+fn read_label(label: &[u8]) -> Option<(FabricId, &str, u16)> {
+    let (text, _) = str::from_utf8(label).ok()?.rsplit_once(' ')?;
+    let mut words = text.split(' ').skip(1);
+    let (fabric, owner) = (FabricId(words.next()?.parse().ok()?), words.next()?);
+    let (name, rules) = owner.split_once(USED_UNDER).unwrap_or((owner, "0"));
+    (sealed(text).as_bytes() == label).then_some((fabric, name, rules.parse().ok()?))
 }
 
 /// Durably makes the first data folder of the founder `name`, from the founding view.
@@ -136,6 +154,24 @@ pub fn write_synced(path: &Path, parts: &[Bytes]) -> std::io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_is_marked_as_it_opens_so_that_only_this_release_and_later_ones_take_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (label, fabric) = (folder.path().join(LABEL), FabricId(1));
+        let owner = || fs::read_to_string(&label).unwrap().split(' ').nth(2).unwrap().to_owned();
+        fs::write(&label, sealed("selvedge-1 1 a")).unwrap();
+        assert!(DataFolder::open(folder.path(), fabric, "b").is_err() && owner() == "a");
+        DataFolder::open(folder.path(), fabric, "a").unwrap();
+        assert_eq!(read_label(&fs::read(&label).unwrap()), Some((fabric, "a", RULES)));
+        assert_ne!(owner(), "a");
+
+        let later = sealed(&format!("selvedge-1 1 a{USED_UNDER}{}", RULES + 1));
+        fs::write(&label, &later).unwrap();
+        let error = DataFolder::open(folder.path(), fabric, "a").err().unwrap();
+        assert!(format!("{error:#}").contains("a later release"));
+        assert_eq!(fs::read_to_string(&label).unwrap(), later);
+    }
 
     /// A mount point has `lost+found`, which only root may open. Nobody can open a dangling link.
     #[test]

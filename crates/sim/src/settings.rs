@@ -50,12 +50,6 @@ pub struct Settings {
     /// Whether users publish releases under pins, drop old ones and take chunks down.
     // Checks that only what was deleted goes. Turn it on after a change to deletion.
     pub publishers: bool,
-    /// How many of the latest takedowns a view lists under rules 2, whatever the tuning.
-    // Makes views forget takedowns in a short run. Turn it on with `old_rules_until`.
-    pub listed_takedowns: Option<u32>,
-    /// The fabric is founded under rules 2, and upgraded after so many views, or 20 calm seconds.
-    // Tests the step to newer rules amid faults. Turn it on after a change to the rules.
-    pub old_rules_until: Option<u32>,
     /// Whether each site's user makes and drops pins, back to back.
     // Keeps views coming, so that faults meet votes. Turn it on to test the agreement on views.
     pub orders: bool,
@@ -181,8 +175,6 @@ impl Default for Settings {
             flaky_reads: false,
             couriers: 0,
             publishers: false,
-            listed_takedowns: None,
-            old_rules_until: None,
             orders: false,
             upgrade: false,
             mayflies: false,

@@ -1,14 +1,14 @@
 //! Three holders of the same slots learn and fetch from each other over a lossy network.
 
 use selvedge_chunks::{
-    Chunks, Comparison, Lack, Notice, Presence, RangeDigest, RepairMessage, Span, Tuning, Wanted,
+    Chunks, Comparison, Notice, Presence, RangeDigest, RepairMessage, Span, Tuning, Wanted,
 };
 use selvedge_store::testing::Bench;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Sender};
 use selvedge_types::operation::Order;
 use selvedge_types::{
     Bytes, Duration, FabricId, Hash, Incarnation, PeerId, PinId, Pins, Rng, SlotId, Time,
-    TrustLevel, ViewVersion,
+    TrustLevel,
 };
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 use std::{collections::VecDeque, ops::Range, sync::Arc};
@@ -38,8 +38,6 @@ struct Net {
     /// Whose frames take a second longer, and those that are on their way.
     slow: Option<usize>,
     delayed: VecDeque<(Time, usize, Outgoing)>,
-    /// Whose answers are those of a build that knows no `Lacking`.
-    old: Option<usize>,
     /// Who has taken whose address.
     moved: Option<(usize, usize)>,
     /// The size of every frame's head, and of every body.
@@ -73,7 +71,7 @@ impl Net {
             Node { bench, chunks, notices: Vec::new() }
         };
         let (nodes, rng, now) = ((0..3).map(node).collect(), Rng::new(seed), Time(0));
-        let (loss, silent, slow, delayed, old, head_bytes, body_bytes) = Default::default();
+        let (loss, silent, slow, delayed, head_bytes, body_bytes) = Default::default();
         let mut net = Net {
             nodes,
             view,
@@ -84,7 +82,6 @@ impl Net {
             silent,
             slow,
             delayed,
-            old,
             moved: None,
             head_bytes,
             body_bytes,
@@ -149,13 +146,6 @@ impl Net {
     }
 
     fn deliver(&mut self, from: usize, to: usize, frame: &Frame) -> bool {
-        if self.old == Some(from)
-            && let Ok(RepairMessage::Lacking(names)) = frame.open().unwrap().message()
-        {
-            let older = |(name, epoch, lack)| (name, (lack != Lack::Unreadable).then_some(epoch));
-            let message = RepairMessage::Unserved(names.into_iter().map(older).collect());
-            return self.deliver(from, to, &Frame::new(Sender::default(), &message, Bytes::new()));
-        }
         let from = self.moved.filter(|it| it.0 == from).map_or(from, |it| it.1);
         let from: Endpoint = self.view.endpoint(PeerId(from as u32)).unwrap();
         let Node { bench, chunks, .. } = &mut self.nodes[to];
@@ -468,7 +458,7 @@ fn mangled_messages_never_panic() {
             RepairMessage::Compared { round, comparisons: vec![comparison; count] },
             RepairMessage::Fetch(vec![Wanted { name, offset: 1, most: 7 }; 3]),
             RepairMessage::Body { name, offset: 1, total: 9, held_us: 5 },
-            RepairMessage::Unserved(vec![(name, Some(ViewVersion(u64::MAX)))]),
+            RepairMessage::Unserved(vec![name]),
             RepairMessage::Rotten(name),
         ]);
         let mut head = Frame::new(Sender::default(), &message, Bytes::new()).head.to_vec();
@@ -544,35 +534,4 @@ fn a_pin_is_copied_where_only_it_differs() {
     assert!(net.learn(c, a as u32));
     net.run(10 * SECOND);
     assert!(net.nodes[c].chunks.keeps(&name, PinId(2)));
-}
-
-#[test]
-fn an_older_builds_word_that_it_has_no_bytes_counts() {
-    let mut net = Net::new(1, 1, Tuning::default());
-    net.old = Some(2);
-    net.put(2, [1]);
-    net.rot(2, 1);
-    net.recheck(2, 1);
-    assert!(net.learn(0, 2));
-    net.run(30 * SECOND);
-    assert_eq!(net.count(0, 1..2, Presence::Absent), 1);
-}
-
-#[test]
-fn a_peer_of_unknown_build_is_told_that_there_is_no_body_only_if_that_is_proof() {
-    let mut net = Net::new(1, 1, Tuning::default());
-    let (name, epoch) = (chunk(1).0, net.view.slot(SlotId(0)).epoch);
-    let ask = |net: &mut Net| {
-        let fetch = RepairMessage::Fetch(vec![Wanted { name, offset: 0, most: 64 }]);
-        let frame = Frame::new(Sender::default(), &fetch, Bytes::new());
-        let (Node { bench, chunks, .. }, stranger) =
-            (&mut net.nodes[0], ([127, 0, 0, 1], 9).into());
-        let envelope = frame.open().unwrap();
-        chunks.on_frame(&mut bench.cx(), Endpoint::Peer(stranger), envelope, Bytes::new()).unwrap();
-        bench.out.sends.pop().unwrap().frame.open().unwrap().message().ok()
-    };
-    assert_eq!(ask(&mut net), Some(RepairMessage::Unserved(vec![(name, Some(epoch))])));
-    net.edit(Edit::Down { peer: PeerId(1), incarnation: Incarnation(1), cause: Cause::Silent });
-    net.adopt(0);
-    assert_eq!(ask(&mut net), Some(RepairMessage::Unserved(vec![(name, None)])));
 }

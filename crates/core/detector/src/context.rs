@@ -56,9 +56,9 @@ impl DetectorCx {
 
     /// Whether a peer whose view is `version` may count this one towards a majority. Whoever decides
     /// a new roster has a voter in every majority of the old, so no proof of the old outlasts that
-    /// decision by more than its life. Builds that know only older rules can't read the refusal.
+    /// decision by more than its life.
     pub fn counts_in(&self, version: ViewVersion) -> bool {
-        version.min(self.view.version()) >= self.roster_changed || self.view.rules() < 3
+        version.min(self.view.version()) >= self.roster_changed
     }
 
     /// What overload may add to an exchange.

@@ -146,12 +146,7 @@ impl Detector {
     /// Asks that [`Detector::reached_at`] reach the present moment, until it does.
     pub fn want_contact(&mut self, cx: &mut Cx) {
         if let Some(listed) = &mut self.listed {
-            listed.step(cx, |it, cx| {
-                // Builds that know only older rules answer only the stronger question.
-                let check =
-                    if it.dcx.view.rules() < 3 { &mut it.confirmation } else { &mut it.contact };
-                check.confirmer.need(cx.now);
-            });
+            listed.step(cx, |listed, cx| listed.contact.confirmer.need(cx.now));
         }
     }
 

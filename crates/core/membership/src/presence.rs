@@ -100,10 +100,6 @@ impl Presence {
                 "another process, at {address}, took the place of peer {name:?} in view {version}"
             ));
         }
-        if !is_mine && view.rules() > RULES {
-            let rules = view.rules();
-            return Err(format!("the fabric follows rules {rules}, and this build knows {RULES}"));
-        }
         if self.is_listed && !core::mem::replace(&mut self.was_admitted, true) {
             notices.push_back(Notice::Admitted(member.trust_level));
         }

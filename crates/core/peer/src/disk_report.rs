@@ -68,9 +68,6 @@ impl DiskReport {
         slot: SlotId,
     ) -> Option<MemberRequest> {
         let (me, config) = (store.me()?, &store.slots.get(slot)?.config);
-        if store.view.rules() < 3 {
-            return None;
-        }
         self.no_memory_until = now + NO_MEMORY_FOR;
         (config.holders.contains(&me) && store.view.has_room_beside(&config.holders))
             .then_some(MemberRequest::Yield { slot })

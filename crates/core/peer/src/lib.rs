@@ -65,8 +65,6 @@ pub fn planted() -> Vec<&'static str> {
         "any-survivor-excuses",
         "put-ignores-fence",
         "cache-ignores-takedown",
-        "holder-serves-missed-takedowns",
-        "holder-forgets-missed-takedowns",
         "takedown-skips-role-logs",
         "old-view-serves-takedowns",
         "absent-on-old-proof",

@@ -40,8 +40,7 @@ pub struct Restore {
     pub stage: Restoring,
     /// The folder's own view.
     backed_up: Option<ViewVersion>,
-    /// The rules under which it last asked for the skip.
-    asked_under: Option<u16>,
+    has_asked: bool,
     /// The folder's slots that may still be in doubt, once the peer has taken them up.
     doubted: Option<Vec<SlotId>>,
 }
@@ -49,7 +48,7 @@ pub struct Restore {
 impl Restore {
     /// One that has got as far as `stage`.
     pub fn new(stage: Restoring) -> Restore {
-        Restore { stage, backed_up: None, asked_under: None, doubted: None }
+        Restore { stage, backed_up: None, has_asked: false, doubted: None }
     }
 
     /// Call it with each view, beginning with the folder's.
@@ -59,15 +58,11 @@ impl Restore {
         }
     }
 
-    /// The version to ask for, once every peer that is up knows the request. Under older rules the
-    /// request raises those first, and is then made again.
+    /// The version to ask for, the first time.
     pub fn request(&mut self, cx: &mut Cx, view: &View) -> Option<ViewVersion> {
-        if self.asked_under == Some(view.rules())
-            || view.members().any(|(_, member)| member.is_up() && member.rules < 3)
-        {
+        if core::mem::replace(&mut self.has_asked, true) {
             return None;
         }
-        self.asked_under = Some(view.rules());
         Some(ViewVersion(target(view.version().0, cx.wall_ms, cx.rng.u64())))
     }
 

@@ -78,7 +78,7 @@ impl Deletion {
             let Some(is_refill) = held.map(|it| !it.config.missing.is_empty()) else { continue };
             self.unrecorded.extend(store.view.takedowns_in(slot));
             // Only the missing holders may know of one that is not listed.
-            if is_refill && store.view.may_forget(slot) {
+            if is_refill && store.view.has_forgotten(slot) {
                 cx.mark("refill-may-lack-takedowns");
                 store.suspect(slot);
             }
@@ -88,8 +88,7 @@ impl Deletion {
     /// The next of the forgotten takedowns that this peer can vouch for, once a view has the last.
     pub fn recall(&mut self, cx: &mut Cx, store: &LocalStore) -> Option<MemberRequest> {
         let view = &store.view;
-        let is_due =
-            view.forgotten_takedowns() > 0 && view.rules() >= 3 && cx.now >= self.recall_at;
+        let is_due = view.forgotten_takedowns() > 0 && cx.now >= self.recall_at;
         let me = store.me().filter(|_| is_due && self.store == view.takedowns())?;
         if self.recalling.as_ref().is_some_and(|recall| !view.has_recall(recall)) {
             return None;
@@ -161,8 +160,7 @@ impl Deletion {
             if heeded.erased < self.store && is_recorded && !chunks.store().is_erasing() {
                 heeded.erased = self.store;
             }
-            let is_needed = view.rules() < 3 || view.forgotten_takedowns() > 0;
-            if is_needed && heeded != replicas.takedowns() {
+            if view.forgotten_takedowns() > 0 && heeded != replicas.takedowns() {
                 replicas.record_takedowns(heeded, chunks.extent());
             }
         }

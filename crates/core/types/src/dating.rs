@@ -28,7 +28,7 @@ impl Stamp {
     }
 }
 
-/// What goes with a declared loss, in the frame's body. An older build sends none.
+/// What goes with a declared loss, in the frame's body.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dating {
     /// The callers' orders that it stands for.

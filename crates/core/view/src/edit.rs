@@ -50,7 +50,7 @@ pub enum Edit {
     Refill { slot: SlotId, holders: Holders },
     /// An operator's order.
     Order(Order),
-    /// Raises the rules version to one that every up peer knows.
+    /// Raises the rules version. From rules 4 on, that marks down the peers that know only older ones.
     Rules(u16),
     /// The listed incarnation's word on its disk.
     Disk { peer: PeerId, incarnation: Incarnation, disk: Disk },

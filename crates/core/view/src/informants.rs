@@ -6,12 +6,6 @@ use selvedge_types::operation::Failure;
 use selvedge_types::{Duration, PeerId};
 
 impl View {
-    /// The peers that are up and whose build confirms a view before it answers from it.
-    pub fn confirmers(&self) -> impl Iterator<Item = PeerId> {
-        let up = self.succession()[..self.up_count()].iter().copied();
-        up.filter(|&peer| self.knows_rules(peer, 3))
-    }
-
     /// The peers that are up. It is refused if some slot may have data that none of them has.
     pub fn informants(&self) -> Result<&[PeerId], Failure> {
         let (up, down) = self.succession().split_at(self.up_count());

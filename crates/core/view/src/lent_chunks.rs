@@ -6,9 +6,9 @@ use alloc::vec::Vec;
 use core::pin::pin;
 use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt};
+use selvedge_types::Duration;
 use selvedge_types::file::Lent;
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, Topic};
-use selvedge_types::{Duration, PeerId};
 
 /// From a request's start: until when the search for calls may begin and still go without silent
 /// holders, and when it ends.
@@ -17,7 +17,6 @@ pub const LENT_TIMES: [Duration; 2] = [Duration::from_secs(5), Duration::from_se
 impl View {
     /// Asks the holders that are up, until those that have answered meet every quorum of every slot,
     /// and so know of each call that has committed. It goes without those that fail to answer.
-    /// An older build can't be asked and counts as an answer, so one silent holder delays nothing.
     ///
     /// It ends with the second of the [`LENT_TIMES`], and fails then if it began after the first.
     pub async fn find_lent<Ended: Future<Output = Outcome>>(
@@ -26,12 +25,10 @@ impl View {
         [late, end]: [impl Future<Output = ()>; 2],
     ) -> Result<Lent, Failure> {
         let is_late = late.now_or_never().is_some();
-        let can_say = |peer: &PeerId| self.is_up(*peer) && self.knows_rules(*peer, 3);
         let needed = self.rows().map(|(_, row)| {
             let holders = row.holders();
             let up = holders.iter().filter(|&&peer| self.is_up(peer));
-            let older = up.clone().filter(|peer| !can_say(peer)).count();
-            holders.len().div_ceil(2).min(up.count()).saturating_sub(older)
+            holders.len().div_ceil(2).min(up.count())
         });
         let mut needed: Vec<_> = needed.collect();
         let mut open: usize = needed.iter().sum();
@@ -42,7 +39,8 @@ impl View {
                 Some((peer, serde_json::from_slice::<Lent>(&json).ok()?))
             }
         };
-        let peers: Vec<_> = self.members().map(|(peer, _)| peer).filter(can_say).collect();
+        let peers: Vec<_> =
+            self.members().map(|(peer, _)| peer).filter(|&peer| self.is_up(peer)).collect();
         let answers = stream::iter(peers).map(ask).buffer_unordered(ASKED_AT_ONCE);
         let mut answers = pin!(answers.take_until(end));
         let mut lent = Lent::new();

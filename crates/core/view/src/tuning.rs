@@ -36,13 +36,6 @@ pub struct Tuning {
     pub down_holder_timeout: Duration,
     /// How long any move may take.
     pub move_timeout: Duration,
-    /// How many of the latest takedowns a view lists under rules 2.
-    pub listed_takedowns: u64,
-    /// The rules rise only from this version on, or after 20 s. A simulation acts out an upgrade with it.
-    // Tests the older rules and the step from them. Off at 0, since a live fabric should have the
-    // newest at once. Turn it on only in a simulation. The gain is not measured, and has no journal
-    // entry.
-    pub old_rules_until: u64,
 }
 
 impl Default for Tuning {
@@ -63,8 +56,6 @@ impl Default for Tuning {
             moves_per_view: 1 << 16,
             down_holder_timeout: Duration::from_secs(30),
             move_timeout: Duration::from_secs(6 * 3600),
-            listed_takedowns: 1024,
-            old_rules_until: 0,
         }
     }
 }
@@ -90,8 +81,6 @@ impl Tuning {
             moves_per_view: rng.pick(&[64, 1 << 16]),
             down_holder_timeout: rng.between(ms(100), ms(10_000)),
             move_timeout: rng.between(ms(20_000), ms(120_000)),
-            listed_takedowns: (history as u64 / 16).min(3),
-            old_rules_until: 0,
         }
     }
 }

@@ -5,7 +5,7 @@ use super::link::{Phase, Remote};
 use super::{Arrival, Links, endpoint_of};
 use crate::trust::{proof::Proof, tls};
 use crate::wake::Key;
-use crate::wire::{Hello, Signal, Who};
+use crate::wire::{Hello, KNOWN_RULES, Signal, Who};
 use rustls::Connection;
 use selvedge_types::net::{Access, Endpoint, LinkEvent, MAX_FRAME_BYTES};
 use std::io;
@@ -15,6 +15,20 @@ enum Rejection {
     Removed(String),
     AddressTaken(String),
     Other(String),
+}
+
+/// Both ends log it, so it speaks of neither as "this".
+fn other_release(hello: &Hello) -> String {
+    let who = match &hello.who {
+        Who::Peer { name, .. } => format!("the peer {name:.64}"),
+        Who::Client { .. } | Who::ProvenClient(_) => "the client".into(),
+    };
+    let age = if hello.rules < KNOWN_RULES { "an earlier" } else { "a later" };
+    format!(
+        "{who} runs {age} release (view rules {}, not {KNOWN_RULES}), and the two can't work \
+         together: stop all peers, start them all with the later program, and upgrade native clients",
+        hello.rules
+    )
 }
 
 impl Links {
@@ -54,14 +68,8 @@ impl Links {
             let path = shaper.path(endpoint, hello.site.as_ref());
             (link.emulated.path, link.emulated.last_due) = (path, self.now + 5 * path.one_way);
         }
-        link.remote = Some(Remote {
-            instance: hello.instance,
-            name,
-            site: hello.site,
-            access,
-            rules: hello.rules,
-            greeted,
-        });
+        link.remote =
+            Some(Remote { instance: hello.instance, name, site: hello.site, access, greeted });
         let limit = if access == Access::Peer { MAX_FRAME_BYTES } else { LARGEST_CLIENT_FRAME };
         link.inbox.limit = Some(limit);
         let dialled = link.dialled;
@@ -93,6 +101,7 @@ impl Links {
         let bad_token = || reject("the token is not one of this fabric's");
         match &hello.who {
             _ if link.remote.is_some() => Err(reject("a second hello came on one link")),
+            _ if hello.rules != KNOWN_RULES => Err(reject(&other_release(hello))),
             Who::Peer { name, .. } if !tls::is_peer(tls, name) => {
                 Err(reject("the certificate is not that of the peer named in the hello"))
             }

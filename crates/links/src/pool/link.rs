@@ -28,7 +28,6 @@ pub struct Remote {
     pub name: Option<SmolStr>,
     pub site: Option<SmolStr>,
     pub access: Access,
-    pub rules: u16,
     /// When the hello came, on the pool's count of happenings.
     pub greeted: u64,
 }

@@ -163,8 +163,6 @@ pub struct Links {
     quic: Quic,
     limits: Limits,
     is_removed: IsRemoved,
-    /// The view rules that a client must know to be sent a view.
-    rules: u16,
     rival: Rival,
     links: SlotMap<Key, Box<Link>>,
     /// The link on which frames for each endpoint go.
@@ -252,7 +250,6 @@ impl Links {
             quic,
             limits,
             is_removed: Box::new(|_| false),
-            rules: 0,
             rival: Box::new(|_, _| None),
             links: SlotMap::with_key(),
             routes: Table::default(),
@@ -381,12 +378,6 @@ impl Links {
     /// are closed within seconds, which gives them time to learn of it.
     pub fn ban(&mut self, is_removed: impl Fn(&str) -> bool + Send + 'static) {
         self.is_removed = Box::new(is_removed);
-    }
-
-    /// Says which rules the fabric's views follow. A client that asks for one that it could not
-    /// read is told so, and its link is closed.
-    pub fn demand_rules(&mut self, rules: u16) {
-        self.rules = rules;
     }
 
     /// Says who has which address. A peer that claims another's is refused, since it would be

@@ -7,7 +7,7 @@ use crate::faults::Fate;
 use crate::stream::Stream;
 use crate::wake::Key;
 use crate::wire::{Received, Signal};
-use selvedge_types::net::{Frame, LinkEvent, Protocol};
+use selvedge_types::net::{Frame, LinkEvent};
 use std::io::{self, BufRead, ErrorKind};
 use std::task::{Context, Poll};
 
@@ -158,18 +158,6 @@ impl Links {
         let link = &mut self.links[key];
         link.note(&frame, self.now);
         let (Some(from), Some(remote)) = (link.endpoint, &link.remote) else { return Ok(()) };
-        let (needed, known) = (self.rules, remote.rules);
-        if known < needed
-            && remote.name.is_none()
-            && frame.open().is_ok_and(|it| it.protocol == Protocol::Follow)
-        {
-            let cause = format!(
-                "the fabric follows view rules {needed}, and this client knows only up to {known}: \
-                 upgrade it"
-            );
-            self.refuse(key, cause);
-            return Ok(());
-        }
         let (size, emulated) = (frame.size(), &mut link.emulated);
         let arrival = Arrival::Frame { from, access: remote.access, frame };
         match &mut self.shaper {

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 /// The first byte of every signal: the oldest version that can read it. A later release may add
 /// fields at the end of a signal and keep this, since what follows the known fields is ignored.
+/// Every release must read the others' hellos and refusals, to say why they get no link.
 pub const VERSION: u8 = 2;
 
-/// The newest view rules that this build knows.
+/// The view rules of this build. It has links only to builds with the same.
 pub const KNOWN_RULES: u16 = 4;
 
 /// A message on lane 0.
@@ -47,7 +48,7 @@ pub struct Hello {
     pub instance: u64,
     pub site: Option<SmolStr>,
     pub who: Who,
-    /// The newest view rules that it knows.
+    /// Its build's view rules, which stand for its release.
     pub rules: u16,
 }
 

@@ -4,7 +4,7 @@ use super::{End, any_port, until};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use selvedge_links::{Arrival, Authority, Credentials, Limits, Links};
 use selvedge_types::net::{Access, Frame, Lane, LinkEvent, Outgoing};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -123,4 +123,39 @@ async fn whoever_has_a_peers_credentials_is_not_sent_the_token() {
     until(&mut client, &mut End::peer(&authority, "x"), |_, _| heard.is_finished()).await;
     let heard = heard.join().unwrap();
     assert!(!heard.is_empty() && !heard.contains(authority.token(Access::Admin)));
+}
+
+/// The hello is written out, since its bytes and the refusal's must stay readable for every release.
+#[tokio::test]
+async fn another_release_is_told_why_it_gets_no_link() {
+    let authority = Authority::generate().unwrap();
+    let (mut peer, credentials) = (End::peer(&authority, "a"), authority.client(Access::Admin));
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes()).unwrap()).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let config = Arc::new(config);
+    for (rules, age) in [(2, "an earlier"), (3, "an earlier"), (100, "a later")] {
+        let token = credentials.token.as_bytes();
+        let hello = [&[2, 0, 1, 0, 1, token.len() as u8], token, &[rules]].concat();
+        let lengths = [hello.len() + 8, hello.len(), 0].map(|it| (it as u32).to_le_bytes());
+        let name = "peer.selvedge.invalid".try_into().unwrap();
+        let tls = rustls::ClientConnection::new(config.clone(), name).unwrap();
+        let socket = std::net::TcpStream::connect(peer.address).unwrap();
+        let heard = std::thread::spawn(move || {
+            let (mut stream, mut answer) = (rustls::StreamOwned::new(tls, socket), [0; 1024]);
+            stream.write_all(&[lengths.concat(), hello].concat()).unwrap();
+            let size = stream.read(&mut answer).unwrap();
+            answer[12..size].to_vec()
+        });
+        until(&mut peer, &mut End::peer(&authority, "x"), |_, _| heard.is_finished()).await;
+        let heard = heard.join().unwrap();
+        let cause = String::from_utf8_lossy(&heard);
+        assert!(heard.starts_with(&[2, 1]), "{heard:?} is no refusal");
+        assert!(cause.contains(&format!("the client runs {age} release")), "{cause}");
+    }
 }

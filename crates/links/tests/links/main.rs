@@ -200,26 +200,6 @@ async fn a_removed_peer_loses_its_open_link_however_busy_it_keeps_it() {
     }
 }
 
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-struct AskForView;
-
-impl selvedge_types::net::Message for AskForView {
-    const PROTOCOL: selvedge_types::net::Protocol = selvedge_types::net::Protocol::Follow;
-}
-
-#[tokio::test]
-async fn a_client_that_could_not_read_the_views_is_told_why() {
-    let (authority, mut peer, _) = pair();
-    peer.links.demand_rules(selvedge_links::KNOWN_RULES + 1);
-    let mut client = End::client(&authority.client(Access::Read));
-    client.send(peer.address, 0, 0);
-    until(&mut peer, &mut client, |peer, _| peer.numbers() == [0]).await;
-    let frame = Frame::new(Default::default(), &AskForView, Bytes::new());
-    client.links.send(Outgoing { to: Endpoint::Peer(peer.address), lane: Lane::Data, frame });
-    until(&mut peer, &mut client, |_, client| client.rejection().is_some()).await;
-    assert!(client.rejection().unwrap().contains("upgrade it") && peer.numbers() == [0]);
-}
-
 #[tokio::test]
 async fn a_removed_peer_cannot_tell_a_member_that_it_was_removed() {
     let (_, mut member, mut removed) = pair();

@@ -202,7 +202,6 @@ impl EventLoop {
                     view.iter()
                         .filter(|view| view.version() == *version)
                         .for_each(|view| logbook.describe(view));
-                    links.demand_rules(view.as_ref().map_or(0, |view| view.rules()));
                     links.ban(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
                 }
                 _ => {}

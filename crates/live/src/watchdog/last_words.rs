@@ -67,8 +67,7 @@ fn send(settings: &Settings, view: &View, runaway: Runaway) -> Result<()> {
     let me = view.find(&settings.credentials.name);
     let holders = view.slot(runaway.role.slot(view.slot_count())).up;
     let others = view.succession().iter().filter(|peer| !holders.contains(peer)).take(BYSTANDERS);
-    let is_told = |peer| Some(peer) != me && view.may_hear(peer, &runaway);
-    let address = |&peer: &_| view.endpoint(peer).filter(|_| is_told(peer));
+    let address = |&peer: &_| view.endpoint(peer).filter(|_| Some(peer) != me);
     let mut awaited: Vec<Endpoint> = holders.iter().filter_map(address).collect();
     // A report may follow a warning at any time.
     let patience = if runaway.is_warning() { PATIENCE / 2 } else { PATIENCE };

@@ -121,10 +121,6 @@ impl Fleet {
         if let Some(kib) = settings.cache_kib {
             tuning.data_plane.cache_bytes = u64::from(kib) << 10;
         }
-        if let Some(listed) = settings.listed_takedowns {
-            tuning.membership.view.listed_takedowns = listed.into();
-        }
-        tuning.membership.view.old_rules_until = settings.old_rules_until.unwrap_or(0).into();
         let scale = Scale::divided_by(settings.scale as usize);
         let rare = settings.rare.map(u64::from);
         let probe = Probe { marks: true, rare, bug, scale, stand_ins: true };
@@ -133,8 +129,6 @@ impl Fleet {
             workload.scenario().founding(id, &first.kinds(), |peer| address(peer as NodeId));
         founding.declared.extend(declared);
         let founding = View::found_with_sizes(founding, |peer| fabric.size_of(peer))?;
-        let founding =
-            if settings.old_rules_until.is_some() { founding.under_rules(2) } else { founding };
         let folder = |peer| founding_files(&founding, &peer_name(peer));
         for (peer, files) in (0..).zip(world.make_each(fabric.peers, folder)) {
             world.with(peer, |node, _, _| node.disk.files = files.into_iter().collect());

@@ -1,6 +1,4 @@
 //! Seeds in which holders miss takedowns, and are read from as they return.
-//!
-//! The fabric begins under rules 2, whose views forget takedowns, and is upgraded on the way.
 
 use super::draw::{ms, within};
 use crate::Settings;
@@ -23,8 +21,7 @@ pub fn draw(rng: &mut Rng, seed: u64) -> Scenario {
         // It restarts again, perhaps before it has learned what it missed.
         strike(Kill, 10, 1000 + rng.below(1000));
     }
-    let (listed, old_views) = (rng.pick(&[0, 0, 2]), 20 + rng.below(50) as u32);
-    around(faults, peers, at, seed, listed, old_views)
+    around(faults, peers, at, seed)
 }
 
 /// One of three peers at a time is away for long enough to miss some, and restarts again soon after.
@@ -39,26 +36,18 @@ pub fn long_absences(rng: &mut Rng, seed: u64) -> Scenario {
         faults.push(fault(at, Kill, Who::Peer(peer), away));
         at += away;
         if is_cut_off {
-            // It knows that it has missed some, and can't learn which before it restarts.
-            let on_mark = Some("holder-missed-takedowns".into());
-            faults.push(Fault { on_mark, ..fault(at, Partition, Who::Site(peer), 2500) });
+            // It can't learn all that it has missed before it restarts.
+            faults.push(fault(at, Partition, Who::Site(peer), 2500));
         }
         at += if is_cut_off { 1500 } else { 50 + rng.below(700) };
         faults.push(fault(at, Kill, Who::Peer(peer), 10));
         at += 1000 * (1 + u64::from(is_cut_off)) + rng.below(1000);
     }
-    around(faults, 3, at, seed, 0, 45 + rng.below(30) as u32)
+    around(faults, 3, at, seed)
 }
 
-/// Publishers work for `at` ms. The first `old_views` views list only `listed` takedowns.
-fn around(
-    faults: Vec<Fault>,
-    peers: usize,
-    at: u64,
-    seed: u64,
-    listed: u32,
-    old_views: u32,
-) -> Scenario {
+/// Publishers work for `at` ms.
+fn around(faults: Vec<Fault>, peers: usize, at: u64, seed: u64) -> Scenario {
     let wan_rtt = Some(Span { low: ms(100), high: ms(300) });
     let mut scenario = Scenario {
         name: format!("seed-{seed}"),
@@ -67,9 +56,7 @@ fn around(
         faults,
         ..Scenario::default()
     };
-    let (seed, listed_takedowns) = (seed.cast_signed(), Some(listed));
-    let old_rules_until = Some(old_views);
-    Settings { seed, publishers: true, listed_takedowns, old_rules_until, ..Settings::default() }
+    Settings { seed: seed.cast_signed(), publishers: true, ..Settings::default() }
         .store_in(&mut scenario);
     scenario
 }

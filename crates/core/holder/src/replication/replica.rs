@@ -57,7 +57,7 @@ pub fn on_append(
 /// Tells `to` what this replica has, once that is on disk. The epoch is today's, because from now
 /// on anyone who catches up with this peer sees all of it.
 pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
-    let (slot, knows_full) = (store.slot_of(role), store.view.knows_rules(to, 3));
+    let slot = store.slot_of(role);
     let (Some(to), Some(held)) = (store.view.endpoint(to), store.slots.get(slot)) else { return };
     let message = |step| ReplicationMessage { role: role.clone(), epoch: held.config.epoch, step };
     match store.trusted_slot(slot).and(store.replicas.get(role)) {
@@ -69,14 +69,10 @@ pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
             } else {
                 replica.seal
             };
-            let has_memory = store.has_memory_for(role);
-            let state = message(match has_memory && !store.has_memory_for_results(role) {
-                // An older owner knows of no shortage but that of memory.
-                _ if has_memory && knows_full && !store.has_disk_for(role) => {
-                    Step::Full { seal, last }
-                }
-                true if store.view.rules() >= 3 => Step::Crowded { seal, last },
-                is_crowded => Step::State { seal, last, has_memory: has_memory && !is_crowded },
+            let state = message(match store.has_memory_for(role) {
+                true if !store.has_disk_for(role) => Step::Full { seal, last },
+                true if !store.has_memory_for_results(role) => Step::Crowded { seal, last },
+                has_memory => Step::State { seal, last, has_memory },
             });
             store.send_after(cx, replica.lsn, to, &state);
         }

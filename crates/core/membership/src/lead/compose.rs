@@ -4,7 +4,7 @@ use super::ProposerCx;
 use crate::requests::ChangeRequest;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Cx, ViewVersion, operation::Order};
-use selvedge_view::{Cause, Change, Edit, Member, MemberRequest, View};
+use selvedge_view::{Cause, Change, Edit, Member, MemberRequest, RULES, View};
 
 /// The most requests that one view takes, which keeps a change well within a frame.
 const REQUESTS_PER_VIEW: usize = 1 << 14;
@@ -119,6 +119,12 @@ pub(super) fn compose(
     }
     edits.extend(ousted);
     edits.extend_from_slice(planned);
-    let change = (must_conclude || !edits.is_empty()).then(|| view.prepare(edits).0);
-    change.filter(|change| must_conclude || !change.edits.is_empty())
+    if edits.is_empty() && !must_conclude {
+        return None;
+    }
+    // No process is admitted under older rules, so nothing else has to know them.
+    if view.rules() < RULES {
+        edits.insert(0, Edit::Rules(RULES));
+    }
+    Some(view.prepare(edits).0).filter(|change| must_conclude || !change.edits.is_empty())
 }

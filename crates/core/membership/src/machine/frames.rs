@@ -195,9 +195,7 @@ impl Membership {
                         redate = Some((stamp, help));
                         continue;
                     }
-                    // An older build gives no date. It repeats what may have waited through a pause.
-                    None if self.waking.has_just_woken(cx.now) => continue,
-                    None => {}
+                    None => continue,
                 }
             }
             // The proposer needs a new address at once, to call for that member's vote.

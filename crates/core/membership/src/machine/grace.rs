@@ -41,8 +41,7 @@ impl Membership {
     }
 
     pub(super) fn save_clocks(&mut self, cx: &mut Cx) {
-        // The builds that know only older rules can't read this record.
-        if let Some(view) = self.view.as_ref().filter(|view| view.rules() >= 3) {
+        if let Some(view) = &self.view {
             self.clocks.on_view(cx.now, view);
             self.view_log.record_clocks(cx, &self.clocks, view.roster_len());
         }

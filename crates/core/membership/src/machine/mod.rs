@@ -294,11 +294,6 @@ impl Membership {
         }
     }
 
-    /// The last of the recent views that declared `peer` lost.
-    pub fn last_declared(&self, peer: PeerId) -> Option<ViewVersion> {
-        self.pending.declared.of_peer(peer)
-    }
-
     /// Whether the caller of `order`, who had `seen` that view, may have had its answer and undone it.
     pub fn may_be_over(&self, order: &Order, seen: ViewVersion) -> bool {
         self.pending.verdicts.may_be_over(order, seen)

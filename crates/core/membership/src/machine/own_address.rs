@@ -80,25 +80,6 @@ impl Membership {
         }
     }
 
-    /// A proposer of the second release admits nobody where another member is up, and that one's
-    /// observers may be too few to convict it. So a restart that it has long kept out proposes itself.
-    pub(super) fn step_in_for_older_proposer(&mut self, cx: &Cx, view: &View) {
-        let (identity, OwnAddress { listener, check_at, .. }) =
-            (&self.presence.identity, &self.own_address);
-        let rival = view.rival_at(identity.address, &identity.name);
-        if view.rules() < 3
-            && *listener == Listener::Itself
-            && cx.now - *check_at >= 2 * self.tuning.duplicate_check
-            && !self.presence.was_admitted
-            && rival.is_some_and(|(peer, _)| self.addresses.new_of(peer).is_none())
-            // Views that wait for votes, or for a large roster, are not helped by more proposers.
-            && !self.pending.is_patient(view)
-            && self.proposer_client.missing.is_empty()
-        {
-            self.help_until = self.help_until.max(cx.now + self.tuning.stuck_after);
-        }
-    }
-
     /// Takes the name of the peer that has answered an [`AddressCheck`], if any has.
     pub fn on_address_checked(&mut self, cx: &mut Cx, address: SocketAddr, found: Option<SmolStr>) {
         let identity = &self.presence.identity;

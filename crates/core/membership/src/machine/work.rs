@@ -1,7 +1,6 @@
 //! The work that follows any input.
 
 use super::Membership;
-use super::frames::MISSING_NAMED;
 use crate::paxos::Starts;
 use crate::presence::Ending;
 use crate::requests::{AddressBook, ChangeRequest, DatedRequest, Origin, may_come_up};
@@ -101,7 +100,6 @@ impl Membership {
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             due = due.min(self.check_address(cx, &view));
-            self.step_in_for_older_proposer(cx, &view);
             let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
             if let Some(id) = id {
                 let Identity { address, ref seeds, .. } = self.presence.identity;
@@ -141,12 +139,7 @@ impl Membership {
         let roster = self.view.as_ref().map_or(0, |view| view.roster_len());
         match self.too_few_votes(now) {
             Some(votes) => votes.count() * 2 > roster,
-            // An older build only names the first few that are missing.
-            None => {
-                let missing = self.proposer_client.missing.len();
-                self.proposer_client.is_majority_stuck
-                    || (1..MISSING_NAMED).contains(&missing) && missing * 2 < roster
-            }
+            None => self.proposer_client.is_majority_stuck,
         }
     }
 

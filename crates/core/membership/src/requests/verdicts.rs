@@ -19,8 +19,6 @@ pub(crate) struct Verdicts {
     pins: ViewVersion,
     /// The last that did so when there was no room for another.
     room: ViewVersion,
-    /// The last that raised the rules, which refuse the orders that they don't know.
-    rules: ViewVersion,
     /// The one that made each live pin. Until then, its drop was refused.
     made: BTreeMap<PinId, ViewVersion>,
 }
@@ -30,9 +28,9 @@ impl Verdicts {
     pub(super) fn on_view(&mut self, before: Option<&View>, view: &View) {
         let version = view.version();
         let Some((before, changed)) = before.zip(view.changed_members()) else {
-            let [roster, losses, pins, room, rules] = [version; 5];
+            let [roster, losses, pins, room] = [version; 4];
             let made = self.with_pins_of(view);
-            return *self = Verdicts { roster, losses, pins, room, rules, made };
+            return *self = Verdicts { roster, losses, pins, room, made };
         };
         if !changed.is_empty() || before.declared() != view.declared() {
             self.roster = version;
@@ -50,9 +48,6 @@ impl Verdicts {
         if self.pins == version || before.pins().len() != view.pins().len() {
             self.made = self.with_pins_of(view);
         }
-        if before.rules() != view.rules() {
-            self.rules = version;
-        }
     }
 
     fn with_pins_of(&self, view: &View) -> BTreeMap<PinId, ViewVersion> {
@@ -68,11 +63,11 @@ impl Verdicts {
                 seen < self.roster
             }
             Order::DeclareLost(_) => seen < self.losses,
-            Order::CreatePin { .. } => seen < self.pins.max(self.rules),
+            Order::CreatePin { .. } => seen < self.pins,
             // Once it is carried out, views judge it by its own date.
             Order::CreatePinSince { .. } => seen < self.room,
             Order::DropPin { pin, .. } => self.made.get(pin).is_some_and(|&made| seen < made),
-            Order::TakeDown(_) => seen < self.rules,
+            Order::TakeDown(_) => false,
         }
     }
 }
@@ -81,11 +76,11 @@ impl Verdicts {
 mod tests {
     use super::*;
     use alloc::{format, vec, vec::Vec};
-    use selvedge_types::{FabricId, Hash, Incarnation, TrustLevel};
-    use selvedge_view::{Applicant, Edit, Founding, Grace};
+    use selvedge_types::{FabricId, Incarnation, TrustLevel};
+    use selvedge_view::{Applicant, Edit, Founding, Grace, RULES};
 
     /// A fabric of one peer, which is up.
-    fn founded(rules: u16) -> View {
+    fn founded() -> View {
         let (name, site, address) = ("p".into(), "s".into(), ([127, 0, 0, 1], 1).into());
         let applicant = Applicant { name, site, address, weight: 1, kinds: vec![] };
         let (members, grace) = (vec![applicant.clone()], Grace::default());
@@ -95,9 +90,9 @@ mod tests {
             incarnation: Incarnation(1),
             predecessor: None,
             trust_level: TrustLevel::Trusted,
-            rules: 3,
+            rules: RULES,
         };
-        View::found(founding).unwrap().under_rules(rules).prepare(vec![admit]).1
+        View::found(founding).unwrap().prepare(vec![admit]).1
     }
 
     /// `before` refuses `order` and `edit` lifts that, so only a caller who has seen as much counts.
@@ -114,18 +109,10 @@ mod tests {
     fn a_pin_that_found_no_room_is_not_made_once_there_is() {
         let create =
             |n| Edit::Order(Order::CreatePin { name: format!("p{n}").into(), fence: None });
-        let view = founded(3);
+        let view = founded();
         let full = view.prepare(Vec::from_iter((0..MAX_PINS).map(create))).1;
         let order = Order::CreatePinSince { name: "a".into(), fence: None, seen: full.version() };
         let drop = Edit::Order(Order::DropPin { pin: PinId(1), fence: None });
         assert_refusal_is_final(&full, drop, &order);
-    }
-
-    #[test]
-    fn an_order_that_old_rules_refused_is_not_carried_out_under_new_ones() {
-        let create = Order::CreatePin { name: "a".into(), fence: None };
-        for order in [Order::TakeDown(Hash::default()), create] {
-            assert_refusal_is_final(&founded(1), Edit::Rules(3), &order);
-        }
     }
 }

@@ -63,7 +63,7 @@ pub(crate) struct ViewLog {
     /// Whether the journal lacks views, so that only a checkpoint can continue it.
     has_gap: bool,
     has_view: bool,
-    /// The rules of the last snapshot. Older builds refuse a folder only by these.
+    /// The rules of the last snapshot. The first release refuses a journal only by these.
     snapshot_rules: Option<u16>,
     /// The last record of the clocks.
     clocks: Option<Bytes>,
@@ -228,9 +228,7 @@ impl ViewLog {
             cx.mark(if empty { "member-empty-folder" } else { "member-damaged-folder" });
             self.starts.clear();
         }
-        // An older build reads no mark, and would take the disk for lost. These rules keep it out.
-        let last = self.starts.last().copied().filter(|_| self.snapshot_rules >= Some(3));
-        let unrecorded = self.start_marks.begin(last, self.incarnation);
+        let unrecorded = self.start_marks.begin(self.starts.last().copied(), self.incarnation);
         self.starts.extend(&unrecorded);
         self.bookmark = self.bookmark.filter(|bookmark| {
             let is_whole =
@@ -313,7 +311,7 @@ impl ViewLog {
     /// Records `view`, by its encoded change if it follows the one before.
     pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
         self.has_view = true;
-        // An older build would take a change to newer rules for damage, and erase all that follows.
+        // The first release would take a change to newer rules for damage, and erase all that follows.
         self.has_gap |= Some(view.rules()) > self.snapshot_rules;
         let is_listed = |&peer| view.member(peer).is_some_and(Member::is_listed);
         let removes = !view.changed_members().unwrap_or_default().iter().all(is_listed);

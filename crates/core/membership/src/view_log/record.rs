@@ -30,7 +30,6 @@ pub(super) enum Record {
     /// The value that was accepted follows, if there is one.
     Voted(ViewVersion, Acceptor),
     Closed(Incarnation, Token),
-    /// Written only after a snapshot under rules 3.
     Clocks(Clocks),
 }
 

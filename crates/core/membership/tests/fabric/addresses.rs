@@ -1,12 +1,9 @@
 //! Two members that claim one address.
 
-use crate::world::{Host, World};
-use selvedge_membership::{ChangeRequest, Membership, MembershipMessage};
+use crate::world::World;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::{address, ms};
-use selvedge_types::net::{Frame, Protocol};
-use selvedge_types::{Incarnation, PeerId};
-use selvedge_view::Grace;
+use selvedge_types::PeerId;
 
 /// Host 1 restarts with the address of host 2, which pauses at once.
 fn restart_at_a_paused_peers_address(seed: u64, peers: usize, pause: u64) -> World {
@@ -30,43 +27,11 @@ fn a_peer_with_a_paused_peers_address_exits_and_leaves_that_one_up() {
     }
 }
 
-/// The second release knows rules 2, and admits nobody where another member is up. All run it, or all but `p5`.
-fn as_in_the_second_release<const ARE_ALL_OLD: bool>(to: &Host, frame: Frame) -> Frame {
-    let envelope = frame.open().unwrap();
-    // This keeps a peer that proposes from admitting itself.
-    if envelope.protocol == Protocol::Membership
-        && matches!(envelope.message(), Ok(MembershipMessage::Present(_)))
-        && (ARE_ALL_OLD || to.identity.name != "p5")
-    {
-        let third = MembershipMessage::Present(Incarnation(0));
-        return Frame::new(envelope.sender, &third, frame.body.clone());
-    }
-    let view = to.machine.as_ref().and_then(Membership::view);
-    let (
-        Protocol::Membership,
-        Some(view),
-        Ok(MembershipMessage::Submit { id, help, mut requests }),
-    ) = (envelope.protocol, view, envelope.message())
-    else {
-        return frame;
-    };
-    requests.retain_mut(|dated| match &mut dated.request {
-        ChangeRequest::Admit { applicant, rules, .. } => {
-            *rules = 2;
-            view.rival_at(applicant.address, &applicant.name).is_none()
-        }
-        _ => true,
-    });
-    let help = help && !requests.is_empty();
-    let submit = MembershipMessage::Submit { id, help, requests };
-    Frame::new(envelope.sender, &submit, frame.body.clone())
-}
-
 /// All lose power, and `p5` and `p6` come back at the addresses of two that stay away.
-fn restore_at_absent_peers_addresses<const ARE_ALL_OLD: bool>() {
+#[test]
+fn peers_that_restart_at_absent_peers_addresses_are_admitted() {
     for seed in 0..20 {
-        let mut world = World::founded_under(2, seed, 7, 1, Grace::default());
-        world.rewrite = as_in_the_second_release::<ARE_ALL_OLD>;
+        let mut world = World::founded(seed, 7, 1);
         (0..7).for_each(|host| world.start(host));
         world.converge(ms(5000));
         world.run(ms(3000));
@@ -79,17 +44,5 @@ fn restore_at_absent_peers_addresses<const ARE_ALL_OLD: bool>() {
             world.restart_from(to, disk);
         }
         world.converge(ms(30_000));
-        assert_eq!(world.view(0).rules(), 2);
     }
-}
-
-#[test]
-fn a_peer_at_an_absent_peers_address_admits_itself_if_an_older_proposer_does_not() {
-    restore_at_absent_peers_addresses::<false>();
-}
-
-#[test]
-#[should_panic(expected = "not within 30s")]
-fn known_issue_peers_of_the_second_release_wait_at_absent_peers_addresses() {
-    restore_at_absent_peers_addresses::<true>();
 }

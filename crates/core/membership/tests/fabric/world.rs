@@ -8,7 +8,7 @@ use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol};
 use selvedge_types::{
     Bytes, Cx, Duration, Event, FabricId, Hash, PeerId, Rng, Time, TrustLevel, ViewVersion,
 };
-use selvedge_view::{Founding, Grace, RULES, Unshared, View, Views};
+use selvedge_view::{Founding, Grace, Unshared, View, Views};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -36,8 +36,6 @@ pub struct World {
     pub tuning: Tuning,
     /// How the processes that start from now on compute views.
     pub views: Arc<dyn Views>,
-    /// What becomes of a frame on its way to a host.
-    pub rewrite: fn(&Host, Frame) -> Frame,
     /// While set, keeps every frame sent.
     pub captured: Option<Vec<Frame>>,
     /// Every version that any process has adopted, with its digest.
@@ -54,17 +52,12 @@ impl World {
     }
 
     pub fn founded_with(seed: u64, peers: usize, sites: usize, grace: Grace) -> World {
-        World::founded_under(RULES, seed, peers, sites, grace)
-    }
-
-    pub fn founded_under(rules: u16, seed: u64, peers: usize, sites: usize, grace: Grace) -> World {
         let mut world = World {
             net: Network::new(0, Time(0)),
             hosts: Vec::new(),
             rng: Rng::new(seed),
             tuning: Tuning::default(),
             views: Arc::new(Unshared),
-            rewrite: |_, frame| frame,
             captured: None,
             chain: BTreeMap::new(),
             frames: 0,
@@ -75,7 +68,7 @@ impl World {
         }
         let members = world.hosts.iter().map(|host| host.identity.applicant()).collect();
         let founding = Founding { fabric: FABRIC, slots: 16, members, declared: vec![], grace };
-        let view = View::found(founding).unwrap().under_rules(rules);
+        let view = View::found(founding).unwrap();
         for host in &mut world.hosts {
             for (name, parts) in founding_files(&view, &host.identity.name) {
                 host.bench.disk.insert(&name, &parts);
@@ -253,8 +246,7 @@ impl World {
             self.frames += usize::from(sent.frame.open().unwrap().protocol != Protocol::Detector);
             let to = node_at(to);
             if to < self.hosts.len() {
-                let frame = (self.rewrite)(&self.hosts[to], sent.frame);
-                self.net.send(Packet { from: at, to, frame }, self.delay(at, to));
+                self.net.send(Packet { from: at, to, frame: sent.frame }, self.delay(at, to));
             }
         }
         if exits {

@@ -53,9 +53,9 @@ pub struct Intake {
     poll_at: Time,
 }
 
-/// The role's other holders that are up, if they know how to give credit.
+/// The role's other holders that are up.
 fn fellows<'a>(store: &'a LocalStore, role: &RoleId) -> impl Iterator<Item = PeerId> + use<'a> {
-    let config = config(store, store.slot_of(role)).filter(|_| store.view.rules() >= 3);
+    let config = config(store, store.slot_of(role));
     config.into_iter().flat_map(|it| it.up.iter().copied()).filter(|&it| Some(it) != store.me())
 }
 

@@ -60,7 +60,7 @@ impl Owners {
             let (store, kind) = (&*ocx.store, RequestKind::SetAside(runaway.clone()));
             let request = Request { priority: u16::MAX, ..Request::new(OpId(0), kind) };
             let config = store.view.slot(store.slot_of(&role));
-            for holder in config.members().filter(|&it| store.view.may_hear(it, &runaway)) {
+            for holder in config.members() {
                 store.send(cx, holder, Lane::Control, &request);
             }
         }

@@ -248,7 +248,7 @@ impl Activation {
             self.ask_about_memory(cx, store);
         }
         let steady_ms = (cx.now - Time(0)).as_millis() as u64;
-        let machine = Machine { steady_ms, has_memory, may_roll_back: store.view.rules() < 3 };
+        let machine = Machine { steady_ms, has_memory };
         let (state, env) = self.prepare(cx, store);
         shared.registry.turn_on(machine, &state, &env, input)
     }

@@ -229,12 +229,36 @@ fn a_holder_that_lost_its_segments_records_nothing_until_it_has_the_bodies_again
 
 #[test]
 fn a_holder_that_lost_its_segments_vouches_for_no_forgotten_takedown_until_it_has_caught_up() {
-    let mut world = World::under_rules(2);
+    let mut world = World::under_rules(2, None);
     world.play(&[Put(X, 1), TakeDown(1)]).play(&[Wait; 20]).play(&[ForgetAndUpgrade, Kill(A)]);
     world.play(&[LoseBodies(A), Hold(Link(B, A)), Hold(Link(C, A)), Restart(A), Wait, Wait]);
     assert!(world.recalls.contains_key(&B) && !world.recalls.contains_key(&A));
     world.play(&[Heal; 6]);
     assert_eq!(world.recalls[&A].hashes, [Hash::of(&[1])]);
+}
+
+#[test]
+fn a_holder_that_missed_a_forgotten_takedown_does_not_serve_the_chunk_however_often_it_starts() {
+    let is_served = |bug, starts| {
+        let mut world = World::under_rules(2, bug);
+        world.play(&[
+            Put(X, 1),
+            Hold(super::Channel::Views(C)),
+            Down(C),
+            TakeDown(1),
+            Wait,
+            ForgetAndUpgrade,
+        ]);
+        world.play(&[Link(A, C), Link(B, C), Link(Y, A), Link(Y, B)].map(Hold));
+        for _ in 0..starts {
+            world.play(&[Crash(C), Release(super::Channel::Views(C))]).play(&[Wait; 8]);
+        }
+        world.play(&[Get(Y, 1)]).play(&[Wait; 8]);
+        matches!(world.history.outcome(1), Some(Ok(Done::Chunk(_))))
+    };
+    assert!(!is_served(None, 1) && !is_served(None, 2));
+    assert!(is_served(Some("holder-serves-missed-takedowns"), 1));
+    assert!(is_served(Some("holder-forgets-missed-takedowns"), 2));
 }
 
 #[test]

@@ -107,8 +107,8 @@ impl World {
         World::with(bug, Tuning::default(), &[], RULES)
     }
 
-    pub fn under_rules(rules: u16) -> World {
-        World::with(None, Tuning::default(), &[], rules)
+    pub fn under_rules(rules: u16, bug: Option<&'static str>) -> World {
+        World::with(bug, Tuning::default(), &[], rules)
     }
 
     /// Logs keep no records that they need not, so a replica that is behind copies the state.
@@ -331,11 +331,8 @@ impl World {
             Step::Out(node) => self.decide(Edit::Out(self.ids[node])),
             Step::Refill => self.refill(&[A, D]),
             Step::RefillWith(nodes) => self.refill(nodes),
-            Step::Lose(node) if self.view.rules() >= 3 => self.lose(node, self.view.version()),
+            Step::Lose(node) => self.lose(node, self.view.version()),
             Step::LoseLate(node) => self.lose(node, ViewVersion(0)),
-            Step::Lose(node) => {
-                self.decide(Edit::Order(Order::DeclareLost(applicant(self.ids[node]).name)));
-            }
             Step::TakeDown(chunk) => self.decide(Edit::Order(Order::TakeDown(Hash::of(&[chunk])))),
             Step::ForgetAndUpgrade => {
                 self.decide(Edit::ForgetTakedowns(self.view.takedowns()));

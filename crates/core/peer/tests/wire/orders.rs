@@ -331,13 +331,13 @@ fn a_loss_is_dated_from_before_its_caller_connected() {
 }
 
 #[test]
-fn an_order_of_an_older_build_needs_no_date() {
+fn an_order_without_an_id_or_a_date_is_not_carried_out() {
     let mut fabric = running(None);
     let request = Request::new(OpId(1), RequestKind::Order(Order::DeclareLost("p3".into())));
     let frame = Frame::new(Default::default(), &request, Bytes::new());
     fabric.receive(1, endpoint(CLIENT), Access::Admin, frame);
     fabric.wait(1);
-    assert!(is_p3_lost(&fabric));
+    assert!(!is_p3_lost(&fabric));
 }
 
 #[test]

@@ -220,21 +220,6 @@ fn a_role_stops_growing_when_its_replicas_are_full_though_its_owner_is_not() {
     stops_growing_beside_full_replicas(&mut Full::with_disks_of(SIZE));
 }
 
-#[test]
-fn a_role_heeds_full_replicas_while_another_peer_has_yet_to_be_upgraded() {
-    let mut fabric = Fabric::under_rules(1, 2);
-    fabric.wait(1);
-    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
-    let holders = view.slot(list("read", "{}").role.slot(view.slot_count())).holders;
-    let other = FOUNDERS.clone().find(|&node| holders.iter().all(|it| it.0 as usize != node));
-    // The rules can't rise without this one.
-    let mut fabric = Fabric::under_rules(1, 2);
-    fabric.peers[other.unwrap()] = None;
-    let mut full = Full::of(fabric, SIZE);
-    stops_growing_beside_full_replicas(&mut full);
-    assert!(full.0.peers.iter().flatten().all(|peer| peer.view().unwrap().rules() == 2));
-}
-
 fn stops_growing_beside_full_replicas(full: &mut Full) {
     let view = full.0.peers.iter().flatten().next().unwrap().view().unwrap();
     let owner = view.owner(&list("read", "{}").role).unwrap();
@@ -328,20 +313,6 @@ fn the_mark_of_a_start_tells_its_folder_from_an_earlier_copy() {
     };
     assert!(counts_as_lost(true, None) && !counts_as_lost(false, None));
     assert!(counts_as_lost(false, Some("member-starts-unmarked")));
-}
-
-/// An older build may still open this folder. It would not read the mark, and take the disk for lost.
-#[test]
-fn no_start_is_marked_until_older_builds_refuse_the_folder() {
-    let mut fabric = Fabric::under_rules(1, 2);
-    // The rules can't rise without this one.
-    fabric.peers[3] = None;
-    fabric.wait(5);
-    fabric.disks[0].full = true;
-    fabric.start(0);
-    fabric.wait(5);
-    assert_eq!(fabric.peers[0].as_ref().unwrap().view().unwrap().rules(), 2);
-    assert!(fabric.disks[0].files().all(|(name, _)| !name.contains("-start-")));
 }
 
 /// An older build could let the role journal fill its disk. Deleting the role would free most of it.

@@ -52,7 +52,7 @@ impl Sparing {
         }
         store.may_skip_unreadable(is_spare);
         let question = AntiEntropyMessage::CanSpare(member.admitted);
-        for peer in fellows.into_iter().filter(|&peer| view.knows_rules(peer, 3)) {
+        for peer in fellows {
             store.send(cx, peer, Lane::Data, &question);
         }
     }

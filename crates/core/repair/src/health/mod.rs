@@ -132,8 +132,7 @@ impl Health {
         });
         let disk = disk_cause(cx.now, store).or(listed).filter(|_| !cx.bug("health-ignores-disk"));
         let disk = disk.map(|cause| (cause, store.view.slots_of(me).len()));
-        // An older build could not read a report with that cause.
-        let stuck = if store.view.rules() >= 3 { anti_entropy.count_stuck(store) } else { 0 };
+        let stuck = anti_entropy.count_stuck(store);
         let copies = [
             (Cause::Stuck, stuck),
             (Cause::Refilling, refilling),

@@ -1,8 +1,8 @@
 //! Tries a one-off timer again whose async method fails, unless that could do anything twice.
 //!
-//! A call is tied to its timer only while none of its steps has written. An older build ignores the
-//! tie, so it also says how much of the journal that is known of. Such a build also cancels the timer
-//! without a trace, so while one may own the role next, the tie lasts only as long as its owner.
+//! A call is tied to its timer only while none of its steps has written. The tie says how much of
+//! the journal that is known of. One that was stored under rules 2 also names its owner's generation,
+//! and lasts only as long.
 
 use super::layout::{self, Space};
 use super::replay::{Entry, Event};
@@ -85,11 +85,7 @@ impl Context<'_> {
         if !call.has_written {
             self.untie(name);
             let tie = Tie { timer: Bytes::copy_from_slice(name), failures, entries: call.entries };
-            let record = match self.machine.may_roll_back {
-                true => layout::encode(&(tie, self.env.generation)),
-                false => layout::encode(&tie),
-            };
-            self.store.set(tie_of(call.flow), record);
+            self.store.set(tie_of(call.flow), layout::encode(&tie));
             self.store.set(attempt_of(name), layout::encode(&call.flow));
         }
     }

@@ -226,21 +226,14 @@ fn nor_is_one_that_its_method_cancels_before_it_awaits() {
     }
 }
 
-/// The second release finds no timer to cancel while its method runs, and so writes nothing.
 #[test]
-fn nor_is_one_that_an_older_build_may_have_cancelled() {
-    for (may_roll_back, fails_over) in [(true, true), (true, false), (false, true)] {
-        let mut world = world();
-        world.may_roll_back = may_roll_back;
-        world.call(Clock::at("a").nap_later()).unwrap();
-        world.run(2000);
-        if fails_over {
-            world.fail_over(&id("clock/a"));
-        }
-        world.run(600_000);
-        let rung = world.call(Clock::at("a").read()).unwrap().1;
-        assert_eq!(rung, if may_roll_back && fails_over { "" } else { "done" });
-    }
+fn a_timer_is_tried_again_though_its_owner_changed_while_its_method_ran() {
+    let mut world = world();
+    world.call(Clock::at("a").nap_later()).unwrap();
+    world.run(2000);
+    world.fail_over(&id("clock/a"));
+    world.run(600_000);
+    assert_eq!(world.call(Clock::at("a").read()).unwrap().1, "done");
 }
 
 #[test]

@@ -27,7 +27,6 @@ pub struct World {
     /// How far the wall clock is ahead of `now`.
     pub clock_error: i64,
     pub has_memory: bool,
-    pub may_roll_back: bool,
     pub rng: Rng,
     pub warnings: Vec<String>,
     resolved: Vec<(CallId, Result<Bytes>)>,
@@ -55,7 +54,6 @@ impl World {
             now,
             clock_error,
             has_memory,
-            may_roll_back: false,
             rng,
             warnings,
             resolved,
@@ -78,8 +76,8 @@ impl World {
             state_bytes: owned.ballast,
             probe: &Probe::default(),
         };
-        let World { now, has_memory, may_roll_back, .. } = *self;
-        let machine = Machine { steady_ms: now, has_memory, may_roll_back };
+        let World { now, has_memory, .. } = *self;
+        let machine = Machine { steady_ms: now, has_memory };
         let registry = self.builds.get(role).unwrap_or(&self.registry);
         let turn = registry.turn_on(machine, &owned.state, &env, input);
         for (key, value) in turn.writes.clone() {

@@ -1,7 +1,7 @@
 //! Calling a role: the same id to whoever owns it, until one replies.
 
 use super::{Run, order::ask_anyone};
-use selvedge_types::operation::{Failure, Invocation, Outcome, Topic};
+use selvedge_types::operation::{Failure, Invocation, Outcome};
 use selvedge_types::request::{CallId, Refusal, RequestKind};
 use selvedge_types::{Bytes, PeerId, RoleId, SlotConfig};
 
@@ -75,13 +75,7 @@ pub(super) fn confirm_view(run: &mut Run) -> bool {
         Some(current) => current <= run.view.version() || run.blocked(Refusal::CatchingUp),
         None => {
             let (me, version) = (run.cx.sender.peer, run.view.version());
-            // A build from before rules 3 can't confirm a view, but any answer shows its own.
-            let are_all_old = run.view.rules() < 3 && run.view.confirmers().next().is_none();
-            let question = match me {
-                None if are_all_old => RequestKind::Inspect(Topic::Clock),
-                _ => RequestKind::ConfirmView,
-            };
-            ask_anyone(run, me, run.id, version, question, Bytes::new());
+            ask_anyone(run, me, run.id, version, RequestKind::ConfirmView, Bytes::new());
             false
         }
     }

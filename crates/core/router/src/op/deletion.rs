@@ -74,7 +74,7 @@ impl Deletion {
 
     fn give(&self, run: &mut Run) -> Option<Outcome> {
         match self.order.clone() {
-            Order::CreatePin { name, fence } if run.view.rules() >= 3 => {
+            Order::CreatePin { name, fence } => {
                 order::drive(&Order::CreatePinSince { name, fence, seen: run.view.version() }, run)
             }
             order => order::drive(&order, run),

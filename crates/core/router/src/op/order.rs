@@ -98,10 +98,7 @@ fn choose(run: &mut Run, known: Option<PeerId>, draw: u64, kind: &RequestKind) -
         matches!(kind, RequestKind::Order(Order::CreatePin { .. } | Order::CreatePinSince { .. }));
     let view = run.view;
     let is_fit = |&peer: &PeerId| !makes_pin || view.slots_of(peer).len() > 0;
-    // An older build answers from its own view, however old. A loss can't wait for a certain peer.
-    let skips_old = !matches!(kind, RequestKind::Order(Order::DeclareLost(_)))
-        && view.confirmers().any(|peer| is_fit(&peer));
-    let drawn = drawn.filter(is_fit).filter(|&peer| !skips_old || view.knows_rules(peer, 3));
+    let drawn = drawn.filter(is_fit);
     let peers = known.into_iter().chain(drawn.filter(|&peer| Some(peer) != known)).take(AT_ONCE);
     if peers.clone().any(|peer| run.is_awaited(peer)) {
         return None;

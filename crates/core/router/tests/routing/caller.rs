@@ -33,12 +33,6 @@ pub fn round_trip(view: &View, peer: PeerId) -> Duration {
 
 impl Caller {
     pub fn new(peers: u32, sites: u32, slots: u32) -> Caller {
-        Caller::upgrading(peers, sites, slots, |_| true)
-    }
-
-    /// The same, where only some peers run this build.
-    pub fn upgrading(peers: u32, sites: u32, slots: u32, is_new: impl Fn(u32) -> bool) -> Caller {
-        let rules_of = |number| if is_new(number) { RULES } else { 2 };
         let applicant = |number: u32| Applicant {
             name: format!("p{number}").into(),
             site: format!("s{}", number % sites).into(),
@@ -51,16 +45,11 @@ impl Caller {
             incarnation: Incarnation(1),
             predecessor: None,
             trust_level: TrustLevel::Trusted,
-            rules: rules_of(number),
+            rules: RULES,
         };
         let (members, grace) = ((0..peers).map(applicant).collect(), Grace::default());
         let founding = Founding { fabric: FabricId(1), slots, members, declared: vec![], grace };
-        let (view, mut rng) = (
-            Arc::new(
-                View::found(founding).unwrap().under_rules((0..peers).map(rules_of).min().unwrap()),
-            ),
-            Rng::new(1),
-        );
+        let (view, mut rng) = (Arc::new(View::found(founding).unwrap()), Rng::new(1));
         let router = Router::new(&mut rng, Some("s0".into()), Tuning::default());
         let mut caller = Caller {
             router,

@@ -51,24 +51,6 @@ fn an_order_for_a_pin_goes_to_a_peer_that_holds_a_slot() {
     assert_eq!(caller.view.slots_of(given.to).len(), 1);
 }
 
-/// An older build answers an order from its own view, however old, and can't confirm one.
-#[test]
-fn during_an_upgrade_orders_and_confirmations_go_to_a_peer_that_confirms_its_view() {
-    let create = Operation::Order(Order::CreatePin { name: "a".into(), fence: None });
-    for (operation, upgraded) in
-        (0..5).flat_map(|it| [(&create, it), (&Operation::ConfirmView, it)])
-    {
-        let mut caller = Caller::upgrading(5, 5, 64, |peer| peer == upgraded);
-        caller.submit(operation.clone());
-        caller.wait(5000);
-        let asked = Vec::from_iter(caller.drain().into_iter().map(|sent| sent.to.0));
-        assert!(!asked.is_empty() && asked.iter().all(|&peer| peer == upgraded), "{asked:?}");
-    }
-    let mut caller = Caller::upgrading(5, 5, 64, |_| false);
-    caller.submit(create);
-    let [_] = caller.sent();
-}
-
 #[test]
 fn an_order_moves_on_from_peers_that_all_fail_it() {
     let mut caller = Caller::warm(12, 1, 64);

@@ -78,17 +78,6 @@ fn a_call_without_a_quorum_or_a_kind_is_certainly_not_done() {
 }
 
 #[test]
-fn an_unknown_kind_is_named_by_a_fabric_whose_builds_confirm_no_view() {
-    let mut caller = Caller::upgrading(3, 3, 1, |_| false);
-    caller.submit(Operation::Query(invocation("other")));
-    let [question] = caller.sent();
-    assert!(matches!(question.request.kind, RequestKind::Inspect(_)), "an old build ignores it");
-    assert_eq!(caller.outcome(), None);
-    caller.answer(&question, Response::Report);
-    assert_eq!(caller.outcome(), Some(Err(Failure::NoSuchKind("other".into()))));
-}
-
-#[test]
 fn round_trips_are_sent_only_across_a_wide_area() {
     for (sites, expected) in [(1, 0), (3, 3)] {
         let mut caller = Caller::warm(3, sites, 1);

@@ -75,8 +75,7 @@ impl Running {
     /// both others have bad disks. It then restores no missing holder.
     fn may_shift(&self, view: &View, row: &Row) -> bool {
         let (Some(next), Some(incoming)) = (row.next(), row.incoming()) else { return false };
-        view.rules() >= 3
-            && row.may_shift(|peer| view.is_up(peer))
+        row.may_shift(|peer| view.is_up(peer))
             && self.is_ready(view, &[incoming])
             && next.iter().all(|&peer| peer == incoming || has_bad_disk(view, peer))
     }

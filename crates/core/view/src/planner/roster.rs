@@ -1,17 +1,16 @@
-//! When peers settle, go out and are removed, and when the rules rise.
+//! When peers settle, go out and are removed.
 
 use super::Round;
 use super::clocks::{Clocks, Trouble};
-use crate::{Edit, Member, RULES, View};
+use crate::{Edit, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_types::{Backoff, Cx, PeerId, Time, ViewVersion};
 
 /// The longest probation is this many doublings of the shortest.
 const MAX_FLAPS: u8 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Roster {
-    planning_since: Option<Time>,
     seen: ViewVersion,
     /// The members that are down, unsettled or leaving, and since when they have been as they are.
     watched: BTreeMap<PeerId, Clock>,
@@ -90,7 +89,7 @@ impl Roster {
                 // The trouble may be older than this planner.
                 let before = self.clocks.trouble_age(peer).saturating_sub(round.now - started);
                 let wait = wait.saturating_sub(before);
-                let is_due = !member.out && view.rules() >= 2 && round.reached(started + wait);
+                let is_due = !member.out && round.reached(started + wait);
                 if is_due && member.has_reached_size() && !round.reached(freed_by) {
                     cx.mark("planner-keeps-full-peer");
                 } else if is_due && !cx.bug("planner-keeps-bad-disk") {
@@ -137,22 +136,5 @@ impl Roster {
         settling.sort_unstable();
         settling.truncate((view.roster_len() / 40).max(2));
         round.edits.extend(settling.into_iter().map(|(_, peer)| Edit::Settle(peer)));
-        let unlisted = view.takedowns().saturating_sub(round.tuning.listed_takedowns);
-        if view.rules() < 3 && unlisted > view.forgotten_takedowns() {
-            cx.mark("planner-forgets-takedowns");
-            round.edits.push(Edit::ForgetTakedowns(unlisted));
-        }
-        let planning_since = *self.planning_since.get_or_insert(cx.now);
-        let may_raise = view.version().0 >= round.tuning.old_rules_until
-            || round.reached(planning_since + Duration::from_secs(20));
-        // A rise locks older builds out, so it waits for a peer that is only restarting.
-        let is_ready = || view.members().all(|(_, member)| member.rules >= RULES || member.out);
-        if may_raise
-            && view.rules() < RULES
-            && is_ready()
-            && view.check(&Edit::Rules(RULES)).is_ok()
-        {
-            round.edits.push(Edit::Rules(RULES));
-        }
     }
 }

@@ -25,11 +25,6 @@ impl View {
         self.forgotten_takedowns() > 0 && self.body.deletions.lasting.recalled.get(&slot) == 0
     }
 
-    /// Whether that is so, or a later view may make it so for a takedown that has been ordered.
-    pub fn may_forget(&self, slot: SlotId) -> bool {
-        self.has_forgotten(slot) || self.rules() < 3 && self.takedowns() > 0
-    }
-
     /// Whether `recall` would add nothing to this view, or can't be added.
     pub fn has_recall(&self, recall: &Recall) -> bool {
         self.rules() < 3 || !self.body.deletions.needs(recall, self.slot_count())

@@ -1,29 +1,11 @@
 //! Whom a takedown waits for, as it looks for calls that have its bytes.
 
-use crate::fabric::{Fabric, founded, role};
+use crate::fabric::{Fabric, role};
 use futures_util::FutureExt;
 use selvedge_types::file::Lent;
 use selvedge_types::operation::{Done, Failure, Operation};
-use selvedge_types::{Hash, PeerId, TrustLevel};
-use selvedge_view::Edit;
-use std::{cell::Cell, future::poll_fn, pin::pin, sync::Arc, task::Poll};
-
-/// Three peers hold every slot, and the last `old` of them run a build from before rules 3.
-fn mixed(old: u32) -> Fabric {
-    let mut fabric = Fabric::new(3, 3, 4);
-    fabric.view = Arc::new(founded(3, 3, 4).under_rules(2));
-    let admissions = (0..3).map(|number| {
-        let mut admission = fabric.admission(number, TrustLevel::Doubted);
-        if let Edit::Admit { rules, .. } = &mut admission
-            && number + old >= 3
-        {
-            *rules = 2;
-        }
-        admission
-    });
-    assert_eq!(fabric.decide(admissions.collect()), 3);
-    fabric
-}
+use selvedge_types::{Hash, PeerId};
+use std::{cell::Cell, future::poll_fn, pin::pin, task::Poll};
 
 /// How many calls it finds if each peer that answers names its own. `None` if it waits.
 fn found(fabric: &Fabric, silent: &[u32]) -> Option<usize> {
@@ -61,18 +43,17 @@ fn found_after(
 }
 
 #[test]
-fn a_takedown_hears_two_holders_and_waits_for_no_single_one_even_beside_older_builds() {
-    assert_eq!(found(&mixed(0), &[0, 1]), None);
+fn a_takedown_hears_two_holders_and_waits_for_no_single_one() {
+    assert_eq!(found(&Fabric::new(3, 3, 4), &[0, 1]), None);
     for silent in 0..3 {
-        let found = [0, 1, 2].map(|old| found(&mixed(old), &[silent]));
-        assert_eq!(found, [Some(2), Some(1), Some(0)]);
+        assert_eq!(found(&Fabric::new(3, 3, 4), &[silent]), Some(2));
     }
 }
 
 #[test]
 fn a_takedown_ends_in_its_requests_time_and_says_so_if_too_little_was_left_to_ask() {
-    assert_eq!(found_after(&mixed(0), &[0, 1], [false, true]), Some(Ok(1)));
-    assert_eq!(found_after(&mixed(0), &[0], [true, true]), Some(Ok(2)));
-    let late = found_after(&mixed(0), &[0, 1], [true, true]);
+    assert_eq!(found_after(&Fabric::new(3, 3, 4), &[0, 1], [false, true]), Some(Ok(1)));
+    assert_eq!(found_after(&Fabric::new(3, 3, 4), &[0], [true, true]), Some(Ok(2)));
+    let late = found_after(&Fabric::new(3, 3, 4), &[0, 1], [true, true]);
     assert!(matches!(late, Some(Err(Failure::Unknown(why))) if why.contains("repeat")));
 }

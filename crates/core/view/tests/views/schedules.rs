@@ -20,10 +20,10 @@ fn schedule_5_a_build_that_places_differently_refuses_the_view() {
 }
 
 #[test]
-fn schedule_5_the_rules_rise_only_when_every_up_peer_knows_them() {
+fn schedule_5_no_process_stays_up_under_rules_that_it_does_not_know() {
     let mut fabric = Fabric::new(3, 3, 4);
     for number in 0..3 {
-        assert!(fabric.view.check(&Edit::Rules(RULES + 1)).is_err());
+        assert_eq!(fabric.view.prepare(vec![Edit::Rules(RULES + 1)]).1.up_count(), number as usize);
         let mut upgraded = fabric.admission(number, TrustLevel::Trusted);
         if let Edit::Admit { rules, .. } = &mut upgraded {
             *rules += 1;
@@ -130,17 +130,14 @@ fn trap_9_two_layouts_under_one_version_cannot_share_a_chain() {
 }
 
 #[test]
-fn the_rules_do_not_rise_while_the_last_old_build_is_only_restarting() {
+fn the_rise_of_the_rules_marks_older_processes_down_and_lets_none_of_them_up() {
     let mut fabric = Fabric::new(4, 4, 4);
     fabric.view = View::decode(fabric.view.snapshot()).unwrap().under_rules(RULES - 1).into();
     let mut old = fabric.admission(3, TrustLevel::Trusted);
-    if let Edit::Admit { rules, .. } = &mut old {
-        *rules -= 1;
-    }
-    assert_eq!(fabric.decide(vec![old]), 1);
-    fabric.kill([3]);
-    fabric.run(590);
-    assert_eq!(fabric.view.rules(), RULES - 1);
-    fabric.run(20);
-    assert_eq!(fabric.view.rules(), RULES);
+    let Edit::Admit { rules, incarnation, .. } = &mut old else { unreachable!() };
+    *rules -= 1;
+    let up = Edit::Up { peer: PeerId(3), incarnation: *incarnation };
+    assert_eq!(fabric.decide(vec![old, Edit::Rules(RULES)]), 2);
+    assert_eq!((fabric.view.up_count(), fabric.view.is_up(PeerId(3))), (3, false));
+    assert!(fabric.view.check(&up).is_err());
 }
