@@ -4,10 +4,10 @@
 //! simulates whole fabrics and talks to them.
 //!
 //! ```no_run
-//! use selvedge::{Program, role};
-//! use serde::{Deserialize, Serialize};
+//! use selvedge::{Program, role, stored};
 //!
-//! #[derive(Default, Serialize, Deserialize)]
+//! #[stored]
+//! #[derive(Default)]
 //! struct Counter {
 //!     total: u64,
 //! }
@@ -34,9 +34,9 @@ pub use selvedge_client as client;
 #[doc(hidden)]
 pub use selvedge_role::__private;
 pub use selvedge_role::{
-    Admission, Appended, Call, CallError, Context, Entries, Error, FenceRecord, Flow, Json, Key,
-    List, ListRef, Map, Page, Pending, Registry, Resource, Result, Role, Value, ensure, limits,
-    reject, role,
+    Admission, Appended, Call, CallError, Closed, Context, Entries, Error, FenceRecord, Flow,
+    Foreign, Json, Key, List, ListRef, Map, Page, Pending, Registry, Resource, Rest, Result, Role,
+    Stored, Value, ensure, limits, reject, role, stored,
 };
 pub use selvedge_sim as sim;
 pub use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, OutsideEffect};

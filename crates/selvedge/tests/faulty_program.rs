@@ -1,8 +1,7 @@
 //! `run` and `sim` fail a program whose faults show only from outside its process.
 
 use selvedge::sim::{Excuse, User, Verdict, Workload};
-use selvedge::{Program, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Program, role, stored};
 use serde_json::Value;
 use std::process::{Command, ExitCode};
 use std::time::SystemTime;
@@ -14,7 +13,8 @@ fn has_fault(name: &str) -> bool {
     std::env::var(FAULT).is_ok_and(|fault| fault == name)
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Diary {
     seconds: u64,
 }

@@ -4,8 +4,7 @@ mod support;
 
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
-use selvedge::{Context, Duration, Program, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Context, Duration, Program, role, stored};
 use std::hint::black_box;
 use std::process::{ExitCode, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,7 +12,8 @@ use support::{Fabric, eventually};
 
 const PEERS: usize = 3;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Oops {
     count: u64,
 }
@@ -30,7 +30,8 @@ fn allocating_depth(left: u64) -> usize {
 }
 
 /// A bad build: two of its methods share a function that overflows the stack.
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Broken;
 
 #[role(kind = "broken")]

@@ -2,13 +2,13 @@
 
 mod support;
 
-use selvedge::{Program, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Program, role, stored};
 use serde_json::{Value, json};
 use std::process::{Command, ExitCode};
 use support::Fabric;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Till {
     sales: u64,
 }

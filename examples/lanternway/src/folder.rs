@@ -3,6 +3,7 @@
 use crate::roles::{Entry, MAX_FILES, Mesh, Release, is_relative_path};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use selvedge::Rest;
 use selvedge::client::Client;
 use selvedge::file::ChunkList;
 use std::fs::File;
@@ -22,7 +23,7 @@ pub async fn publish(client: &Client, mesh: Mesh, dataset: &str, folder: &Path) 
             .put_file_pinned(pin, file.with_context(|| format!("can't read {path}"))?, drop)
             .await?
             .hash;
-        anyhow::Ok(Entry { path, hash })
+        anyhow::Ok(Entry { path, hash, rest: Rest::NONE })
     });
     let entries: Vec<Entry> = uploads.buffered(FILES_AT_ONCE).try_collect().await?;
     let manifest = client.put_pinned(pin, serde_json::to_vec(&entries)?.into()).await?;
@@ -69,7 +70,7 @@ pub fn sync_name(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn download(client: &Client, Entry { path, hash }: &Entry, folder: &Path) -> Result<()> {
+async fn download(client: &Client, Entry { path, hash, .. }: &Entry, folder: &Path) -> Result<()> {
     ensure!(is_relative_path(path), "{path:?} is not a path inside the dataset");
     let list = client.get(*hash).await?.with_context(|| format!("the mesh has lost {path}"))?;
     let target = folder.join(path);

@@ -4,15 +4,17 @@
 
 use anyhow::{Context as _, bail};
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
-use selvedge::{Admission, Bytes, Context, Duration, FenceRecord, OutsideEffect, Program, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{
+    Admission, Bytes, Context, Duration, FenceRecord, OutsideEffect, Program, role, stored,
+};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Ledger {
     balance: i64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[stored(closed)]
 struct Booking {
     amount: i64,
     balance: i64,

@@ -1,9 +1,9 @@
 //! The build that is running.
 
-use selvedge::{Program, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Program, role, stored};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Till {
     cents: u64,
 }

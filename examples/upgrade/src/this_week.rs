@@ -1,10 +1,10 @@
 //! The build to ship.
 
-use selvedge::{Program, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Program, role, stored};
 
 /// Takes money.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Debug, Default)]
 pub struct Till {
     /// All that it has taken.
     pub cents: u64,
@@ -28,7 +28,8 @@ impl Till {
 }
 
 /// The new kind. Only peers that run this build may own one.
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 pub struct Auditor {
     visits: u64,
 }

@@ -1,13 +1,13 @@
 //! A role that can be filled: with bytes, with timers, or with messages that wait.
 
-use selvedge::{Context, Duration, Flow, Map, Result, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Context, Duration, Flow, Map, Result, role, stored};
 
 const BALES: Map<u64, String> = Map::new("bales");
 const FAR_OFF: Duration = Duration::from_secs(86_400);
 const DROPS_PER_SPRAY: u64 = 4000;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Default)]
 pub struct Barn {
     /// The messages that it has sent and taken, each numbered by its sender.
     sent: u64,
@@ -19,7 +19,8 @@ pub struct Barn {
 }
 
 /// What a barn is filled with.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Copy, Debug, PartialEq)]
 #[serde(rename_all = "lowercase")]
 pub enum Load {
     Bytes(usize),

@@ -1,12 +1,12 @@
 //! A role for the promises that a list can't show: large replies, exact values, and a role's chunks.
 
-use selvedge::{Duration, Flow, Hash, List, Result, reject, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Duration, Flow, Hash, List, Result, reject, role, stored};
 
 /// Large enough for a gateway to count the reply against its budget.
 const PROCLAMATION_BYTES: usize = 200_000;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 pub struct Clerk {
     proclamations: u64,
     float: f64,

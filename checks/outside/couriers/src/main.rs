@@ -11,16 +11,16 @@ mod sentry;
 mod shelves;
 
 use selvedge::{Context, Duration, Flow, Hash, Json, List, Map, OutsideEffect, Page, Program};
-use selvedge::{Result, ensure, reject, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Rest, Result, ensure, reject, role, stored};
 use std::{fs::File, hint::black_box, io::Write};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Courier {
     length: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[stored]
 struct Receipt {
     index: u64,
     hash: String,
@@ -48,7 +48,7 @@ impl Courier {
         let call = cx.call(List::at(format!("called-{name}")).append(json));
         let hash: Hash = cx.put(value.into_bytes()).await?;
         call.await?;
-        Ok(Receipt { index, hash: hash.to_string() })
+        Ok(Receipt { index, hash: hash.to_string(), rest: Rest::NONE })
     }
 
     pub fn read(&self, cx: &Context, from: Option<u64>) -> Result<Page> {
@@ -63,7 +63,8 @@ impl Courier {
 }
 
 /// Two methods that must be set aside, and one that must go on.
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Runaway {
     count: u64,
 }

@@ -11,10 +11,10 @@ pub fn add_to(program: Program) -> Program {
 }
 
 mod earlier {
-    use selvedge::{Context, Flow, Result, role};
-    use serde::{Deserialize, Serialize};
+    use selvedge::{Context, Flow, Result, role, stored};
 
-    #[derive(Default, Serialize, Deserialize)]
+    #[stored]
+    #[derive(Default)]
     pub struct Till {
         cents: u64,
     }
@@ -35,7 +35,8 @@ mod earlier {
         }
     }
 
-    #[derive(Default, Serialize, Deserialize)]
+    #[stored]
+    #[derive(Default)]
     pub struct Purse {
         money: u64,
     }
@@ -51,10 +52,10 @@ mod earlier {
 }
 
 mod later {
-    use selvedge::{Context, Duration, Flow, Result, Value, role};
-    use serde::{Deserialize, Serialize};
+    use selvedge::{Context, Duration, Flow, Result, Value, role, stored};
 
-    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[stored]
+    #[derive(Clone, Default)]
     pub struct Till {
         cents: u64,
         sales: u64,
@@ -87,7 +88,8 @@ mod later {
         }
     }
 
-    #[derive(Default, Serialize, Deserialize)]
+    #[stored]
+    #[derive(Default)]
     pub struct Purse {
         money: u64,
     }

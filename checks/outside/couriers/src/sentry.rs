@@ -1,14 +1,14 @@
 //! A role for starts, repeating timers, limits and cycles. It reports to lists, so that the checker
 //! can watch it without calling it.
 
-use selvedge::{Context, Duration, Flow, Json, List, Map, Result, reject, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Context, Duration, Flow, Json, List, Map, Result, reject, role, stored};
 
 /// Relays go round this many sentries.
 const RING: u64 = 3;
 const STORES: Map<u64, String> = Map::new("stores");
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 pub struct Sentry {
     ticks: u64,
     deeds: u64,

@@ -14,19 +14,20 @@ pub fn add_to(program: Program) -> Program {
 /// Both releases have the same methods, and differ only in these fields.
 macro_rules! release {
     ($($note:ident)?) => {
-        use selvedge::{Context, Duration, Flow, Map, Result, reject, role};
-        use serde::{Deserialize, Serialize};
+        use selvedge::{Context, Duration, Flow, Map, Result, reject, role, stored};
 
         const STACKS: Map<u64, Book> = Map::new("stacks");
 
-        #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+        #[stored]
+        #[derive(Clone, Debug, Default, PartialEq)]
         pub struct Binding {
             colour: String,
             repairs: u64,
             $(#[serde(default)] $note: String,)?
         }
 
-        #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+        #[stored]
+        #[derive(Clone, Debug, Default, PartialEq)]
         pub struct Book {
             title: String,
             loans: u64,
@@ -34,7 +35,8 @@ macro_rules! release {
             $(#[serde(default)] $note: String,)?
         }
 
-        #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+        #[stored]
+        #[derive(Clone, Copy, Debug, PartialEq)]
         #[serde(rename_all = "lowercase")]
         pub enum Place {
             Desk,
@@ -42,7 +44,8 @@ macro_rules! release {
             Stacks(u64),
         }
 
-        #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+        #[stored]
+        #[derive(Clone, Debug, Default, PartialEq)]
         pub struct Shelf {
             desk: Option<Book>,
             row: Vec<Book>,

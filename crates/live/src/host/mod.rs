@@ -22,8 +22,8 @@ use selvedge_types::net::SocketAddr;
 use selvedge_types::{Now, Outputs, Probe, SmolStr};
 use selvedge_view::{Applicant, Unshared};
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -104,15 +104,10 @@ pub struct Host {
     fault_switch: Option<PathBuf>,
 }
 
-fn stopwatch() -> Duration {
-    static START: OnceLock<Instant> = OnceLock::new();
-    START.get_or_init(Instant::now).elapsed()
-}
-
 /// Starts a peer as a task of the current tokio runtime.
 pub fn start(settings: Settings) -> Result<Running> {
     let watched = settings.method_limit.map(|limit| watchdog::start(&settings, limit));
-    let registry = watched.unwrap_or(Ok(settings.registry))?.with_stopwatch(stopwatch);
+    let registry = watched.unwrap_or(Ok(settings.registry))?;
     let Settings { credentials, site, advertise: address, weight, .. } = settings;
     let (fabric, name, kinds) = (credentials.fabric, credentials.name.clone(), registry.kinds());
     ensure!(

@@ -18,8 +18,6 @@ pub const HOLD: Signal = Signal::SIGURG;
 pub enum Place {
     /// Its crash wakes the watchdog.
     EventLoop,
-    /// The same, but it runs on altered data, so a panic is no news.
-    Trial,
     /// Its crash costs only this thread, unless that may have the heap locked.
     Sandbox,
 }
@@ -49,7 +47,6 @@ pub fn catch(watchdog: Thread) -> Result<()> {
     }
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match PLACE.get() {
-        Some(Place::Trial) => {}
         Some(_) => tracing::warn!("a role's method {}", panic.to_string().escape_debug()),
         None => usual(panic),
     }));

@@ -20,7 +20,7 @@ use last_words::Courier;
 use meter::Meter;
 use restart::Restart;
 use selvedge_peer::Peer;
-use selvedge_role::{Guard, Registry, TRIAL};
+use selvedge_role::{Guard, Registry};
 use selvedge_types::operation::Runaway;
 use selvedge_types::{RoleId, SmolStr};
 use selvedge_view::View;
@@ -127,8 +127,7 @@ fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), Stri
         (watched.runs, watched.running) = (watched.runs + 1, running);
         watched.wake();
     }
-    let place = if method == TRIAL { crash::Place::Trial } else { crash::Place::EventLoop };
-    let result = crash::within(place, || inner(role, method, code));
+    let result = crash::within(crash::Place::EventLoop, || inner(role, method, code));
     let _ended = lock(&WATCHED).running.take();
     result
 }

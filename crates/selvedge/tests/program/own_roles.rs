@@ -1,10 +1,10 @@
 //! A user's own role, with a bug that only a failover shows, is caught by a sweep.
 
 use selvedge::sim::{Scenario, User, Verdict, Workload, draw};
-use selvedge::{Duration, Program, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Duration, Program, role, stored};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Tickets {
     issued: u64,
 }

@@ -1,8 +1,7 @@
 //! A run must not pass when its checks were skipped without cause, or its faults or roles never worked.
 
 use selvedge::sim::{Excuse, Options, Scenario, Sweep, User, Verdict, Workload};
-use selvedge::{Context, Duration, Flow, OutsideEffect, Program, Result, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Context, Duration, Flow, OutsideEffect, Program, Result, role, stored};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -114,7 +113,8 @@ fn faults_that_struck_nobody_are_listed() {
     assert_eq!(report.idle_faults, [0, 1, 2]);
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Shop;
 
 #[role(kind = "shop")]
@@ -167,7 +167,8 @@ impl Shop {
 }
 
 /// The program does not register it.
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Till;
 
 #[role(kind = "till")]
@@ -250,7 +251,8 @@ fn an_effect_fails_the_run_only_if_its_resource_never_takes_it() {
     assert!(never.violations.iter().any(|it| it.detail.contains("no such table")), "{never}");
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Yard {
     is_clear: bool,
 }

@@ -5,9 +5,8 @@ use selvedge::file::PART_BYTES;
 use selvedge::sim::{Report, Scenario, User, Verdict, Workload};
 use selvedge::{
     Admission, Bytes, CallError, Duration, Failure, FenceRecord, Flow, Hash, OutsideEffect,
-    Program, Resource, Result, role,
+    Program, Resource, Result, role, stored,
 };
-use serde::{Deserialize, Serialize};
 use std::sync::Mutex;
 
 fn run(program: &Program, faults: &str, seed: u64) -> Report {
@@ -56,7 +55,8 @@ fn hundreds_of_sleeps_and_requests_can_be_joined_and_files_read_back() {
     assert!(report.ok, "{report}");
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Clerk;
 
 #[role(kind = "clerk")]

@@ -3,9 +3,8 @@
 
 use crate::{User, Verdict, Workload};
 use selvedge_role::CallError;
-use selvedge_role::{Context, Error, Flow, Result, role};
+use selvedge_role::{Context, Error, Flow, Result, role, stored};
 use selvedge_types::{Duration, Hash};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// How many of a run's sites send work to the couriers.
@@ -18,7 +17,8 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(90);
 const CROWD: u32 = 48;
 
 /// Numbers its messages to each other courier, and notes any that it gets out of turn.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Clone, Debug, Default)]
 pub struct Courier {
     /// Requests that it has run.
     errands: u64,
@@ -39,7 +39,7 @@ impl Courier {
         if self.sent.is_empty() {
             (0..CROWD).for_each(|board| cx.send_outside(&format!("board-{board}"), &self.errands));
         }
-        cx.send_outside("ledger", &(self.errands, &to));
+        cx.send_outside("ledger", &(self.errands, to.clone()));
         send(self, cx, to);
         Ok(())
     }

@@ -3,11 +3,10 @@
 
 use super::draw::{ms, within};
 use crate::{HostSettings, Settings, User, Verdict, Workload};
-use selvedge_role::{Context, Map, role};
+use selvedge_role::{Context, Map, role, stored};
 use selvedge_scenario::FaultKind::{Kill, OldDisk, Partition, Pause, Stop, Wipe};
 use selvedge_scenario::{Fabric, Fault, Scenario, Span, Who};
 use selvedge_types::Rng;
-use serde::{Deserialize, Serialize};
 
 const ITEMS: Map<u64, String> = Map::new("items");
 /// The mean size of an item, in kB.
@@ -15,7 +14,8 @@ const ITEM_KB: u64 = 2;
 /// How many items one call stores while the role is filled.
 const BATCH: u64 = 8;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 pub struct Hoard {}
 
 #[role(kind = "sim-hoard", crate = selvedge_role)]

@@ -1,9 +1,8 @@
 //! Roles that are not declared, and a workload that suspends them, deletes them and leaves them alone.
 
 use crate::{User, Verdict, Workload};
-use selvedge_role::{Call, CallError, Context, Control, Map, Result, Role, ensure, role};
+use selvedge_role::{Call, CallError, Context, Control, Map, Result, Role, ensure, role, stored};
 use selvedge_types::{Duration, RoleId};
-use serde::{Deserialize, Serialize};
 
 /// How many of a run's sites call them.
 const BUSY_SITES: u32 = 2;
@@ -13,7 +12,8 @@ const TIMEOUT: Duration = Duration::from_secs(90);
 const NOTES: Map<u64, ()> = Map::new("notes");
 
 /// Keeps numbers.
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 pub struct Mayfly {
     count: usize,
 }

@@ -5,10 +5,9 @@
 
 use crate::check::deletion::{CHUNKS, Ledger, body};
 use crate::{User, Verdict, Workload};
-use selvedge_role::{CallError, Context, Flow, Result, role};
+use selvedge_role::{CallError, Context, Flow, Result, role, stored};
 use selvedge_types::operation::{Done, Failure, Operation, Order};
 use selvedge_types::{Duration, Hash, PinId};
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -25,7 +24,8 @@ const DOOMED: u64 = 4;
 const BINDING_LIMIT: Duration = Duration::from_secs(30);
 
 /// Uses pins under its fence.
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 pub struct Librarian {}
 
 #[role(kind = "sim-librarian", crate = selvedge_role)]

@@ -2,9 +2,8 @@
 //! the first to the second as they restart.
 
 use crate::{User, Verdict, Workload};
-use selvedge_role::{Context, Flow, Result, Value, role};
+use selvedge_role::{Context, Flow, Result, Value, role, stored};
 use selvedge_types::Duration;
-use serde::{Deserialize, Serialize};
 
 const HEIRLOOMS: u64 = 2;
 
@@ -12,7 +11,8 @@ const HEIRLOOMS: u64 = 2;
 const BUSY_SITES: u32 = 2;
 
 /// The first version.
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 pub struct Pounds {
     pounds: u64,
 }
@@ -32,7 +32,8 @@ impl Pounds {
 }
 
 /// The second version, which the first refuses to touch.
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 pub struct Pence {
     pence: u64,
 }
@@ -55,7 +56,8 @@ impl Pence {
 }
 
 /// The first version of an heir, which lacks a method.
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 pub struct Minor {
     pence: u64,
     missed: Option<u64>,
@@ -74,7 +76,8 @@ impl Minor {
 }
 
 /// The second version of an heir.
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 pub struct Heir(Minor);
 
 #[role(kind = "sim-heir", crate = selvedge_role)]

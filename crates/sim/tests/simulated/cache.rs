@@ -1,11 +1,10 @@
 //! A site fetches a file once, and its cache costs only time when it fails.
 
 use futures_util::future::try_join_all;
-use selvedge_role::{Flow, Registry, Result, role};
+use selvedge_role::{Flow, Registry, Result, role, stored};
 use selvedge_sim::{Run, Scenario, Simulator, User, Verdict, Workload};
 use selvedge_types::file::{ListBuilder, PART_BYTES, Part};
 use selvedge_types::{Duration, Hash, Rng};
-use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 
 const FILE_BYTES: usize = 16 * PART_BYTES;
@@ -50,7 +49,8 @@ impl Workload for Downloads {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Auditor;
 
 #[role(kind = "auditor", crate = selvedge_role)]

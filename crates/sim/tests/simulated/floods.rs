@@ -1,15 +1,15 @@
 //! Roles that flood each other past the limits on effects and async calls still drain, on whole peers.
 
-use selvedge_role::{Call, Context, Flow, Registry, Result, Tuning, role};
+use selvedge_role::{Call, Context, Flow, Registry, Result, Tuning, role, stored};
 use selvedge_sim::{Scenario, Simulator, User, Verdict, Workload};
 use selvedge_types::{Duration, Rng};
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const SHOUTS: u32 = 1100;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Echo {
     heard: u64,
 }
@@ -111,7 +111,8 @@ fn assert_drains(limit: fn(Tuning) -> u64, begin: fn(EchoRef, String) -> Call<()
     assert!(report.generation_changes > 0, "no role failed over");
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Crier {
     heard: u64,
 }

@@ -1,8 +1,7 @@
 //! One seed gives one trace, on any threads and in any process, and a role that cheats is named.
 
-use selvedge_role::{Context, Flow, Registry, Result, role};
+use selvedge_role::{Context, Flow, Registry, Result, role, stored};
 use selvedge_sim::{Options, Run, Scenario, Simulator, User, Verdict, Workload, draw};
-use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::io::{BufReader, BufWriter, Write};
 use std::process::{Command, Stdio};
@@ -17,7 +16,8 @@ duration = "200ms"
 fabric = { peers = 1000, sites = 30, roles = 10, slots = 1024, wan_rtt = ["10ms", "30ms"] }
 "#;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Diary {
     entry: String,
 }

@@ -1,9 +1,8 @@
 //! Sweeps pass on the real core, keep old failures fixed, and find what is wrong in a user's role.
 
 use rayon::prelude::*;
-use selvedge_role::{Context, Registry, Result, role};
+use selvedge_role::{Context, Registry, Result, role, stored};
 use selvedge_sim::{Report, Scenario, Settings, Simulator, User, Verdict, Workload};
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 fn stock() -> Simulator {
@@ -44,7 +43,8 @@ fn every_regression_passes() {
     });
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Till {
     total: u64,
 }

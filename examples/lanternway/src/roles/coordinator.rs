@@ -1,11 +1,11 @@
 //! Assigns transfers to relays, and tracks them until they are done.
 
 use super::{Mesh, Release, is_name};
-use selvedge::{Context, Duration, Flow, Map, Result, ensure, reject, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Context, Duration, Flow, Map, Rest, Result, ensure, reject, role, stored};
 
 /// A transfer that one relay holds for a while.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Assignment {
     /// The transfer's number.
     pub transfer: u64,
@@ -20,7 +20,8 @@ pub struct Assignment {
 }
 
 /// What has become of a site's transfers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     /// Ever asked for.
     pub requested: u64,
@@ -31,7 +32,8 @@ pub struct Tally {
 }
 
 /// Keeps a queue of transfers for each of its sites.
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 pub struct Coordinator {
     transfers: u64,
     leases: u64,
@@ -74,7 +76,8 @@ impl Coordinator {
         QUEUED.remove(cx, &key);
         self.leases += 1;
         let lease = self.leases;
-        let assignment = Assignment { transfer: key.1, lease, site, dataset, release };
+        let assignment =
+            Assignment { transfer: key.1, lease, site, dataset, release, rest: Rest::NONE };
         ASSIGNED.insert(cx, &lease, &assignment);
         let expire = Coordinator::at(cx.name()).expire(lease);
         cx.set_timer(&lease.to_string(), Duration::from_secs(seconds), expire);

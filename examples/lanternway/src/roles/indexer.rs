@@ -1,8 +1,9 @@
 //! Maps datasets to chunks.
 
 use super::{Mesh, Scheduler, is_name, is_relative_path};
-use selvedge::{Context, Duration, Flow, Hash, Map, PinId, Result, ensure, reject, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{
+    Context, Duration, Flow, Hash, Map, PinId, Rest, Result, Stored, ensure, reject, role, stored,
+};
 use std::collections::BTreeSet;
 
 /// The most files in a release, so that indexing one fits in a turn.
@@ -18,7 +19,8 @@ const UPLOAD_TIME: Duration = Duration::from_secs(24 * 3600);
 const PAGE: usize = 200;
 
 /// One file of a dataset. A manifest is a chunk with a JSON array of these.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// Where it goes in the dataset's folder.
     pub path: String,
@@ -27,7 +29,8 @@ pub struct Entry {
 }
 
 /// One version of a dataset. It never changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Release {
     /// Counted from 1 for each dataset.
     pub version: u64,
@@ -41,7 +44,8 @@ pub struct Release {
 }
 
 /// Keeps the last few releases of its datasets, and drops the rest.
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 pub struct Indexer;
 
 const RELEASES: Map<(String, u64), Release> = Map::new("releases");
@@ -88,7 +92,8 @@ impl Indexer {
             UPLOADS.remove(cx, &pin.0);
             cx.cancel_timer(&pin.to_string());
             let version = me.latest(cx, dataset.clone())?.map_or(1, |last| last.version + 1);
-            let release = Release { version, manifest, files: entries.len() as u32, pin };
+            let release =
+                Release { version, manifest, files: entries.len() as u32, pin, rest: Rest::NONE };
             RELEASES.insert(cx, &(dataset.clone(), version), &release);
             if FILES.get(cx, &(manifest, 0))?.is_some() {
                 let repeats = REPEATS.get(cx, &manifest)?.unwrap_or(0);
@@ -145,7 +150,9 @@ impl Indexer {
 }
 
 fn parse_manifest(chunk: &[u8]) -> Result<Vec<Entry>> {
-    let entries: Vec<Entry> = serde_json::from_slice(chunk).map_err(reject)?;
+    let mut entries: Vec<Entry> = serde_json::from_slice(chunk).map_err(reject)?;
+    // A publisher wrote it, who must not set the fields of a later build.
+    entries.drop_rest();
     ensure!(entries.len() <= MAX_FILES, "a release has at most {MAX_FILES} files");
     let mut paths = BTreeSet::new();
     for Entry { path, .. } in &entries {

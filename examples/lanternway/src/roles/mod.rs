@@ -8,14 +8,14 @@ pub use coordinator::{Assignment, Coordinator, CoordinatorRef, Tally};
 pub use indexer::{Entry, Indexer, IndexerRef, KEPT_RELEASES, MAX_FILES, Release};
 pub use scheduler::{Audit, Scheduler, SchedulerRef};
 
-use selvedge::{Hash, Operation, Order, Role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Hash, Operation, Order, Role, stored};
 
 /// The kinds. A mesh declares the same number of each.
 pub const KINDS: [&str; 3] = [Indexer::KIND, Coordinator::KIND, Scheduler::KIND];
 
 /// How many roles of each kind share the work. It is fixed for the life of a mesh.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Copy, Debug)]
 pub struct Mesh(pub std::num::NonZeroU32);
 
 impl Mesh {

@@ -2,8 +2,7 @@
 
 use super::{Entry, Indexer};
 use selvedge::file::ChunkList;
-use selvedge::{Context, Duration, Flow, Map, Result, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Context, Duration, Flow, Map, Result, role, stored};
 use std::collections::BTreeSet;
 
 const PERIOD: Duration = Duration::from_secs(600);
@@ -12,7 +11,8 @@ const PERIOD: Duration = Duration::from_secs(600);
 const SAMPLE: usize = 4;
 
 /// What the audits of a dataset have found.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Audit {
     /// How many releases the indexer has announced.
     pub releases: u64,
@@ -25,7 +25,8 @@ pub struct Audit {
 }
 
 /// Audits the datasets of the indexer with the same number.
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 pub struct Scheduler;
 
 const AUDITS: Map<String, Audit> = Map::new("audits");

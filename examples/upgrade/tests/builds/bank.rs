@@ -3,14 +3,14 @@
 //! The new one has a field, a variant and a method that the old one lacks, and uses them at once.
 
 use selvedge::sim::{User, Verdict, Workload};
-use selvedge::{Context, Duration, Flow, Program, Result, role};
-use serde::{Deserialize, Serialize};
+use selvedge::{Context, Duration, Flow, Program, Rest, Result, role, stored};
 use std::collections::{BTreeMap, VecDeque};
 
 const ACCOUNTS: u64 = 6;
 
 /// What an account's owner says of it.
-#[derive(Debug, Serialize, Deserialize)]
+#[stored]
+#[derive(Debug)]
 struct Audit {
     balance: i64,
     /// Whether a payment came before the one that was sent ahead of it.
@@ -24,17 +24,19 @@ macro_rules! build {
         mod $module {
             use super::*;
 
-            #[derive(Serialize, Deserialize)]
+            #[stored]
             #[allow(non_camel_case_types)]
             enum Coin { Copper $(, $memo)? }
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             struct Entry {
                 amount: i64,
                 $(#[serde(default)] $memo: u64,)?
             }
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             pub struct Account {
                 balance: i64,
                 recent: VecDeque<Entry>,
@@ -75,7 +77,7 @@ macro_rules! build {
 
                 fn deposit(&mut self, amount: i64) -> Coin {
                     self.balance += amount;
-                    self.recent.push_back(Entry { amount $(, $memo: 1)? });
+                    self.recent.push_back(Entry { amount $(, $memo: 1)?, rest: Rest::NONE });
                     if self.recent.len() > 2 {
                         self.recent.pop_front();
                     }
@@ -83,7 +85,7 @@ macro_rules! build {
                 }
 
                 pub fn audit(&mut self) -> Audit {
-                    Audit { balance: self.balance, has_gap: self.has_gap, is_old: $is_old }
+                    Audit { balance: self.balance, has_gap: self.has_gap, is_old: $is_old, rest: Rest::NONE }
                 }
             }
         }

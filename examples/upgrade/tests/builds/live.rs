@@ -94,7 +94,7 @@ fn no_request_fails_and_placement_never_differs() {
     is_over.store(true, Ordering::Relaxed);
     for (till, seller) in (0..TILLS).zip(sellers) {
         let sold = runtime.block_on(seller).unwrap();
-        let Till { cents, sales } =
+        let Till { cents, sales, .. } =
             runtime.block_on(client.invoke(Till::at(till).report())).unwrap();
         println!("till {till}: {sold} sales, {sales} of them by the new build");
         assert!(cents == sold && 0 < sales && sales <= sold);

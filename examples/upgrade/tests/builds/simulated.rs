@@ -54,7 +54,8 @@ impl Workload for Shops {
             for till in tills(site) {
                 match user.call(Till::at(&till).report()).await {
                     // Both builds must have served it.
-                    Ok(Till { cents, sales }) if cents == sold && 0 < sales && sales < sold => {}
+                    Ok(Till { cents, sales, .. }) if cents == sold && 0 < sales && sales < sold => {
+                    }
                     answer => return Err(format!("{till} sold {sold}, and reports {answer:?}")),
                 }
             }

@@ -9,7 +9,7 @@ use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Admitted, Remembered};
 use selvedge_holder::upcalls::QuorumCheck;
-use selvedge_role::{Context, Registry, Result, role};
+use selvedge_role::{Context, Registry, Result, role, stored};
 use selvedge_router::Router;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::{Queue, address};
@@ -24,7 +24,8 @@ use selvedge_view::{
 
 const SLOT: SlotId = SlotId(0);
 
-#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Actor {
     acts: u32,
 }
@@ -43,7 +44,8 @@ impl Actor {
 }
 
 /// The actor of a build from before `acts` was added.
-#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct OldActor;
 
 #[role(kind = "actor", crate = selvedge_role)]

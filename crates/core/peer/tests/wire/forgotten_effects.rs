@@ -2,17 +2,17 @@
 
 use super::fabric::{CLIENT, Fabric, PEERS, list};
 use selvedge_peer::{Input, Restoring};
-use selvedge_role::{Admission, Context, FenceRecord, Registry, role};
+use selvedge_role::{Admission, Context, FenceRecord, Registry, role, stored};
 use selvedge_store::testing::Disk;
 use selvedge_types::operation::{Done, Operation, Order, OutsideEffect};
 use selvedge_types::{Bytes, OpId, Rng, net::Protocol};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
 const MINUTE: u64 = 60_000;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Books;
 
 /// The fabric's peers announce this kind.

@@ -1,15 +1,15 @@
 //! Roles keep to the memory budget, and can always get back under it.
 
 use crate::fabric::{Fabric, PEERS};
-use selvedge_role::{Call, Context, Control, Flow, Map, Registry, Result, reject, role};
+use selvedge_role::{Call, Context, Control, Flow, Map, Registry, Result, reject, role, stored};
 use selvedge_types::operation::{Failure, Invocation, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash, RoleId};
-use serde::{Deserialize, Serialize};
 
 const BUDGET: u64 = 256 << 10;
 const ITEMS: Map<u64, String> = Map::new("items");
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Depot;
 
 /// The fabric's peers announce this kind.

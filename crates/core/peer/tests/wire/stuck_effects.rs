@@ -2,12 +2,12 @@
 
 use crate::fabric::{Fabric, PEERS};
 use selvedge_peer::Input;
-use selvedge_role::{Call, Flow, Registry, Result, role};
+use selvedge_role::{Call, Flow, Registry, Result, role, stored};
 use selvedge_types::operation::{Done, Operation};
 use selvedge_types::{Bytes, Finding, Hash, MAX_CHUNK_BYTES, OpId, net::Protocol};
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Clerk {
     reads: u32,
 }

@@ -1,16 +1,16 @@
 //! A takedown beside an async call that has read the chunk, and needs it to resume.
 
 use crate::fabric::{Fabric, PEERS};
-use selvedge_role::{Call, Control, Flow, Registry, Result, reject, role};
+use selvedge_role::{Call, Control, Flow, Registry, Result, reject, role, stored};
 use selvedge_types::operation::{Failure, Operation};
 use selvedge_types::{Bytes, Duration, Hash, OpId, RoleId, file};
-use serde::{Deserialize, Serialize};
 use std::task::{Context, Poll, Waker};
 use std::{cell::RefCell, future::ready, pin::pin};
 
 const SECRET: &[u8] = b"these bytes are about to be taken down";
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
 struct Reader {
     read: usize,
 }

@@ -1,12 +1,14 @@
 //! What an async method is told, and what it tells its caller, is true of what was done.
 
 use crate::world::{World, id};
-use selvedge_role::{Control, Effect, Error, Flow, Input, Json, Registry, Result, outbox, role};
+use selvedge_role::{
+    Control, Effect, Error, Flow, Input, Json, Registry, Result, outbox, role, stored,
+};
 use selvedge_types::{Fence, Generation, request::CallId};
-use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Till {
     refunds: u32,
 }

@@ -1,10 +1,9 @@
 //! What a role on one build sends, or answers, to a role on another.
 
 use crate::world::{World, id};
-use selvedge_role::{Call, Context, Error, Flow, Registry, Result, reject, role};
+use selvedge_role::{Call, Context, Error, Flow, Registry, Rest, Result, reject, role, stored};
 use selvedge_types::Duration;
 use selvedge_types::request::CallId;
-use serde::{Deserialize, Serialize};
 
 macro_rules! build {
     ($module:ident, [$($coin:ident),*] $(, $paid:ident)?) => {
@@ -12,21 +11,24 @@ macro_rules! build {
         mod $module {
             use super::*;
 
-            #[derive(Clone, Copy, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Clone, Copy)]
             pub enum Coin { $($coin),* }
 
-            #[derive(Deserialize)]
+            #[stored]
             #[serde(untagged)]
             #[allow(non_camel_case_types, dead_code)]
             enum Receipt { Text(String) $(, $paid(u64))? }
 
-            #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Clone, Debug, PartialEq)]
             pub struct Parcel {
                 pub to: String,
                 $(#[serde(default)] pub $paid: u64,)?
             }
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             pub struct Depot {
                 coins: i64,
                 parcel: Option<Parcel>,
@@ -141,7 +143,7 @@ fn with_an_old_owner(world: &mut World, role: &str) -> [(i64, Option<Parcel>); 2
 
 fn begin(call: Call<()>, paid: u64) -> World {
     let mut world = World::new(new::registry());
-    world.call(Depot::at("a").put(Parcel { to: "ann".into(), paid })).unwrap();
+    world.call(Depot::at("a").put(Parcel { to: "ann".into(), paid, rest: Rest::NONE })).unwrap();
     let id = world.fresh_id();
     world.send(&id, call);
     world
@@ -204,15 +206,15 @@ fn a_record_keeps_its_fields_on_its_way_to_another_role() {
     for (way, call) in [a.ship(false), a.ship(true), b.fetch()].into_iter().enumerate() {
         for old in ["depot/a", "depot/b"] {
             let parcels = with_an_old_owner(&mut begin(call.clone(), 500), old).map(|it| it.1);
-            let moved = [None, Some(Parcel { to: "ann".into(), paid: 500 })];
+            let moved = [None, Some(Parcel { to: "ann".into(), paid: 500, rest: Rest::NONE })];
             assert_eq!(parcels, moved, "way {way}, {old}");
         }
     }
 }
 
 #[test]
-fn a_field_that_is_still_blank_holds_up_no_message() {
-    let mut world = begin(Depot::at("a").ship(false), 0);
+fn a_newer_field_holds_up_no_message() {
+    let mut world = begin(Depot::at("a").ship(false), 500);
     world.builds.insert(id("depot/b"), old::registry());
     world.run(1000);
     assert!(world.call(Depot::at("b").stock()).unwrap().1.is_some());

@@ -3,13 +3,13 @@
 use crate::world::{World, id};
 use selvedge_role::{
     Call, Context, Error, Flow, Input, Json, List, Map, Registry, Result, Tuning, ensure, limits,
-    role,
+    role, stored,
 };
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Duration, Generation};
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Counter {
     total: u64,
     ratio: f64,

@@ -1,14 +1,14 @@
 //! What a role remembers of calls goes when it is old, and no clock or stamp changes an answer.
 
 use crate::world::{World, id};
-use selvedge_role::{Control, Error, Input, Registry, Result, Tuning, is_idle, role};
+use selvedge_role::{Control, Error, Input, Registry, Result, Tuning, is_idle, role, stored};
 use selvedge_types::Bytes;
 use selvedge_types::request::{CallId, Refusal};
-use serde::{Deserialize, Serialize};
 
 const HOUR: u64 = 3_600_000;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Press {
     runs: u64,
 }

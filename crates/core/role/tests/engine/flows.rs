@@ -2,12 +2,13 @@
 
 use crate::world::{World, id};
 use futures_util::future::join_all;
-use selvedge_role::{Context, Error, Flow, Registry, Result, Tuning, ensure, reject, role};
+use selvedge_role::{
+    Context, Error, Flow, Registry, Rest, Result, Tuning, ensure, reject, role, stored,
+};
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Duration, Fence, Generation, Hash, Rng};
-use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[stored]
 struct Account {
     balance: u64,
     log: Vec<u64>,
@@ -15,7 +16,7 @@ struct Account {
 
 impl Default for Account {
     fn default() -> Account {
-        Account { balance: 100, log: Vec::new() }
+        Account { balance: 100, log: Vec::new(), rest: Rest::NONE }
     }
 }
 
@@ -88,7 +89,7 @@ impl Account {
         let large = cx.get(large).await?.unwrap().len();
         let empty = cx.get(empty).await?.unwrap().len();
         let absent = cx.get(Hash::default()).await?.is_none();
-        Ok((large, empty, absent, cx.outside("db", &"hello").await?))
+        Ok((large, empty, absent, cx.outside("db", &"hello".to_owned()).await?))
     }
 
     pub async fn nap(cx: Flow<'_, Self>, seconds: u64, limit: u64) -> Result<bool> {
@@ -189,7 +190,8 @@ fn calls_that_could_never_end_are_stopped() {
     assert!(matches!(world(0).call(Account::at(0).foreign()), Err(Error::Crashed(_))));
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Reordered;
 
 #[role(kind = "account", crate = selvedge_role)]
@@ -224,7 +226,8 @@ fn changed_code_parks_a_call_until_the_old_code_is_back() {
     assert_eq!(world.call(Account::at(0).balance()), Ok(90));
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Crowd {
     ended: u64,
 }

@@ -1,11 +1,11 @@
 //! What has committed must not be left half done because a later turn passes a limit.
 
 use crate::world::{World, id};
-use selvedge_role::{Context, Error, Flow, Map, Registry, Result, limits, reject, role};
+use selvedge_role::{Context, Error, Flow, Map, Registry, Result, limits, reject, role, stored};
 use selvedge_types::{Duration, Hash, request::CallId};
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Account {
     balance: u64,
 }

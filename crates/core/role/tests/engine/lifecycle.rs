@@ -1,15 +1,15 @@
 //! Deleting and suspending roles, and setting methods aside.
 
 use crate::world::{World, id};
-use selvedge_role::{Context, Control, Flow, Input, Map, Registry, Result, is_idle, role};
+use selvedge_role::{Context, Control, Flow, Input, Map, Registry, Result, is_idle, role, stored};
 use selvedge_types::operation::Runaway;
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Duration};
-use serde::{Deserialize, Serialize};
 
 const ROWS: Map<u64, String> = Map::new("rows");
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Shed {
     starts: u64,
     knocks: u64,
@@ -137,7 +137,8 @@ fn a_suspended_role_runs_nothing_and_loses_nothing() {
     assert_eq!(world.call(shed.look()), Ok((2, 1, 1)));
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Barn;
 
 #[role(kind = "shed", version = 2, crate = selvedge_role)]

@@ -1,11 +1,11 @@
 //! After `declare-lost`, an async call whose reply was in a lost turn must end, well or badly.
 
 use crate::world::{World, id};
-use selvedge_role::{Call, Flow, Registry, Result, role};
+use selvedge_role::{Call, Flow, Registry, Result, role, stored};
 use selvedge_types::{Duration, request::CallId};
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Desk {
     count: u64,
 }

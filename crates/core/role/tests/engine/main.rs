@@ -1,11 +1,17 @@
 //! The engine, driven as a peer drives it.
 
+extern crate selvedge_role as selvedge;
+
 mod answers;
+mod attributes;
 mod between_builds;
 mod calls;
+mod club;
+mod compile_errors;
 mod expiry;
 mod flows;
 mod half_done;
+mod inn;
 mod lifecycle;
 mod lost_replies;
 mod maps;
@@ -18,11 +24,10 @@ mod panicking_arguments;
 mod read_back;
 mod released;
 mod replaced;
-mod shown;
+mod rest;
 mod shuffled;
 mod skew;
 mod timers;
-mod trials;
 mod upgrades;
 mod values;
 mod waiting;

@@ -1,15 +1,15 @@
 //! A map behaves as a `BTreeMap` does, within a turn and across turns.
 
 use crate::world::World;
-use selvedge_role::{Context, Error, Flow, Key, Map, Registry, Result, ensure, role};
-use serde::{Deserialize, Serialize};
+use selvedge_role::{Context, Error, Flow, Key, Map, Registry, Result, ensure, role, stored};
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
 
 type Name = (String, i8);
 type Entries = Vec<(Name, u64)>;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Model {
     entries: Entries,
 }
@@ -74,7 +74,8 @@ fn keys_keep_their_stored_form() {
     assert_eq!(bytes, b"bc\0\x7f\xfe\0\0\0\x07");
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Ratios {
     steps: u64,
 }

@@ -1,11 +1,10 @@
 //! Messages are fenced, ordered and taken once; so are effects on outside resources.
 
 use crate::world::{World, id};
-use selvedge_role::{Admission, Context, FenceRecord, Json, List, Registry, Tuning, role};
+use selvedge_role::{Admission, Context, FenceRecord, Json, List, Registry, Tuning, role, stored};
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Fence, Generation};
-use serde::{Deserialize, Serialize};
 
 fn fence(generation: u64) -> Fence {
     Fence { role: id("sender/a"), generation: Generation(generation) }
@@ -68,7 +67,8 @@ fn a_resource_refuses_old_generations_and_drops_repeats() {
     assert_eq!([admit(5, 2), admit(6, 2)], [Admission::Fenced(Generation(6)), Admission::Apply]);
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Flood {
     received: u64,
 }
@@ -118,7 +118,8 @@ fn a_full_role_puts_off_a_sender_that_is_far_less_behind() {
     assert_eq!(deliver(17), Ok(()));
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Herald {
     starts: u64,
 }

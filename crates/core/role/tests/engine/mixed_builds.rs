@@ -1,9 +1,8 @@
 //! What must survive when builds take turns with a role, each changed only as the manual allows.
 
 use crate::world::World;
-use selvedge_role::{Context, Flow, Registry, Result, role};
+use selvedge_role::{Context, Flow, Registry, Result, role, stored};
 use selvedge_types::request::CallId;
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 macro_rules! build {
@@ -11,13 +10,16 @@ macro_rules! build {
         mod $module {
             use super::*;
 
-            #[derive(Default, Serialize, Deserialize)]
+            /// It is closed, so the old build can't read what the new one has written.
+            #[stored(closed)]
+            #[derive(Default)]
             struct Entry {
                 amount: i64,
                 $(#[serde(default)] $note: String,)?
             }
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             pub struct Account {
                 balance: i64,
                 /// The last two entries.
@@ -143,12 +145,13 @@ macro_rules! lamps {
         mod $module {
             use super::*;
 
-            #[derive(Serialize, Deserialize)]
+            #[stored]
             pub enum Mode { $($state),* }
 
             const MODES: selvedge_role::Map<u8, Mode> = selvedge_role::Map::new("modes");
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             pub struct Lamps {
                 lit: u64,
             }

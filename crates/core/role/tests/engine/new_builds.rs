@@ -1,14 +1,14 @@
 //! Each row of "Shipping a new build" in docs/roles.md does what it says.
 
 use crate::world::{World, id};
-use selvedge_role::{Context, Map, Registry, Result, Role, Value, role};
-use serde::{Deserialize, Serialize};
+use selvedge_role::{Context, Map, Registry, Rest, Result, Role, Value, role, stored};
 
 fn build<R: Role>() -> Registry {
     Registry::default().with_role::<R>()
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct OldCard {
     spent: u64,
 }
@@ -20,7 +20,7 @@ impl OldCard {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[stored]
 struct Card {
     spent: u64,
     /// `None` is no limit at all.
@@ -29,7 +29,7 @@ struct Card {
 
 impl Default for Card {
     fn default() -> Card {
-        Card { spent: 0, limit: Some(500) }
+        Card { spent: 0, limit: Some(500), rest: Rest::NONE }
     }
 }
 
@@ -48,7 +48,8 @@ fn an_added_option_starts_from_the_types_default() {
     assert_eq!(world.call(Card::at(0).limit()), Ok(Some(500)));
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct OldMeter(u64);
 
 #[role(kind = "meter", crate = selvedge_role)]
@@ -58,7 +59,8 @@ impl OldMeter {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Meter(u64);
 
 #[role(kind = "meter", version = 2, crate = selvedge_role)]
@@ -89,24 +91,25 @@ fn a_declared_role_that_was_never_called_can_be_migrated() {
     assert_eq!(world.call(Meter::at(1).add()), Ok(1));
 }
 
-#[derive(Serialize, Deserialize)]
+#[stored]
 struct OldOrder {
     item: String,
     fax: String,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct OldShop;
 
 #[role(kind = "shop", crate = selvedge_role)]
 impl OldShop {
     pub fn order(&mut self, cx: &mut Context) {
-        let order = OldOrder { item: "tea".into(), fax: "123".into() };
+        let order = OldOrder { item: "tea".into(), fax: "123".into(), rest: Rest::NONE };
         Map::<u64, OldOrder>::new("open").insert(cx, &1, &order);
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[stored]
 struct Order {
     item: String,
 }
@@ -114,7 +117,8 @@ struct Order {
 const OPEN: Map<u64, Order> = Map::new("open");
 const SHIPPED: Map<u64, Order> = Map::new("shipped");
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Shop;
 
 #[role(kind = "shop", version = 2, crate = selvedge_role)]

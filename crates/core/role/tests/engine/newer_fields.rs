@@ -1,9 +1,8 @@
-//! An old build must keep a newer build's fields with their record, or refuse the turn.
+//! An old build keeps a newer build's fields with their record.
 
 use crate::world::World;
-use selvedge_role::{Context, Flow, Map, Registry, Result, reject, role};
+use selvedge_role::{Context, Flow, Map, Registry, Rest, Result, reject, role, stored};
 use selvedge_types::Duration;
-use serde::{Deserialize, Serialize};
 
 macro_rules! build {
     ($module:ident $(, $paid:ident)?) => {
@@ -11,7 +10,8 @@ macro_rules! build {
         mod $module {
             use super::*;
 
-            #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Debug, Default, PartialEq)]
             pub struct Booking {
                 pub guest: String,
                 $(#[serde(default)] pub $paid: u64,)?
@@ -19,7 +19,8 @@ macro_rules! build {
 
             const ROOMS: Map<u64, Booking> = Map::new("rooms");
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             pub struct Hotel;
 
             #[role(kind = "hotel", crate = selvedge_role)]
@@ -94,7 +95,9 @@ use new::{Booking, Hotel};
 /// Ann has paid for room 1. Gives rooms 1 and 2 as the new build reads them after an old owner.
 fn after_an_old_owner(call: selvedge_role::Call<()>) -> (Result, [Option<(String, u64)>; 2]) {
     let mut world = World::new(new::registry());
-    world.call(Hotel::at("a").put(1, Booking { guest: "ann".into(), paid: 500 })).unwrap();
+    world
+        .call(Hotel::at("a").put(1, Booking { guest: "ann".into(), paid: 500, rest: Rest::NONE }))
+        .unwrap();
     world.deploy(old::registry());
     let result = world.call(call);
     world.run(0);
@@ -104,58 +107,61 @@ fn after_an_old_owner(call: selvedge_role::Call<()>) -> (Result, [Option<(String
     (result, [1, 2].map(read))
 }
 
-fn assert_done_or_refused(call: selvedge_role::Call<()>, done: [Option<(&str, u64)>; 2]) {
+fn assert_done(call: selvedge_role::Call<()>, done: [Option<(&str, u64)>; 2]) {
     let (result, rooms) = after_an_old_owner(call);
-    let expected = if result.is_ok() { done } else { [Some(("ann", 500)), None] };
-    assert_eq!(rooms, expected.map(|it| it.map(|it| (it.0.into(), it.1))), "{result:?}");
+    assert_eq!(result, Ok(()));
+    assert_eq!(rooms, done.map(|it| it.map(|it| (it.0.into(), it.1))));
 }
 
 #[test]
 fn a_record_that_moves_in_one_turn_keeps_its_fields() {
-    assert_done_or_refused(Hotel::at("a").shift(1, 2), [None, Some(("ann", 500))]);
+    assert_done(Hotel::at("a").shift(1, 2), [None, Some(("ann", 500))]);
 }
 
 #[test]
 fn a_record_that_moves_in_two_turns_keeps_its_fields() {
-    assert_done_or_refused(Hotel::at("a").shift_slowly(1, 2), [None, Some(("ann", 500))]);
+    assert_done(Hotel::at("a").shift_slowly(1, 2), [None, Some(("ann", 500))]);
 }
 
 #[test]
 fn a_new_record_has_no_field_of_the_one_that_it_overwrites() {
-    assert_done_or_refused(Hotel::at("a").book(1, "bob".into()), [Some(("bob", 0)), None]);
+    assert_done(Hotel::at("a").book(1, "bob".into()), [Some(("bob", 0)), None]);
 }
 
 #[test]
 fn a_new_record_has_no_field_of_one_that_was_removed() {
     let call = Hotel::at("a").evict_and_book(1, "bob".into());
-    assert_done_or_refused(call, [Some(("bob", 0)), None]);
+    assert_done(call, [Some(("bob", 0)), None]);
 }
 
 #[test]
 fn a_record_that_is_copied_and_removed_later_keeps_its_fields() {
-    assert_done_or_refused(Hotel::at("a").copy_and_leave(1, 2), [None, Some(("ann", 500))]);
+    assert_done(Hotel::at("a").copy_and_leave(1, 2), [None, Some(("ann", 500))]);
 }
 
 #[test]
 fn a_record_that_moves_by_message_keeps_its_fields() {
-    assert_done_or_refused(Hotel::at("a").shift_by_message(1, 2), [None, Some(("ann", 500))]);
+    assert_done(Hotel::at("a").shift_by_message(1, 2), [None, Some(("ann", 500))]);
 }
 
 #[test]
-fn a_record_that_the_new_build_took_out_waits_for_it_to_put_it_back() {
+fn a_record_that_the_new_build_took_out_is_put_back_whole() {
     let (mut world, hotel) = (World::new(new::registry()), Hotel::at("a"));
-    world.call(hotel.put(1, Booking { guest: "ann".into(), paid: 500 })).unwrap();
+    world.call(hotel.put(1, Booking { guest: "ann".into(), paid: 500, rest: Rest::NONE })).unwrap();
     let call = world.fresh_id();
     world.send(&call, hotel.shift_slowly(1, 2));
     for build in [old::registry(), new::registry()] {
         world.deploy(build);
         world.run(300_000);
     }
-    assert_eq!(world.call(hotel.get(2)), Ok(Some(Booking { guest: "ann".into(), paid: 500 })));
+    assert_eq!(
+        world.call(hotel.get(2)),
+        Ok(Some(Booking { guest: "ann".into(), paid: 500, rest: Rest::NONE }))
+    );
 }
 
 #[test]
 fn a_new_record_has_no_field_of_one_that_was_just_read() {
     let call = Hotel::at("a").look_and_book(1, "bob".into());
-    assert_done_or_refused(call, [Some(("bob", 0)), None]);
+    assert_done(call, [Some(("bob", 0)), None]);
 }

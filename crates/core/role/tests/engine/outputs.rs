@@ -1,17 +1,18 @@
 //! A method's `Err` undoes its turn, whatever the return type is called.
 
 use crate::world::World;
-use selvedge_role::{Flow, Registry, Result as Verdict, ensure, role};
-use serde::{Deserialize, Serialize};
+use selvedge_role::{Flow, Registry, Result as Verdict, ensure, role, stored};
 
 type Outcome<T> = Verdict<T>;
 type Paid = Verdict<i64>;
 
 /// Nothing but its name is a result's.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[stored]
+#[derive(Debug, PartialEq)]
 struct Result(i64);
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Purse {
     balance: i64,
 }
@@ -48,8 +49,8 @@ macro_rules! purse {
                 Result(self.balance)
             }
 
-            pub fn currency(&self) -> &'static str {
-                "euro"
+            pub fn currency(&self) -> String {
+                "euro".into()
             }
         }
     };
@@ -72,10 +73,10 @@ fn a_result_under_any_name_undoes_its_turn_and_nothing_else_is_taken_for_one() {
 mod odd {
     #![forbid(unreachable_code)]
 
-    use selvedge_role::{Flow, Result, role};
-    use serde::{Deserialize, Serialize};
+    use selvedge_role::{Flow, Result, role, stored};
 
-    #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+    #[stored]
+    #[derive(Clone, Debug, Default, PartialEq)]
     pub struct Odd(pub u64);
 
     struct Ladder;

@@ -1,16 +1,17 @@
 //! Reading an argument runs the program's own code, which may panic as a method may.
 
 use crate::world::{World, id};
-use selvedge_role::{Call, Context, Error, Flow, Input, Registry, Result, role, waiting_messages};
+use selvedge_role::{
+    Call, Context, Error, Flow, Input, Registry, Rest, Result, role, stored, waiting_messages,
+};
 use selvedge_types::{Duration, operation::Runaway, request::CallId};
-use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[stored]
 struct Period<T> {
     month: T,
 }
 
-#[derive(Serialize, Deserialize)]
+#[stored]
 #[serde(from = "String")]
 struct Month(String);
 
@@ -22,7 +23,8 @@ impl From<String> for Month {
 
 macro_rules! build {
     ($build:ident, $month:ty) => {
-        #[derive(Default, Serialize, Deserialize)]
+        #[stored]
+        #[derive(Default)]
         struct $build {
             closed: u32,
         }
@@ -68,7 +70,9 @@ fn a_keyed_call_whose_argument_panics_only_fails() {
 fn a_timer_message_or_running_call_whose_argument_panics_waits_for_another_build() {
     for (way, role, head_start_ms) in [(0, "a", 0), (1, "b", 0), (0, "a", 5000), (1, "b", 5000)] {
         let mut world = World::new(Registry::default().with_role::<Lenient>());
-        world.call(Lenient::at("a").plan(Period { month: "May".into() }, way)).unwrap();
+        world
+            .call(Lenient::at("a").plan(Period { month: "May".into(), rest: Rest::NONE }, way))
+            .unwrap();
         if head_start_ms > 0 {
             world.run(head_start_ms);
         }
@@ -89,7 +93,9 @@ fn no_argument_is_read_for_a_method_that_is_set_aside() {
     for head_start_ms in [1, 5000] {
         let (mut world, role) =
             (World::new(Registry::default().with_role::<Lenient>()), id("bills/a"));
-        world.call(Lenient::at("a").plan(Period { month: "May".into() }, 0)).unwrap();
+        world
+            .call(Lenient::at("a").plan(Period { month: "May".into(), rest: Rest::NONE }, 0))
+            .unwrap();
         world.run(head_start_ms);
         let (method, cause) = ("close".into(), "it looped".into());
         world.turn(&role, Input::SetAside(&Runaway { id: 1, role: role.clone(), method, cause }));

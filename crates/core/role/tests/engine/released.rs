@@ -1,10 +1,11 @@
 //! States that a released build wrote, with every kind of record that the engine keeps, go on.
 
 use crate::world::{Owned, World, id};
-use selvedge_role::{Context, Error, Flow, Input, Map, Registry, Result, Turn, outbox, role};
+use selvedge_role::{
+    Context, Error, Flow, Input, Map, Registry, Result, Turn, outbox, role, stored,
+};
 use selvedge_types::request::CallId;
 use selvedge_types::{Bytes, Duration, Generation, Hash};
-use serde::{Deserialize, Serialize};
 
 /// Each role's name and its keys and values, in postcard. It was taken after `store` and `trade`,
 /// with the keys of `keys()`, and one `note` from another role.
@@ -15,7 +16,8 @@ const RATE: f64 = 0.001_003_009_027_081_243_5;
 
 type States = Vec<(String, Vec<(Bytes, Bytes)>)>;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[stored]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Depot {
     rate: f64,
     id: u128,
@@ -88,7 +90,7 @@ fn format_1_goes_on_where_it_was() {
     let earlier = CallId::Key("selvedge-series:s:6".into());
     assert_eq!(world.send(&earlier, a.store()).unwrap().unwrap().1, Err(Error::KeyReused));
     let notes = vec!["early".into(), "timer".into()];
-    let depot = Depot { rate: 1.0 / 997.0, id: u128::MAX - 1, notes, ticks: 2 };
+    let depot = Depot { rate: 1.0 / 997.0, id: u128::MAX - 1, notes, ticks: 2, ..Depot::default() };
     assert_eq!(world.call(a.dump()), Ok((depot, Some((("é".into(), -2), 13.0 / 997.0)))));
     assert_eq!(world.call(Depot::at("b").dump()).unwrap().0.notes, ["letter", "call"]);
     assert_eq!(world.warnings, [""; 0]);

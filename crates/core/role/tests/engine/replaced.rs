@@ -1,9 +1,8 @@
 //! An old build edits a record that has newer fields, or puts another in its place.
 
 use crate::world::World;
-use selvedge_role::{Call, Context, Flow, Map, Registry, Result, Value, reject, role};
+use selvedge_role::{Call, Context, Flow, Map, Registry, Result, Value, reject, role, stored};
 use selvedge_types::Duration;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 macro_rules! build {
@@ -12,10 +11,12 @@ macro_rules! build {
         mod $module {
             use super::*;
 
-            #[derive(Clone, Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Clone, Default)]
             pub enum Status { #[default] Open, Done }
 
-            #[derive(Clone, Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Clone, Default)]
             #[serde(default)]
             pub struct Order {
                 id: Option<u64>,
@@ -26,7 +27,8 @@ macro_rules! build {
                 $($paid: u64,)?
             }
 
-            #[derive(Clone, Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Clone, Default)]
             #[serde(default)]
             pub struct Seat {
                 holder: u8,
@@ -36,7 +38,8 @@ macro_rules! build {
             const ORDERS: Map<u8, Order> = Map::new("orders");
             const SEATS: Map<u8, Seat> = Map::new("seats");
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             pub struct Desk {
                 clerk: String,
                 order: Order,
@@ -86,7 +89,6 @@ macro_rules! build {
                     })
                 }
 
-                /// A trial takes the other branch.
                 pub fn count_down(&mut self) {
                     match self.seat.holder {
                         1 => self.seat = Seat { holder: 9, ..Seat::default() },
@@ -128,24 +130,23 @@ build!(old);
 build!(new, paid);
 use new::Desk;
 
-/// Whether the old build writes `after` to `before`, which then still has its newer field.
-fn is_taken(mut before: Value, after: Value, is_new: bool) -> bool {
+/// What the order has paid once the old build has written `after` to `before`, which had paid 500.
+fn paid(mut before: Value, after: &Value, is_new: bool) -> Value {
     before["paid"] = 500.into();
     let [in_value, in_map] = [false, true].map(|in_map| {
         let mut world = World::new(new::registry());
         world.call(Desk::at(0).set(before.clone(), in_map, true)).unwrap();
         world.deploy(old::registry());
-        let is_taken = world.call(Desk::at(0).set(after.clone(), in_map, is_new)).is_ok();
+        world.call(Desk::at(0).set(after.clone(), in_map, is_new)).unwrap();
         world.deploy(new::registry());
-        assert_eq!(json!(world.call(Desk::at(0).get()).unwrap())["paid"], 500);
-        is_taken
+        json!(world.call(Desk::at(0).get()).unwrap())["paid"].take()
     });
     assert_eq!(in_value, in_map);
     in_map
 }
 
 #[test]
-fn an_edit_goes_on_and_a_new_record_with_the_same_bytes_is_refused() {
+fn an_edit_keeps_the_newer_field_and_a_new_record_with_the_same_bytes_has_none() {
     for (before, after) in [
         (json!({ "nights": 1 }), json!({ "nights": 2 })),
         (json!({ "status": "Open" }), json!({ "status": "Done" })),
@@ -154,21 +155,13 @@ fn an_edit_goes_on_and_a_new_record_with_the_same_bytes_is_refused() {
         (json!({ "guest": "ann", "note": "a" }), json!({ "guest": "ann", "note": "b" })),
         (json!({ "guest": "ann", "note": "late" }), json!({ "guest": "bob", "note": "late" })),
         (json!({ "id": 7, "guest": "ann" }), json!({ "id": 7, "guest": "Ann" })),
-    ] {
-        assert!(is_taken(before.clone(), after.clone(), false), "{after}");
-        assert!(!is_taken(before, after.clone(), true), "{after}");
-    }
-}
-
-#[test]
-fn a_record_that_changes_its_id_or_keeps_none_of_its_names_is_refused() {
-    for (before, after) in [
         (json!({ "guest": "ann", "nights": 2 }), json!({ "guest": "bob", "nights": 2 })),
         (json!({ "guest": "a\"é", "note": "é" }), json!({ "guest": "", "note": "" })),
         (json!({ "id": 7 }), json!({ "id": 8 })),
         (json!({ "id": 7, "guest": "ann" }), json!({ "id": 8 })),
     ] {
-        assert!(!is_taken(before, after.clone(), false), "{after}");
+        assert_eq!(paid(before.clone(), &after, false), 500, "{after}");
+        assert_eq!(paid(before, &after, true), 0, "{after}");
     }
 }
 
@@ -179,11 +172,9 @@ fn seats_after(call: Call<()>, build: Registry) -> Value {
     world.call(Desk::at(0).seat(seat)).unwrap();
     world.deploy(build);
     let key = selvedge_types::request::CallId::Key("key".into());
-    for _ in 0..2 {
-        world.send(&key, call.clone());
-        world.run(600_000);
-        world.deploy(new::registry());
-    }
+    world.send(&key, call.clone());
+    world.run(600_000);
+    world.deploy(new::registry());
     world.call(Desk::at(0).seats()).unwrap()
 }
 

@@ -2,11 +2,11 @@
 
 use crate::shuffled::HashSet;
 use crate::world::{World, id};
-use selvedge_role::{Context, Error, Flow, Input, Registry, Result, ensure, role};
+use selvedge_role::{Context, Error, Flow, Input, Registry, Result, ensure, role, stored};
 use selvedge_types::Duration;
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Clock {
     ticks: u64,
     rings: Vec<String>,
@@ -157,7 +157,8 @@ macro_rules! bill {
         mod $module {
             use super::*;
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             pub struct Bill {
                 items: Vec<u64>,
                 $($field: $type,)?

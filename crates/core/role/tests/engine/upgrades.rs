@@ -1,9 +1,10 @@
 //! Builds with different types take turns with one role.
 
 use crate::world::{World, id};
-use selvedge_role::{Context, Env, Error, Map, Registry, Result, Role, Value, ensure, role};
+use selvedge_role::{
+    Context, Env, Error, Map, Registry, Rest, Result, Role, Value, ensure, role, stored,
+};
 use selvedge_types::request::Refusal;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
 
@@ -11,12 +12,14 @@ fn build<R: Role>() -> Registry {
     Registry::default().with_role::<R>()
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct OldItem {
     count: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Old {
     total: u64,
     named: BTreeMap<String, OldItem>,
@@ -32,20 +35,22 @@ impl Old {
         self.named.remove("sold");
         self.named.values_mut().for_each(|item| item.count += 1);
         self.queue.insert(0, OldItem::default());
-        let count = OLD_ITEMS.get(cx, &0)?.unwrap_or_default().count + 1;
-        OLD_ITEMS.insert(cx, &0, &OldItem { count });
+        let old = OLD_ITEMS.get(cx, &0)?.unwrap_or_default();
+        OLD_ITEMS.insert(cx, &0, &OldItem { count: old.count + 1, ..old });
         Ok(())
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct NewItem {
     count: u64,
     #[serde(default)]
     price: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct New {
     total: u64,
     named: BTreeMap<String, NewItem>,
@@ -58,7 +63,7 @@ const NEW_ITEMS: Map<u8, NewItem> = Map::new("items");
 #[role(kind = "shop", crate = selvedge_role)]
 impl New {
     pub fn stock(&mut self, cx: &mut Context) {
-        let item = || NewItem { count: 1, price: 7 };
+        let item = || NewItem { count: 1, price: 7, rest: Rest::NONE };
         self.motto = "cheap".into();
         self.named.extend([("kept".into(), item()), ("sold".into(), item())]);
         self.queue = vec![item()];
@@ -87,7 +92,8 @@ fn a_new_field_survives_an_old_build() {
     assert_eq!(world.call(New::at(0).dump()), Ok(json!([value, item(3, 7)])));
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Renamed {
     #[serde(alias = "total")]
     sum: u64,
@@ -109,7 +115,8 @@ fn a_field_renamed_by_an_alias_does_not_come_back() {
     assert_eq!([0, 0].map(|_| world.call(Renamed::at(0).add())), [Ok(2), Ok(3)]);
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Second {
     cents: u64,
 }

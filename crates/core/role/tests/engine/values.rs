@@ -2,14 +2,14 @@
 
 use crate::shuffled::HashSet;
 use crate::world::World;
-use selvedge_role::{Context, Error, Flow, Json, Map, Registry, Result, Value, role};
+use selvedge_role::{Context, Error, Flow, Json, Map, Registry, Rest, Result, Value, role, stored};
 use selvedge_types::{Bytes, Duration, Rng};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 /// Two of these are the same value if `Debug` prints them alike.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Debug, Default)]
 enum Any {
     #[default]
     Nothing,
@@ -27,11 +27,11 @@ enum Any {
     Pairs(BTreeMap<(u8, u8), u8>, BTreeMap<Option<bool>, u8>),
     Loose(Loose),
     Tagged(Box<Tagged>),
-    Flat(Box<Flat>),
     Lossy(Lossy),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[stored]
+#[derive(Debug)]
 struct Record {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     few: Vec<u8>,
@@ -39,10 +39,12 @@ struct Record {
     inner: Any,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[stored]
+#[derive(Debug)]
 struct Wrapper(Option<f32>);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[stored]
+#[derive(Debug)]
 #[serde(untagged)]
 enum Loose {
     Wide(u64),
@@ -55,23 +57,16 @@ enum Loose {
     Long { a: u8, b: u8 },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[stored]
+#[derive(Debug)]
 #[serde(tag = "type")]
 enum Tagged {
     Some { inner: Any },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-struct Flat {
-    own: u8,
-    #[serde(flatten)]
-    rest: BTreeMap<String, Any>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
+#[stored]
+#[derive(Debug)]
 struct Lossy {
-    #[serde(skip_deserializing)]
-    unread: u8,
     #[serde(default = "one", skip_serializing_if = "Option::is_none")]
     unwritten: Option<u8>,
 }
@@ -80,7 +75,7 @@ fn one() -> Option<u8> {
     Some(1)
 }
 
-#[derive(Serialize, Deserialize)]
+#[stored]
 struct Shuffled(HashSet<u32>);
 
 impl fmt::Debug for Shuffled {
@@ -102,7 +97,7 @@ fn draw(rng: &mut Rng, depth: u32, wild: bool) -> Any {
     let float = if wild || float.is_finite() { float } else { f64::MAX };
     let single = Some(f32::from_bits(bits as u32)).filter(|it| wild || it.is_finite());
     let message = char::from_u32((bits % 0x11_0000) as u32 >> rng.below(16)).unwrap_or('"');
-    let (kind, name) = (rng.below(if wild { 16 } else { 10 }), rng.pick(&["own", "other"]));
+    let (kind, name) = (rng.below(if wild { 15 } else { 10 }), rng.pick(&["own", "other"]));
     let mut inner = || if depth == 0 { Any::Nothing } else { draw(rng, depth - 1, wild) };
     match kind {
         0 => Any::Nothing,
@@ -122,7 +117,9 @@ fn draw(rng: &mut Rng, depth: u32, wild: bool) -> Any {
         }
         7 => Any::Set(Shuffled((0..bits as u32 % 20).collect())),
         8 => Any::Raw(serde_json::value::to_raw_value(&(wide, message)).unwrap()),
-        9 => Any::Record(Record { few: vec![1; small.into()], inner: inner() }.into()),
+        9 => Any::Record(
+            Record { few: vec![1; small.into()], inner: inner(), rest: Rest::NONE }.into(),
+        ),
         10 => Any::Nested(
             [None, Some(None), Some(Some(1))][small as usize],
             (bits % 3 == 0).then_some(()),
@@ -143,12 +140,12 @@ fn draw(rng: &mut Rng, depth: u32, wild: bool) -> Any {
             _ => Loose::Long { a: small, b: 1 },
         }),
         13 => Any::Tagged(Tagged::Some { inner: inner() }.into()),
-        14 => Any::Flat(Flat { own: 1, rest: [(name.into(), inner())].into() }.into()),
-        _ => Any::Lossy(Lossy { unread: small / 2, unwritten: (bits % 2 == 0).then_some(2) }),
+        _ => Any::Lossy(Lossy { unwritten: (bits % 2 == 0).then_some(2), rest: Rest::NONE }),
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Vault {
     held: Any,
 }
@@ -207,7 +204,8 @@ fn show(held: &Any, cx: &Context) -> Result<String> {
     Ok(PRINTED.get(cx, &0)?.unwrap_or(stored))
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Moved {
     kept: Any,
 }
@@ -260,7 +258,7 @@ fn any_value_comes_back_as_it_was_or_is_refused() {
 #[test]
 fn a_reply_that_would_turn_into_none_is_refused() {
     let mut world = World::new(Registry::default().with_role::<Vault>());
-    for (nested, cause) in [(true, "`None`"), (false, "no inf")] {
+    for (nested, cause) in [(true, "`None`"), (false, "no infinity")] {
         let reply = world.call(Vault::at(0).reply(nested));
         assert!(matches!(&reply, Err(Error::Crashed(why)) if why.contains(cause)), "{reply:?}");
     }

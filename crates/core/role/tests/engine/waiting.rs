@@ -2,16 +2,16 @@
 
 use crate::world::{World, id};
 use selvedge_role::{
-    Call, Context, Control, Error, Input, Json, Map, Registry, Result, outbox, role,
+    Call, Context, Control, Error, Input, Json, Map, Registry, Result, outbox, role, stored,
     waiting_messages,
 };
 use selvedge_types::operation::Runaway;
-use serde::{Deserialize, Serialize};
 use serde_json::value::to_raw_value;
 
 const PAGES: Map<u64, String> = Map::new("pages");
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Relay;
 
 #[role(kind = "relay", crate = selvedge_role)]
@@ -29,7 +29,7 @@ impl Relay {
     }
 }
 
-fn pass(world: &mut World, method: &str, pages: impl Serialize) -> Result {
+fn pass(world: &mut World, method: &str, pages: impl serde::Serialize) -> Result {
     let args = to_raw_value(&serde_json::json!({ "pages": pages })).unwrap();
     world.call(Relay::at("a").pass(method.into(), args))
 }

@@ -1,11 +1,11 @@
 //! `#[role]` does not change what its methods compute.
 
 use crate::world::World;
-use selvedge_role::{Flow, Registry, Result, role};
-use serde::{Deserialize, Serialize};
+use selvedge_role::{Flow, Registry, Result, role, stored};
 use std::pin::pin;
 
-#[derive(Default, Serialize, Deserialize)]
+#[stored]
+#[derive(Default)]
 struct Fee;
 
 /// Takes fields as `tracing` does.

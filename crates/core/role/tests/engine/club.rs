@@ -1,17 +1,8 @@
-//! An old build takes a turn once trials show which record is which, and common turns do show it.
+//! An old build takes every common turn on records with newer fields, and does what the new one would.
 
-use crate::shuffled::HashSet;
 use crate::world::World;
-use selvedge_role::{Call, Context, Map, Registry, Result, Value, ensure, reject, role};
-use selvedge_types::Duration;
-use serde::{Deserialize, Serialize};
+use selvedge_role::{Call, Context, Map, Registry, Result, Value, ensure, reject, role, stored};
 use serde_json::json;
-use std::cell::Cell;
-
-thread_local! {
-    /// How long slow methods have run.
-    static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
 
 macro_rules! build {
     ($module:ident $(, $paid:ident)?) => {
@@ -19,50 +10,57 @@ macro_rules! build {
         mod $module {
             use super::*;
 
-            #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Clone, Default)]
             #[serde(default)]
             pub struct Member {
                 name: String,
                 $($paid: u64,)?
             }
 
-            #[derive(Clone, Copy, Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Clone, Copy, Default)]
             enum State { #[default] Shut, Held(u8), Open }
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             #[serde(default)]
             pub struct Door {
                 state: State,
                 $($paid: u64,)?
             }
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             #[serde(default)]
             pub struct Cart {
                 doors: Vec<Door>,
                 $($paid: u64,)?
             }
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             #[serde(default)]
             pub struct Locker {
                 number: u32,
                 $($paid: u64,)?
             }
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             pub struct Tally {
                 games: u8,
             }
 
             const LOCKERS: Map<u8, Locker> = Map::new("lockers");
 
-            #[derive(Default, Serialize, Deserialize)]
+            #[stored]
+            #[derive(Default)]
             #[serde(default)]
             pub struct Club {
                 visits: u64,
                 members: Vec<Member>,
-                guests: HashSet<Member>,
+                guests: Vec<Member>,
                 pairs: Vec<(u8, Member)>,
                 tally: Option<(Member, Tally)>,
                 door: Door,
@@ -98,7 +96,7 @@ macro_rules! build {
                         "pop pair" => drop(self.pairs.remove(0)),
                         "play" => self.tally.iter_mut().filter(|it| it.0.name == "a").for_each(|it| it.1.games += 1),
                         "pop door" => drop(self.doors.pop()),
-                        "invite" => _ = self.guests.insert(Member::default()),
+                        "invite" => self.guests.push(Member::default()),
                         "new pair" => self.pairs[0].1 = Member { name: "a".into(), ..Member::default() },
                         "new door" => self.door = Door::default(),
                         "new doors" => self.doors[0] = Door::default(),
@@ -109,10 +107,7 @@ macro_rules! build {
                             (self.line[0].number, self.line[1].number) = (self.line[1].number, self.line[0].number);
                             self.line.sort_by_key(|it| it.number);
                         }
-                        "slow pop" => {
-                            SPENT.set(SPENT.get() + Duration::from_millis(500));
-                            self.line.remove(0);
-                        }
+                        "pop" => drop(self.line.remove(0)),
                         _ => {}
                     }
                 }
@@ -128,14 +123,12 @@ macro_rules! build {
                 }
 
                 pub fn dump(&self, cx: &Context) -> Result<Value> {
-                    let mut dump = json!([self, LOCKERS.iter(cx).collect::<Result<Vec<_>>>()?]);
-                    dump[0]["guests"].as_array_mut().unwrap().sort_by_key(Value::to_string);
-                    Ok(dump)
+                    Ok(json!([self, LOCKERS.iter(cx).collect::<Result<Vec<_>>>()?]))
                 }
             }
 
             pub fn registry() -> Registry {
-                Registry::default().with_role::<Club>().with_stopwatch(|| SPENT.get())
+                Registry::default().with_role::<Club>()
             }
         }
     };
@@ -162,21 +155,18 @@ fn club(size: u32) -> Club {
     serde_json::from_value(club).unwrap()
 }
 
-/// Whether the old build takes `call`. If it does, it must do what the new one would.
-fn is_taken(size: u32, call: Call<()>) -> bool {
+/// The old build must take `call`, and do what the new one would.
+fn check(size: u32, call: Call<()>) {
     let [mut mixed, mut alone] = [old::registry(), new::registry()].map(|build| {
         let mut world = World::new(new::registry());
         world.call(Club::at(0).fill(club(size))).unwrap();
         world.deploy(build);
         world
     });
-    let is_taken = mixed.call(call.clone()).is_ok();
-    if is_taken {
-        alone.call(call).unwrap();
-    }
+    mixed.call(call.clone()).unwrap();
+    alone.call(call).unwrap();
     mixed.deploy(new::registry());
     assert!(mixed.call(Club::at(0).dump()) == alone.call(Club::at(0).dump()), "a sum is another's");
-    is_taken
 }
 
 fn count(what: &str) -> Call<()> {
@@ -184,51 +174,32 @@ fn count(what: &str) -> Call<()> {
 }
 
 #[test]
-fn what_the_second_release_took_is_taken() {
+fn every_turn_is_taken_and_right() {
     for size in [3, 70, 600] {
-        for what in
-            ["", "expel", "rotate", "sort", "pop pair", "play", "pop door", "invite", "drop spare"]
-        {
-            assert!(is_taken(size, count(what)), "{what} of {size}");
+        for what in [
+            "",
+            "expel",
+            "rotate",
+            "sort",
+            "pop pair",
+            "play",
+            "pop door",
+            "invite",
+            "drop spare",
+            "new pair",
+            "new door",
+            "new doors",
+            "new cart",
+            "move spare",
+            "trade and sort",
+            "pop",
+        ] {
+            check(size, count(what));
         }
-        assert!(is_taken(size, Club::at(0).visit("a".into())));
-        assert!(is_taken(size, Club::at(0).leave("a".into())));
-        assert!([0, 7].into_iter().all(|key| is_taken(size, Club::at(0).reissue(key, false))));
+        check(size, Club::at(0).visit("a".into()));
+        check(size, Club::at(0).leave("a".into()));
+        for (key, is_same) in [(0, false), (0, true), (7, false), (7, true)] {
+            check(size, Club::at(0).reissue(key, is_same));
+        }
     }
-}
-
-#[test]
-fn a_record_of_enums_alone_is_not_replaced_unseen() {
-    assert!(!is_taken(3, count("new door")));
-    assert!(!is_taken(3, count("new doors")));
-}
-
-#[test]
-fn nor_is_one_in_a_list_of_pairs() {
-    assert!(!is_taken(3, count("new pair")));
-}
-
-#[test]
-fn a_record_that_leaves_a_field_or_its_key_is_followed_though_all_its_values_change() {
-    assert!(!is_taken(3, count("move spare")));
-    assert!([0, 7].into_iter().all(|key| !is_taken(3, Club::at(0).reissue(key, true))));
-}
-
-#[test]
-fn a_slow_method_is_tried_for_two_seconds_and_then_waits() {
-    assert!(!is_taken(70, count("slow pop")));
-    // The turn, four trials, and the run that refuses it.
-    assert_eq!(SPENT.get(), Duration::from_secs(3));
-}
-
-#[test]
-#[should_panic(expected = "a sum is another's")]
-fn known_issue_a_record_with_nothing_to_alter_is_replaced_unseen() {
-    is_taken(3, count("new cart"));
-}
-
-#[test]
-#[should_panic(expected = "a sum is another's")]
-fn known_issue_records_that_trade_values_and_then_places_look_untouched() {
-    is_taken(3, count("trade and sort"));
 }

@@ -1,0 +1,50 @@
+//! What a role may store. A stored type keeps all that it reads, or fails to read it.
+
+pub(crate) mod foreign;
+#[cfg(feature = "std")]
+mod hosted;
+pub(crate) mod rest;
+mod standard;
+mod text;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Any JSON, kept as the text that was sent.
+pub type Json = alloc::boxed::Box<serde_json::value::RawValue>;
+
+/// A type that a role may store, send or answer with. It keeps all that it reads, or fails to read it.
+///
+/// Implement it with [`stored`](macro@crate::stored).
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not a stored type: write `#[selvedge::stored]` above it and its derives",
+    label = "a role stores, sends or answers with this",
+    note = "if `{Self}` is from another crate, write `#[stored(foreign)]` on the field, or use `selvedge::Foreign<{Self}>`",
+    note = "in place of a reference, use an owned value, such as a `String`"
+)]
+pub trait Stored: Serialize + DeserializeOwned {
+    /// Whether every value reads back as it was and has no [`Rest`](crate::Rest), so that none need be tried.
+    #[doc(hidden)]
+    const IS_EXACT: bool = false;
+
+    /// Whether nothing that this build knows of tells the two apart. Each value that is written is
+    /// compared by this with what reads back.
+    fn is_same(&self, other: &Self) -> bool;
+
+    /// Empties each [`Rest`](crate::Rest) in a value that has just been read, and says whether one
+    /// had anything. Call it on what you parse from outside JSON, lest that set a later build's field.
+    fn drop_rest(&mut self) -> bool {
+        false
+    }
+}
+
+/// A stored type with no [`Rest`](crate::Rest) anywhere, which refuses the fields that it lacks.
+///
+/// A set's elements and a map's keys must be closed, or two that differ only there would merge.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` must be closed here: write `#[selvedge::stored(closed)]` above it and its derives",
+    label = "a set's element, a key, or a part of a closed type has no place for other builds' fields"
+)]
+pub trait Closed: Stored {}
+
+/// Compiles only for a closed type.
+pub fn must_be_closed<T: Closed>() {}
