@@ -145,6 +145,7 @@ class Fabric:
         # Couriers panic on purpose, and a backtrace would hold up the event loop.
         environment = os.environ | {"RUST_BACKTRACE": "0"}
         environment["COURIERS_LEDGER"] = str(self._folder / "ledger")
+        environment["COURIERS_ORIGINS"] = "1"
         for peer in peers:
             host, identity = self.hosts[peer], self._identities[peer]
             program = self.programs.get(peer, self.binary)

@@ -98,6 +98,8 @@ class Effect:
     generation: int
     seq: int
     value: str
+    # The effects of releases without origins have 0.
+    origin: int = 0
 
 
 @dataclass

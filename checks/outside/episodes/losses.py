@@ -334,7 +334,7 @@ def _restore_twice(on: Stage) -> None:
     on.fabric.stop(*on.peers)
     for peer in on.peers:
         on.fabric.copy_disk(peer)
-    fence, pins = (0, 0), set()
+    fence, pins, origins = (0, 0), set(), {0}
     for life in range(3):
         on.fabric.start(*on.peers)
         on.expect(on.probes.is_well_within(RECOVERY_S), "a restored fabric did not recover")
@@ -348,6 +348,9 @@ def _restore_twice(on: Stage) -> None:
         effects = [it for it in on.fabric.take_effects() if it.role == "courier/restored"]
         is_new = all(it.generation >= fence[0] and it.seq > fence[1] for it in effects)
         on.expect(is_new and len(effects) >= 5, f"a fence at {fence} got {effects}")
+        used = {it.origin for it in effects}
+        on.expect(not used & origins, f"the origins {used & origins} were used again")
+        origins |= used
         fence = max([fence, *((it.generation, it.seq) for it in effects)])
         if life < 2:
             for peer in on.peers:

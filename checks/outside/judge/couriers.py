@@ -40,15 +40,20 @@ def fenced_chunks(history: History) -> Iterator[str]:
 def outside_effects(history: History) -> Iterator[str]:
     """A resource that keeps the documented fence applies each committed effect, once, in order."""
     for role, values in _couriers(history):
-        fence, last, applied = 0, 0, list[str]()
+        fence, applied = 0, list[str]()
+        last, names = dict[int, int](), dict[int, tuple[int, int]]()
         for effect in (effect for effect in history.effects if effect.role == role):
             count = effect.seq % 2**32
             if count < 1 or values[count - 1 : count] != [effect.value]:
                 yield f"no such turn was committed: {effect}"
+            if count not in names and effect.seq <= names.get(count - 1, (0, 0))[1]:
+                yield f"its number is not above the one before: {effect}"
+            if names.setdefault(count, (effect.origin, effect.seq)) != (effect.origin, effect.seq):
+                yield f"it came before under another origin or number: {effect}"
             if effect.generation >= fence:
                 fence = effect.generation
-                if effect.seq > last:
-                    last = effect.seq
+                if effect.seq > last.get(effect.origin, 0):
+                    last[effect.origin] = effect.seq
                     applied.append(effect.value)
         if applied != values:
             yield f"the effects of {role} {_difference(values, applied)}"

@@ -208,6 +208,12 @@ class Couriers(Case):
             record.requests.append(echo)
             self.expect(record, *["messages"] * broken)
 
+    def test_an_effect_that_a_later_owner_gave_its_own_origin(self) -> None:
+        first, second = Effect(COURIER, 1, 1, "a", 7), Effect(COURIER, 2, 2, "b", 8)
+        self.expect(carried(effects=[first, Effect(COURIER, 2, 1, "a", 7), second]))
+        renamed = [first, Effect(COURIER, 2, 1, "a", 8), second]
+        self.expect(carried(effects=renamed), "outside-effects")
+
     def test_an_effect_that_was_fenced_off_and_never_sent_again(self) -> None:
         late = [Effect(COURIER, 2, 1, "a"), Effect(COURIER, 1, 2, "b")]
         self.expect(carried(effects=late), "outside-effects")

@@ -47,7 +47,8 @@ export function showHealth(health, status, fullSlots) {
     figure(hasDisks ? `Least free, on ${fullest}` : "Least free", hasDisks ? size(health.fullest_free_bytes) : "unknown"),
   );
   const lines = [...health.troubles.slice(0, MOST_LINES), ...health.drains.slice(0, MOST_LINES)];
-  const more = health.troubles.length + health.drains.length + health.unlisted - lines.length;
-  $("#troubles").replaceChildren(...lines.map(line), more ? element("li", {}, `and ${number(more)} more`) : "");
-  $("#troubles").parentElement.hidden = !lines.length;
+  const more = health.troubles.length + health.drains.length + health.unlisted + health.unlisted_effects - lines.length;
+  const effects = health.refused_effects.map(({ text }) => element("li", {}, text));
+  $("#troubles").replaceChildren(...lines.map(line), ...effects, more ? element("li", {}, `and ${number(more)} more`) : "");
+  $("#troubles").parentElement.hidden = !lines.length && !effects.length;
 }

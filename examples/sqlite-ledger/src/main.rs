@@ -3,7 +3,7 @@
 //! Every peer opens the database at `$LEDGER_DATABASE`, as it would a shared database server.
 
 use anyhow::{Context as _, bail};
-use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
+use rusqlite::{Connection, OptionalExtension, ToSql, TransactionBehavior, params};
 use selvedge::{
     Admission, Bytes, Context, Duration, FenceRecord, OutsideEffect, Program, role, stored,
 };
@@ -31,12 +31,19 @@ impl Ledger {
 }
 
 const SCHEMA: &str = "
-    CREATE TABLE IF NOT EXISTS fences (role TEXT PRIMARY KEY, generation INTEGER, seq INTEGER);
+    CREATE TABLE IF NOT EXISTS fences (role TEXT PRIMARY KEY, generation INTEGER);
+    CREATE TABLE IF NOT EXISTS origins (role TEXT, origin INTEGER, seq INTEGER, PRIMARY KEY (role, origin));
     CREATE TABLE IF NOT EXISTS bookings (role TEXT, amount INTEGER, balance INTEGER, generation INTEGER);";
+
+/// Releases without origins kept each role's last effect in `fences.seq`. Those effects have origin 0.
+const UPGRADE: &str = "
+    INSERT INTO origins SELECT role, 0, seq FROM fences;
+    ALTER TABLE fences DROP COLUMN seq;";
 
 /// Checks the fence and applies the effect in one transaction, so no pause can come between them.
 fn apply(effect: &OutsideEffect) -> anyhow::Result<Bytes> {
-    let (role, generation) = (effect.fence.role.as_str(), effect.fence.generation.0);
+    let (role, generation, origin) =
+        (effect.fence.role.as_str(), effect.fence.generation.0, effect.origin);
     eprintln!("database: {role} brings booking {} in generation {generation}", effect.seq as u32);
     let path = std::env::var_os("LEDGER_DATABASE").context("LEDGER_DATABASE is not set")?;
     let mut database = Connection::open(path)?;
@@ -44,12 +51,22 @@ fn apply(effect: &OutsideEffect) -> anyhow::Result<Bytes> {
     database.pragma_update(None, "journal_mode", "WAL")?;
     let transaction = database.transaction_with_behavior(TransactionBehavior::Immediate)?;
     transaction.execute_batch(SCHEMA)?;
+    if transaction.column_exists(None, "fences", "seq")? {
+        transaction.execute_batch(UPGRADE)?;
+    }
 
-    let stored =
-        transaction.query_row("SELECT generation, seq FROM fences WHERE role = ?", [role], |row| {
-            Ok(FenceRecord { generation: row.get(0)?, seq: row.get(1)? })
-        });
-    let mut fence = stored.optional()?.unwrap_or_default();
+    let number = |query, keys: &[&dyn ToSql]| {
+        transaction
+            .query_row(query, keys, |row| row.get(0))
+            .optional()
+            .map(Option::unwrap_or_default)
+    };
+    let last =
+        number("SELECT seq FROM origins WHERE role = ? AND origin = ?", params![role, origin])?;
+    let mut fence = FenceRecord {
+        generation: number("SELECT generation FROM fences WHERE role = ?", params![role])?,
+        applied: [(origin, last)].into(),
+    };
     match fence.admit(effect) {
         Admission::Fenced(by) => {
             eprintln!("database: refused generation {generation} of {role}");
@@ -62,10 +79,9 @@ fn apply(effect: &OutsideEffect) -> anyhow::Result<Bytes> {
             transaction.execute("INSERT INTO bookings VALUES (?, ?, ?, ?)", booking)?;
         }
     }
-    transaction.execute(
-        "REPLACE INTO fences VALUES (?, ?, ?)",
-        params![role, fence.generation, fence.seq],
-    )?;
+    transaction.execute("REPLACE INTO fences VALUES (?, ?)", params![role, fence.generation])?;
+    let applied = params![role, origin, fence.applied[&origin]];
+    transaction.execute("REPLACE INTO origins VALUES (?, ?, ?)", applied)?;
     transaction.commit()?;
     Ok("null".into())
 }

@@ -12,6 +12,7 @@ mod shelves;
 
 use selvedge::{Context, Duration, Flow, Hash, Json, List, Map, OutsideEffect, Page, Program};
 use selvedge::{Rest, Result, ensure, reject, role, stored};
+use serde_json::json;
 use std::{fs::File, hint::black_box, io::Write};
 
 #[stored]
@@ -99,7 +100,10 @@ fn note(effect: &OutsideEffect) -> std::io::Result<()> {
         .ok_or_else(|| std::io::Error::other("COURIERS_LEDGER is not set"))?;
     let (role, generation) = (effect.fence.role.as_str(), effect.fence.generation.0);
     let value: String = serde_json::from_slice(&effect.payload)?;
-    let line = serde_json::json!([role, generation, effect.seq, value]).to_string() + "\n";
+    let mut fields = vec![json!(role), json!(generation), json!(effect.seq), json!(value)];
+    // A checker that restores no backup may judge by the numbers alone.
+    fields.extend(std::env::var_os("COURIERS_ORIGINS").map(|_| json!(effect.origin)));
+    let line = json!(fields).to_string() + "\n";
     File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())
 }
 

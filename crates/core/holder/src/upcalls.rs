@@ -12,8 +12,6 @@ pub struct QuorumCheck {
     pub majority: bool,
     /// When the newest complete proof began.
     pub proven_since: Option<Time>,
-    /// The latest moment before which no view newer than the data plane's was decided.
-    pub current_at: Option<Time>,
 }
 
 /// A chunk to store for its writer.
@@ -33,8 +31,6 @@ pub struct Spread {
 pub struct Upcalls {
     /// Whether a new proof of majority contact is wanted.
     pub proof: bool,
-    /// Whether the view should be confirmed as the newest.
-    pub confirmation: bool,
     /// Changes to the view to ask for.
     pub member_requests: Vec<MemberRequest>,
     /// Fellow holders whose silence blocks a role or a slot.

@@ -3,6 +3,7 @@
 use crate::Tuning;
 use crate::disk_report::DiskReport;
 use crate::stall::Stall;
+use alloc::string::String;
 use alloc::sync::Arc;
 use selvedge_chunks::Notice;
 use selvedge_holder::caller::Caller;
@@ -23,7 +24,7 @@ use selvedge_serve::serving::{Put, Serving};
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
 use selvedge_types::request::{Refusal, RequestKind, Response, WritePart};
-use selvedge_types::{Bytes, Cx, Finding, OpId, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{Member, MemberRequest, View};
 
 pub struct DataPlane {
@@ -76,7 +77,8 @@ impl DataPlane {
 
     /// Apart from `tick`, since the model of the slot protocol has no use for it.
     pub fn tick_health(&mut self, cx: &mut Cx) {
-        self.health.tick(cx, &self.store, &self.pulls, &self.anti_entropy, &mut self.upcalls);
+        let DataPlane { health, store, pulls, anti_entropy, owners, upcalls, .. } = self;
+        health.tick(cx, store, pulls, anti_entropy, || owners.refused_effects(), upcalls);
         for chunk in self.health.receipts.take_complete() {
             self.anti_entropy.on_receipts(&self.store, chunk);
         }
@@ -364,18 +366,14 @@ impl DataPlane {
             // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
             Ok(Done::Report(_)) | Err(_) => None,
         };
-        self.on_effect(cx, op, result, Finding::Nothing);
+        let (owners, mut ocx) = self.owners();
+        owners.on_effect(cx, &mut ocx, op, result);
     }
 
-    pub fn on_effect(
-        &mut self,
-        cx: &mut Cx,
-        op: OpId,
-        result: Option<Result<Bytes, RoleError>>,
-        finding: Finding,
-    ) {
+    /// An outside resource answered an effect.
+    pub fn on_outside(&mut self, cx: &mut Cx, op: OpId, answer: Result<Bytes, String>) {
         let (owners, mut ocx) = self.owners();
-        owners.on_effect(cx, &mut ocx, op, result, finding);
+        owners.on_outside(cx, &mut ocx, op, answer);
     }
 
     /// Passes notices between the machines, and says whether there were any.

@@ -5,7 +5,7 @@
 //! until the fabric has skipped the versions that may have been used.
 //!
 //! No folder knows how many those are, so the clock gives a guess. Where that is too low, pins keep
-//! apart by chance, and roles learn of it from their resources (`owner/forgotten.rs`).
+//! apart by chance, and effects by their origins.
 
 use crate::anti_entropy::CopyState;
 use alloc::vec::Vec;

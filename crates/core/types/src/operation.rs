@@ -1,6 +1,6 @@
 //! What a user asks of a fabric, and how it can end.
 
-use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId, ViewVersion, Witness};
+use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId, ViewVersion};
 use alloc::{string::String, vec::Vec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -321,18 +321,31 @@ pub struct OutsideEffect {
     pub resource: SmolStr,
     /// The resource must refuse generations below the highest that it has accepted.
     pub fence: Fence,
-    /// Rises with each of this role's effects on this resource, so that repeats can be dropped.
+    /// Stands for the process and generation that made the effect. No restore uses it again, so
+    /// with `seq` it names one effect in every history. It fits an `i64`, and is 0 for an effect
+    /// from a release without origins.
+    pub origin: u64,
+    /// Rises with each of this role's effects on this resource, though a restore can set it back.
     /// Its lower 32 bits count them from 1.
     pub seq: u64,
     /// JSON.
     pub payload: Bytes,
-    /// `FenceRecord::admit` notes its verdict here, for the role's owner.
-    pub witness: Witness,
 }
 
-impl OutsideEffect {
-    /// An effect that no resource has seen yet.
-    pub fn new(resource: SmolStr, fence: Fence, seq: u64, payload: Bytes) -> OutsideEffect {
-        OutsideEffect { resource, fence, seq, payload, witness: Witness::default() }
-    }
+/// An effect that its resource goes on refusing. It holds up the role's later ones there.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RefusedEffect {
+    /// The role that made it.
+    pub role: RoleId,
+    /// The resource's name.
+    pub resource: SmolStr,
+    /// The generation that the resource is sent.
+    pub generation: Generation,
+    /// The same in a sentence, with the resource's error.
+    pub text: String,
+}
+
+impl RefusedEffect {
+    /// The most that a report of health lists.
+    pub const MOST_LISTED: usize = 4;
 }

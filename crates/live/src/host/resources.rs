@@ -72,7 +72,13 @@ mod tests {
         let mut resources = Resources::new(registry);
         let mut apply = |name: &str| {
             let fence = Fence { role: "list/a".parse().unwrap(), generation: Generation(1) };
-            let effect = OutsideEffect::new(name.into(), fence, 1, "0".into());
+            let effect = OutsideEffect {
+                resource: name.into(),
+                fence,
+                origin: 1,
+                seq: 1,
+                payload: "0".into(),
+            };
             tokio::spawn(resources.apply(effect))
         };
         let hung: Vec<_> = (0..4 * THREADS).map(|_| apply("hung")).collect();

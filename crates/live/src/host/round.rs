@@ -225,11 +225,10 @@ impl EventLoop {
         }
         out.outcomes.drain(..).for_each(|(op, outcome)| self.mailbox.finish(op, outcome));
         for (op, effect) in out.outside.drain(..) {
-            let witness = effect.witness.clone();
             let (answer, handle) = (self.resources.apply(effect), self.handle.clone());
             tokio::spawn(async move {
-                let (result, finding) = (answer.await, witness.finding());
-                handle.visit(move |host| host.handle(Input::Outside { op, result, finding })).await
+                let result = answer.await;
+                handle.visit(move |host| host.handle(Input::Outside { op, result })).await
             });
         }
     }

@@ -17,6 +17,8 @@ use std::process::ExitCode;
 
 /// How many of the sample are asked for the fabric's health.
 const WITNESSES: usize = 5;
+/// Follows the effects that wait.
+const AFTER_A_RESTORE: &str = "if the resource has a higher generation from before a restore, and the old fabric is gone, set that to 0";
 
 /// How many problems the text shows.
 const SHOWN: usize = 20;
@@ -231,6 +233,14 @@ impl Report {
             let troubles = health.troubles.iter().map(|trouble| &trouble.text);
             list(&mut rows, "Trouble", troubles, health.unlisted as usize);
             list(&mut rows, "Drain", health.drains.iter().map(|drain| &drain.text), 0);
+            let effects = health.refused_effects.iter().map(|effect| &effect.text);
+            list(&mut rows, "Effect", effects, 0);
+            if health.unlisted_effects > 0 {
+                rows.push(("", format!("and {} more", health.unlisted_effects)));
+            }
+            if !health.refused_effects.is_empty() {
+                rows.push(("", AFTER_A_RESTORE.into()));
+            }
         }
         list(&mut rows, "Problem", self.problems.iter(), 0);
         output::table(&[], rows.into_iter().map(|(label, text)| [label.into(), text]))

@@ -1,11 +1,11 @@
 //! Whole data folders of each released format still open, with their views, roles and chunks.
 
+use crate::support::sample::{Host, Sample};
 use crate::support::{eventually, noise};
 use selvedge::Hash;
 use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
 
 /// Each folder of samples, from `crates/`, with a hash of its files. A line here never changes.
 const FROZEN: [(&str, &str); 3] = [
@@ -22,9 +22,6 @@ const FROZEN: [(&str, &str); 3] = [
         "59fb89477e9c1f9f74aa11ea79f97ef06fd9794f2d4b885aba5b0460949bfc54",
     ),
 ];
-
-/// A host's name, site and address. A sample's view lists them.
-type Host = [&'static str; 3];
 
 const LONE: [Host; 1] = [["a", "one", "127.78.0.1:17000"]];
 
@@ -47,86 +44,8 @@ fn fixtures() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
 }
 
-fn copy_files(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), to.join(file.file_name())).unwrap();
-    }
-}
-
-/// Peers that have only a sample's data folders to get their data from.
-struct Sample {
-    hosts: &'static [Host],
-    home: tempfile::TempDir,
-    processes: Vec<Child>,
-    /// Keeps the addresses from other runs of this test.
-    _turn: fs::File,
-}
-
-impl Sample {
-    /// Starts a peer on a copy of each folder. They have no keys, so new credentials are given
-    /// their fabric's id.
-    fn start(hosts: &'static [Host], folders: &[PathBuf]) -> Sample {
-        let turn = fs::File::create(std::env::temp_dir().join("selvedge-formats.lock")).unwrap();
-        turn.lock().unwrap();
-        let home = tempfile::tempdir().unwrap();
-        let mut sample = Sample { hosts, home, processes: Vec::new(), _turn: turn };
-        let founders: Vec<_> = hosts.iter().map(|host| host.join(",")).collect();
-        sample.output(&format!("init --dir f --slots 64 --host {}", founders.join(" --host ")));
-        for ([host, site, address], folder) in hosts.iter().zip(folders) {
-            let credentials = format!("f/hosts/{host}/credentials/{host}-0.toml");
-            let path = sample.home.path().join(&credentials);
-            let label = fs::read_to_string(folder.join("OWNER")).unwrap();
-            let mut table: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-            table["fabric"] = label.split(' ').nth(1).unwrap().into();
-            fs::write(path, table.to_string()).unwrap();
-            copy_files(folder, &sample.home.path().join(host));
-            let line = format!(
-                "peer --credentials {credentials} --dir {host} --site {site} --listen {address} \
-                 --http 127.0.0.1:0 --log warn"
-            );
-            sample.processes.push(sample.command(&line).stdout(Stdio::null()).spawn().unwrap());
-        }
-        eventually("an owner", || {
-            for process in &mut sample.processes {
-                assert!(process.try_wait().unwrap().is_none(), "a peer has ended");
-            }
-            sample.command("call list/3 read").output().unwrap().status.success()
-        });
-        sample
-    }
-
-    fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
-        command.current_dir(&self.home).args(line.split(' '));
-        command.env("SELVEDGE_CLIENT", "f/admin.toml").env("SELVEDGE_SEEDS", self.hosts[0][2]);
-        command
-    }
-
-    fn values(&self, role: &str) -> Value {
-        self.json(&format!(r#"call {role} read {{"from":0}}"#))["result"]["values"].take()
-    }
-
-    #[track_caller]
-    fn output(&self, line: &str) -> Vec<u8> {
-        let output = self.command(line).output().unwrap();
-        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
-        output.stdout
-    }
-
-    #[track_caller]
-    fn json(&self, line: &str) -> Value {
-        serde_json::from_slice(&self.output(&format!("{line} --json"))).unwrap()
-    }
-}
-
-impl Drop for Sample {
-    fn drop(&mut self) {
-        for process in &mut self.processes {
-            let _ = process.kill();
-            process.wait().unwrap();
-        }
-    }
+fn start(hosts: &'static [Host], folders: &[PathBuf]) -> Sample {
+    Sample::start(env!("CARGO_BIN_EXE_selvedge"), hosts, folders, &[])
 }
 
 /// A hash of the names and bytes of everything in or below `path`.
@@ -149,7 +68,7 @@ fn the_samples_are_as_they_were_released() {
 #[test]
 fn every_sample_opens_whole_and_takes_new_writes() {
     for folder in ["killed", "stopped"] {
-        let lone = Sample::start(&LONE, &[fixtures().join("format-1").join(folder)]);
+        let lone = start(&LONE, &[fixtures().join("format-1").join(folder)]);
         assert_eq!(lone.json("roles")["total"], 6);
         for bytes in CHUNK_SIZES.map(noise) {
             assert!(lone.output(&format!("get --raw {}", Hash::of(&bytes))) == bytes);
@@ -170,7 +89,7 @@ fn every_sample_opens_whole_and_takes_new_writes() {
 #[test]
 fn a_fabric_with_a_history_opens_whole_and_takes_new_writes() {
     let folders = SURVIVORS.map(|[host, ..]| fixtures().join(format!("format-1/fabric/{host}-0")));
-    let fabric = Sample::start(&SURVIVORS, &folders);
+    let fabric = start(&SURVIVORS, &folders);
     let roster = String::from_utf8(fabric.output("peers")).unwrap();
     assert!(roster.contains("declared lost") && !roster.contains("d-0"), "{roster}");
     assert_eq!(fabric.json("roles")["total"], 6);
@@ -193,7 +112,7 @@ fn a_fabric_with_a_history_opens_whole_and_takes_new_writes() {
 #[test]
 fn a_fabric_with_drops_and_forgotten_takedowns_opens_whole() {
     let folders = PUBLISHERS.map(|[host, ..]| fixtures().join(format!("rules-2/{host}-0")));
-    let fabric = Sample::start(&PUBLISHERS, &folders);
+    let fabric = start(&PUBLISHERS, &folders);
     let roster = String::from_utf8(fabric.output("peers")).unwrap();
     assert!(roster.contains("declared lost"), "{roster}");
     for role in (0..6).map(|name| format!("list/{name}")) {

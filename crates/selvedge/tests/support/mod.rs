@@ -1,6 +1,8 @@
 //! A fabric started with `up` in a temporary folder, driven as a user drives it.
 #![allow(dead_code)]
 
+pub mod sample;
+
 use selvedge::client::{Client, ClientCredentials, Options};
 use serde_json::Value;
 use std::io::Write;

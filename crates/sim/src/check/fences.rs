@@ -67,7 +67,8 @@ struct Ledger {
     generation: Generation,
     /// The highest that the resource has answered without an error.
     accepted: Generation,
-    effects: Vec<(u64, Bytes)>,
+    /// Each with its origin and number.
+    effects: Vec<(u64, u64, Bytes)>,
 }
 
 /// Stands in for every outside resource, and checks the token as a real one must.
@@ -78,15 +79,17 @@ impl Resources {
     /// Returns whether the resource accepts the effect. Only committed effects may arrive, so even
     /// a stale owner's must be the ones that every other owner sends, with none left out.
     pub fn receive(&mut self, effect: &OutsideEffect) -> Result<bool, String> {
-        let OutsideEffect { resource, fence: Fence { role, generation }, seq, payload, .. } =
+        let OutsideEffect { resource, fence: Fence { role, generation }, origin, seq, payload } =
             effect;
         let ledger = self.0.entry((resource.clone(), role.clone())).or_default();
         let (known, count) = (ledger.effects.len(), *seq as u32 as usize);
-        let rises = ledger.effects.last().is_none_or(|(last, _)| last < seq);
+        let rises = ledger.effects.last().is_none_or(|(_, last, _)| last < seq);
         match count.checked_sub(1).and_then(|index| ledger.effects.get(index)) {
-            Some((number, first)) if (number, first) == (seq, payload) => {}
+            Some((from, number, first)) if (from, number, first) == (origin, seq, payload) => {}
             Some(_) => return Err(format!("{role} sent {resource} two different effects {count}")),
-            None if count == known + 1 && rises => ledger.effects.push((*seq, payload.clone())),
+            None if count == known + 1 && rises => {
+                ledger.effects.push((*origin, *seq, payload.clone()))
+            }
             None => {
                 return Err(format!("{role} sent {resource} effect {count} after effect {known}"));
             }
@@ -119,11 +122,13 @@ mod tests {
         let mut resources = Resources::default();
         let effect = |generation| {
             let fence = Fence { role: "a/b".parse().unwrap(), generation: Generation(generation) };
-            OutsideEffect::new("db".into(), fence, 1, Bytes::new())
+            OutsideEffect { resource: "db".into(), fence, origin: 1, seq: 1, payload: Bytes::new() }
         };
         assert_eq!(resources.receive(&effect(2)), Ok(true));
         assert!(resources.accepted(&effect(1)).is_ok() && resources.accepted(&effect(2)).is_ok());
         assert!(resources.accepted(&effect(1)).is_err());
+        let renamed = OutsideEffect { origin: 2, ..effect(3) };
+        assert!(resources.receive(&renamed).is_err(), "a later owner keeps an effect's origin");
     }
 
     #[test]

@@ -68,10 +68,19 @@ fn a_restored_fabric_uses_no_effect_number_or_pin_again() {
     let mark = Path::new(fabric.peer(0)["dir"].as_str().unwrap()).join("RESTORED");
     eventually("the mark's end", || !mark.exists());
 
-    // Without the mark, the database is far ahead of the fabric.
+    // Without the mark, the database is far ahead of the fabric, and holds it off.
     put_back(&mut fabric);
     fabric.start(FLAGS, ENVIRONMENT);
-    book(&fabric, &[50, 60]);
+    fabric.json(&["call", "ledger/main", "book", r#"{"amount":50}"#]);
+    eventually("the wait in the status", || {
+        let status = String::from_utf8(fabric.run(&["status"]).stdout).unwrap();
+        let is_named = |line: &str| line.contains("ledger/main") && line.contains("fenced by");
+        status.lines().any(is_named)
+    });
+    assert_eq!(booked(&fabric).last(), Some(&40));
+    let database = Connection::open(fabric.path("ledger.sqlite")).unwrap();
+    database.execute("UPDATE fences SET generation = 0", []).unwrap();
+    book(&fabric, &[60]);
     assert_eq!(booked(&fabric), [1, 2, 3, 4, 10, 20, 30, 40, 50, 60]);
 }
 

@@ -12,8 +12,8 @@ use selvedge_holder::replication::{ReplicationMessage, Step};
 use selvedge_types::net::{Frame, Lane, Outgoing};
 use selvedge_types::request::{CallId, Refusal, Response};
 use selvedge_types::{
-    Bytes, Cx, Duration, Event, Generation, PeerId, RoleId, SlotConfig, SlotId, Table, Time,
-    ViewVersion,
+    Bytes, Cx, Duration, Event, Generation, Incarnation, PeerId, RoleId, SlotConfig, SlotId, Table,
+    Time, ViewVersion,
 };
 use selvedge_view::MemberRequest;
 
@@ -35,6 +35,8 @@ pub struct Activation {
     pub role: RoleId,
     pub slot: SlotId,
     pub generation: Generation,
+    /// This process, once the role runs.
+    pub process: Incarnation,
     pub phase: Phase,
     pub gate: Gate,
     pub outbox: Outbox,
@@ -82,6 +84,7 @@ impl Activation {
             is_declared: false,
             declared_as_of: ViewVersion(0),
             unload_at: Time::NEVER,
+            process: Incarnation(0),
             short: Vec::new(),
             crowded: Vec::new(),
             resend_at: Time::NEVER,

@@ -1,10 +1,10 @@
 //! The roles that the peer owns: activating them, running their turns and gating their outputs.
 
 mod activation;
-mod forgotten;
 mod gate;
 mod intake;
 mod outbox;
+mod refusals;
 mod residency;
 mod runaways;
 mod turns;
@@ -12,10 +12,11 @@ mod turns;
 use activation::Activation;
 use alloc::boxed::Box;
 use alloc::collections::{BTreeSet, BinaryHeap, VecDeque};
-use alloc::vec::Vec;
+use alloc::{string::String, vec::Vec};
 use core::cmp::Reverse;
 use intake::Intake;
 use outbox::Target;
+use refusals::Refusals;
 use residency::Wakeups;
 pub use runaways::Reported;
 use runaways::Runaways;
@@ -25,11 +26,10 @@ use selvedge_holder::replication::{Exports, Pulls};
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
 use selvedge_role::Registry;
 use selvedge_store::Lsn;
-use selvedge_types::operation::RoleError;
+use selvedge_types::operation::{RefusedEffect, RoleError};
 use selvedge_types::request::Refusal;
 use selvedge_types::{
-    Bytes, Cx, Duration, Finding, Generation, OpId, PeerId, RoleId, SlotId, Table, Time,
-    ViewVersion,
+    Bytes, Cx, Duration, Generation, OpId, PeerId, RoleId, SlotId, Table, Time, ViewVersion,
 };
 pub use turns::Work;
 
@@ -103,6 +103,7 @@ pub struct Owners {
     /// No records are sent before this.
     next_batch: Time,
     wakeups: Wakeups,
+    refusals: Refusals,
     shared: Shared,
 }
 
@@ -113,8 +114,8 @@ impl Owners {
         let intake = Intake::default();
         let shared =
             Shared { registry, unsent, syncing, unproven, round_trips, effects, runaways, intake };
-        let (active, unborn, timers, wakeups) = Default::default();
-        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, shared }
+        let (active, unborn, timers, wakeups, refusals) = Default::default();
+        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, refusals, shared }
     }
 
     /// The role types of this build.
@@ -261,15 +262,37 @@ impl Owners {
         ocx: &mut OwnerCx,
         op: OpId,
         result: Option<Result<Bytes, RoleError>>,
-        finding: Finding,
     ) {
         if let Some((role, generation, target)) = self.shared.effects.remove(&op) {
             self.with(cx, ocx, &role, |it, cx, ocx, shared| {
                 if it.generation == generation {
-                    it.finish_effect(cx, ocx, shared, &target, result, finding);
+                    it.finish_effect(cx, ocx, shared, &target, result);
                 }
             });
         }
+    }
+
+    /// An outside resource answered an effect. After an error it is sent again.
+    pub fn on_outside(
+        &mut self,
+        cx: &mut Cx,
+        ocx: &mut OwnerCx,
+        op: OpId,
+        answer: Result<Bytes, String>,
+    ) {
+        if let Some((role, generation, Target::Resource(resource))) = self.shared.effects.get(&op)
+            && is_running(&self.active, role, *generation)
+        {
+            let sent = outbox::lift(ocx.store, role, resource).generation(*generation);
+            let (key, cause) = ((role.clone(), resource.clone()), answer.as_ref().err());
+            self.refusals.note(cx.now, key, (*generation, sent), cause.map(String::as_str));
+        }
+        self.on_effect(cx, ocx, op, answer.ok().map(Ok));
+    }
+
+    /// The first few effects that their resources go on refusing, and how many more there are.
+    pub fn refused_effects(&mut self) -> (Vec<RefusedEffect>, u32) {
+        self.refusals.list(|role, generation| is_running(&self.active, role, generation))
     }
 
     /// Whether `op` is an effect on chunks or pins, which every peer judges alike.
@@ -340,6 +363,14 @@ impl Owners {
         self.wakeups.has_declared()
             || self.acting < self.active.len() && self.active.values().any(|it| is_starting(it))
     }
+}
+
+fn is_running(
+    active: &Table<RoleId, Box<Activation>>,
+    role: &RoleId,
+    generation: Generation,
+) -> bool {
+    active.get(role).is_some_and(|it| it.generation == generation)
 }
 
 /// What the activation adds to the count of those that act.

@@ -4,15 +4,13 @@
 //! under its own generation, so one that a stale owner committed but could not deliver isn't lost.
 
 use super::activation::Activation;
-use super::forgotten::{Attempt, Attempts, Verdict, lift};
 use super::{OwnerCx, Shared};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
-use selvedge_role::{Effect, Input, State};
+use selvedge_holder::local_store::LocalStore;
+use selvedge_role::{Effect, Input, Lift, State};
 use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
-use selvedge_types::{
-    Backoff, Bytes, Cx, Duration, Fence, Finding, RoleId, SmolStr, Time, ViewVersion,
-};
+use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, OpId, RoleId, SmolStr, Time};
 
 /// How many of a role's chunk operations may run at once. As many queues again have those that
 /// have failed, so that they hold up no others.
@@ -45,7 +43,6 @@ struct Queue {
     failures: u32,
     /// When the first effect was sent, while it is under way.
     sent: Option<Time>,
-    attempts: Attempts,
 }
 
 /// Each queue is under way, or in one of the three lists. So no input visits a queue that it does
@@ -54,8 +51,6 @@ struct Queue {
 pub struct Outbox {
     /// The number of the last effect collected.
     collected: u64,
-    /// The number of the last effect that earlier owners left.
-    inherited: u64,
     queues: BTreeMap<Target, Queue>,
     /// Queues that wait for an index to commit.
     committing: BTreeSet<(u64, Target)>,
@@ -71,9 +66,6 @@ pub struct Outbox {
     /// How many effects the queues hold.
     backlog: u64,
     has_warned: bool,
-    /// A resource has shown this activation a history that the role has forgotten, and whose effects
-    /// may have numbers of views up to this one.
-    pub forgotten_until: Option<ViewVersion>,
 }
 
 impl Queue {
@@ -84,11 +76,6 @@ impl Queue {
 }
 
 impl Outbox {
-    /// Notes the effects that earlier owners may have sent, before this one's first turn.
-    pub fn inherit(&mut self, state: &State) {
-        self.inherited = selvedge_role::last_effect(state);
-    }
-
     /// Picks up the effects that the record at `index` added. With `skip`, it only notes them.
     pub fn collect(&mut self, state: &State, index: u64, skip: bool) {
         for (number, effect) in selvedge_role::outbox(state, self.collected) {
@@ -96,7 +83,10 @@ impl Outbox {
             self.collected = number;
             let target = match &effect {
                 Effect::Message { invocation, .. } => Target::Role(invocation.role.clone()),
-                Effect::Outside { resource, .. } => Target::Resource(resource.clone()),
+                Effect::Outside { resource, .. }
+                | Effect::OutsideWithoutOrigin { resource, .. } => {
+                    Target::Resource(resource.clone())
+                }
                 Effect::Put(_) | Effect::PutPinned(..) | Effect::Get(_) => {
                     let mut all = (0..CHUNK_QUEUES).map(Target::Chunks);
                     let idle = all.find(|it| !self.queues.contains_key(it));
@@ -189,6 +179,20 @@ fn pop_due<T: Ord>(list: &mut BTreeSet<(T, Target)>, now: T) -> Option<Target> {
     list.pop_first().map(|(_, target)| target)
 }
 
+/// What the role adds to its numbers for `resource`.
+pub fn lift(store: &LocalStore, role: &RoleId, resource: &str) -> Lift {
+    let replica = store.replicas.get(role);
+    replica.map(|replica| Lift::of(&replica.log.state(), resource)).unwrap_or_default()
+}
+
+fn send_outside(cx: &mut Cx, ocx: &mut OwnerCx, mut effect: OutsideEffect) -> OpId {
+    let (op, lift) = (ocx.upcalls.new_op(), lift(ocx.store, &effect.fence.role, &effect.resource));
+    effect.fence.generation = lift.generation(effect.fence.generation);
+    effect.seq = lift.seq(effect.seq);
+    cx.out.outside.push((op, effect));
+    op
+}
+
 impl Activation {
     pub fn send_effects(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         let (outbox, commit) = (&mut self.outbox, self.gate.commit);
@@ -221,13 +225,14 @@ impl Activation {
                     // A role acts for good on what it reads, and a cached chunk may be stored nowhere.
                     ocx.upcalls.submit(Operation::GetHeld(hash))
                 }
-                Effect::Outside { resource, seq, payload } => {
-                    let (op, lift) = (ocx.upcalls.new_op(), lift(ocx.store, &self.role, &resource));
-                    let fence = Fence { generation: lift.generation(fence.generation), ..fence };
-                    let effect = OutsideEffect::new(resource, fence, lift.seq(seq), payload);
-                    cx.out.outside.push((op, effect));
-                    op
+                Effect::Outside { resource, origin, seq, payload } => {
+                    send_outside(cx, ocx, OutsideEffect { resource, fence, origin, seq, payload })
                 }
+                Effect::OutsideWithoutOrigin { resource, seq, payload } => send_outside(
+                    cx,
+                    ocx,
+                    OutsideEffect { resource, fence, origin: 0, seq, payload },
+                ),
             };
             shared.effects.insert(op, (self.role.clone(), self.generation, target));
         }
@@ -256,27 +261,15 @@ impl Activation {
         shared: &mut Shared,
         target: &Target,
         result: Option<Result<Bytes, RoleError>>,
-        finding: Finding,
     ) {
         let may_write = ocx.quorum_check.majority && !self.is_backlogged(ocx.store);
-        let (inherited, has_failed) = (self.outbox.inherited, result.is_none());
+        let has_failed = result.is_none();
         let queue = self.outbox.end(target);
-        let (effect, mut verdict) = (queue.effects[0].1, Verdict::Believe);
+        let effect = queue.effects[0].1;
         let chunk_bytes = match (&queue.effects[0].2, &result) {
             (Effect::Get(_), Some(Ok(chunk))) => Some(chunk.len() as u64),
             _ => None,
         };
-        if let Effect::Outside { resource, seq, .. } = &queue.effects[0].2 {
-            let (resource, seq, mut attempts) = (&resource.clone(), *seq, queue.attempts);
-            let (is_inherited, is_answered) = (effect <= inherited, result.is_some());
-            let attempt = Attempt { resource, seq, is_inherited, finding, is_answered, may_write };
-            verdict = self.judge(cx, ocx, shared, &mut attempts, &attempt);
-            self.outbox.queues.get_mut(target).expect("a turn drops no queue").attempts = attempts;
-        }
-        if verdict == Verdict::Lifted {
-            return self.outbox.hold(target, ocx.store.replicas.last_of(&self.role).index);
-        }
-        let result = result.filter(|_| verdict == Verdict::Believe);
         let is_answered = result.is_some();
         // Where a holder has no room at all, the role is told, since its own call may hold that.
         let lacks_credit = chunk_bytes
@@ -310,13 +303,9 @@ impl Activation {
         }
         if let Some(turn) = turn.filter(|_| !is_put_off) {
             queue.effects.pop_front();
-            queue.attempts = Attempts::default();
             self.outbox.backlog -= 1;
             self.apply(cx, ocx.store, shared, turn, false);
             self.outbox.hold(target, ocx.store.replicas.last_of(&self.role).index);
-        } else if verdict == Verdict::Confirming {
-            queue.failures = 0;
-            self.outbox.resting.insert((cx.now + ocx.store.tuning.resend / 4, target.clone()));
         } else {
             cx.mark("outbox-sends-again");
             let rest =

@@ -92,9 +92,8 @@ impl Activation {
     /// Writes the generation's first record, then serves those who waited for it.
     pub fn start(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         self.gate.sent = ocx.store.replicas.last_of(&self.role).index;
-        if let Some(replica) = ocx.store.replicas.get(&self.role) {
-            self.outbox.inherit(&replica.log.state());
-        }
+        let listed = ocx.store.me().and_then(|me| ocx.store.view.member(me)?.incarnation);
+        self.process = listed.expect("the view lists the process that activates a role");
         for runaway in shared.runaways.of(&self.role).cloned().collect::<vec::Vec<_>>() {
             self.turn(cx, ocx.store, shared, Input::SetAside(&runaway));
         }
@@ -248,7 +247,7 @@ impl Activation {
             self.ask_about_memory(cx, store);
         }
         let steady_ms = (cx.now - Time(0)).as_millis() as u64;
-        let machine = Machine { steady_ms, has_memory };
+        let machine = Machine { steady_ms, has_memory, process: self.process };
         let (state, env) = self.prepare(cx, store);
         shared.registry.turn_on(machine, &state, &env, input)
     }

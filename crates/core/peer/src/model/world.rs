@@ -248,7 +248,7 @@ impl World {
         self.run(node, |it, cx| {
             let mut data_plane = DataPlane::open(cx, it.view.clone(), registry, &tuning);
             data_plane.quorum_check =
-                QuorumCheck { majority: true, proven_since: Some(Time::NEVER), current_at: None };
+                QuorumCheck { majority: true, proven_since: Some(Time::NEVER) };
             let admitted = Some(Admitted { trust_level, stopped_by: None, remembered });
             it.machine = Machine::Peer(Box::new(data_plane), admitted);
         });

@@ -4,7 +4,7 @@ use super::fabric::{CLIENT, Fabric, PEERS, list};
 use selvedge_peer::{Input, Restoring};
 use selvedge_role::{Admission, Context, FenceRecord, Registry, role, stored};
 use selvedge_store::testing::Disk;
-use selvedge_types::operation::{Done, Operation, Order, OutsideEffect};
+use selvedge_types::operation::{Done, Operation, Order, RefusedEffect};
 use selvedge_types::{Bytes, OpId, Rng, net::Protocol};
 use std::collections::BTreeSet;
 
@@ -39,10 +39,8 @@ struct Database {
     rows: Vec<u32>,
     /// How many effects its fence has refused.
     refused: usize,
-    /// Whether another process applies effects, and the peer's only reads the record back.
-    is_remote: bool,
-    /// Whether it stores its record only with a row.
-    forgets_repeats: bool,
+    /// Whether its operator lowers the generation of a role that `status` names.
+    is_attended: bool,
 }
 
 struct World {
@@ -75,6 +73,7 @@ impl World {
         }
         fabric.start(CLIENT);
         self.fabric = fabric;
+        self.database.is_attended = self.seed > 1;
         self.wait(10);
     }
 
@@ -82,30 +81,35 @@ impl World {
         for _ in 0..seconds * 50 {
             self.fabric.step(&mut |_, _| {});
             for (node, op, effect) in std::mem::take(&mut self.fabric.outside) {
-                let Database { line, fence, rows, refused, is_remote, forgets_repeats } =
-                    &mut self.database;
-                let before = *fence;
-                let sent = OutsideEffect { witness: Default::default(), ..effect.clone() };
-                let admitted = if *is_remote { &sent } else { &effect };
-                let admission = (*line != Line::Down).then(|| fence.admit(admitted));
-                if *forgets_repeats && admission == Some(Admission::Repeat) {
-                    *fence = before;
-                }
-                if *is_remote {
-                    fence.clone().admit(&effect);
-                }
+                let Database { line, fence, rows, refused, .. } = &mut self.database;
+                let admission = (*line != Line::Down).then(|| fence.admit(&effect));
                 if admission == Some(Admission::Apply) {
                     rows.push(serde_json::from_slice(&effect.payload).unwrap());
                 }
                 *refused += usize::from(matches!(admission, Some(Admission::Fenced(_))));
                 let result = match (admission, *line) {
                     (Some(Admission::Apply | Admission::Repeat), Line::Sound) => Ok("null".into()),
-                    _ => Err::<Bytes, _>("refused".into()),
+                    (Some(Admission::Fenced(by)), _) => Err(format!("fenced by generation {by}")),
+                    _ => Err::<Bytes, _>("no answer".into()),
                 };
-                let finding = effect.witness.finding();
-                self.fabric.give(node, Input::Outside { op, result, finding });
+                self.fabric.give(node, Input::Outside { op, result });
             }
         }
+        if self.database.is_attended && self.is_held_off() {
+            self.database.fence.generation = 0;
+        }
+    }
+
+    /// What a peer that is not the role's owner says of its effects.
+    fn refused(&self) -> Vec<RefusedEffect> {
+        let peers = self.fabric.peers.iter().enumerate().filter(|(node, _)| *node != self.owner());
+        let peer = peers.filter_map(|(_, it)| it.as_ref()).next().unwrap();
+        peer.health(self.fabric.now()).refused_effects
+    }
+
+    fn is_held_off(&self) -> bool {
+        let by = format!("fenced by generation {}", self.database.fence.generation);
+        self.refused().iter().any(|it| it.text.ends_with(&by))
     }
 
     fn run(&mut self, operation: Operation) -> Done {
@@ -123,6 +127,15 @@ impl World {
             assert!(matches!(done, Done::Reply { result: Ok(_), .. }), "{done:?}");
         }
         self.wait(1);
+        if self.database.is_attended && self.database.line == Line::Sound && self.is_behind() {
+            self.mend_line();
+        }
+    }
+
+    /// Whether the database has a generation that no view of this history can have given.
+    fn is_behind(&self) -> bool {
+        let owner = self.fabric.peers[self.owner()].as_ref().unwrap();
+        owner.explain_role(&list("", "").role).sealed.0 < self.database.fence.generation
     }
 
     fn owner(&self) -> usize {
@@ -139,11 +152,8 @@ impl World {
 
     fn mend_line(&mut self) {
         self.database.line = Line::Sound;
-        self.wait(30);
-    }
-
-    fn has_warned(&self, words: &str) -> bool {
-        self.fabric.warnings.iter().any(|warning| warning.contains(words))
+        self.wait(15);
+        self.wait(15);
     }
 
     fn pin(&mut self) -> u64 {
@@ -169,7 +179,6 @@ fn new_effects_arrive_after_a_restore_without_a_mark() {
     for later in [&[2][..], &[2, 3, 4]] {
         let mut world = restored_without_a_mark(later);
         world.book(&[10, 20]);
-        assert!(world.has_warned("as after a restore"));
         world.fail_over();
         world.book(&[30]);
         assert_eq!(world.database.rows, [&[1], later, &[10, 20, 30]].concat());
@@ -212,8 +221,7 @@ fn a_new_effect_arrives_though_its_owner_fails_before_the_resource_is_back() {
 }
 
 #[test]
-#[should_panic(expected = "the booking is lost")]
-fn known_issue_after_a_low_skip_a_new_effect_is_lost_if_the_whole_fabric_restarts_first() {
+fn after_a_low_skip_a_new_effect_arrives_though_the_whole_fabric_restarts_first() {
     let mut world = World::new();
     let backup = world.fabric.disks.clone();
     world.restore(&backup, Some(Restoring::Skipping));
@@ -224,12 +232,11 @@ fn known_issue_after_a_low_skip_a_new_effect_is_lost_if_the_whole_fabric_restart
     world.book(&[10]);
     world.restore(&world.fabric.disks.clone(), None);
     world.mend_line();
-    assert!(world.has_warned("its effect 1 on"));
-    assert_eq!(world.database.rows, [1, 2, 10], "the booking is lost");
+    assert_eq!(world.database.rows, [1, 2, 10]);
 }
 
 #[test]
-fn an_effect_whose_answer_was_lost_is_applied_once_with_a_lift_or_without() {
+fn an_effect_whose_answer_was_lost_is_applied_once() {
     for (later, fails_over) in [(&[][..], false), (&[], true), (&[2, 3], false), (&[2, 3], true)] {
         let mut world = restored_without_a_mark(later);
         world.database.line = Line::Deaf;
@@ -240,12 +247,11 @@ fn an_effect_whose_answer_was_lost_is_applied_once_with_a_lift_or_without() {
         }
         world.mend_line();
         assert_eq!(world.database.rows, [&[1], later, &[10, 20]].concat());
-        assert_eq!(world.has_warned("after a restore"), !later.is_empty());
     }
 }
 
 #[test]
-fn a_deposed_owner_lifts_itself_over_no_fence() {
+fn a_deposed_owner_stays_fenced() {
     let mut world = World::new();
     world.database.line = Line::Down;
     world.book(&[1]);
@@ -260,18 +266,18 @@ fn a_deposed_owner_lifts_itself_over_no_fence() {
     world.database.line = Line::Sound;
     world.fabric.outside.push((deposed, op, late));
     world.wait(1);
-    let fence = world.database.fence;
+    let fence = world.database.fence.clone();
     world.wait(10);
     world.fabric.net.heal();
     world.wait(5);
     assert_eq!(world.database.fence, fence);
     world.book(&[2]);
     assert_eq!(world.database.rows, [1, 2]);
-    assert!(world.database.refused > 0 && !world.has_warned("after a restore"));
+    assert!(world.database.refused > 0 && world.refused().is_empty());
 }
 
 #[test]
-fn an_owner_that_was_declared_lost_with_a_fellow_holder_lifts_itself_over_no_fence() {
+fn an_owner_that_was_declared_lost_with_a_fellow_holder_stays_fenced() {
     for hears_the_rest in [false, true] {
         let mut world = World::new();
         world.fabric.start(PEERS - 1);
@@ -315,7 +321,7 @@ fn an_owner_that_was_declared_lost_with_a_fellow_holder_lifts_itself_over_no_fen
 fn a_record_that_is_raised_beside_a_running_role_holds_it_off() {
     let mut world = World::new();
     world.book(&[1]);
-    let fence = world.database.fence;
+    let fence = world.database.fence.clone();
     world.database.fence.generation = 1 << 50;
     world.book(&[2]);
     world.fail_over();
@@ -332,22 +338,35 @@ fn an_old_fabric_that_still_runs_stays_fenced_by_the_restored_one() {
     new.database = std::mem::take(&mut old.database);
     new.restore(&old.fabric.disks, Some(Restoring::Skipping));
     new.book(&[2]);
-    old.database = new.database;
+    old.database = Database { is_attended: false, ..new.database };
     old.book(&[3]);
     old.wait(10);
     assert_eq!(old.database.rows, [1, 2]);
 }
 
 #[test]
-fn a_resource_that_asks_its_fence_after_another_process_has_applied_the_effect_gets_it_once() {
-    for forgets_repeats in [false, true] {
-        let mut world = World::new();
-        (world.database.is_remote, world.database.forgets_repeats) = (true, forgets_repeats);
-        world.book(&[1, 2]);
-        world.restore(&world.fabric.disks.clone(), None);
-        world.book(&[3, 4]);
-        assert_eq!(world.database.rows, [1, 2, 3, 4]);
-    }
+fn a_higher_generation_holds_a_restored_role_off_and_is_named_until_it_is_lowered() {
+    let mut world = World::new();
+    world.database.line = Line::Down;
+    world.book(&[1]);
+    let backup = world.fabric.disks.clone();
+    world.mend_line();
+    (world.database.fence.generation, world.database.line) = (1 << 50, Line::Down);
+    world.restore(&backup, None);
+    (world.database.is_attended, world.database.line) = (false, Line::Sound);
+    world.book(&[2]);
+    world.wait(120);
+    assert_eq!(world.database.rows, [1]);
+    let [RefusedEffect { role, resource, generation, .. }] = &world.refused()[..] else {
+        panic!("{:?}", world.refused())
+    };
+    assert_eq!((role.as_str(), resource.as_str()), ("list/0", "database"));
+    assert!(generation.0 < 1 << 50 && world.is_held_off());
+    world.fail_over();
+    assert!(world.refused().len() == 1 && world.refused()[0].generation > *generation);
+    world.database.fence.generation = 0;
+    world.mend_line();
+    assert_eq!((world.refused(), world.database.rows), (vec![], vec![1, 2]));
 }
 
 #[test]
@@ -403,18 +422,14 @@ fn effects_that_an_order_brings_back_are_not_applied_again() {
     let mut world = rolled_back_by_orders(&[], Line::Sound);
     world.book(&[3]);
     assert_eq!(world.database.rows, [1, 2, 3]);
-    assert!(world.has_warned("its effect 1 on"));
 }
 
 #[test]
 fn a_new_effect_is_not_taken_for_one_with_a_lower_number_that_an_order_gave_up() {
-    for is_remote in [false, true] {
-        let mut world = rolled_back_by_orders(&[3], Line::Down);
-        world.database.is_remote = is_remote;
-        world.book(&[10, 20]);
-        world.mend_line();
-        assert_eq!(world.database.rows, [1, 2, 3, 10, 20]);
-    }
+    let mut world = rolled_back_by_orders(&[3], Line::Down);
+    world.book(&[10, 20]);
+    world.mend_line();
+    assert_eq!(world.database.rows, [1, 2, 3, 10, 20]);
 }
 
 #[test]
@@ -433,40 +448,24 @@ fn effects_that_waited_in_the_backup_are_not_applied_again() {
     }
 }
 
-/// The role's holders all restart between a new effect and its first delivery.
-fn restarted_before_the_first_delivery() -> World {
+#[test]
+fn a_new_effect_arrives_though_all_holders_restart_before_its_first_delivery() {
     let mut world = restored_without_a_mark(&[2, 3, 4]);
     world.database.line = Line::Down;
     world.book(&[10]);
     world.restore(&world.fabric.disks.clone(), None);
     world.mend_line();
-    world
+    assert_eq!(world.database.rows, [1, 2, 3, 4, 10]);
 }
 
 #[test]
-fn an_effect_that_may_be_new_or_from_the_backup_is_reported() {
-    assert!(restarted_before_the_first_delivery().has_warned("its effect 2 on \"database\""));
-}
-
-#[test]
-#[should_panic(expected = "the booking is lost")]
-fn known_issue_a_new_effect_passes_for_one_from_the_backup_once_all_holders_have_restarted() {
-    assert!(
-        restarted_before_the_first_delivery().database.rows.contains(&10),
-        "the booking is lost"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the booking is lost")]
-fn known_issue_a_new_owner_takes_the_last_forgotten_effect_for_its_own() {
+fn a_new_owner_does_not_take_the_last_forgotten_effect_for_its_own() {
     let mut world = restored_without_a_mark(&[2]);
     world.database.line = Line::Down;
     world.book(&[10]);
     world.fail_over();
     world.mend_line();
-    assert!(world.has_warned("its effect 2 on"));
-    assert!(world.database.rows.contains(&10), "the booking is lost");
+    assert_eq!(world.database.rows, [1, 2, 10]);
 }
 
 #[test]
@@ -501,10 +500,9 @@ fn no_restore_without_a_mark_gives_a_pin_a_forgotten_id() {
     }
 }
 
-/// Draws bookings, faults and perhaps restores. Gives the bookings that the role remembers, and the
-/// warnings.
-fn live(world: &mut World, seed: u64, restores: bool) -> (Vec<u32>, Vec<String>) {
-    let (mut rng, mut booked, mut warnings) = (Rng::new(seed), Vec::new(), Vec::new());
+/// Draws bookings, faults and perhaps restores. Gives the bookings that the role remembers.
+fn live(world: &mut World, seed: u64, restores: bool) -> Vec<u32> {
+    let (mut rng, mut booked) = (Rng::new(seed), Vec::new());
     let mut backups = vec![(world.fabric.disks.clone(), Vec::new())];
     for amount in 0..30 {
         match rng.below(10) {
@@ -517,12 +515,10 @@ fn live(world: &mut World, seed: u64, restores: bool) -> (Vec<u32>, Vec<String>)
                 world.wait(10);
             }
             3 => {
-                warnings.append(&mut world.fabric.warnings);
                 backups.push((world.fabric.disks.clone(), booked.clone()));
                 world.restore(&world.fabric.disks.clone(), None);
             }
             4 if restores => {
-                warnings.append(&mut world.fabric.warnings);
                 let (disks, remembered) = &backups[rng.below(backups.len() as u64) as usize];
                 world.fabric.first_wall_ms -= rng.below(2) * 60 * MINUTE;
                 world.restore(disks, (rng.below(2) == 0).then_some(Restoring::Skipping));
@@ -535,31 +531,25 @@ fn live(world: &mut World, seed: u64, restores: bool) -> (Vec<u32>, Vec<String>)
         }
     }
     world.mend_line();
-    warnings.append(&mut world.fabric.warnings);
-    (booked, warnings)
+    booked
 }
 
 #[test]
-fn a_fabric_that_was_never_restored_delivers_each_effect_once_and_makes_no_lift() {
+fn a_fabric_that_was_never_restored_delivers_each_effect_once_with_no_operator() {
     for seed in 0..64 {
         let mut world = World::new();
-        world.database.is_remote = seed % 2 == 0;
-        let (booked, warnings) = live(&mut world, seed, false);
-        assert_eq!(world.database.rows, booked, "seed {seed}");
-        assert!(!warnings.iter().any(|it| it.contains("go on above")), "seed {seed}");
+        let booked = live(&mut world, seed, false);
+        assert_eq!((world.database.rows, world.database.refused), (booked, 0), "seed {seed}");
     }
 }
 
 #[test]
-fn no_restore_applies_an_effect_twice_or_loses_one_without_a_warning() {
+fn no_restore_applies_an_effect_twice_or_loses_one() {
     for seed in 0..64 {
         let mut world = World::new();
-        let (booked, warnings) = live(&mut world, seed, true);
+        let booked = live(&mut world, seed, true);
         let rows = &world.database.rows;
         assert_eq!(BTreeSet::from_iter(rows).len(), rows.len(), "seed {seed}: {rows:?}");
-        for (count, amount) in (1..).zip(&booked) {
-            let is_named = warnings.iter().any(|it| it.contains(&format!("its effect {count} on")));
-            assert!(rows.contains(amount) || is_named, "seed {seed}: {amount} of {booked:?}");
-        }
+        assert!(booked.iter().all(|it| rows.contains(it)), "seed {seed}: {booked:?} in {rows:?}");
     }
 }

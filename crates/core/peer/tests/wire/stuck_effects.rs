@@ -4,7 +4,7 @@ use crate::fabric::{Fabric, PEERS};
 use selvedge_peer::Input;
 use selvedge_role::{Call, Flow, Registry, Result, role, stored};
 use selvedge_types::operation::{Done, Operation};
-use selvedge_types::{Bytes, Finding, Hash, MAX_CHUNK_BYTES, OpId, net::Protocol};
+use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, OpId, net::Protocol};
 
 #[stored(crate = selvedge_role)]
 #[derive(Default)]
@@ -87,7 +87,7 @@ fn an_answer_that_is_too_large_fails_no_method_and_lets_no_effect_overtake() {
         let (node, op, effect) = fabric.outside.pop().unwrap();
         asked.push(effect.payload);
         let result = Ok(Bytes::from(answer));
-        fabric.give(node, Input::Outside { op, result, finding: Finding::Nothing });
+        fabric.give(node, Input::Outside { op, result });
     }
     fabric.wait(1);
     assert_eq!(asked, ["1", "1", "2"]);

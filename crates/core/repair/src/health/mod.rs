@@ -35,6 +35,7 @@ use receipts::Receipts;
 use receipts::Write;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::{Lane, Message, Protocol};
+use selvedge_types::operation::RefusedEffect;
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
 use selvedge_view::Condition as DiskCondition;
 use serde::{Deserialize, Serialize};
@@ -111,6 +112,7 @@ impl Health {
         store: &LocalStore,
         pulls: &Pulls,
         anti_entropy: &AntiEntropy,
+        refused_effects: impl FnOnce() -> (Vec<RefusedEffect>, u32),
         upcalls: &mut Upcalls,
     ) {
         if cx.now + LOOK_EARLY < self.look_at {
@@ -147,12 +149,15 @@ impl Health {
             uncompared.map(|_| Finding { peer: me, cause: Cause::Uncompared, slots: 0 });
         let findings = own.chain(uncompared).chain(self.receipts.look(cx, store, me, missed));
         let made = self.clock.read(cx.now);
+        let (effects, unlisted_effects) = refused_effects();
         let own = Summary {
             view: store.view.version(),
             made,
             oldest: Some((made, me)),
             findings: findings.collect(),
             space: Space::of(me, store.disk_health()),
+            effects,
+            unlisted_effects,
             ..Summary::default()
         };
         self.own = own.trimmed();

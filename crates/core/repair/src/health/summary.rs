@@ -3,6 +3,7 @@
 use super::clock::Reading;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::disk::DiskHealth;
+use selvedge_types::operation::RefusedEffect;
 use selvedge_types::{PeerId, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
@@ -82,6 +83,9 @@ pub struct Summary {
     pub unlisted: u32,
     pub unlisted_slots: u32,
     pub space: Space,
+    /// Effects that their resources go on refusing, and how many did not fit.
+    pub effects: Vec<RefusedEffect>,
+    pub unlisted_effects: u32,
 }
 
 /// For each peer that shares a slot with one that has lately gone down, the view in which it did.
@@ -126,6 +130,8 @@ impl Summary {
         self.oldest = self.oldest.into_iter().chain(report.oldest).min();
         self.unlisted = self.unlisted.saturating_add(report.unlisted);
         self.unlisted_slots = self.unlisted_slots.saturating_add(report.unlisted_slots);
+        self.effects.extend_from_slice(&report.effects);
+        self.unlisted_effects = self.unlisted_effects.saturating_add(report.unlisted_effects);
         self.space = Space {
             free: self.space.free.saturating_add(report.space.free),
             total: self.space.total.saturating_add(report.space.total),
@@ -145,6 +151,10 @@ impl Summary {
             self.unlisted = self.unlisted.saturating_add(1);
             self.unlisted_slots = self.unlisted_slots.saturating_add(finding.slots);
         }
+        self.effects.sort_unstable();
+        let more = self.effects.len().saturating_sub(RefusedEffect::MOST_LISTED);
+        self.unlisted_effects = self.unlisted_effects.saturating_add(more as u32);
+        self.effects.truncate(RefusedEffect::MOST_LISTED);
         self
     }
 }

@@ -4,6 +4,7 @@ use super::drains::{Drain, drains};
 use super::summary::{Cause, Finding, Losses, Space, Summary};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, string::String, vec::Vec};
+use selvedge_types::operation::RefusedEffect;
 use selvedge_types::{Duration, PeerId, SlotId, SmolStr, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,10 @@ pub struct Verdict {
     pub unlisted: u32,
     /// The peers that are draining and still hold slots, or whose removal waits.
     pub drains: Vec<Drain>,
+    /// The first few effects that their resources go on refusing. They leave the condition as it is.
+    pub refused_effects: Vec<RefusedEffect>,
+    /// How many more there are.
+    pub unlisted_effects: u32,
     /// The free bytes of the peers that reported. A disk that peers share is counted for each.
     pub free_bytes: u64,
     /// The size of their disks.
@@ -84,7 +89,15 @@ impl Verdict {
         };
         let news: Vec<_> = own.findings.iter().filter(is_news).collect();
         summary.findings.extend(news);
-        let Summary { findings: reported, unlisted, unlisted_slots, space, .. } = summary.trimmed();
+        let Summary {
+            findings: reported,
+            unlisted,
+            unlisted_slots,
+            space,
+            effects,
+            unlisted_effects,
+            ..
+        } = summary.trimmed();
         let (mut findings, short) = from_view(view);
         // Several peers may have reported the same slot of one.
         findings.extend(reported.into_iter().map(|finding| {
@@ -120,6 +133,8 @@ impl Verdict {
             slots_short: counts.fold(0, u32::saturating_add).min(view.slot_count()),
             slots_unavailable: unavailable,
             drains: drains(view, &findings),
+            refused_effects: effects,
+            unlisted_effects,
             troubles,
             unlisted,
             free_bytes: free,

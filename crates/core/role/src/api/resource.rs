@@ -1,8 +1,8 @@
 //! Things outside the fabric that roles act on, and the check that fences them.
 
-use alloc::string::String;
+use alloc::{collections::BTreeMap, string::String};
 use selvedge_types::operation::OutsideEffect;
-use selvedge_types::{Bytes, Finding, Generation};
+use selvedge_types::{Bytes, Generation};
 
 /// Something outside the fabric, such as a database. Every peer that runs the role has one.
 pub trait Resource: Send + Sync {
@@ -21,12 +21,13 @@ impl<F: Fn(&OutsideEffect) -> Result<Bytes, String> + Send + Sync> Resource for 
 }
 
 /// What a resource keeps for each role that acts on it. It starts as the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FenceRecord {
     /// The highest generation seen.
     pub generation: u64,
-    /// The last effect applied.
-    pub seq: u64,
+    /// For each origin, the `seq` of the last effect applied. [`admit`](Self::admit) uses only the
+    /// entry of its effect's origin, so a database need load and store no other.
+    pub applied: BTreeMap<u64, u64>,
 }
 
 /// What a resource must do with an effect.
@@ -41,21 +42,17 @@ pub enum Admission {
 }
 
 impl FenceRecord {
-    /// Decides about `effect`, and updates the record. The role's owner hears of the verdict, and
-    /// so learns if the record is from a history that a restore has undone.
+    /// Decides about `effect`, and updates the record.
     pub fn admit(&mut self, effect: &OutsideEffect) -> Admission {
         if effect.fence.generation.0 < self.generation {
-            effect.witness.note(Finding::Fenced(Generation(self.generation)));
             return Admission::Fenced(Generation(self.generation));
         }
-        let is_new_generation = effect.fence.generation.0 > self.generation;
         self.generation = effect.fence.generation.0;
-        if effect.seq <= self.seq {
-            effect.witness.note(Finding::Repeat { last: self.seq, is_new_generation });
+        let last = self.applied.entry(effect.origin).or_default();
+        if effect.seq <= *last {
             return Admission::Repeat;
         }
-        effect.witness.note(Finding::Passed);
-        self.seq = effect.seq;
+        *last = effect.seq;
         Admission::Apply
     }
 }

@@ -11,7 +11,7 @@ use crate::{Context, Effect, Result, State, limits};
 use alloc::vec::Vec;
 use core::ops::Bound;
 use selvedge_types::operation::Invocation;
-use selvedge_types::{Bytes, Hash, RoleId};
+use selvedge_types::{Bytes, Generation, Hash, Incarnation, RoleId};
 
 /// A larger reply is not left with the role that gave it, once its caller is deleted.
 const LARGE_REPLY: usize = 1024;
@@ -30,9 +30,10 @@ pub fn outbox(state: &State, after: u64) -> impl Iterator<Item = (u64, Effect)> 
         .map_while(|(number, effect)| Some((number, layout::decode(effect)?)))
 }
 
-/// The number of the last effect that the role has made.
-pub fn last_effect(state: &State) -> u64 {
-    layout::Ledger::of(state).effects_posted
+/// Names the maker of outside effects. No restore brings a process back, and within one generation
+/// it forgets no turn, so no origin gives two effects one number, or skips one that may yet be sent.
+fn origin(process: Incarnation, generation: Generation) -> u64 {
+    process.0.wrapping_add(generation.0) % i64::MAX as u64 + 1
 }
 
 impl Context<'_> {
@@ -62,7 +63,8 @@ impl Context<'_> {
     pub(crate) fn post_outside(&mut self, resource: &str, payload: Bytes) -> u64 {
         self.require(within("the resource's name", resource.len(), limits::KEY_BYTES));
         let seq = self.next_seq(1, resource);
-        self.post(&Effect::Outside { resource: resource.into(), seq, payload })
+        let origin = origin(self.machine.process, self.env.generation);
+        self.post(&Effect::Outside { resource: resource.into(), origin, seq, payload })
     }
 
     /// Numbers a message, which the caller must then post.
@@ -127,7 +129,8 @@ impl Runner<'_> {
         let is_long = result.as_ref().is_ok_and(|it| it.len() > size_of::<Hash>());
         // An effect that stores a chunk is costly to read, and its result is a hash.
         let effect = (is_empty || is_long).then(|| self.cx.decode(&effect)).flatten();
-        let is_outside = matches!(effect, Some(Effect::Outside { .. }));
+        let is_outside =
+            matches!(effect, Some(Effect::Outside { .. } | Effect::OutsideWithoutOrigin { .. }));
         let is_large = result.as_ref().is_ok_and(|it| it.len() > LARGE_REPLY);
         let is_chunk = match &effect {
             // An empty reply is no JSON. It says that the real one will come as a message.

@@ -59,12 +59,15 @@ fn messages_go_on_after_their_receiver_has_lost_some() {
 #[test]
 fn a_resource_refuses_old_generations_and_drops_repeats() {
     let mut record = FenceRecord::default();
-    let mut admit = |generation, seq| {
+    let mut admit = |generation, origin, seq| {
         let (resource, payload) = ("db".into(), Bytes::new());
-        record.admit(&OutsideEffect::new(resource, fence(generation), seq, payload))
+        record.admit(&OutsideEffect { resource, fence: fence(generation), origin, seq, payload })
     };
-    assert_eq!([admit(5, 1), admit(6, 1)], [Admission::Apply, Admission::Repeat]);
-    assert_eq!([admit(5, 2), admit(6, 2)], [Admission::Fenced(Generation(6)), Admission::Apply]);
+    assert_eq!([admit(5, 9, 1), admit(6, 9, 1)], [Admission::Apply, Admission::Repeat]);
+    assert_eq!(admit(5, 9, 2), Admission::Fenced(Generation(6)));
+    assert_eq!([admit(6, 9, 2), admit(6, 8, 1)], [Admission::Apply, Admission::Apply]);
+    assert_eq!([admit(6, 9, 1), admit(6, 8, 1)], [Admission::Repeat, Admission::Repeat]);
+    assert_eq!(admit(5, 7, 3), Admission::Fenced(Generation(6)), "whatever its origin");
 }
 
 #[stored]

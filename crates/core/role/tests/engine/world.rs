@@ -77,7 +77,8 @@ impl World {
             probe: &Probe::default(),
         };
         let World { now, has_memory, .. } = *self;
-        let machine = Machine { steady_ms: now, has_memory };
+        let machine =
+            Machine { steady_ms: now, has_memory, process: selvedge_types::Incarnation(7) };
         let registry = self.builds.get(role).unwrap_or(&self.registry);
         let turn = registry.turn_on(machine, &owned.state, &env, input);
         for (key, value) in turn.writes.clone() {
@@ -198,7 +199,9 @@ impl World {
                 Ok(Bytes::copy_from_slice(&hash.0))
             }
             Effect::Get(hash) => self.chunks.get(&hash).cloned().ok_or(selvedge_role::reject("no")),
-            Effect::Outside { seq, .. } => Ok(seq.to_string().into()),
+            Effect::Outside { seq, .. } | Effect::OutsideWithoutOrigin { seq, .. } => {
+                Ok(seq.to_string().into())
+            }
         };
         if self.rng.one_in(4) {
             return self.fail_over(role);
