@@ -41,6 +41,12 @@ fn main() -> ExitCode {
         serde_json::from_slice::<Value>(&output.stdout).unwrap_or(error.into())
     };
     assert_eq!(call(&["sales"]), json!({ "generation": 0, "result": 0 }));
+    assert_eq!(call(&["sales", "--key", "once"]), json!({ "generation": 0, "result": 0 }));
+    let reader = fabric.path("fabric/fabric/read.toml");
+    let seed = fabric.peer(0)["address"].as_str().unwrap();
+    let as_reader = |method| call(&[method, "--client", reader.to_str().unwrap(), "--seed", seed]);
+    assert_eq!(as_reader("sales"), json!({ "generation": 0, "result": 0 }));
+    assert!(as_reader("sell").to_string().contains("token"), "{}", as_reader("sell"));
     assert_eq!(fabric.json(&["roles", "till", "--stored"])["roles"], json!([]));
     for _ in 0..2 {
         assert_eq!(call(&["sell", "--key", "once"])["result"], 1);

@@ -26,7 +26,7 @@ pub async fn call(
         granted.require(Access::Admin)?;
     }
     // During an upgrade the owner may know a method that this peer does not. It refuses a query
-    // that would write, so a reader may safely try.
+    // that would write, so a reader may safely try, and no call of a read creates a role.
     let may_write = granted.require(Access::Write);
     let is_query = gateway.registry.is_query(role.kind(), method).unwrap_or(may_write.is_err());
     if !is_query {

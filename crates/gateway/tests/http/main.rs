@@ -40,15 +40,20 @@ async fn chunks_of_every_size_read_back_over_http_and_natively() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the read created the role")]
-async fn known_issue_a_gateway_that_lacks_a_method_sends_a_writers_read_as_a_call() {
+async fn a_read_through_a_gateway_that_lacks_its_method_creates_no_role() {
     let mut fabric = Fabric::start().await;
     let (peer, tokens) = (fabric.peers[0].handle.clone(), &fabric.settings[0].credentials.tokens);
     let gateway = selvedge_gateway::Gateway::new(peer, tokens.clone(), Default::default());
     fabric.http = fabric.open(gateway, None);
-    let read = fabric.ask("POST /v1/roles/list/unused/read", "").await;
-    assert_eq!(read.status, 200);
-    assert!(read.headers["selvedge-generation"] == "0", "the read created the role");
+    let bearer = fabric.bearer(Access::Write);
+    let keyed = [&*bearer, "idempotency-key: once"];
+    for headers in [&keyed[..1], &keyed] {
+        let read = fabric.send("POST /v1/roles/list/unused/read", headers, "").await;
+        assert_eq!(read.json(), json!({"length": 0, "values": []}));
+        assert!(read.headers["selvedge-generation"] == "0", "the read created the role");
+    }
+    let append = fabric.send("POST /v1/roles/list/unused/append", &keyed, r#"{"value":1}"#).await;
+    assert_eq!(append.json(), json!({"index": 0}), "the read has not used the key");
 }
 
 #[tokio::test]

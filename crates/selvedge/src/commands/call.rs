@@ -3,9 +3,8 @@
 use crate::Program;
 use crate::cli::Fabric;
 use anyhow::{Context, Result, ensure};
-use selvedge_client::{Client, Reply};
 use selvedge_types::operation::{Failure, Invocation, RoleError};
-use selvedge_types::{MAX_MESSAGE_BYTES, RoleId, SmolStr};
+use selvedge_types::{MAX_MESSAGE_BYTES, RoleId};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use std::io::Read;
@@ -42,35 +41,24 @@ pub fn run(
     fabric.run(async |session| {
         let invocation = Invocation { role, method: method.into(), args: read(argument)?.into() };
         let key = key.map(Into::into);
+        let client = &session.client;
         let reply = match is_query {
-            Some(true) => session.client.query(invocation).await?,
-            Some(false) => session.client.call(invocation, key).await?,
-            None => query_or_call(&session.client, invocation, key).await?,
+            Some(true) => client.query(invocation).await?,
+            _ => match client.call(invocation.clone(), key).await {
+                // The read token allows a method that this build lacks, if the owner's only reads.
+                Err(forbidden @ Failure::Forbidden(_)) if is_query.is_none() => {
+                    let reply = client.query(invocation).await?;
+                    ensure!(!matches!(reply.result, Err(RoleError::NoSuchMethod(_))), forbidden);
+                    reply
+                }
+                called => called?,
+            },
         };
         let result = reply.result?;
         let result: &RawValue = serde_json::from_slice(&result)?;
         let report = Report { generation: reply.generation.0, result };
         session.output.print_verbatim(&report, result.get())
     })
-}
-
-/// For a method that this build lacks. A call would create the role, and need the write token, even
-/// if the method is read-only. A query runs no other.
-async fn query_or_call(
-    client: &Client,
-    invocation: Invocation,
-    key: Option<SmolStr>,
-) -> Result<Reply, Failure> {
-    let queried = client.query(invocation.clone()).await?;
-    match queried.result {
-        Err(RoleError::NoSuchMethod(_)) => client.call(invocation, key).await,
-        // That may be said before the method is looked at, and a call may still get through.
-        Err(RoleError::Suspended(_)) => match client.call(invocation, key).await {
-            Err(Failure::Forbidden(_)) => Ok(queried),
-            called => called,
-        },
-        _ => Ok(queried),
-    }
 }
 
 fn read(argument: String) -> Result<Vec<u8>> {

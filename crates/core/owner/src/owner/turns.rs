@@ -68,6 +68,10 @@ pub fn refuse_to_create(store: &LocalStore, registry: &Registry, work: &Work) ->
     if !is_message && let Err(why) = registry.check_method(role, method) {
         return Some(Refusal::NoSuchMethod(format!("{why}")));
     }
+    // The caller's build may lack the method, so only the owner knows what is a read.
+    if !is_message && registry.is_query(role.kind(), method) == Some(true) {
+        return Some(Refusal::AskAsQuery);
+    }
     // Until the slot is trusted, the role may well exist.
     let is_new =
         store.trusted_slot(store.slot_of(role)).is_some() && Control::named(method).is_none();

@@ -5,7 +5,7 @@ use super::{Run, call::locate, poll::Poll};
 use alloc::boxed::Box;
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Invocation, Outcome, RoleError};
-use selvedge_types::request::RequestKind;
+use selvedge_types::request::{CallId, RequestKind};
 use selvedge_types::{Bytes, Generation, PeerId, SlotConfig, ViewVersion};
 
 #[derive(Clone, Debug)]
@@ -15,6 +15,8 @@ pub(crate) struct Query {
     /// Whether the owner's last reading was of an earlier generation. It is then alive, not late.
     was_stale: bool,
     poll: Option<Box<Poll>>,
+    /// The id of the call that it began as, before an owner said that its method is read-only.
+    pub was_call: Option<Box<CallId>>,
 }
 
 /// An owner's answer that still needs witnesses.
@@ -28,7 +30,7 @@ pub(crate) struct Reading {
 
 impl Query {
     pub fn new(invocation: Invocation) -> Query {
-        Query { invocation, reading: None, was_stale: false, poll: None }
+        Query { invocation, reading: None, was_stale: false, poll: None, was_call: None }
     }
 
     /// The poll, if answers of this epoch count for it.

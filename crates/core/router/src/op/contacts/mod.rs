@@ -209,6 +209,11 @@ impl Contacts {
         self.list.retain(|contact| contact.peer != peer);
     }
 
+    /// The operation has other questions now, for which nothing that was asked or heard counts.
+    pub fn forget_all(&mut self) {
+        self.list.clear();
+    }
+
     pub fn heard(&self, peer: PeerId) -> Option<Heard> {
         self.of(peer).map(|contact| contact.heard)
     }
