@@ -71,6 +71,7 @@ def _grow(on: Stage) -> None:
     on.fabric.stop(founder)
     on.fabric.copy_disk(founder)
     on.fabric.start(founder)
+    on.until_up(1, founder)
     for _ in range(3):
         on.fabric.join()
         on.until_up(len(on.peers), founder)
@@ -85,10 +86,10 @@ def _copy_of_one(on: Stage) -> None:
     on.fabric.stop(founder)
     on.sleep(5, 5)
     on.fabric.roll_back(founder)
-    # docs/backup.md gives them 3 s to be heard.
     on.fabric.pause(*on.others(founder))
     on.fabric.start(founder)
-    on.sleep(1.5, 1.5)
+    on.sleep(8, 8)
+    on.expect(not on.probes.readiness(founder)(), "the copy acts as a fabric of its own")
     on.fabric.resume(*on.others(founder))
     _expect_pin(on, pin)
 

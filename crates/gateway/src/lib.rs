@@ -20,11 +20,12 @@ use selvedge_live::{PeerHandle, TokenDigests};
 use selvedge_role::Registry;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use tokio::sync::watch;
 
 /// What requests are served from.
 pub struct Gateway {
     peer: PeerHandle,
-    tokens: TokenDigests,
+    tokens: watch::Receiver<TokenDigests>,
     registry: Registry,
     connections: Arc<Connections>,
     metrics: Metrics,
@@ -37,13 +38,18 @@ impl Gateway {
     pub fn new(peer: PeerHandle, tokens: TokenDigests, registry: Registry) -> Gateway {
         Gateway {
             peer,
-            tokens,
+            tokens: watch::channel(tokens).1,
             registry,
             connections: Arc::new(Connections::new(Budgets::default())),
             metrics: Metrics::default(),
             has_public_reads: false,
             is_parting: AtomicBool::new(false),
         }
+    }
+
+    /// Has it accept whichever tokens were last sent.
+    pub fn following(self, tokens: watch::Receiver<TokenDigests>) -> Gateway {
+        Gateway { tokens, ..self }
     }
 
     /// Sets whether anyone may read chunks and files without a token.

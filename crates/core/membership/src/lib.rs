@@ -62,6 +62,19 @@ pub struct Identity {
     pub kinds: Vec<SmolStr>,
     /// Peers to ask for a view when it has none, or when nobody in its own answers.
     pub seeds: Vec<SocketAddr>,
+    /// What it may decide as the whole roster.
+    pub sole: SoleRights,
+}
+
+/// What a peer's credentials let it decide while its view lists no other. Its folder may be a copy
+/// from before the fabric grew, and then only they can show that it is no majority.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SoleRights {
+    /// Whether it may decide views that keep it alone.
+    pub may_act_alone: bool,
+    /// The only peer that it may admit. An old copy then forks the views only beside that one's
+    /// empty folder, as the folder of one of two founders would.
+    pub first_joiner: Option<SmolStr>,
 }
 
 impl Identity {

@@ -2,7 +2,7 @@
 
 use crate::requests::ChangeRequest;
 use crate::view_log::{Token, ViewLog};
-use crate::{Identity, Notice};
+use crate::{Identity, Notice, SoleRights};
 use alloc::{boxed::Box, collections::VecDeque, format, string::String};
 use selvedge_types::{Cx, Hash, Incarnation, PeerId, Time};
 use selvedge_view::{Member, MemberRequest, RULES, View};
@@ -72,6 +72,21 @@ impl Presence {
     /// The same with its id, while it is on the roster and so may vote and propose.
     pub fn voter<'a>(&self, view: &'a View) -> Option<(PeerId, &'a Member)> {
         self.id.zip(self.member(view)).filter(|(_, member)| member.is_listed())
+    }
+
+    /// What to tell people, if this peer is the whole roster and may decide nothing by itself.
+    pub fn wait_for_rights(&self, view: &View) -> Option<String> {
+        let SoleRights { may_act_alone, first_joiner } = &self.identity.sole;
+        let is_waiting = view.roster_len() == 1 && self.voter(view).is_some() && !may_act_alone;
+        let cause = "this peer's folder lists no other peer, and its credentials don't let it act \
+            alone. If the fabric has grown since, it waits for a seed's word";
+        is_waiting.then(|| match first_joiner {
+            Some(name) => format!("{cause}. Otherwise start {name}, which is to join first"),
+            None => format!(
+                "{cause}. If it truly has one peer, run `issue --alone` for this host, copy the \
+                 credentials here and start the peer again"
+            ),
+        })
     }
 
     /// Whether the journal takes no more records.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 /// What a new peer says to a client that may only read.
 fn answer_to(message: &impl Message, unsent: usize) -> Response {
     let identity = Identity {
+        sole: selvedge_peer::SoleRights { may_act_alone: true, first_joiner: None },
         fabric: FabricId(1),
         name: "peer".into(),
         site: "site".into(),

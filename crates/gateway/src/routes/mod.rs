@@ -109,7 +109,7 @@ async fn route(
         }
         _ => {}
     }
-    let granted = Granted::to(head, &gateway.tokens)?;
+    let granted = Granted::to(head, &gateway.tokens.borrow())?;
     crate::upload::check_codings(&head.headers)?;
     conditions::check_write(head)?;
     match *segments {

@@ -221,6 +221,17 @@ impl Links {
         Ok(Links::new(who, Some(site), dial, Some(listening), quic, limits))
     }
 
+    /// Has a peer's new links use these credentials, which have its name.
+    pub fn renew(&mut self, credentials: &Credentials) -> anyhow::Result<()> {
+        let listening = self.listening.as_mut().context("a client has no such credentials")?;
+        let (dial, accept) = tls::peer(credentials)?;
+        self.quic.renew(dial.clone(), accept.clone())?;
+        Credentials { tokens: listening.tokens, token_keys: listening.token_keys, .. } =
+            credentials.clone();
+        (self.config, listening.config) = (dial, accept);
+        Ok(())
+    }
+
     /// The links of a native client.
     pub fn of_client(
         credentials: &ClientCredentials,

@@ -89,10 +89,26 @@ impl Quic {
 
     pub fn listen(&mut self, address: SocketAddr, tls: Arc<rustls::ServerConfig>) -> Result<()> {
         let socket = Udp::bind(address).with_context(|| format!("can't use UDP on {address}"))?;
+        self.accept_with(tls)?;
+        self.sockets[LISTENER] = Some(socket);
+        Ok(())
+    }
+
+    fn accept_with(&mut self, tls: Arc<rustls::ServerConfig>) -> Result<()> {
         let config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
         self.endpoint.set_server_config(Some(Arc::new(config.clone())));
-        (self.sockets[LISTENER], self.accept) = (Some(socket), Some(config));
+        self.accept = Some(config);
         Ok(())
+    }
+
+    /// Has new connections use other credentials.
+    pub fn renew(
+        &mut self,
+        dial: Arc<rustls::ClientConfig>,
+        accept: Arc<rustls::ServerConfig>,
+    ) -> Result<()> {
+        self.dial = ClientConfig::new(Arc::new(QuicClientConfig::try_from(dial)?));
+        if self.is_listening() { self.accept_with(accept) } else { Ok(()) }
     }
 
     pub fn is_listening(&self) -> bool {

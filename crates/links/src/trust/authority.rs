@@ -4,9 +4,9 @@ use super::{ClientCredentials, Credentials, TokenDigests, file, proof, tls};
 use crate::random;
 use anyhow::{Context, Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
-use selvedge_types::{FabricId, net::Access};
+use selvedge_types::{FabricId, SmolStr, net::Access};
 use serde::{Deserialize, Serialize};
-use std::{fs, path::Path};
+use std::{fs, iter::successors, path::Path};
 
 const CLIENT_FILES: [(&str, Access); 3] =
     [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)];
@@ -20,6 +20,15 @@ pub struct Authority {
     current: Passes,
     key: String,
     retiring: Option<Retiring>,
+    sole: Option<Sole>,
+}
+
+/// The peer of a fabric of one, until the rotation that its growth began is finished.
+#[derive(Clone, Serialize, Deserialize)]
+struct Sole {
+    name: SmolStr,
+    /// Set once the fabric may grow.
+    first_joiner: Option<SmolStr>,
 }
 
 /// What clients are given.
@@ -39,6 +48,18 @@ struct Retiring {
     /// The current key's certificate, signed by the old key. With it, whoever still trusts only
     /// the old key accepts a peer's new certificate, which saves a third round of restarts.
     bridge: String,
+    /// Whether a peer could act alone under the old key. Only its tokens are accepted then.
+    #[serde(default)]
+    was_alone: bool,
+    /// The growth that was not finished when this rotation began.
+    earlier: Option<Box<Retiring>>,
+}
+
+impl Retiring {
+    fn digests(&self, shown: fn(&str) -> Vec<u8>) -> Box<TokenDigests> {
+        let retiring = self.earlier.as_ref().map(|it| it.digests(shown));
+        Box::new(TokenDigests { retiring, ..self.passes.digests(shown) })
+    }
 }
 
 impl Authority {
@@ -62,25 +83,53 @@ impl Authority {
             admin_token: token("admin"),
             certificate: own_params(fabric).self_signed(&key)?.pem(),
         };
-        Ok(Authority { fabric, current, key: key.serialize_pem(), retiring: None })
+        Ok(Authority { fabric, current, key: key.serialize_pem(), retiring: None, sole: None })
     }
 
-    /// Draws a new key and new tokens, unless a rotation is under way already. Peers with
+    /// Declares that `name` is the fabric's only peer, so that its credentials let it act alone.
+    pub fn let_act_alone(&mut self, name: &str) {
+        self.sole = Some(Sole { name: name.into(), first_joiner: None });
+    }
+
+    /// The peer that may act alone, if any does.
+    pub fn sole_peer(&self) -> Option<&SmolStr> {
+        self.sole.as_ref().filter(|sole| sole.first_joiner.is_none()).map(|sole| &sole.name)
+    }
+
+    /// Lets a fabric of one admit `joiner`. The right to act alone ends with the key and the tokens
+    /// that it was given under, so this begins a rotation in which only the tokens overlap.
+    pub fn grow(&mut self, joiner: &str) -> Result<()> {
+        let name = self.sole_peer().context("the fabric has grown already")?.clone();
+        ensure!(
+            self.retiring.is_none(),
+            "a fabric of one peer gets a new key as it grows: first end the rotation that is under \
+             way, with `rotate --finish`"
+        );
+        self.begin_rotation()?;
+        self.retiring.iter_mut().for_each(|it| it.was_alone = true);
+        self.sole = Some(Sole { name, first_joiner: Some(joiner.into()) });
+        Ok(())
+    }
+
+    /// Draws a new key and new tokens, unless an operator's rotation is under way already. Peers with
     /// credentials issued from now on work with the old ones and with the new.
     pub fn begin_rotation(&mut self) -> Result<()> {
-        if self.retiring.is_none() {
+        if self.retiring.as_ref().is_none_or(|it| it.was_alone) {
             let next = Authority::draw(self.fabric)?;
             let key = KeyPair::from_pem(&next.key)?;
             let bridge = own_params(self.fabric).signed_by(&key, &self.issuer()?)?.pem();
-            let retiring = Some(Retiring { passes: self.current.clone(), bridge });
-            *self = Authority { retiring, ..next };
+            let (passes, earlier) = (self.current.clone(), self.retiring.take().map(Box::new));
+            let retiring = Some(Retiring { passes, bridge, was_alone: false, earlier });
+            *self = Authority { retiring, sole: self.sole.take(), ..next };
         }
         Ok(())
     }
 
     /// Peers with credentials issued from now on refuse the old key and tokens.
     pub fn finish_rotation(&mut self) -> Result<()> {
-        self.retiring.take().map(drop).context("no rotation is under way")
+        self.retiring.take().context("no rotation is under way")?;
+        self.sole.take_if(|sole| sole.first_joiner.is_some());
+        Ok(())
     }
 
     /// Writes the authority's file and one for each kind of client, readable only by their owner.
@@ -132,17 +181,24 @@ impl Authority {
         let names = [tls::ANY_PEER.into(), tls::TAKES_PROOFS.into(), tls::subject(name)];
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, name);
+        let sole = self.sole.as_ref().filter(|sole| sole.name == name);
         let mut credentials = Credentials {
             fabric: self.fabric,
             name: name.into(),
+            may_act_alone: sole.is_some_and(|sole| sole.first_joiner.is_none()),
+            first_joiner: sole.and_then(|sole| sole.first_joiner.clone()),
             authority: self.current.certificate.clone(),
             certificate: params.signed_by(&key, &self.issuer()?)?.pem(),
             key: key.serialize_pem(),
             tokens: self.digests(|token| token.into()),
             token_keys: Some(self.digests(proof::public_key)),
         };
-        if let Some(Retiring { passes, bridge }) = &self.retiring {
-            credentials.authority += &passes.certificate;
+        for Retiring { passes, bridge, was_alone, .. } in
+            successors(self.retiring.as_ref(), |it| it.earlier.as_deref())
+        {
+            if !was_alone {
+                credentials.authority += &passes.certificate;
+            }
             credentials.certificate += bridge;
         }
         Ok(credentials)
@@ -150,7 +206,7 @@ impl Authority {
 
     /// The digests of what is `shown` for each token that is accepted.
     fn digests(&self, shown: fn(&str) -> Vec<u8>) -> TokenDigests {
-        let retiring = self.retiring.as_ref().map(|old| old.passes.digests(shown).into());
+        let retiring = self.retiring.as_ref().map(|old| old.digests(shown));
         TokenDigests { retiring, ..self.current.digests(shown) }
     }
 

@@ -39,6 +39,11 @@ pub struct Credentials {
     pub fabric: FabricId,
     /// The peer's name in the roster.
     pub name: SmolStr,
+    /// Whether it may serve as a fabric of one peer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_act_alone: bool,
+    /// The peer with which such a fabric began to grow.
+    pub first_joiner: Option<SmolStr>,
     pub(super) authority: String,
     pub(super) certificate: String,
     pub(super) key: String,
@@ -50,6 +55,12 @@ pub struct Credentials {
 
 impl Credentials {
     const KIND: &str = "a peer's credentials";
+
+    /// This key and certificate, with the tokens that `other` accepts.
+    #[must_use]
+    pub fn with_tokens_of(self, other: Credentials) -> Credentials {
+        Credentials { tokens: other.tokens, token_keys: other.token_keys, ..self }
+    }
 
     /// Writes the file, readable only by its owner.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {

@@ -340,3 +340,31 @@ async fn the_fault_switch_delays_a_clients_frames_and_keeps_their_order() {
     assert!(began.elapsed() >= Duration::from_millis(20));
     until(&mut client, &mut b, |_, b| b.numbers() == [0, 1, 2]).await;
 }
+
+#[tokio::test]
+async fn a_sole_peers_key_ends_as_its_fabric_grows_and_its_tokens_once_that_is_finished() {
+    let mut authority = Authority::generate().unwrap();
+    authority.let_act_alone("a");
+    let (mut copy, first) = (End::peer(&authority, "a"), authority.client(Access::Read));
+    authority.grow("b").unwrap();
+    let grown = authority.clone();
+    // A rotation that begins meanwhile still draws a key, and shuts nobody out yet.
+    authority.begin_rotation().unwrap();
+    assert_ne!(authority.token(Access::Read), grown.token(Access::Read));
+    for issuer in [&grown, &authority] {
+        let mut peer = End::peer(issuer, "b");
+        for mut caller in [End::client(&first), End::peer(&grown, "a")] {
+            peer.arrivals.clear();
+            caller.send(peer.address, 1, 0);
+            until(&mut peer, &mut caller, |peer, _| peer.numbers() == [1]).await;
+        }
+        copy.arrivals.clear();
+        copy.send(peer.address, 2, 0);
+        until(&mut peer, &mut copy, |_, copy| copy.saw(LinkEvent::Broken)).await;
+        assert_eq!(peer.numbers(), [1]);
+    }
+    authority.finish_rotation().unwrap();
+    let last = authority.issue("a").unwrap();
+    assert!(!last.may_act_alone && last.first_joiner.is_none());
+    assert_eq!(last.tokens.access(first.token.as_bytes()), None);
+}

@@ -16,7 +16,7 @@ use round::EventLoop;
 use selvedge_links::{
     Clock, Credentials, Handle, Limits, Links, Mailbox, ProbeLinks, Traffic, drive, random,
 };
-use selvedge_peer::{Config, Identity, Input, Peer, Tuning};
+use selvedge_peer::{Config, Identity, Input, Peer, SoleRights, Tuning};
 use selvedge_role::Registry;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Now, Outputs, Probe, SmolStr};
@@ -132,8 +132,19 @@ pub fn start(settings: Settings) -> Result<Running> {
     tuning.data_plane.size = settings.size;
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
     tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
+    let Credentials { may_act_alone, first_joiner, .. } = credentials;
+    let sole = SoleRights { may_act_alone, first_joiner };
     let config = Config {
-        identity: Identity { fabric, name, site, address, weight, kinds, seeds: settings.seeds },
+        identity: Identity {
+            fabric,
+            name,
+            site,
+            address,
+            weight,
+            kinds,
+            seeds: settings.seeds,
+            sole,
+        },
         registry: registry.clone(),
         views: Arc::new(Unshared),
         tuning,
@@ -199,6 +210,16 @@ impl Host {
     /// Replaces the seeds.
     pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
         self.handle(Input::Seeds(seeds));
+    }
+
+    /// Takes the credentials with which a fabric of one peer grows.
+    pub fn renew(&mut self, credentials: Credentials) -> Result<()> {
+        self.links.renew(&credentials)?;
+        if let Some(name) = credentials.first_joiner.clone() {
+            self.handle(Input::FirstJoiner(name));
+        }
+        watchdog::on_renewal(credentials);
+        Ok(())
     }
 
     /// Begins an orderly stop.

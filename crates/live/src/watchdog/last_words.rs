@@ -3,7 +3,7 @@
 use super::lock;
 use crate::Settings;
 use anyhow::Result;
-use selvedge_links::{Arrival, Links, Next, drive, listen};
+use selvedge_links::{Arrival, Credentials, Links, Next, drive, listen};
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol, Sender};
 use selvedge_types::operation::Runaway;
 use selvedge_types::request::{Answer, Request, RequestKind, Response};
@@ -18,6 +18,14 @@ const BYSTANDERS: usize = 2;
 
 /// How long the other holders are given to confirm a report.
 const PATIENCE: Duration = Duration::from_millis(1500);
+
+/// The credentials that have replaced those of the start, if any have.
+static RENEWED: Mutex<Option<Credentials>> = Mutex::new(None);
+
+/// Has reports sent with these credentials from now on.
+pub fn on_renewal(credentials: Credentials) {
+    *lock(&RENEWED) = Some(credentials);
+}
 
 /// A thread that sends reports. The method may hold any lock, so only this one may wait for it.
 #[derive(Default)]
@@ -77,6 +85,7 @@ fn send(settings: &Settings, view: &View, runaway: Runaway) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let Settings { credentials, site, advertise, limits, .. } = settings.clone();
+        let credentials = lock(&RENEWED).clone().unwrap_or(credentials);
         let unused = listen((settings.listen.ip(), 0).into())?;
         let mut links = Links::of_peer(&credentials, site, advertise, unused, limits)?;
         for to in awaited.iter().copied().chain(others.filter_map(address)) {

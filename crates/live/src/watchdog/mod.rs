@@ -12,6 +12,7 @@ mod meter;
 mod restart;
 mod sandbox;
 
+pub use last_words::on_renewal;
 pub use restart::inherited;
 
 use crate::Settings;

@@ -19,6 +19,8 @@ const FORMAT: u32 = 1;
 /// Everything but `fabric.json` lies in here, so that founding ends with one rename.
 const CONTENT: &str = "fabric";
 const LAYOUT: &str = "layout.toml";
+/// The credentials that a sole founder gets when another peer joins.
+const GROWN: &str = "grown.toml";
 
 /// How many other peers each is told of, for when its disk is empty.
 const SEEDS: usize = 7;
@@ -86,9 +88,19 @@ impl Folder {
                 let ports = found(&content, &scenario, kinds)?;
                 (scenario, ports)
             };
+            let mut authority = Authority::load_from(&content)?;
+            // An earlier release's credentials don't say that a peer may act alone.
+            if scenario.fabric.peers == 1 && authority.sole_peer().is_none() {
+                let name = peer_name(0);
+                authority.let_act_alone(&name);
+                authority
+                    .issue(&name)?
+                    .save(content.join(name.as_str()).join("credentials.toml"))?;
+                authority.save_in(&content)?;
+            }
             anyhow::Ok(Folder {
                 program: std::env::current_exe()?,
-                authority: Authority::load_from(&content)?,
+                authority,
                 topology: Topology::new(&scenario, 0),
                 fabric: scenario.fabric,
                 content,
@@ -108,6 +120,15 @@ impl Folder {
     /// A file or folder that belongs to one peer.
     pub fn of_peer(&self, peer: usize, name: &str) -> PathBuf {
         self.content.join(peer_name(peer).as_str()).join(name)
+    }
+
+    /// Renews the credentials of a sole founder, so that it admits a second peer.
+    pub fn let_grow(&self) -> Result<()> {
+        let grown = self.of_peer(0, GROWN);
+        if grown.exists() {
+            fs::rename(grown, self.of_peer(0, "credentials.toml"))?;
+        }
+        Ok(())
     }
 
     /// The peer's data folder.
@@ -153,7 +174,7 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
     scenario.fabric.sizes.iter().try_for_each(|size| selvedge_live::check_size(size.0))?;
     let parent = content.parent().context("it has no parent")?;
     let draft = tempfile::Builder::new().prefix("founding-").tempdir_in(parent)?;
-    let (authority, peers) = (Authority::generate()?, scenario.most_peers());
+    let (mut authority, peers) = (Authority::generate()?, scenario.most_peers());
     let ports = match scenario.network {
         Some(_) => Ports::Hosts(crate::internet::peer_addresses(scenario)),
         None => Ports::choose(peers, &mut Rng::new(authority.fabric().0))?,
@@ -161,11 +182,22 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
     let founding = scenario.founding(authority.fabric(), kinds, |peer| ports.links(peer));
     let view = View::found_with_sizes(founding, |peer| scenario.fabric.size_of(peer))?;
 
+    // Clients keep the first tokens, which peers accept for as long as a growth is not finished.
+    let mut grown = authority.clone();
+    if scenario.fabric.peers == 1 {
+        authority.let_act_alone(&peer_name(0));
+        grown = authority.clone();
+        grown.grow(&peer_name(1))?;
+    }
     let make = |peer: usize| -> Result<()> {
         let name = peer_name(peer);
         let home = draft.path().join(name.as_str());
         fs::create_dir(&home)?;
-        authority.issue(&name)?.save(home.join("credentials.toml"))?;
+        let issuer = if peer == 0 { &authority } else { &grown };
+        issuer.issue(&name)?.save(home.join("credentials.toml"))?;
+        if authority.sole_peer() == Some(&name) && peers > 1 {
+            grown.issue(&name)?.save(home.join(GROWN))?;
+        }
         if peer < scenario.fabric.peers {
             found_folder(home.join("data"), &view, &name)?;
         }

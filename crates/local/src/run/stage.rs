@@ -125,7 +125,10 @@ impl Stage {
                 let wanted = self.restarts.entry(peer).or_default();
                 *wanted = disk.max(*wanted);
             }
-            Action::Join { peer, .. } => self.fleet.start(peer)?,
+            Action::Join { peer, .. } => {
+                self.fleet.folder.let_grow()?;
+                self.fleet.start(peer)?;
+            }
             // A live peer's clock counts a suspend, which is therefore the pause that came before.
             Action::Repaired(_) | Action::Cramped(_) | Action::Sleep { is_frozen: false, .. } => {}
             Action::Sleep { .. } => {

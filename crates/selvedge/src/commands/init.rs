@@ -90,7 +90,7 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
 
     // Everything is checked before anything is written.
     let scenario = args.scenario.as_deref().map(scenario_file::read).transpose()?;
-    let authority = Authority::generate()?;
+    let mut authority = Authority::generate()?;
     let (mut members, mut founders, mut firsts) = (Vec::new(), Vec::new(), Vec::new());
     for host in &args.hosts {
         let first = members.len();
@@ -136,6 +136,10 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     let view =
         View::found_with_sizes(founding, |peer| sizes[peer]).context("can't found the fabric")?;
 
+    if let [(_, sole)] = &mut founders[..] {
+        authority.let_act_alone(&sole.name);
+        *sole = authority.issue(&sole.name)?;
+    }
     authority.save_in(dir)?;
     for (bundle, credentials) in &founders {
         credentials.save(bundle.credentials(&credentials.name))?;

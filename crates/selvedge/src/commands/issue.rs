@@ -20,16 +20,50 @@ pub struct Args {
     /// How many peers the host runs.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     peers: u16,
+    /// Declares that NAME-0 is the fabric's only peer, and lets it act alone. Give it only if the
+    /// fabric has no other peer, up or down.
+    // Lets a fabric of one from an earlier release start. Off, since an old copy of a folder would
+    // act as a fabric of its own. Turn it on for that upgrade. See journal/copy-from-a-fabric-of-one.md.
+    #[arg(long, conflicts_with = "peers")]
+    alone: bool,
 }
 
 pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
-    let authority = Authority::load_from(&args.dir)?;
+    let mut authority = Authority::load_from(&args.dir)?;
     let bundle = Bundle::of_host(&args.dir, &args.host);
-    for number in 0..args.peers {
-        let credentials = authority.issue(&Bundle::peer_name(&args.host, number))?;
+    let names = Vec::from_iter((0..args.peers).map(|it| Bundle::peer_name(&args.host, it)));
+    if args.alone {
+        authority.let_act_alone(&names[0]);
+    }
+    let sole = authority.sole_peer().cloned();
+    let growth = sole.and_then(|sole| Some((names.iter().find(|it| **it != sole)?, sole)));
+    if let Some((joiner, _)) = growth {
+        authority.grow(joiner)?;
+    }
+    // Everything is checked before anything is written.
+    let issued: Vec<_> = names.iter().map(|name| authority.issue(name)).collect::<Result<_>>()?;
+    if args.alone || growth.is_some() {
+        authority.save_in(&args.dir)?;
+    }
+    for credentials in issued {
         credentials.save(bundle.credentials(&credentials.name))?;
     }
     writeln!(stdout(), "Copy {} to the host, and start or restart its peers.", bundle.0.display())?;
+    if let Some((joiner, sole)) = growth {
+        let host = sole.rsplit_once('-').map_or(&*sole, |(host, _)| host);
+        let file = Bundle::of_host(&args.dir, host).credentials(&sole);
+        authority.issue(&sole)?.save(&file)?;
+        writeln!(
+            stdout(),
+            "The fabric had one peer, so it gets a new key and new tokens:\n  \
+             1. Copy {} over the credentials of {sole}, which needs no restart.\n  \
+             2. Start {joiner}. Until it has joined, no other peer can, {sole} serves nothing after \
+             a restart, and clients need the old files, now in {}/.\n  \
+             3. Hand out the new read.toml, write.toml and admin.toml, and use `rotate --finish`.",
+            file.display(),
+            Authority::RETIRING,
+        )?;
+    }
     Ok(ExitCode::SUCCESS)
 }
 

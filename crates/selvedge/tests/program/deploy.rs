@@ -68,6 +68,78 @@ fn a_second_host_joins_a_founded_fabric_and_both_stop_in_order() {
 }
 
 #[test]
+fn a_running_fabric_of_one_grows_and_an_old_copy_of_it_serves_no_current_client() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, a, b) = (folder.path(), free_address(41), free_address(42));
+    let start = |bundle: &str, address: SocketAddr, seed: SocketAddr| {
+        let place = format!("--site s --advertise {address} --http {}", free_address(43));
+        let line = format!("host --dir {bundle} {place} --seed {seed} -- --log warn");
+        Host(selvedge(dir, &line).spawn().unwrap())
+    };
+    let copy = |from: &str, to: &str| {
+        assert!(
+            Command::new("cp").current_dir(dir).args(["-rT", from, to]).status().unwrap().success()
+        );
+    };
+    let append = |client: &str, seed: SocketAddr| {
+        let line = format!(r#"call list/0 append {{"value":1}} --client {client} --seed {seed}"#);
+        selvedge(dir, &line).stderr(Stdio::null()).status().unwrap().success()
+    };
+    succeed(dir, &format!("init --dir f --slots 4 --roles 1 --host a,s,{a}"));
+    let mut founder = start("f/hosts/a", a, a);
+    eventually("a call", || append("f/admin.toml", a));
+    assert!(founder.stop());
+    copy("f/hosts/a", "old");
+    copy("f/admin.toml", "first.toml");
+    let mut founder = start("f/hosts/a", a, a);
+    eventually("a call after a restart", || append("first.toml", a));
+
+    succeed(dir, "issue --dir f --host b");
+    assert!(append("first.toml", a) && !append("f/admin.toml", a));
+    let mut joiner = start("f/hosts/b", b, a);
+    for (client, seed) in [("first.toml", b), ("f/admin.toml", a), ("f/admin.toml", b)] {
+        eventually("a call in the grown fabric", || append(client, seed));
+    }
+    assert!(joiner.stop() && founder.stop());
+
+    // With its old credentials it runs, but for the old clients alone.
+    let mut old = start("old", a, b);
+    eventually("the copy", || append("first.toml", a));
+    assert!(!append("f/admin.toml", a) && old.stop());
+    copy("f/hosts/a/credentials", "old/credentials");
+    let _old = start("old", a, b);
+    assert!(!append("first.toml", a));
+}
+
+#[test]
+fn a_fabric_of_one_from_an_earlier_release_starts_once_its_credentials_say_so() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, a) = (folder.path(), free_address(44));
+    succeed(dir, &format!("init --dir f --slots 4 --roles 1 --host a,s,{a}"));
+    for (file, key) in
+        [("f/authority.toml", "sole"), ("f/hosts/a/credentials/a-0.toml", "may_act_alone")]
+    {
+        let mut table: toml::Table =
+            std::fs::read_to_string(dir.join(file)).unwrap().parse().unwrap();
+        table.remove(key).unwrap();
+        std::fs::write(dir.join(file), table.to_string()).unwrap();
+    }
+    let line = format!(
+        "peer --credentials f/hosts/a/credentials/a-0.toml --dir f/hosts/a/data/a-0 --site s \
+         --listen {a} --http 127.0.0.1:0"
+    );
+    let log = std::fs::File::create(dir.join("log")).unwrap();
+    let mut peer = Host(selvedge(dir, &line).stderr(log).spawn().unwrap());
+    let has_said = |words| std::fs::read_to_string(dir.join("log")).unwrap().contains(words);
+    eventually("the advice", || has_said("run `issue --alone`"));
+    peer.stop();
+    succeed(dir, "issue --dir f --host a --alone");
+    let _peer = Host(selvedge(dir, &line).spawn().unwrap());
+    let call = format!("call list/0 read --client f/read.toml --seed {a}");
+    eventually("a read", || selvedge(dir, &call).status().unwrap().success());
+}
+
+#[test]
 fn a_rotation_fails_no_call_and_shuts_out_the_old_credentials() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, names) = (folder.path(), ["a", "b", "c"]);

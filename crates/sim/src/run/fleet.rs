@@ -8,7 +8,7 @@ use crate::world::{
     Shared, SharedViews, Site, Wan, World, address, nanos,
 };
 use crate::{Error, Settings};
-use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
+use selvedge_peer::{Config, Identity, Peer, SoleRights, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
 use selvedge_scenario::{Fabric, Internet, Workload, peer_name, site_name};
@@ -188,6 +188,11 @@ impl Fleet {
                     weight,
                     kinds: registry.kinds(),
                     seeds,
+                    // As if the founder of a fabric of one got new credentials just as it grows.
+                    sole: SoleRights {
+                        may_act_alone: view.id_limit() == 1,
+                        first_joiner: Some(peer_name(1)),
+                    },
                 };
                 let registry = registry.clone();
                 let config = Config { identity, registry, views, tuning, probe, seed, boot_record };

@@ -147,6 +147,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::AddressTaken(_) => "address taken".into(),
         Input::Moved(address) => format!("moved to {address}"),
         Input::Seeds(_) => "new seeds".into(),
+        Input::FirstJoiner(name) => format!("credentials that let {name} join"),
         Input::Restored(_) => "a restored folder".into(),
     }
 }

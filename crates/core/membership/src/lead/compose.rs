@@ -58,7 +58,7 @@ pub(super) fn compose(
     planned: &[Edit],
     mut room: usize,
 ) -> Option<Change> {
-    let ProposerCx { view, tuning, me, pending, duplicate_checks, addresses, .. } = pcx;
+    let ProposerCx { view, tuning, me, sole, pending, duplicate_checks, addresses, .. } = pcx;
     pending.sweep(cx.now);
     pending.arrivals = None;
     // If that many were down no quorum could say so, so the observers are the ones cut off.
@@ -103,8 +103,9 @@ pub(super) fn compose(
             ChangeRequest::Member {
                 peer, member_request: MemberRequest::Stalled(true), ..
             } => stalls.contains(peer),
-            request if is_joiner(view, request) => {
-                room.checked_sub(1).map(|left| room = left).is_some()
+            request @ ChangeRequest::Admit { applicant, .. } if is_joiner(view, request) => {
+                (view.roster_len() > 1 || sole.first_joiner.as_ref() == Some(&applicant.name))
+                    && room.checked_sub(1).map(|left| room = left).is_some()
             }
             _ => true,
         };
@@ -126,5 +127,9 @@ pub(super) fn compose(
     if view.rules() < RULES {
         edits.insert(0, Edit::Rules(RULES));
     }
-    Some(view.prepare(edits).0).filter(|change| must_conclude || !change.edits.is_empty())
+    let (change, next) = view.prepare(edits);
+    let may_decide = view.roster_len().max(next.roster_len()) > 1
+        || pcx.sole.may_act_alone
+        || cx.bug("member-acts-alone-unbidden");
+    (may_decide && (must_conclude || !change.edits.is_empty())).then_some(change)
 }

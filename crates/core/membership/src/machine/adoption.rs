@@ -26,6 +26,10 @@ impl Membership {
         self.follower.start_from(view.clone());
         self.adopt(cx, view, true);
         self.adopted_at = None;
+        self.view
+            .iter()
+            .filter_map(|it| self.presence.wait_for_rights(it))
+            .for_each(|it| cx.warn(it));
         if !self.is_halted {
             self.follower.serve_first_view(cx);
         }

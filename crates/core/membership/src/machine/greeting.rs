@@ -2,9 +2,10 @@
 
 use super::Membership;
 use crate::wire::MembershipMessage as Message;
-use alloc::format;
+use alloc::{format, sync::Arc};
 use selvedge_types::net::{Endpoint, Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, FabricId, PeerId, Time};
+use selvedge_view::View;
 
 /// A newcomer says that no seed answers after this many greetings, and then ever less often.
 const GREETINGS_BEFORE_WARNING: usize = 16;
@@ -18,8 +19,6 @@ const ADRIFT_PER_MEMBER: Duration = Duration::from_millis(20);
 
 /// How far the greeting of seeds has come.
 pub(super) struct Greetings {
-    pub began: Time,
-    pub call_eldest_at: Time,
     next: Time,
     sent: usize,
     referrals: usize,
@@ -28,14 +27,8 @@ pub(super) struct Greetings {
 }
 
 impl Greetings {
-    pub const NOT_BEGUN: Greetings = Greetings {
-        began: Time(0),
-        call_eldest_at: Time(0),
-        next: Time::NEVER,
-        sent: 0,
-        referrals: 0,
-        adrift_since: None,
-    };
+    pub const NOT_BEGUN: Greetings =
+        Greetings { next: Time::NEVER, sent: 0, referrals: 0, adrift_since: None };
 }
 
 impl Membership {
@@ -44,16 +37,16 @@ impl Membership {
         let identity = &mut self.presence.identity;
         identity.seeds.retain(|&seed| seed != identity.address);
         cx.rng.shuffle(&mut identity.seeds);
-        (self.greetings.began, self.greetings.next) = (cx.now, cx.now);
+        self.greetings.next = cx.now;
     }
 
-    /// Greets a seed while this peer has no view, or nobody in its view answers, or it listens.
+    /// Greets a seed while this peer has no view, or nobody in its view answers.
     pub(super) fn greet(&mut self, cx: &mut Cx) -> Time {
         if self.presence.identity.seeds.is_empty() {
             return Time::NEVER;
         }
         let lost_at = self.lost_at(cx.now);
-        if cx.now < lost_at && self.listens_until(cx).is_none() {
+        if cx.now < lost_at {
             return lost_at;
         }
         let (seeds, Greetings { next, sent, .. }) =
@@ -73,7 +66,10 @@ impl Membership {
     /// From when the view's addresses are in doubt. The first in rank submits to nobody, and would
     /// never find out by that.
     fn lost_at(&mut self, now: Time) -> Time {
-        let Some(view) = self.view.as_ref().filter(|_| !self.proposer_client.is_lost()) else {
+        let has_leads = |view: &&Arc<View>| {
+            !self.proposer_client.is_lost() && (view.roster_len() > 1 || self.presence.is_listed)
+        };
+        let Some(view) = self.view.as_ref().filter(has_leads) else {
             return Time(0);
         };
         let wait = ADRIFT + ADRIFT_PER_MEMBER * view.roster_len() as u32;

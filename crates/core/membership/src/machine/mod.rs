@@ -1,7 +1,6 @@
 //! The machine that a peer holds, and its public face.
 
 mod adoption;
-mod alone;
 mod forgetting;
 mod frames;
 mod grace;
@@ -35,7 +34,9 @@ use selvedge_types::dating::{OrderId, Stamp};
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Ack, Endpoint, LinkEvent, Sender, SocketAddr};
 use selvedge_types::operation::Order;
-use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, TrustLevel, ViewVersion};
+use selvedge_types::{
+    Cx, Duration, Event, Incarnation, PeerId, SmolStr, Time, TrustLevel, ViewVersion,
+};
 use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
 use waking::Waking;
 
@@ -179,6 +180,13 @@ impl Membership {
     /// How far this process has written, once it has been admitted.
     pub fn bookmark(&self) -> Option<Bookmark> {
         self.presence.was_admitted.then(|| self.view_log.own_bookmark())
+    }
+
+    /// The peer's credentials have been replaced, and now name the fabric's second peer.
+    pub fn allow_first_joiner(&mut self, cx: &Cx, name: SmolStr) {
+        self.presence.identity.sole.first_joiner = Some(name);
+        self.pending.reconsider(cx.now);
+        self.work_at = Time(0);
     }
 
     /// The newest view.

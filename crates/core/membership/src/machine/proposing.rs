@@ -40,6 +40,7 @@ impl Membership {
             view,
             tuning: &self.tuning,
             incarnation: self.presence.incarnation,
+            sole: &self.presence.identity.sole,
             me: self.presence.me(),
             has_restarted: self.presence.has_restarted,
             promised: self.voter.acceptor.promised(),

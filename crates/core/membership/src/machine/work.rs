@@ -113,8 +113,8 @@ impl Membership {
                 &self.tuning,
                 timeout_slack,
             );
-            due = due.min(self.press_decisions(cx)).min(self.call_eldest(cx, &view));
-            due = due.min(self.listens_until(cx).unwrap_or_else(|| self.propose(cx, &view)));
+            due = due.min(self.press_decisions(cx));
+            due = due.min(self.propose(cx, &view));
             due = due.min(self.delegate.deadline()).min(self.pending.sweep_at);
             due = due.min(self.proposer_client.deadline()).min(self.keep_clocks(cx, &view));
         }
@@ -168,12 +168,18 @@ impl Membership {
             return;
         }
         self.complain_at = cx.now + COMPLAIN_EVERY;
+        if let Some(cause) = self.presence.wait_for_rights(view) {
+            return cx.warn(cause);
+        }
         let edit =
             self.presence.needs(cx, view, &self.view_log).and_then(|request| request.edit(view));
         let cause = match edit.map(|edit| view.check(&edit)) {
             None => "its start is not on its disk",
             _ if self.doubts_address(view) => "another member may be at its address",
             Some(Err(cause)) => cause,
+            Some(Ok(())) if view.roster_len() == 1 && self.presence.id.is_none() => {
+                "a fabric of one peer first admits the peer that its renewed credentials name"
+            }
             Some(Ok(())) => "too few members have voted",
         };
         cx.warn(format!("this peer is not admitted yet, because {cause}"));

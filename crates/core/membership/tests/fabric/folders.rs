@@ -5,7 +5,6 @@ use selvedge_membership::{MemberRequest, Membership};
 use selvedge_store::Journal;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::ms;
-use selvedge_types::net::Protocol;
 use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, FabricId, Incarnation, TrustLevel};
 use selvedge_view::{ApplyError, Change, DecodeError, Edit, RULES, Unshared, View, Views};
@@ -375,17 +374,6 @@ fn a_copy_from_when_a_peer_was_alone_decides_nothing_and_rejoins() {
     }
 }
 
-/// In a fabric this small, the detector's probes would tell it in time too.
-#[test]
-fn such_a_copy_without_seeds_is_called_on() {
-    let (mut world, copy) = grown_from_one(false);
-    world.net.loses =
-        Box::new(|it| it.to == 0 && it.frame.open().unwrap().protocol == Protocol::Detector);
-    world.restart_from(0, copy);
-    world.run(ms(3500));
-    assert_eq!(world.view(0).roster_len(), 4);
-}
-
 #[test]
 fn such_a_copy_at_an_address_that_nobody_calls_greets_its_seeds() {
     let (mut world, copy) = grown_from_one(true);
@@ -400,29 +388,66 @@ fn such_a_copy_at_an_address_that_nobody_calls_greets_its_seeds() {
 
 #[test]
 #[should_panic(expected = "the chain forks")]
-fn the_check_finds_a_sole_member_that_does_not_listen() {
+fn the_check_finds_a_copy_that_acts_alone_without_the_right() {
     let (mut world, copy) = grown_from_one(true);
-    world.hosts[0].bench.probe.bug = Some("member-alone-skips-listening");
+    world.net.partition(&[0]);
+    world.hosts[0].bench.probe.bug = Some("member-acts-alone-unbidden");
     world.restart_from(0, copy);
     world.run(ms(10_000));
 }
 
 #[test]
-fn a_peer_that_is_still_alone_starts_after_listening() {
+fn a_peer_that_is_still_alone_starts_at_once() {
     let mut world = World::running(1, 1, 1);
     world.cut_power(0);
     world.start(0);
-    world.run(ms(3500));
+    world.run(ms(300));
     assert_eq!(world.hosts[0].trust_level, Some(TrustLevel::Doubted));
 }
 
 #[test]
-#[should_panic(expected = "the chain forks")]
-fn known_issue_a_copy_from_when_a_peer_was_alone_forks_the_views_if_it_is_cut_off() {
+fn such_a_copy_waits_behind_a_cut_even_beside_a_new_joiner_and_rejoins_once_that_heals() {
     let (mut world, copy) = grown_from_one(true);
-    world.net.partition(&[0]);
+    let joiner = world.add_host();
+    world.net.partition(&[0, joiner]);
     world.restart_from(0, copy);
-    world.run(ms(10_000));
+    world.start(joiner);
+    world.run(ms(60_000));
+    assert_eq!(world.view(joiner).roster_len(), 1);
+    assert_eq!([0, joiner].map(|at| world.hosts[at].trust_level), [None; 2]);
+    world.net.heal();
+    world.converge(ms(20_000));
+    assert_eq!(world.view(0).up_count(), 5);
+}
+
+#[test]
+fn a_peer_that_may_act_alone_admits_nobody() {
+    let mut world = World::founded(1, 1, 3);
+    let (rights, joiner) = (world.hosts[0].identity.sole.clone(), world.add_host());
+    world.hosts[0].identity.sole = rights;
+    [0, joiner].into_iter().for_each(|at| world.start(at));
+    world.run(ms(60_000));
+    assert_eq!((world.view(0).roster_len(), world.view(0).up_count()), (1, 1));
+    world.with(0, |machine, cx| machine.allow_first_joiner(cx, "p1".into()));
+    world.converge(ms(3000));
+}
+
+#[test]
+fn a_founder_that_restarts_with_renewed_credentials_goes_on_once_the_first_joiner_comes() {
+    for is_orderly in [true, false] {
+        let mut world = World::running(1, 1, 3);
+        let [first, second] = [(); 2].map(|()| world.add_host());
+        if is_orderly {
+            world.with(0, Membership::stop);
+            world.until(ms(5000), |world| world.hosts[0].machine.is_none());
+        }
+        world.cut_power(0);
+        [0, second].into_iter().for_each(|at| world.start(at));
+        world.run(ms(30_000));
+        assert_eq!(world.hosts[0].trust_level, None);
+        world.start(first);
+        world.converge(ms(5000));
+    }
 }
 
 /// The folders stay on their machines, with their boot records.
@@ -490,7 +515,8 @@ fn one_folder_left_behind_decides_no_view_again_whoever_was_down() {
 
 #[test]
 #[should_panic(expected = "the chain forks")]
-fn known_issue_a_folder_left_behind_forks_the_views_with_a_peer_that_was_declared_lost() {
+fn outside_the_assumptions_a_folder_left_behind_forks_the_views_with_a_peer_that_was_declared_lost()
+{
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1]);
     world.kill(1);
@@ -505,7 +531,7 @@ fn known_issue_a_folder_left_behind_forks_the_views_with_a_peer_that_was_declare
 
 #[test]
 #[should_panic(expected = "the chain forks")]
-fn known_issue_a_machine_that_is_cloned_with_its_memory_still_has_a_trusted_vote() {
+fn outside_the_assumptions_one_machine_that_is_cloned_with_its_memory_forks_the_views() {
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1]);
     // One has crashed, and the other goes on as its clone would.
@@ -518,7 +544,7 @@ fn known_issue_a_machine_that_is_cloned_with_its_memory_still_has_a_trusted_vote
 
 #[test]
 #[should_panic(expected = "the chain forks")]
-fn known_issue_two_folders_that_were_left_behind_together_fork_the_views() {
+fn outside_the_assumptions_two_folders_that_were_left_behind_together_fork_the_views() {
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1]);
     (0..2).for_each(|host| move_away(&mut world, host));

@@ -1,6 +1,6 @@
 //! Real membership machines on a model network, which checks that they never disagree.
 
-use selvedge_membership::{Identity, Membership, Notice, Tuning, founding_files};
+use selvedge_membership::{Identity, Membership, Notice, SoleRights, Tuning, founding_files};
 use selvedge_store::testing::{Bench, Disk};
 use selvedge_testkit::{Input, Network, Nodes, Packet, address, ms, node_at};
 use selvedge_types::disk::DiskDone;
@@ -66,6 +66,7 @@ impl World {
         for _ in 0..peers {
             world.add_host();
         }
+        world.hosts[0].identity.sole.may_act_alone = peers == 1;
         let members = world.hosts.iter().map(|host| host.identity.applicant()).collect();
         let founding = Founding { fabric: FABRIC, slots: 16, members, declared: vec![], grace };
         let view = View::found(founding).unwrap();
@@ -97,7 +98,11 @@ impl World {
             weight: 1,
             kinds: vec![],
             seeds: (0..3).map(address).collect(),
+            sole: SoleRights::default(),
         };
+        if at == 1 {
+            self.renew_founder();
+        }
         self.hosts.push(Host {
             identity,
             bench: Bench::new(self.rng.u64()),
@@ -109,6 +114,17 @@ impl World {
             is_disk_busy: false,
         });
         at
+    }
+
+    /// What `issue` does to the credentials of a fabric's only peer.
+    fn renew_founder(&mut self) {
+        let sole = &mut self.hosts[0].identity.sole;
+        if std::mem::take(&mut sole.may_act_alone) {
+            sole.first_joiner = Some("p1".into());
+            if self.hosts[0].machine.is_some() {
+                self.with(0, |machine, cx| machine.allow_first_joiner(cx, "p1".into()));
+            }
+        }
     }
 
     pub fn start(&mut self, at: usize) {

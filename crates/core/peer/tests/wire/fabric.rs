@@ -70,6 +70,7 @@ pub fn endpoint(node: usize) -> Endpoint {
 
 fn identity(node: usize) -> Identity {
     Identity {
+        sole: Default::default(),
         fabric: FabricId(1),
         name: format!("p{node}").into(),
         site: format!("s{}", node % 3).into(),

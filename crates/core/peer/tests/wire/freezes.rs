@@ -31,7 +31,7 @@ fn is_write_acknowledged(fabric: &mut Fabric, node: usize) -> bool {
 
 #[test]
 #[should_panic(expected = "a minority has acknowledged a write")]
-fn known_issue_a_frozen_minority_acknowledges_writes_as_it_wakes() {
+fn outside_the_assumptions_a_frozen_minority_acknowledges_writes_as_it_wakes() {
     let (mut fabric, node) = woken();
     assert!(!is_write_acknowledged(&mut fabric, node), "a minority has acknowledged a write");
 }

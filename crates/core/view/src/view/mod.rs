@@ -300,13 +300,11 @@ impl View {
     pub fn stand_ins(&self) -> Holders {
         let takers = self.members().filter(|(_, member)| member.takes_slots());
         let mut sites: Vec<_> = takers.take(3).map(|(_, member)| member.site).collect();
-        // Two peers decide nothing once one has stopped, so there a peer must leave while it runs.
-        let may_go = |member: &Member| member.leaving && self.roster_len() < 3;
         let mut chosen = Holders::new();
         while sites.len() < 3 {
-            let able = self.members().filter(|(peer, it)| {
-                it.is_up() && !it.takes_slots() && !may_go(it) && !chosen.contains(peer)
-            });
+            let able = self
+                .members()
+                .filter(|(peer, it)| it.is_up() && !it.takes_slots() && !chosen.contains(peer));
             let rank = |&(peer, it): &(PeerId, &Member)| {
                 (it.has_bad_disk(), it.leaving, it.draining, sites.contains(&it.site), peer)
             };

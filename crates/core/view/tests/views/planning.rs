@@ -1,7 +1,7 @@
 use crate::fabric::Fabric;
 use selvedge_types::operation::Order;
 use selvedge_types::*;
-use selvedge_view::{Condition, Disk, Edit, Planner, Tuning};
+use selvedge_view::{Condition, Disk, Edit, Planner, RULES, Tuning, View};
 
 #[test]
 fn a_site_restart_moves_no_slot_and_each_of_its_roles_twice() {
@@ -77,9 +77,9 @@ fn a_lost_site_gets_an_hour() {
 }
 
 #[test]
-fn peers_leave_until_one_is_left_and_the_third_last_must_be_down() {
+fn peers_leave_until_two_are_left_and_the_third_last_must_be_down() {
     let mut fabric = Fabric::new(5, 2, 64);
-    for number in 0..4 {
+    for number in 0..3 {
         if number == 2 {
             assert!(fabric.view.has_order(&Order::Remove("p2".into())).is_err());
             fabric.kill([2]);
@@ -90,7 +90,19 @@ fn peers_leave_until_one_is_left_and_the_third_last_must_be_down() {
         assert_eq!(fabric.view.is_redundant(), number < 2);
         fabric.assert_at_target();
     }
-    assert!(fabric.view.has_order(&Order::Remove("p4".into())).unwrap_err().contains("no other"));
+    assert!(
+        fabric.view.has_order(&Order::Remove("p4".into())).unwrap_err().contains("fewer than two")
+    );
+}
+
+#[test]
+fn a_removal_that_an_earlier_release_ordered_leaves_no_single_peer() {
+    let mut fabric = Fabric::new(2, 2, 4);
+    fabric.view = View::decode(fabric.view.snapshot()).unwrap().under_rules(3).into();
+    assert_eq!(fabric.decide(vec![Edit::Order(Order::Remove("p1".into())), Edit::Rules(RULES)]), 2);
+    fabric.run(600);
+    assert_eq!(fabric.view.slots_of(PeerId(1)).len(), 4);
+    assert_eq!(fabric.view.check(&Edit::Remove(PeerId(1))), Err("one peer would be left"));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `selvedge peer`: runs one peer.
 
 mod addresses;
+mod growth;
 mod options;
 mod volume;
 
@@ -172,8 +173,13 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
     tokio::spawn(addresses.follow(handle.clone()));
+    let (tokens, accepted) = tokio::sync::watch::channel(credentials.tokens.clone());
+    if let Some(file) = options.credentials.clone() {
+        tokio::spawn(growth::follow(file, credentials.clone(), handle.clone(), tokens));
+    }
     let budgets = Budgets::within(file_handles(), memory_bytes);
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone())
+        .following(accepted)
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
