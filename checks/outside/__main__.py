@@ -38,7 +38,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--calm", type=float, default=35, help="seconds of load after the last fault")
     add("--faults", nargs="+", choices=EPISODES, metavar="NAME", help="only these: %(choices)s")
     add("--aimed", choices=AIMED, metavar="NAME", help="only this, in its own fabric: %(choices)s")
-    add("--previous", type=Path, help="the same program of the last release, for `upgrade`")
+    add("--previous", type=Path, help="the same program of the last release, for the upgrades")
     add("--first-release", type=Path, help="the first release's `selvedge`, for `first-release`")
     # Runs without root. Off, since it leaves out cuts and disk faults. Turn it on if you have no
     # root. The gain is not measured, and has no journal entry.

@@ -1,80 +1,70 @@
-"""Aimed episodes in fabrics that an older release has founded."""
+"""Aimed episodes in fabrics that an older release has founded, and that are upgraded whole."""
 
-from pathlib import Path
+from functools import partial
 
-from .stage import PAST_GIVING_UP_S, Aimed, Stage
-
-
-def _roll(on: Stage, peers: list[int], program: Path) -> None:
-    """Restarts peers with a program, as docs/upgrades.md says."""
-    for peer in peers:
-        on.fabric.stop(peer)
-        on.fabric.programs[peer] = program
-        on.fabric.start(peer)
-        on.probes.recover(settled=True)
+from .stage import Aimed, Stage
 
 
-def _start_older(on: Stage, peers: list[int]) -> None:
-    """Starts the founding program on upgraded folders. If it refuses one, it changes nothing."""
-    assert on.fabric.founding.program
-    on.fabric.stop(*peers)
-    before = {peer: on.fabric.digests(peer) for peer in peers}
-    on.fabric.programs = dict.fromkeys(peers, on.fabric.founding.program)
-    on.fabric.start(*peers)
-    for peer in peers:
-        if (code := on.fabric.await_exit(peer, 8)) is not None:
-            changed = sorted(dict(before[peer].items() ^ on.fabric.digests(peer).items()))
-            on.expect(not changed, f"the older program exited with {code}, and changed {changed}")
-    on.fabric.programs = {}
-    on.fabric.start(*peers)
-
-
-def _upgrade(on: Stage) -> None:
-    """All but one peer are upgraded and rolled back, then all are upgraded, and one goes back."""
-    older, newer = on.fabric.founding.program, on.fabric.binary
-    assert older
-    *most, last = on.rng.sample(on.peers, len(on.peers))
-    with on.unnoticed("a rolling upgrade and its rollback", [last]):
-        for program in (newer, older, newer):
-            _roll(on, most, program)
-        # A mixed fabric must refill a disk, too.
-        on.return_wiped(most[0])
-        on.probes.recover(settled=True)
-        on.sleep(*PAST_GIVING_UP_S)
-    with on.unnoticed("the end of a rolling upgrade", most):
-        _roll(on, [last], newer)
-        on.sleep(*PAST_GIVING_UP_S)
-    _start_older(on, [last])
-
-
-def _leave_first_release(on: Stage) -> None:
-    """Writes under the first release, and upgrades with a full stop."""
+def _write(on: Stage, peers: list[int]) -> None:
+    """Appends to each list. The judge later looks for these values, as for any others."""
     client = on.probes.client
     for role in on.fabric.roles:
 
         def is_taken(role: str = role) -> bool:
-            return client.append(on.peers[0], role, on.rng.randbytes(12).hex(), keyed=False).ok
+            return client.append(peers[0], role, on.rng.randbytes(12).hex(), keyed=False).ok
 
-        on.until(f"the first release took a call of {role}", is_taken)
+        on.until(f"a call of {role} was taken", is_taken)
+
+
+def _upgrade(on: Stage, *, after_crash: bool = False, straggles: bool = False) -> None:
+    """Writes under the older release, and then does as docs/upgrades.md says."""
+    _write(on, on.peers)
     on.probes.store(on.peers, 200)
-    on.fabric.stop(*on.peers)
-    on.fabric.programs = {}
-    on.fabric.start(*on.peers)
+    (on.fabric.kill if after_crash else on.fabric.stop)(*on.peers)
+    *most, last = on.rng.sample(on.peers, len(on.peers))
+    older, on.fabric.programs = on.fabric.programs, {}
+    if straggles:
+        # The last peer is absent at first, and is then started with the older program by mistake.
+        on.fabric.start(*most)
+        _write(on, most)
+        on.fabric.programs = {last: older[last]}
+        on.fabric.start(last)
+        on.sleep(5, 5)
+        _write(on, most)
+        on.expect(not on.probes.readiness(last)(), "a peer of the older release is ready")
+        on.fabric.stop(last)
+        on.fabric.programs = {}
+    on.fabric.start(*([last] if straggles else on.peers))
 
 
-def _first_release(on: Stage) -> None:
-    """The first release is started on all the upgraded folders by mistake."""
-    on.sleep(8, 10)
+def _go_back(on: Stage) -> None:
+    """The older program is started on the upgraded folders by mistake, after a stop and a crash."""
+    assert on.fabric.founding.program
     pin = on.ask("PUT", "/v1/pins/kept")["id"]
-    _start_older(on, on.peers)
-    on.probes.recover()
+    for end in (on.fabric.stop, on.fabric.kill):
+        on.sleep(3, 5)
+        end(*on.peers)
+        before = {peer: on.fabric.digests(peer) for peer in on.peers}
+        on.fabric.programs = dict.fromkeys(on.peers, on.fabric.founding.program)
+        on.fabric.start(*on.peers)
+        for peer in on.peers:
+            on.expect(bool(on.fabric.await_exit(peer, 8)), "the older program took the folder")
+            changed = sorted(dict(before[peer].items() ^ on.fabric.digests(peer).items()))
+            on.expect(not changed, f"the older program changed {changed}")
+        on.fabric.programs = {}
+        on.fabric.start(*on.peers)
+        on.probes.recover()
     pins = {it["name"]: it["id"] for it in on.ask("GET", "/v1/pins")["pins"]}
     on.expect(pins.get("kept") == pin, f"the pin `kept` had the id {pin}, and now there are {pins}")
 
 
+def _from(needs: str, peers: int, *, after_crash: bool = False) -> Aimed:
+    prelude = partial(_upgrade, after_crash=after_crash, straggles=peers > 3)
+    return Aimed(_go_back, peers=peers, slots=256, grace_s=600, needs=needs, prelude=prelude)
+
+
 AIMED: dict[str, Aimed] = {
-    "upgrade": Aimed(_upgrade, peers=5, slots=256, needs="previous"),
-    "first-release": Aimed(
-        _first_release, peers=3, slots=256, needs="first-release", prelude=_leave_first_release
-    ),
+    "upgrade": _from("previous", 5),
+    "upgrade-after-crash": _from("previous", 5, after_crash=True),
+    "first-release": _from("first-release", 3),
 }
