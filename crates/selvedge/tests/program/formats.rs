@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each folder of samples, from `crates/`, with a hash of its files. A line here never changes.
-const FROZEN: [(&str, &str); 3] = [
+const FROZEN: [(&str, &str); 4] = [
     (
         "selvedge/tests/fixtures/format-1",
         "c22cb7ee5ba2f443d78d10ad4a190dfdcebebb3330bebd9a90c9032ee3b47eed",
@@ -20,6 +20,11 @@ const FROZEN: [(&str, &str); 3] = [
     (
         "selvedge/tests/fixtures/rules-2",
         "59fb89477e9c1f9f74aa11ea79f97ef06fd9794f2d4b885aba5b0460949bfc54",
+    ),
+    // `checks/outside/couriers/tests` opens these, since that program has their roles.
+    (
+        "selvedge/tests/fixtures/rules-3",
+        "a5b462cd804730697d6cc6542f07d6536f0bea95499e37d2749e0d20f725ec6b",
     ),
 ];
 
