@@ -1,6 +1,6 @@
 //! Any or all addresses may change.
 
-use crate::support::passing_runs;
+use crate::support::{each_seed, passing_runs};
 use selvedge_role::Registry;
 use selvedge_scenario::Report;
 use selvedge_sim::{Scenario, Simulator};
@@ -93,8 +93,8 @@ fn holders_behind_nat_that_move_while_views_wait_serve_other_sites() {
         ]";
     let (scenario, simulator) =
         (Scenario::parse(scenario).unwrap(), Simulator::new(Registry::stock()));
-    for seed in 0..40 {
+    each_seed(0..40, |seed| {
         let report = simulator.run(&scenario, seed).unwrap().report;
         assert!(report.ok, "{report}");
-    }
+    });
 }

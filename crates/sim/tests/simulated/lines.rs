@@ -1,5 +1,7 @@
 //! Thin lines that are offered more than they carry.
 
+use crate::support::each_seed;
+use rayon::prelude::*;
 use selvedge_role::Registry;
 use selvedge_sim::{Run, Scenario, Simulator};
 
@@ -53,7 +55,7 @@ fn shares_of_repair_by(peers: u32, network: &str, seeds: u64) -> Vec<f64> {
         let Run { report, load_began_s, .. } = run_seed(&text, seed);
         f64::from(80 << 23) / 20e6 / (report.simulated_s.unwrap() - load_began_s)
     };
-    (1..=seeds).map(share).collect()
+    (1..=seeds).into_par_iter().map(share).collect()
 }
 
 /// The run's own reading back shares the line, and takes about a quarter of that time.
@@ -122,7 +124,7 @@ fn no_sites_writes_wait_for_a_holder_on_a_thin_line() {
         load = { rate = 1, preload_chunks = 2000, mix = { chunk_get = 1 }, chunk_sizes = { 64KiB = 1 } }
         network = { line = '1Gbit/s', site = [{ sites = [2], line = '2Mbit/s', client_line = '1Gbit/s' }] }
         sim = { stand_ins = true }";
-    (1..=12).for_each(|seed| drop(run_seed(text, seed)));
+    each_seed(1..=12, |seed| drop(run_seed(text, seed)));
 }
 
 /// A paused source answers late. One that was cut off may never get what it was asked.

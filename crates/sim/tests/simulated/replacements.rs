@@ -1,6 +1,6 @@
 //! Holders that can't write, or that come back late, cost a while and no operator.
 
-use crate::support::passing_runs;
+use crate::support::{each_seed, passing_runs};
 use selvedge_role::Registry;
 use selvedge_sim::{Run, Scenario, Simulator};
 
@@ -241,8 +241,8 @@ fn a_refill_that_waits_for_a_dead_holder_goes_on_after_an_order() {
         chunk_sizes = { 600B = 1 }";
     let scenario = Scenario::parse(scenario).unwrap();
     let simulator = Simulator::new(Registry::stock());
-    for seed in 0..60 {
+    each_seed(0..60, |seed| {
         let report = simulator.run(&scenario, seed).unwrap().report;
         assert!(report.ok, "{report}");
-    }
+    });
 }

@@ -1,5 +1,6 @@
 //! Peers with sizes fill evenly, and a full fabric refuses only writes of chunks.
 
+use crate::support::each_seed;
 use selvedge_role::Registry;
 use selvedge_scenario::Violation;
 use selvedge_sim::{Run, Scenario, Simulator};
@@ -54,10 +55,10 @@ const KILLED_IN_CHECKPOINTS: &str = "name = 'killed-in-checkpoints'
 #[test]
 fn a_full_peer_that_is_killed_in_checkpoints_catches_up_and_stays_within_its_size() {
     let scenario = Scenario::parse(KILLED_IN_CHECKPOINTS).unwrap();
-    for seed in 1..=400 {
+    each_seed(1..=400, |seed| {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
         assert!(report.ok, "seed {seed}: {report}");
-    }
+    });
 }
 
 /// Crashes have left too little room for the copy, though enough to delete.
@@ -75,10 +76,10 @@ fn known_issue_a_full_peer_that_keeps_losing_power_may_lack_the_room_to_copy_a_l
         ]
         sim = { hoard_kb = 600, hoard_kb_s = 200 }";
     let scenario = Scenario::parse(text).unwrap();
-    for seed in 1..=1000 {
+    each_seed(1..=1000, |seed| {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
         assert!(report.ok, "seed {seed}: {report}");
-    }
+    });
 }
 
 /// Some drawn tunings make the journal's files a few kB long. A size counts whole blocks, which the
@@ -87,7 +88,7 @@ fn known_issue_a_full_peer_that_keeps_losing_power_may_lack_the_room_to_copy_a_l
 #[should_panic(expected = "peer-0 stays behind")]
 fn known_issue_a_full_peer_with_tiny_journal_files_may_never_catch_up() {
     let text = KILLED_IN_CHECKPOINTS.replace("peer:2", "peer:0").replace("40ms", "20ms");
-    for seed in 1..=1000 {
+    each_seed(1..=1000, |seed| {
         let text = text.replace("sim = {", &format!("sim = {{ tuning = {seed},"));
         let scenario = Scenario::parse(&text).unwrap();
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
@@ -96,7 +97,7 @@ fn known_issue_a_full_peer_with_tiny_journal_files_may_never_catch_up() {
         let is_behind = |it: &Violation| signs.iter().any(|sign| it.detail.contains(sign));
         assert!(report.violations.iter().all(is_behind), "seed {seed}: {report}");
         assert!(report.ok, "peer-0 stays behind at seed {seed}: {report}");
-    }
+    });
 }
 
 /// Peer 0 goes out while slots are small. Two drains then make it a stand-in, until it is full.

@@ -1,5 +1,6 @@
 //! Takedowns in whole fabrics.
 
+use crate::support::each_seed;
 use selvedge_role::Registry;
 use selvedge_sim::{Scenario, Simulator};
 
@@ -16,8 +17,8 @@ fn a_sleeping_call_gives_up_taken_down_bytes_although_its_clock_was_ahead() {
         ]
         sim = { publishers = true }";
     let scenario = Scenario::parse(text).unwrap();
-    for seed in 1..=200 {
+    each_seed(1..=200, |seed| {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
         assert!(report.ok, "seed {seed}: {report}");
-    }
+    });
 }
