@@ -4,6 +4,7 @@ use crate::peer_index;
 use selvedge_types::{PeerId, RoleId, SlotId, Time, ViewVersion};
 use selvedge_view::{Member, View};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// A view, in terms of a scenario's peer numbers.
 pub trait Placement {
@@ -11,6 +12,10 @@ pub trait Placement {
     fn slots(&self) -> u32;
     /// The current holders of `slot`.
     fn holders(&self, slot: SlotId) -> [Option<usize>; 3];
+    /// The peer to which the only holder of `slot` is copying it.
+    fn second(&self, _slot: SlotId) -> Option<usize> {
+        None
+    }
     /// The owner of `role`.
     fn owner_of(&self, role: &RoleId) -> Option<usize>;
     /// Who proposes the next view.
@@ -31,6 +36,11 @@ impl Placement for View {
     fn holders(&self, slot: SlotId) -> [Option<usize>; 3] {
         let holders = self.slot(slot).holders;
         std::array::from_fn(|place| number(self, *holders.get(place)?))
+    }
+
+    fn second(&self, slot: SlotId) -> Option<usize> {
+        let config = self.slot(slot);
+        number(self, config.members().nth(1).filter(|_| config.holders.len() == 1)?)
     }
 
     fn owner_of(&self, role: &RoleId) -> Option<usize> {
@@ -62,6 +72,10 @@ type Holders = [Option<u16>; 3];
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PlacementLog {
     slots: Vec<Vec<(Time, Holders)>>,
+    /// The peers to which each slot was copied while it had one holder.
+    seconds: BTreeSet<(SlotId, usize)>,
+    /// From when until when the roster had one member.
+    alone: Vec<(Time, Time)>,
     /// That of the newest view.
     pub(crate) roster: Vec<(usize, ViewVersion)>,
     /// Those of the newest view.
@@ -72,10 +86,20 @@ impl PlacementLog {
     /// Notes the holders in a view that was first seen `at`. Views must come in order.
     pub fn record(&mut self, at: Time, view: &dyn Placement) {
         (self.roster, self.incomplete) = (view.roster(), view.incomplete());
+        match self.alone.last_mut().filter(|(_, to)| *to == Time::NEVER) {
+            Some((_, to)) if self.roster.len() > 1 => *to = at,
+            None if self.roster.len() == 1 => {
+                self.alone.push((if self.slots.is_empty() { Time(0) } else { at }, Time::NEVER));
+            }
+            _ => {}
+        }
         self.slots.resize(view.slots() as usize, Vec::new());
         for (slot, changes) in (0..).zip(&mut self.slots) {
             let mut holders = view.holders(SlotId(slot)).map(|peer| peer?.try_into().ok());
             holders.sort_unstable();
+            if holders[1].is_none() {
+                self.seconds.extend(view.second(SlotId(slot)).map(|peer| (SlotId(slot), peer)));
+            }
             match changes.last() {
                 None => *changes = vec![(Time(0), holders)],
                 Some((_, last)) if *last != holders => changes.push((at, holders)),
@@ -95,6 +119,16 @@ impl PlacementLog {
         changes.iter().zip(ends).map(|((from, holders), to)| {
             (*from, to, holders.iter().flatten().map(|&peer| usize::from(peer)).collect())
         })
+    }
+
+    /// The peers to which `slot` was copied while it had one holder.
+    pub(crate) fn seconds(&self, slot: SlotId) -> impl Iterator<Item = usize> {
+        self.seconds.range((slot, 0)..=(slot, usize::MAX)).map(|(_, peer)| *peer)
+    }
+
+    /// Whether the roster had one member at some moment from `from` to `to`.
+    pub(crate) fn was_alone(&self, from: Time, to: Time) -> bool {
+        self.alone.iter().any(|&(begin, end)| begin <= to && from <= end)
     }
 
     /// How many times a slot got a new holder after `start`.

@@ -30,13 +30,12 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         verdict.broke(promise, format_args!("at {}, {what}", case.clock(*at)));
     }
 
-    let slots = evidence.placements.slot_count();
     for findings in &evidence.findings {
         for (hash, cause) in
             findings.unread_chunks.iter().filter(|(hash, _)| !unstored.contains(hash))
         {
             verdict.acknowledged_lost += 1;
-            if case.has_lost_quorum(hash.slot(slots)) {
+            if case.has_lost_copies_of(hash) {
                 verdict.lost_beyond_promise += 1;
                 verdict.excuse(Excuse::UnreadChunks);
             } else {

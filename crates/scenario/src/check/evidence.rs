@@ -1,8 +1,9 @@
 //! What the checkers are given.
 
-use crate::faults::{Conditions, Machine, Process, restarted_near_a_loss};
+use super::losses::Past;
+use crate::faults::{Conditions, Machine, Process};
 use crate::{Action, Findings, HostClock, PlacementLog, SiteRecord, Timeline, Workload};
-use selvedge_types::{Duration, Event, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
+use selvedge_types::{Duration, Event, Generation, Hash, RoleId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -103,8 +104,8 @@ pub(super) struct Case<'a> {
     pub connected: Vec<bool>,
     /// For each peer, when it was started again.
     pub restarts: Vec<Vec<Time>>,
-    /// The peers that restarted near to a loss.
-    doubted: OnceCell<BTreeSet<usize>>,
+    /// What excuses rest on. Most runs need none.
+    pub past: OnceCell<Past>,
 }
 
 /// The first time after `at` that `peer` was killed.
@@ -149,7 +150,7 @@ impl<'a> Case<'a> {
             conditions,
             connected,
             restarts,
-            doubted: OnceCell::new(),
+            past: OnceCell::new(),
         };
         case.apply_roster_rules();
         case
@@ -199,53 +200,5 @@ impl<'a> Case<'a> {
     /// Seconds from the start of the load, for messages.
     pub fn clock(&self, at: Time) -> String {
         format!("{:.3} s", (at.0 as i128 - self.evidence.start.0 as i128) as f64 / 1e9)
-    }
-
-    /// Those that ever held `slot` and end the run damaged or not `connected`, and the fewest
-    /// holders that it had.
-    fn losses(&self, slot: SlotId, connected: &[bool]) -> (Vec<usize>, usize) {
-        let history: Vec<_> = self.evidence.placements.history(slot).collect();
-        let fewest = history.iter().map(|(.., holders)| holders.len()).min().unwrap_or(3);
-        let mut lost: Vec<_> = history.into_iter().flat_map(|(.., holders)| holders).collect();
-        lost.sort_unstable();
-        lost.dedup();
-        let is_listed = |peer| self.evidence.placements.roster.iter().any(|(it, _)| *it == peer);
-        let is_handing_over = |peer: usize| {
-            self.conditions.peers[peer].process == Process::Leaving
-                && (!is_listed(peer) || self.conditions.is_leaving_in_reach(peer))
-        };
-        lost.retain(|&peer| {
-            self.conditions.peers.get(peer).is_some_and(|machine| {
-                machine.damaged || !(connected[peer] || is_handing_over(peer))
-            })
-        });
-        (lost, fewest)
-    }
-
-    /// Whether a write quorum of `slot` is gone. Nothing less excuses an unreadable chunk, since
-    /// serving one takes neither a new view nor a trusted disk. But holders that were replaced
-    /// while away stay gone until a view takes them back.
-    pub fn has_lost_quorum(&self, slot: SlotId) -> bool {
-        let readable = self.conditions.connected_unless(|it| it.impairment.stops_reads());
-        let (lost, fewest) = self.losses(slot, &readable);
-        let is_incomplete = self.evidence.placements.incomplete.binary_search(&slot).is_ok();
-        lost.len() * 2 > fewest || (is_incomplete && !self.connected.contains(&true))
-    }
-
-    /// Whether the run ends with more taken from `slot` than the promises allow for, so that its
-    /// roles may rightly be unavailable: the fabric's majority, or a quorum of the slot's holders.
-    pub fn is_beyond_promise(&self, slot: SlotId) -> bool {
-        let connected = &self.connected;
-        let (lost, fewest) = self.losses(slot, connected);
-        // A restarted holder is in doubt until it has heard from the others, so one loss is enough
-        // to hold up a slot whose other holder restarted before they could catch up.
-        let near = || restarted_near_a_loss(self.workload.topology(), &self.evidence.timeline);
-        let mut holders = self.evidence.placements.history(slot).flat_map(|(.., holders)| holders);
-        let doubted = holders
-            .any(|peer| !lost.contains(&peer) && self.doubted.get_or_init(near).contains(&peer));
-        // So is one loss, if another holder was once away past the grace time with it.
-        let is_incomplete = self.evidence.placements.incomplete.binary_search(&slot).is_ok();
-        let losses = lost.len() + usize::from((doubted || is_incomplete) && !lost.is_empty());
-        !connected.contains(&true) || losses * 2 >= fewest
     }
 }

@@ -7,7 +7,7 @@ use selvedge_types::{Duration, Time, ViewVersion};
 use std::cell::OnceCell;
 
 /// A proof of majority contact may be this old.
-const WINDOW: Duration = Duration::from_secs(3);
+pub(super) const WINDOW: Duration = Duration::from_secs(3);
 
 pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let evidence = case.evidence;

@@ -8,6 +8,7 @@ mod fitness;
 mod gaps;
 mod generations;
 mod lists;
+mod losses;
 mod minority;
 mod order;
 mod spans;

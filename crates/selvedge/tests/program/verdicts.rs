@@ -104,6 +104,22 @@ fn a_fault_that_waits_for_a_mark_that_does_not_exist_is_refused() {
 }
 
 #[test]
+fn holders_are_declared_lost_even_if_the_mark_never_comes_so_that_their_lists_are_judged() {
+    let text = r#"name = "x"
+        duration = "5s"
+        fabric = { peers = 9, sites = 1, roles = 1, slots = 1, grace = "500ms" }
+        fault = [
+            { at = "1s", kind = "kill", who = "peer:2" },
+            { at = "1s", kind = "kill", who = "peer:4" },
+            { at = "2s", kind = "declare_lost", who = "peer:2", on_mark = "segment-rot" },
+            { at = "2s", kind = "declare_lost", who = "peer:4", on_mark = "segment-rot" },
+        ]"#;
+    let report = Program::new().simulator().run(&Scenario::parse(text).unwrap(), 1).unwrap().report;
+    assert!(report.ok && report.idle_faults.is_empty(), "{report}");
+    assert!(!report.excused.contains_key(&Excuse::UnreadLists), "{report}");
+}
+
+#[test]
 fn faults_that_struck_nobody_are_listed() {
     let faults = r#"{ at = "1s", kind = "remove", who = "peer:0" },
         { at = "2s", kind = "declare_lost", who = "peers:1" },

@@ -16,9 +16,9 @@ pub enum Happening {
     /// This start of `from` closed its end of the link.
     Reset { from: NodeId, boot: u32 },
     /// A byte on a probe link from this start of `from`.
-    Probe { from: NodeId, boot: u32 },
-    /// Its acknowledgement.
-    ProbeAck { from: NodeId },
+    Probe { from: NodeId, boot: u32, sent: Nanos },
+    /// Its acknowledgement, which echoes when it was sent, as TCP's timestamps do.
+    ProbeAck { from: NodeId, sent: Nanos },
     /// The host has spent `cost` on a packet, and its process may read what came in it.
     Taken { cost: Nanos, content: Option<Box<Happening>> },
     /// A packet that the host had no room for comes again.

@@ -239,11 +239,11 @@ impl Node {
                 let broke = process.links.on_reset(from, boot);
                 process.inbox.extend(broke.then(|| link(from, LinkEvent::Broken)));
             }
-            Happening::Probe { from, boot } => {
+            Happening::Probe { from, boot, sent } => {
                 let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
-                probes::acknowledge(&mut wire, from, boot);
+                probes::acknowledge(&mut wire, from, boot, sent);
             }
-            Happening::ProbeAck { from } => process.probes.on_ack(from, now),
+            Happening::ProbeAck { from, sent } => process.probes.on_ack(from, sent, now),
             Happening::Retransmit { to } => {
                 let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
                 let end = process.links.retransmit(&mut wire, to);

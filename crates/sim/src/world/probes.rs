@@ -73,7 +73,7 @@ impl ProbeLinks {
             let is_gone = host.boot != link.boot || host.life == Life::Exited;
             let is_turned_away = net.cuts_refuse && net.is_cut(wire.me, to);
             link.is_reset = is_turned_away || is_gone && gets_through(wire, to);
-            let probe = Happening::Probe { from: wire.me, boot: wire.boot };
+            let probe = Happening::Probe { from: wire.me, boot: wire.boot, sent: now };
             send(wire, 0, Packet { to, boot: link.boot, happening: probe });
         }
         if is_seen {
@@ -83,21 +83,19 @@ impl ProbeLinks {
         }
     }
 
-    pub fn on_ack(&mut self, from: NodeId, now: Nanos) {
+    pub fn on_ack(&mut self, from: NodeId, sent: Nanos, now: Nanos) {
         if let Some(link) = self.0.get_mut(&from) {
-            // Of several probes, it is not known which one this answers.
-            let taken = (now - link.last_sent).checked_sub(DELAYED_ACK);
-            if let Some(taken) = taken.filter(|_| link.unacknowledged == 1) {
-                link.timed = Some(link.timed.map_or(taken, |usual| (7 * usual + taken) / 8));
-            }
+            let taken = (now - sent).saturating_sub(DELAYED_ACK);
+            link.timed = Some(link.timed.map_or(taken, |usual| (7 * usual + taken) / 8));
             (link.unacknowledged, link.is_heard) = (0, true);
         }
     }
 }
 
 /// Answers a probe from this start of `to`.
-pub fn acknowledge(wire: &mut Wire, to: NodeId, boot: u32) {
-    send(wire, DELAYED_ACK, Packet { to, boot, happening: Happening::ProbeAck { from: wire.me } });
+pub fn acknowledge(wire: &mut Wire, to: NodeId, boot: u32, sent: Nanos) {
+    let happening = Happening::ProbeAck { from: wire.me, sent };
+    send(wire, DELAYED_ACK, Packet { to, boot, happening });
 }
 
 fn gets_through(wire: &mut Wire, to: NodeId) -> bool {
@@ -127,5 +125,20 @@ fn send(wire: &mut Wire, wait: Nanos, packet: Packet) {
             let at = wire.now + wait + net.latency(me, to);
             wire.mailer.send(net, at, to, packet.boot, packet.happening);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_acknowledgement_is_timed_from_its_own_probe() {
+        let (round_trip, mut links) = (177 * MILLISECOND, ProbeLinks::default());
+        let arrives = round_trip + DELAYED_ACK;
+        let last_sent = arrives - DELAYED_ACK - 7 * MILLISECOND;
+        links.0.insert(1, Link { unacknowledged: 1, last_sent, ..Link::default() });
+        links.on_ack(1, 0, arrives);
+        assert_eq!(links.0[&1].timed, Some(round_trip));
     }
 }

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use selvedge_role::{Context, Registry, Result, role, stored};
-use selvedge_sim::{Report, Scenario, Settings, Simulator, User, Verdict, Workload};
+use selvedge_sim::{Report, Run, Scenario, Settings, Simulator, User, Verdict, Workload};
 use std::time::Duration;
 
 fn stock() -> Simulator {
@@ -27,9 +27,13 @@ fn every_regression_passes() {
         // Any change to the core shifts a seed's schedule, so its neighbours are run too.
         let first = Settings::of(&scenario).unwrap().seed();
         let idle_faults = |seed| {
-            let Report { violations, idle_faults, .. } =
-                stock().run(&scenario, seed).unwrap().report;
+            let Run { report, marks, .. } = stock().run(&scenario, seed).unwrap();
+            let Report { violations, mut idle_faults, .. } = report;
             assert!(violations.is_empty(), "{}, seed {seed}: {violations:?}", path.display());
+            // An order is given even if its mark never comes.
+            let aims = scenario.faults.iter().map(|fault| fault.on_mark.as_deref()).enumerate();
+            let missed = aims.filter(|(_, aim)| aim.is_some_and(|it| !marks.contains_key(it)));
+            idle_faults.extend(missed.map(|(fault, _)| fault));
             idle_faults
         };
         let runs: Vec<_> = (first..first + 8).into_par_iter().map(idle_faults).collect();

@@ -18,7 +18,8 @@ struct Firing {
 
 enum Cue {
     Fire(Firing),
-    /// The load is over, so the faults that still wait for a mark never fire.
+    /// The load is over, so the faults that still wait for a mark never fire. A `declare_lost` is
+    /// given now, or the slots that wait for it could not be judged.
     Disarm,
     CopyDisks,
     Restart(usize),
@@ -206,12 +207,19 @@ impl Director {
 
     fn take(&mut self, now: Time, cue: Cue, view: &dyn Placement) {
         match cue {
-            Cue::Fire(firing) => {
-                if self.fire(now, firing, view) {
-                    self.idle.remove(&firing.fault);
+            Cue::Fire(firing)
+                if firing.marked.is_none() && self.fault(firing).on_mark.is_some() =>
+            {
+                self.armed.push(firing)
+            }
+            Cue::Fire(firing) => self.fire(now, firing, view),
+            Cue::Disarm => {
+                for firing in std::mem::take(&mut self.armed) {
+                    if self.fault(firing).kind == FaultKind::DeclareLost {
+                        self.fire(now, firing, view);
+                    }
                 }
             }
-            Cue::Disarm => self.armed.clear(),
             Cue::CopyDisks => self.order(Action::CopyDisks),
             Cue::Heal(id) => self.order(Action::Heal(id)),
             Cue::Undrain(peer) => self.order(Action::Undrain(peer)),
@@ -237,15 +245,20 @@ impl Director {
         }
     }
 
-    /// Returns whether it struck anybody.
-    fn fire(&mut self, now: Time, firing: Firing, view: &dyn Placement) -> bool {
-        let Firing { fault: index, round, marked } = firing;
+    fn fault(&self, firing: Firing) -> &Fault {
+        &self.workload.scenario().faults[firing.fault]
+    }
+
+    fn fire(&mut self, now: Time, firing: Firing, view: &dyn Placement) {
+        if self.strikes_anybody(now, firing, view) {
+            self.idle.remove(&firing.fault);
+        }
+    }
+
+    fn strikes_anybody(&mut self, now: Time, firing: Firing, view: &dyn Placement) -> bool {
+        let Firing { fault: index, round, .. } = firing;
         let workload = self.workload.clone();
         let fault = &workload.scenario().faults[index];
-        if fault.on_mark.is_some() && marked.is_none() {
-            self.armed.push(firing);
-            return false;
-        }
         // The stream depends on the firing and not on the fault's place in the file, so taking
         // one fault out of a failing scenario leaves the others' draws as they were.
         let name = format!("{:?} {:?} {} {:?}", fault.at, fault.kind, fault.who, fault.lasts);
