@@ -58,7 +58,7 @@ impl Program {
         self
     }
 
-    /// Adds requests and invariants of the program's own to every simulated run.
+    /// Adds requests and invariants of the program's own to `sim`, `sweep` and `run`.
     #[must_use]
     pub fn workload(mut self, workload: impl Workload) -> Program {
         self.simulator = self.simulator.workload(workload);

@@ -1,8 +1,8 @@
 //! `run` and `sim` fail a program whose faults show only from outside its process.
 
 use selvedge::sim::{Excuse, User, Verdict, Workload};
-use selvedge::{Program, role, stored};
-use serde_json::Value;
+use selvedge::{Duration, Hash, Program, role, stored};
+use serde_json::{Value, json};
 use std::process::{Command, ExitCode};
 use std::time::SystemTime;
 
@@ -28,24 +28,44 @@ impl Diary {
     }
 }
 
+const PREPARED: &[u8] = b"prepared";
+
 struct Diarist;
 
 impl Workload for Diarist {
-    type Record = ();
+    type Record = u32;
 
-    async fn run(&self, user: User) -> Verdict {
-        user.call(Diary::at("a").note()).await.map_err(|error| error.to_string())
+    async fn prepare(&self, user: User) -> Verdict {
+        if has_fault("check") {
+            user.put(PREPARED.into()).await.map_err(|error| error.to_string())?;
+        }
+        Ok(())
     }
 
-    async fn check(&self, _: User, _: Vec<()>) -> Verdict {
-        Ok(())
+    async fn run(&self, user: User) -> Result<u32, String> {
+        user.call(Diary::at("a").note()).await.map_err(|error| error.to_string())?;
+        while has_fault("check") && !user.is_over() {
+            user.sleep(Duration::from_millis(50)).await;
+        }
+        assert!(!has_fault("panic"), "the diarist panics");
+        Ok(user.site())
+    }
+
+    async fn check(&self, user: User, sites: Vec<u32>) -> Verdict {
+        match has_fault("check") {
+            true => Err(format!("{sites:?}, {:?}", user.get(Hash::of(PREPARED)).await)),
+            false => Ok(()),
+        }
     }
 }
 
 fn main() -> ExitCode {
     if std::env::var_os(FAULT).is_some() {
-        let code = Program::new().role::<Diary>().workload(Diarist).main();
         let is_peer = std::env::args().nth(1).as_deref() == Some("peer");
+        if is_peer && has_fault("stillborn") {
+            return ExitCode::from(7);
+        }
+        let code = Program::new().role::<Diary>().workload(Diarist).main();
         while is_peer && has_fault("hang") {
             std::thread::park();
         }
@@ -56,26 +76,46 @@ fn main() -> ExitCode {
         threads.spawn(a_peer_that_fails_as_it_stops_has_crashed);
         threads.spawn(a_peer_that_hangs_as_it_stops_fails_the_run);
         threads.spawn(a_leaver_must_end);
+        threads.spawn(a_live_run_has_every_stage_of_the_workload);
+        threads.spawn(a_fabric_that_never_served_acknowledged_nothing);
         threads.spawn(a_sweep_that_never_checked_the_workload_fails);
     });
     ExitCode::SUCCESS
 }
 
 /// What the command finds in a program with this fault, on four peers with these faults.
-fn violations(fault: &str, command: &[&str], faults: &str) -> Vec<Value> {
+fn report(fault: &str, command: &[&str], faults: &str) -> Value {
     let scratch = tempfile::tempdir().unwrap();
     let text = format!(
         "name = 'x'\nduration = '1s'\nfabric = {{ peers = 4, sites = 1, roles = 1, slots = 4 }}\n\
-        load = {{ rate = 5 }}\nfault = [{faults}]"
+        load = {{ rate = 5, preload_chunks = 3 }}\nfault = [{faults}]"
     );
     std::fs::write(scratch.path().join("x.toml"), text).unwrap();
     let mut program = Command::new(std::env::current_exe().unwrap());
     program.args(command).args(["x.toml", "--json"]).current_dir(scratch.path());
     let output = program.env(FAULT, fault).env("TMPDIR", scratch.path()).output().unwrap();
-    let mut report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    let found: Vec<Value> = serde_json::from_value(report["violations"].take()).unwrap();
-    assert_eq!(output.status.code(), Some(i32::from(!found.is_empty())), "{found:?}");
-    found
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let is_broken = !report["violations"].as_array().unwrap().is_empty();
+    assert_eq!(output.status.code(), Some(i32::from(is_broken)), "{report}");
+    report
+}
+
+fn violations(fault: &str, command: &[&str], faults: &str) -> Vec<Value> {
+    serde_json::from_value(report(fault, command, faults)["violations"].take()).unwrap()
+}
+
+fn a_live_run_has_every_stage_of_the_workload() {
+    let checked = report("check", &["run"], "");
+    assert_eq!(checked["violations"][0]["detail"], r#"[0], Ok(Some(b"prepared"))"#);
+    assert_eq!(checked["workloads"], json!({ "count": 1, "checked": 1, "ok": 3, "failed": 0 }));
+    let found = violations("panic", &["run"], "");
+    assert!(found.iter().any(|it| it.to_string().contains("the diarist panics")), "{found:?}");
+}
+
+fn a_fabric_that_never_served_acknowledged_nothing() {
+    let report = report("stillborn", &["run"], "");
+    assert!(report["violations"].to_string().contains("never served"), "{report}");
+    assert_eq!(report["acknowledged"], 0);
 }
 
 fn a_clock_that_is_read_in_seconds_breaks_determinism() {

@@ -37,6 +37,8 @@ pub use settings::{HostSettings, Settings};
 pub use simulator::Simulator;
 pub use sweep::{Failure, MARKS, Sweep, draw, shrink, sweep};
 pub use trace::{Detail, Filter, Header, build, timeline};
+#[doc(hidden)]
+pub use users::{Script, Stage, Task};
 pub use users::{User, Verdict, Workload};
 
 /// Why a simulation could not be run. A broken promise is no error: the report has it.

@@ -6,7 +6,7 @@ use crate::sweep::{
     Pence, Pounds, Publishers, Sweep,
 };
 use crate::trace::Comparison;
-use crate::users::{Scripts, scripts};
+use crate::users::{Script, Scripts, scripts};
 use crate::world::STACK_BYTES;
 use crate::{Error, Header, Options, Run, Workload, run};
 use selvedge_role::{Registry, Resource, Role};
@@ -84,6 +84,12 @@ impl Simulator {
     /// Whether it was given a workload.
     pub fn has_workloads(&self) -> bool {
         !self.workloads.is_empty()
+    }
+
+    /// A fresh run of each workload, for live peers.
+    #[doc(hidden)]
+    pub fn scripts(&self) -> Vec<Script> {
+        self.workloads.iter().map(|scripts| scripts()).collect()
     }
 
     pub(crate) fn with_couriers(&self, count: u32) -> Simulator {

@@ -63,10 +63,15 @@ impl Fleet {
     /// Starts a process that ends with the fleet, on the host of `place` if there are hosts.
     pub fn spawn(&self, command: &mut Command, place: Place) -> Result<Child> {
         command.process_group(self.guard.group());
-        Ok(match &self.network {
-            Some(network) => network.namespace(place).within(|| command.spawn())?,
-            None => command.spawn(),
-        }?)
+        Ok(self.at(place, || command.spawn())??)
+    }
+
+    /// The sockets, threads and processes that `act` makes are on the host of `place`.
+    pub fn at<T>(&self, place: Place, act: impl FnOnce() -> T) -> Result<T> {
+        match &self.network {
+            Some(network) => network.namespace(place).within(act),
+            None => Ok(act()),
+        }
     }
 
     /// Starts every founder. Each is held until all exist, since peers that seek a majority in

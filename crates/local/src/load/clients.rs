@@ -131,7 +131,8 @@ impl Clients {
     }
 }
 
-async fn drive<S: Source>(
+/// Submits what `source` asks, until it is done or `end` has come.
+pub async fn drive<S: Source>(
     client: Client,
     gateways: Option<Arc<Gateways>>,
     mut source: S,

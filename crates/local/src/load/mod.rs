@@ -6,6 +6,7 @@ mod gateways;
 mod share;
 mod worker;
 
+pub(crate) use clients::drive;
 pub(crate) use clock::Reading;
 pub use gateways::GatewayOptions;
 pub(crate) use share::Share;

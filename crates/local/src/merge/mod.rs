@@ -180,7 +180,6 @@ pub fn merge(options: &MergeOptions) -> Result<Report> {
             .with_context(|| format!("can't write {}", path.display()))?;
     }
     let mut report = Report::new(&workload, &evidence);
-    report.acknowledged = report.acknowledged.saturating_sub(hosts.not_preloaded as u64);
     if let missing @ 1.. = hosts.missing_clients {
         let detail = format!(
             "{missing} clients left no record, so their requests, their preload and their share of the read-back are unchecked"

@@ -4,6 +4,7 @@ mod capacity;
 mod disks;
 mod leavers;
 mod stage;
+mod users;
 mod workers;
 
 use crate::fabric::{Folder, Guard};
@@ -13,15 +14,17 @@ use crate::{Interrupt, now};
 use anyhow::{Context, Result, ensure};
 use selvedge_client::{Client, Options};
 use selvedge_scenario::{
-    Action, Bodies, Director, Evidence, Internet, Promise, Report, SETTLE, Scenario, Violation,
-    Workload,
+    Action, Bodies, Director, Evidence, Excuse, Internet, Promise, Report, SETTLE, Scenario,
+    Violation, Workload,
 };
+use selvedge_sim::Script;
 use selvedge_types::net::Access;
 use selvedge_types::operation::Operation;
 use selvedge_types::{Duration, Hash, SmolStr, Time};
 use selvedge_view::View;
 use stage::Stage;
 use std::{path::PathBuf, sync::Arc};
+use users::Users;
 use workers::Workers;
 
 const TICK: Duration = Duration::from_millis(5);
@@ -51,11 +54,11 @@ pub struct RunOptions {
     pub kinds: Vec<SmolStr>,
 }
 
-/// Founds a fabric, puts it through the scenario, checks it and removes it.
+/// Founds a fabric, puts it through the scenario and `workloads`, checks it and removes it.
 ///
 /// A scenario with a `[network]` takes this process off the machine's network for good. Unless
 /// it is root's, the process must then have one thread.
-pub fn run(options: &RunOptions) -> Result<Report> {
+pub fn run(options: &RunOptions, workloads: Vec<Script>) -> Result<Report> {
     let (began, scenario, interrupt) = (now(), &options.scenario, Interrupt::catch()?);
     let is_live = scenario.faults.iter().all(|fault| fault.on_mark.is_none());
     ensure!(is_live, "a fault with `on_mark` works only in the `sim` command");
@@ -102,8 +105,9 @@ pub fn run(options: &RunOptions) -> Result<Report> {
     let report = match run.await_founding()? {
         Ok(()) => {
             eprintln!("serving after {:.1?}; preloading", now() - began);
+            let users = Users::connect(workloads, &setup, &run.stage.fleet)?;
             let workers = Workers::start(setup, sites_per_worker, &run.stage.fleet)?;
-            run.perform(workers)?
+            run.perform(workers, users)?
         }
         Err(detail) => {
             run.evidence.start = now();
@@ -148,18 +152,26 @@ impl Run {
         }
     }
 
-    fn perform(&mut self, mut workers: Workers) -> Result<Report> {
-        while !workers.have_finished(1)? {
+    fn perform(&mut self, mut workers: Workers, mut users: Users) -> Result<Report> {
+        users.spawn(selvedge_sim::Stage::Prepare, 0, now(), Time::NEVER);
+        while !workers.have_finished(1)? || !users.have_finished()? {
             self.tick(Time::NEVER)?;
         }
         let (start, duration) = (now() + LEAD, self.workload.scenario().duration);
         eprintln!("loading for {duration:?}");
         self.evidence.start = start;
         workers.cue_all(&Cue::Load { start })?;
+        for site in 0..self.workload.topology().sites() {
+            users.spawn(selvedge_sim::Stage::Run, site, start, start + duration);
+        }
         let mut director = Director::new(&self.workload, start);
         // The peers' CPU time and the relay's counts, at the start of the load and at its end.
         let (mut cpu, mut relayed) = (Vec::new(), Vec::new());
-        while !workers.have_finished(2)? || cpu.len() < 2 || director.deadline() != Time::NEVER {
+        while !workers.have_finished(2)?
+            || !users.have_finished()?
+            || cpu.len() < 2
+            || director.deadline() != Time::NEVER
+        {
             let sample_at = [start, start + duration, Time::NEVER][cpu.len()];
             self.tick(director.deadline().min(sample_at))?;
             if now() >= sample_at {
@@ -169,7 +181,7 @@ impl Run {
                     fleet.running().filter_map(|peer| fleet.pid(peer)),
                 )?);
             }
-            self.direct(&mut director, &mut workers)?;
+            self.direct(&mut director, &mut workers, &users)?;
         }
 
         if !self.stage.longest_pause.is_zero() {
@@ -203,6 +215,7 @@ impl Run {
             wan_bytes += share.wan_bytes;
             share.add_to(&mut self.evidence);
         }
+        self.check_workloads(&mut users, &director)?;
         self.stage.hear_all()?;
         self.evidence.idle_faults = director.idle_faults();
         self.evidence.timeline = director.into_timeline();
@@ -212,6 +225,11 @@ impl Run {
         if let Some(detail) = lingering {
             report.add_violation(Violation { promise: Promise::Liveness, detail });
         }
+        users.violations.into_iter().for_each(|violation| report.add_violation(violation));
+        if let skipped @ 1.. = users.figures.count - users.figures.checked {
+            report.excused.insert(Excuse::WorkloadChecks, skipped);
+        }
+        report.workloads = (users.figures.count > 0).then_some(users.figures);
         if let [before, after] = relayed[..] {
             report.wan_bytes = after.bytes - before.bytes;
             report.overflowed_packets = Some(after.overflows - before.overflows);
@@ -220,7 +238,12 @@ impl Run {
     }
 
     /// Carries out the actions that are due.
-    fn direct(&mut self, director: &mut Director, workers: &mut Workers) -> Result<()> {
+    fn direct(
+        &mut self,
+        director: &mut Director,
+        workers: &mut Workers,
+        users: &Users,
+    ) -> Result<()> {
         let (at, view) = (now(), self.view.clone().context("the runner has no view")?);
         let mut has_cut = false;
         while let Some(action) = director.poll(at, &*view) {
@@ -233,6 +256,7 @@ impl Run {
         let is_published = self.stage.publish()?;
         if is_published {
             workers.cue_all(&Cue::Faults)?;
+            users.heed_faults()?;
         }
         if is_published || has_cut {
             self.evidence.fault_lag = self.evidence.fault_lag.max(now() - at + SIGNAL_LAG);

@@ -151,7 +151,9 @@ impl Errands {
         let nonsense =
             || Mark::Nonsense { what: format!("the answer {:.200}", format!("{done:?}")), at };
         match (errand, done) {
-            (Errand::Store(hash, _), Done::Stored(stored)) if hash == stored => {}
+            (Errand::Store(hash, _), Done::Stored(stored)) if hash == stored => {
+                self.findings.chunks_stored += 1;
+            }
             (&mut Errand::Fetch(hash, chunk), Done::Chunk(bytes)) => {
                 if !self.workload.mint.matches(chunk, bytes) {
                     return Err(Mark::WrongBytes { hash, at });

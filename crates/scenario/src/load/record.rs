@@ -181,6 +181,8 @@ impl SiteRecord {
 /// What one share of the preload or the read-back found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
+    /// Preloaded chunks that were acknowledged.
+    pub chunks_stored: u64,
     /// Chunks that could not be preloaded, with the last cause.
     pub unstored: Vec<(Hash, String)>,
     /// Acknowledged chunks that were read back intact.

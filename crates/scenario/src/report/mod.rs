@@ -33,6 +33,19 @@ pub struct Hosts {
     pub clock_doubt_ms: f64,
 }
 
+/// What a program's own workloads did on live peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct WorkloadFigures {
+    /// How many the program has.
+    pub count: u64,
+    /// Those whose `check` ran.
+    pub checked: u64,
+    /// Their requests that were answered.
+    pub ok: u64,
+    /// Those that were not.
+    pub failed: u64,
+}
+
 /// What a run showed. It prints as a table, and serialises as the JSON report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 #[allow(missing_docs)]
@@ -48,6 +61,8 @@ pub struct Report {
     /// In a simulation: how often role code panicked.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub role_panics: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub workloads: Option<WorkloadFigures>,
     pub requests: BTreeMap<Kind, KindReport>,
     pub stranded: BTreeMap<Kind, KindReport>,
     /// Chunk reads and writes together, by the chunk's bytes, without the stranded.
@@ -107,8 +122,6 @@ impl Report {
     /// can know: `wan_bytes` and the fields after it, up to `simulated_s`.
     pub fn new(workload: &Workload, evidence: &Evidence) -> Report {
         let (scenario, verdict) = (workload.scenario(), Verdict::of(workload, evidence));
-        let preloaded = scenario.load.as_ref().map_or(0, |load| u64::from(load.preload_chunks));
-        let unstored = evidence.findings.iter().map(|findings| findings.unstored.len() as u64);
         let mut report = Report {
             scenario: scenario.name.clone(),
             seed: workload.seed(),
@@ -124,7 +137,7 @@ impl Report {
             views: verdict.views,
             slots_moved: evidence.placements.moves_after(evidence.start),
             view_convergence_ms: verdict.view_convergence.map(millis),
-            acknowledged: preloaded.saturating_sub(unstored.sum()),
+            acknowledged: evidence.findings.iter().map(|findings| findings.chunks_stored).sum(),
             acknowledged_lost: verdict.acknowledged_lost,
             lost_beyond_promise: verdict.lost_beyond_promise,
             stand_in_bodies: workload.bodies() == Bodies::StandIn,

@@ -1,6 +1,6 @@
 //! The report, for people.
 
-use super::{KindReport, Report};
+use super::{KindReport, Report, WorkloadFigures};
 use crate::Size;
 use bytesize::ByteSize;
 use std::{cmp::Reverse, fmt};
@@ -62,6 +62,10 @@ impl fmt::Display for Report {
             let lost = self.lost_beyond_promise;
             row("beyond the promise", format!("{lost} of the lost: too many holders were taken"))?;
         }
+        if let Some(WorkloadFigures { count, checked, ok, failed }) = self.workloads {
+            let requests = format!("{ok} requests answered, {failed} failed");
+            row("workloads", format!("{checked} of {count} checked; {requests}"))?;
+        }
         for (excuse, count) in &self.excused {
             row("excused", format!("{count} {}", excuse.words()))?;
         }
@@ -108,6 +112,9 @@ impl fmt::Display for Report {
             writeln!(f, "VIOLATION {violation}")?;
         }
         f.write_str(match (self.ok, self.excused.is_empty()) {
+            (true, true) if self.workloads.is_some_and(|it| it.checked < it.count) => {
+                "ok, but the program's workloads were not run"
+            }
             (true, true) => "ok: every promise held",
             (true, false) => {
                 "ok, with what is excused above: the faults took more than is promised"

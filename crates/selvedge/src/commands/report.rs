@@ -3,6 +3,7 @@
 use super::scenario_file;
 use crate::Program;
 use selvedge_local::MergeOptions;
+use selvedge_scenario::{Report, WorkloadFigures};
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 /// Merge the records that `load` wrote with the peers' events, and check every promise
@@ -35,11 +36,14 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(args: Args, _: &Program) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args, program: &Program) -> anyhow::Result<ExitCode> {
     let Args { scenario, records, events, clock_error, clock_drift, slowest, fault_lag, json } =
         args;
     let scenario = scenario_file::read(&scenario)?;
     let options =
         MergeOptions { scenario, records, events, clock_error, clock_drift, slowest, fault_lag };
-    scenario_file::print(&selvedge_local::merge(&options)?, json)
+    // A workload's records can't cross hosts, so `load` runs none, and the report must say so.
+    let count = program.simulator().scripts().len() as u64;
+    let workloads = (count > 0).then(|| WorkloadFigures { count, ..Default::default() });
+    scenario_file::print(&Report { workloads, ..selvedge_local::merge(&options)? }, json)
 }

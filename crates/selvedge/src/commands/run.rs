@@ -31,5 +31,6 @@ pub fn run(
     program: &Program,
 ) -> anyhow::Result<ExitCode> {
     let (scenario, kinds) = (scenario_file::read(&scenario)?, program.registry().kinds());
-    scenario_file::print(&selvedge_local::run(&RunOptions { scenario, seed, keep, kinds })?, json)
+    let options = RunOptions { scenario, seed, keep, kinds };
+    scenario_file::print(&selvedge_local::run(&options, program.simulator().scripts())?, json)
 }

@@ -3,7 +3,7 @@
 use crate::world::{MILLISECOND, NEVER, Nanos};
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Rng, Table};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Wake, Waker};
@@ -17,7 +17,7 @@ pub struct Mailbox {
     pub now: Nanos,
     pub over: bool,
     pub rng: Rng,
-    pub requests: Vec<(u64, Operation)>,
+    pub requests: VecDeque<(u64, Operation)>,
     /// Numbers requests and sleeps.
     count: u64,
     /// When the latest burst of failures began, and how many it has had.
@@ -89,8 +89,8 @@ impl Mailbox {
     }
 
     /// Sets the time, and wakes the sleeps that have ended.
-    pub fn advance(&mut self, now: Nanos) {
-        self.now = now;
+    pub fn advance(&mut self, now: Nanos, is_over: bool) {
+        (self.now, self.over) = (now, is_over);
         while let Some(sleeper) = self.sleepers.first_entry().filter(|first| first.key().0 <= now) {
             sleeper.remove().wake();
         }

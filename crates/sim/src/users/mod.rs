@@ -1,30 +1,25 @@
 //! The users at one site: the scenario's load and the workloads' tasks, on one native client.
 
 mod mailbox;
+mod task;
 mod user;
 mod workload;
 
+pub use task::Task;
 pub use user::User;
-pub(crate) use workload::{Script, Scripts, Stage, scripts};
-pub use workload::{Verdict, Workload};
+pub use workload::{Script, Stage, Verdict, Workload};
+pub(crate) use workload::{Scripts, scripts};
 
 use crate::check::Promise;
-use crate::world::{Happening, Local, NEVER, Nanos, Node, Seen, Shared, panics};
-use mailbox::Bell;
+use crate::world::{Happening, Local, NEVER, Nanos, Node, Seen, Shared};
 use selvedge_peer::Input;
 use selvedge_scenario::{Errands, SiteLoad, Source};
 use selvedge_types::operation::{Done, Operation, Outcome, RoleError};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, Time, ViewVersion};
-use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
-use workload::Task;
 
 /// Operations from here up are the tasks', with the task's number above `TASK_SHIFT`.
 const FIRST_TASK_OP: u64 = 1 << 62;
 const TASK_SHIFT: u32 = 40;
-
-/// Simulated time stands still while a task wakes itself, so it may do that only so often in a row.
-const MOST_POLLS: u32 = 1_000_000;
 
 /// The scenario's requests in the present stage.
 #[derive(Default)]
@@ -61,25 +56,25 @@ enum Asked {
 pub(crate) struct Users {
     pub traffic: Traffic,
     /// A finished task stays, so that the numbers of the others don't change.
-    tasks: Vec<(User, Arc<Bell>, Option<Task>)>,
+    tasks: Vec<Task>,
     asked: Table<OpId, Asked>,
     /// The earliest `Load` on its way.
     timer_at: Option<Nanos>,
 }
 
 impl Users {
-    pub fn spawn(&mut self, user: User, task: Task) {
-        self.tasks.push((user, Bell::new(), Some(task)));
+    pub fn spawn(&mut self, task: Task) {
+        self.tasks.push(task);
     }
 
     /// Tells the tasks that the scenario's duration has passed.
     pub fn end_load(&mut self) {
-        self.tasks.iter().for_each(|(user, ..)| user.mailbox().over = true);
+        self.tasks.iter_mut().for_each(|task| task.end_load(Time(0)));
     }
 
     pub fn is_done(&mut self) -> bool {
         self.traffic.source().is_none_or(|source| source.is_done())
-            && self.tasks.iter().all(|(.., task)| task.is_none())
+            && self.tasks.iter().all(Task::is_done)
     }
 
     pub fn act(&mut self, client: &mut Node, local: &mut Local, shared: &Shared) {
@@ -112,21 +107,14 @@ impl Users {
     fn poll_tasks(&mut self, client: &mut Node, local: &mut Local, shared: &Shared) -> Nanos {
         let mut due = NEVER;
         for number in 0..self.tasks.len() {
-            let (user, bell, slot) = &mut self.tasks[number];
-            let Some(task) = slot else { continue };
-            user.mailbox().advance(local.now);
-            if let Poll::Ready(verdict) = poll_while_woken(task, bell) {
-                *slot = None;
-                if let Err(detail) = verdict {
-                    local.see(client.id, Seen::Broken(Promise::Expectation, detail));
-                }
-            }
-            due = due.min(user.mailbox().wake_at());
-            let requests = std::mem::take(&mut user.mailbox().requests);
-            for (count, operation) in requests {
-                let op = OpId(FIRST_TASK_OP | (number as u64) << TASK_SHIFT | count);
+            while let Some((count, operation)) = self.tasks[number].poll(Time(local.now)) {
+                let op = OpId(FIRST_TASK_OP | (number as u64) << TASK_SHIFT | count.0);
                 self.submit(client, shared, op, operation);
             }
+            if let Some(detail) = self.tasks[number].take_broken() {
+                local.see(client.id, Seen::Broken(Promise::Expectation, detail));
+            }
+            due = due.min(self.tasks[number].deadline().0);
         }
         due
     }
@@ -190,24 +178,10 @@ impl Users {
             _ => {}
         }
         if let Some(ours) = op.0.checked_sub(FIRST_TASK_OP) {
-            let mut mailbox = self.tasks[(ours >> TASK_SHIFT) as usize].0.mailbox();
-            mailbox.finish(ours % (1 << TASK_SHIFT), outcome);
+            let op = OpId(ours % (1 << TASK_SHIFT));
+            self.tasks[(ours >> TASK_SHIFT) as usize].finish(Time(local.now), op, outcome);
         } else if let Some(source) = self.traffic.source() {
             source.finish(Time(local.now), op, outcome);
         }
     }
-}
-
-fn poll_while_woken(task: &mut Task, bell: &Arc<Bell>) -> Poll<Verdict> {
-    for _ in 0..MOST_POLLS {
-        if !bell.has_rung() {
-            return Poll::Pending;
-        }
-        let waker = Waker::from(bell.clone());
-        let polled = panics::catch(|| task.as_mut().poll(&mut Context::from_waker(&waker)));
-        if let Poll::Ready(verdict) = polled? {
-            return Poll::Ready(verdict);
-        }
-    }
-    Poll::Ready(Err("a workload keeps yielding; use `User::sleep` to let time pass".into()))
 }

@@ -1,4 +1,4 @@
-//! A workload's handle on the simulated fabric.
+//! A workload's handle on the fabric.
 
 use super::mailbox::Mailbox;
 use crate::world::nanos;
@@ -47,7 +47,7 @@ impl User {
         self.mailbox().rng.below(bound)
     }
 
-    /// Lets simulated time pass.
+    /// Lets time pass.
     pub async fn sleep(&self, span: Duration) {
         let end = self.mailbox().now.saturating_add(nanos(span).max(1));
         let number = self.mailbox().next_number();
@@ -58,7 +58,7 @@ impl User {
     pub fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send + use<> {
         let (user, mut mailbox) = (self.clone(), self.mailbox());
         let number = mailbox.next_number();
-        mailbox.requests.push((number, operation));
+        mailbox.requests.push_back((number, operation));
         async move {
             let outcome = poll_fn(|cx| user.mailbox().poll_outcome(number, cx.waker())).await;
             if outcome.is_err() && user.mailbox().is_spinning(number) {

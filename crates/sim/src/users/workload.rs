@@ -1,8 +1,9 @@
-//! How a program drives and checks its own roles in the simulator.
+//! How a program drives and checks its own roles, simulated or live.
 
-use super::User;
+use super::task::Code;
+use super::{Task, User};
+use selvedge_types::{Rng, Time};
 use std::collections::BTreeMap;
-use std::pin::Pin;
 use std::sync::{Arc, Mutex, PoisonError};
 
 /// An error is a broken invariant, in words.
@@ -30,17 +31,25 @@ pub trait Workload: Send + Sync + 'static {
     -> impl Future<Output = Verdict> + Send;
 }
 
-pub type Task = Pin<Box<dyn Future<Output = Verdict> + Send>>;
-
+/// The methods of a [`Workload`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
 pub enum Stage {
     Prepare,
     Run,
     Check,
 }
 
-/// Makes the tasks of one run of one workload.
-pub type Script = Box<dyn Fn(Stage, User) -> Task + Send + Sync>;
+/// One run of one workload. It keeps the sites' records for the check.
+pub struct Script(Box<dyn Fn(Stage, User) -> Code + Send + Sync>);
+
+impl Script {
+    /// The work of one site in a run that began at `origin`.
+    pub fn task(&self, stage: Stage, site: usize, rng: Rng, origin: Time) -> Task {
+        let user = User::new(site as u32, rng);
+        Task::new(user.clone(), self.0(stage, user), origin)
+    }
+}
 
 /// Makes a fresh script for each run.
 pub type Scripts = Arc<dyn Fn() -> Script + Send + Sync>;
@@ -50,7 +59,7 @@ pub fn scripts<W: Workload>(workload: W) -> Scripts {
     Arc::new(move || {
         let workload = workload.clone();
         let records = Arc::new(Mutex::new(BTreeMap::new()));
-        Box::new(move |stage, user| {
+        Script(Box::new(move |stage, user| {
             let (workload, records) = (workload.clone(), records.clone());
             Box::pin(async move {
                 let records = || records.lock().unwrap_or_else(PoisonError::into_inner);
@@ -68,6 +77,6 @@ pub fn scripts<W: Workload>(workload: W) -> Scripts {
                     }
                 }
             })
-        })
+        }))
     })
 }
