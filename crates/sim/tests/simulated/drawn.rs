@@ -1,4 +1,4 @@
-//! Schedules that a sweep has drawn, and in which the fabric still costs more time than it may.
+//! Schedules that a sweep has drawn, and in which the fabric has cost more time than it may.
 
 use selvedge_role::Registry;
 use selvedge_sim::{Scenario, Simulator};
@@ -10,14 +10,12 @@ fn assert_ok(text: &str, seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "takes the machine of peer-1 for dead")]
-fn known_issue_a_peer_behind_a_partial_cut_is_taken_for_dead_as_others_join() {
+fn a_peer_behind_a_partial_cut_is_not_taken_for_dead_as_others_join() {
     assert_ok(include_str!("drawn/taken-for-dead.toml"), 6503273);
 }
 
 #[test]
-#[should_panic(expected = "nothing is moving on the line to its holders")]
-fn known_issue_reads_are_refused_beside_four_dead_peers_of_nine_under_a_drawn_tuning() {
+fn reads_are_served_beside_four_dead_peers_of_nine_under_a_drawn_tuning() {
     assert_ok(include_str!("drawn/bare-majority.toml"), 6602110);
 }
 
