@@ -135,7 +135,7 @@ impl DataPlane {
         if self.store.me().is_some() && self.deletion.tell_store(cx, &mut self.store) {
             self.anti_entropy.compare_all(cx, &self.store);
         }
-        self.deletion.enter(cx, &mut self.store, slots);
+        self.deletion.enter(&mut self.store, slots);
         self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, slots, skipped);
         self.anti_entropy.take_trusted();
     }

@@ -38,7 +38,6 @@ impl Deletion {
         if cx.bug("cache-ignores-takedown") || known == self.cache {
             return;
         } else if known < view.forgotten_takedowns() {
-            cx.mark("cache-missed-takedowns");
             home.clear(cx);
         }
         home.erase(cx, view.takedowns_after(known).collect());
@@ -62,14 +61,13 @@ impl Deletion {
         }
         let has_missed = known.max(recorded) < view.forgotten_takedowns();
         if has_missed {
-            cx.mark("holder-missed-takedowns");
             slots.suspect_all();
         }
         has_missed
     }
 
     /// A slot that is new here may get bodies from a holder that has missed their takedowns.
-    pub fn enter(&mut self, cx: &mut Cx, store: &mut LocalStore, entered: &[SlotId]) {
+    pub fn enter(&mut self, store: &mut LocalStore, entered: &[SlotId]) {
         if store.view.takedowns() == 0 {
             return;
         }
@@ -79,7 +77,6 @@ impl Deletion {
             self.unrecorded.extend(store.view.takedowns_in(slot));
             // Only the missing holders may know of one that is not listed.
             if is_refill && store.view.has_forgotten(slot) {
-                cx.mark("refill-may-lack-takedowns");
                 store.suspect(slot);
             }
         }
@@ -113,9 +110,8 @@ impl Deletion {
             recall.slots.push(slot);
         }
         self.recalling = Some(recall).filter(|recall| !view.has_recall(recall));
-        match self.recalling {
-            Some(_) => cx.mark("holder-recalls-takedowns"),
-            None => self.recall_at = cx.now + RETRY,
+        if self.recalling.is_none() {
+            self.recall_at = cx.now + RETRY;
         }
         self.recalling.clone().map(MemberRequest::Recall)
     }
@@ -130,7 +126,6 @@ impl Deletion {
             return Err(Refusal::TakenDown);
         }
         if may_be_stale(store, slot) && !cx.bug("holder-serves-missed-takedowns") {
-            cx.mark("read-awaits-takedowns");
             return Err(Refusal::CatchingUp);
         }
         Ok(())
