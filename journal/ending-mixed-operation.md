@@ -20,7 +20,7 @@ The coming datagram path would have needed every message twice. Stored data must
 
 **Cost.** One start of the new program is final for that folder, even by mistake. The peer can still be given an empty folder, and refilled by the old release.
 
-**Measured.** Three live peers of `ef8cb30d` were stopped or killed, and two were started with the new program. The first write came 0.2 s later. With the boot records gone too, views waited for the third or for `declare-lost`, as after any power cut.
+**Measured.** Three live peers of `ef8cb30d` were stopped or killed, and two were started with the new program. The first write came 0.2 s later. With the boot records gone too, views waited for the third or for `declare-lost`, as after any power cut. Folders of `020da4d` behave the same, except that its orderly stop leaves no boot record: two of three then wait for the third, as they did under `ef8cb30d`.
 
 **Tests that went.** The simulator founded some fabrics under rules 2 and upgraded them amid faults, which needed new code to act as old. Those seeds keep their faults under rules 4.
 Takedowns that rules 2 forgot are still recalled: the frozen sample tests that, and the two bugs that those seeds caught are now planted in the model.
@@ -30,4 +30,5 @@ Takedowns that rules 2 forgot are still recalled: the frozen sample tests that, 
 | Script | Now |
 |---|---|
 | `mixed_builds_never_healthy.py` | Its case can't occur. It needs an upgraded holder to misread an older holder's word on a rotten chunk, and the two get no link. With all three upgraded it is an ordinary case, and still runs |
-| `old_program_erases_views.py`, `takedown-misses-old-failed-write.py` | They stop all peers between releases, so they still apply |
+| `old_program_erases_views.py` | It stops all peers between releases, and passes unchanged |
+| `takedown-misses-old-failed-write.py` | It upgrades a fabric of one without [`issue --alone`](copy-from-a-fabric-of-one.md), so its peer now waits. With that one line added it passes. The store's test `a_takedown_erases_a_failed_write_that_an_index_does_not_mention` has its case |
