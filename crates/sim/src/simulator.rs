@@ -23,6 +23,7 @@ use std::{
 pub struct Simulator {
     pub(crate) registry: Registry,
     pub(crate) previous: Option<Registry>,
+    pub(crate) rolls_back: bool,
     pub(crate) resources: Vec<(SmolStr, run::MakeResource)>,
     pub(crate) declared: Vec<(SmolStr, u32)>,
     pub(crate) workloads: Vec<Scripts>,
@@ -32,8 +33,8 @@ pub struct Simulator {
 impl Simulator {
     /// Simulates peers that run the roles in `registry`.
     pub fn new(registry: Registry) -> Simulator {
-        let (previous, resources, declared, workloads, bug) = Default::default();
-        Simulator { registry, previous, resources, declared, workloads, bug }
+        let (previous, rolls_back, resources, declared, workloads, bug) = Default::default();
+        Simulator { registry, previous, rolls_back, resources, declared, workloads, bug }
     }
 
     /// Gives its peers these roles instead.
@@ -47,6 +48,13 @@ impl Simulator {
     #[must_use]
     pub fn upgrading_from(self, previous: &Registry) -> Simulator {
         Simulator { previous: Some(previous.clone()), ..self }
+    }
+
+    /// With [`upgrading_from`](Self::upgrading_from), each founder changes its build at every
+    /// restart. So a second rolling restart is a rollback, and a third upgrades again.
+    #[must_use]
+    pub fn rolling_back(self) -> Simulator {
+        Simulator { rolls_back: true, ..self }
     }
 
     /// Stands in for the outside resource `name` with what `make` gives, afresh for each run. It

@@ -1,29 +1,59 @@
 //! The build to ship.
 
-use selvedge::{Program, role, stored};
+use selvedge::{Context, Map, Program, Rest, Result, role, stored};
+use std::collections::VecDeque;
+
+#[stored]
+struct Sale {
+    total: u64,
+    /// A new field. Only this build gives receipts.
+    receipt: Option<u64>,
+}
 
 /// Takes money.
 #[stored]
-#[derive(Clone, Debug, Default)]
+#[derive(Default)]
 pub struct Till {
+    cents: u64,
+    recent: VecDeque<Sale>,
+    /// A new field.
+    receipts: u64,
+}
+
+const OLDER: Map<u64, Sale> = Map::new("older");
+
+/// What a till has done.
+#[stored(closed)]
+#[derive(Debug)]
+pub struct Report {
     /// All that it has taken.
     pub cents: u64,
-    /// The new field: the sales that this build has made.
-    pub sales: u64,
+    /// How many receipts it has given.
+    pub receipts: u64,
+    /// Whether its sales still have them all, in their order.
+    pub is_whole: bool,
 }
 
 #[role(kind = "till")]
 impl Till {
     /// Gives the new total.
-    pub fn sell(&mut self, cents: u64) -> u64 {
+    pub fn sell(&mut self, cx: &mut Context, cents: u64) -> u64 {
         self.cents += cents;
-        self.sales += 1;
+        let receipt = Some(self.receipts);
+        self.receipts += 1;
+        self.recent.push_front(Sale { total: self.cents, receipt, rest: Rest::NONE });
+        for sale in self.recent.drain(self.recent.len().min(3)..) {
+            OLDER.insert(cx, &sale.total, &sale);
+        }
         self.cents
     }
 
     /// A new method, which may be used once every peer has it.
-    pub fn report(&self) -> Till {
-        self.clone()
+    pub fn report(&self, cx: &Context) -> Result<Report> {
+        let older = OLDER.iter(cx).map(|it| Ok(it?.1)).collect::<Result<Vec<_>>>()?;
+        let kept = older.iter().chain(self.recent.iter().rev()).filter_map(|sale| sale.receipt);
+        let is_whole = kept.eq(0..self.receipts);
+        Ok(Report { cents: self.cents, receipts: self.receipts, is_whole })
     }
 }
 

@@ -96,6 +96,8 @@ pub struct Fleet {
     registry: Registry,
     /// What each founder's first process runs.
     first: Registry,
+    /// Whether every second process after that runs it too.
+    rolls_back: bool,
     views: Arc<dyn Views>,
     tuning: Tuning,
     fabric: Fabric,
@@ -109,6 +111,7 @@ impl Fleet {
         workload: &Workload,
         registry: Registry,
         previous: Option<Registry>,
+        rolls_back: bool,
         declared: Vec<(SmolStr, u32)>,
         bug: Option<&'static str>,
     ) -> Result<Fleet, Error> {
@@ -138,11 +141,17 @@ impl Fleet {
             founding: Arc::new(founding),
             registry,
             first,
+            rolls_back,
             views,
             tuning,
             fabric: fabric.clone(),
             probe,
         })
+    }
+
+    /// Whether a founder's process with this number runs the build that founded the fabric.
+    pub fn has_first_build(&self, boot: u32) -> bool {
+        boot == 1 || self.rolls_back && boot % 2 == 1
     }
 
     /// Starts a peer or a client, on whatever its disk holds.
@@ -156,7 +165,8 @@ impl Fleet {
         let (peers, host) = (net.peers, &mut net.hosts[id as usize]);
         (host.life, host.boot) = (Life::Running, host.boot + 1);
         let is_first = host.boot == 1 && (id as usize) < self.founding.roster_len();
-        let registry = if is_first { &self.first } else { &self.registry };
+        let is_old = (id as usize) < self.founding.roster_len() && self.has_first_build(host.boot);
+        let registry = if is_old { &self.first } else { &self.registry };
         let site = site_name(host.site as usize);
         let is_independent = id < peers && id.is_multiple_of(peers.div_ceil(INDEPENDENT_PEERS));
         let views = if is_independent { Arc::new(Unshared) } else { self.views.clone() };

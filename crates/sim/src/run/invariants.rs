@@ -123,7 +123,7 @@ impl Runner<'_> {
     fn waits(&self, mark: &'static str) -> u64 {
         let founders = 0..self.fleet.founding.roster_len() as NodeId;
         let mut running = founders.map(|id| self.world.node(id)).filter(|it| it.process.is_some());
-        let is_mixed = self.is_upgrade && running.any(|node| node.boot == 1);
+        let is_mixed = self.is_upgrade && running.any(|node| self.fleet.has_first_build(node.boot));
         if is_mixed || self.world.shared.settings.upgrade {
             return 0;
         }

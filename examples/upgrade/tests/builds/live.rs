@@ -1,4 +1,4 @@
-//! A rolling upgrade under load, with two binaries, and one peer that is rolled back on the way.
+//! A rolling upgrade under load, with two binaries, its rollback, and the upgrade again.
 
 use crate::support::{Fabric, eventually};
 use selvedge::client::Client;
@@ -6,7 +6,7 @@ use serde_json::Value;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use upgrade::this_week::Till;
+use upgrade::this_week::{Report, Till};
 
 const OLD: &str = env!("CARGO_BIN_EXE_last-week");
 const NEW: &str = env!("CARGO_BIN_EXE_this-week");
@@ -61,7 +61,9 @@ fn no_request_fails_and_placement_never_differs() {
 
     let mut builds = [OLD; PEERS];
     let steps = [(0, NEW), (1, NEW), (0, OLD), (2, NEW), (3, NEW), (4, NEW), (0, NEW)];
-    for (step, (peer, program)) in steps.into_iter().enumerate() {
+    let there_and_back =
+        [OLD, NEW].into_iter().flat_map(|it| (0..PEERS).map(move |peer| (peer, it)));
+    for (step, (peer, program)) in steps.into_iter().chain(there_and_back).enumerate() {
         fabric.stop(peer);
         fabric.program = program;
         fabric.restart(peer);
@@ -94,9 +96,9 @@ fn no_request_fails_and_placement_never_differs() {
     is_over.store(true, Ordering::Relaxed);
     for (till, seller) in (0..TILLS).zip(sellers) {
         let sold = runtime.block_on(seller).unwrap();
-        let Till { cents, sales, .. } =
+        let Report { cents, receipts, is_whole } =
             runtime.block_on(client.invoke(Till::at(till).report())).unwrap();
-        println!("till {till}: {sold} sales, {sales} of them by the new build");
-        assert!(cents == sold && 0 < sales && sales <= sold);
+        println!("till {till}: {sold} sales, {receipts} of them by the new build");
+        assert!(cents == sold && is_whole && 0 < receipts && receipts < sold);
     }
 }
