@@ -42,23 +42,13 @@ pub(crate) fn has_option(attributes: &[Attribute], name: &str) -> bool {
     option(attributes, name).is_some()
 }
 
-/// Refuses the options that would let the type lose something.
-pub(crate) fn check(item: &DeriveInput, is_open: bool) -> Result<()> {
-    let mut places = Vec::new();
+/// The names of all options that the type's author wrote, on it and on its parts.
+fn written(item: &DeriveInput, is_open: bool) -> impl Iterator<Item = Ident> {
+    let mut places = vec![&item.attrs];
     match &item.data {
         Data::Struct(it) => {
             let own = it.fields.iter().filter(|it| !(is_open && is_rest(it)));
             places.extend(own.map(|it| &it.attrs));
-            for (name, _) in options(&item.attrs) {
-                let help = if name == "tag" {
-                    "a stored struct can't have a `tag`: make it an enum with one variant"
-                } else if name == "deny_unknown_fields" && is_open {
-                    "write `#[stored(closed)]` in place of `deny_unknown_fields`"
-                } else {
-                    continue;
-                };
-                return Err(Error::new_spanned(name, help));
-            }
         }
         Data::Enum(it) => {
             for variant in &it.variants {
@@ -68,7 +58,25 @@ pub(crate) fn check(item: &DeriveInput, is_open: bool) -> Result<()> {
         }
         Data::Union(_) => {}
     }
-    for (name, _) in places.into_iter().flat_map(|it| options(it)) {
+    places.into_iter().flat_map(|it| options(it)).map(|(name, _)| name)
+}
+
+/// Whether no option changes how the type is written, or how that is read.
+pub(crate) fn are_usual(item: &DeriveInput, is_open: bool) -> bool {
+    written(item, is_open).all(|name| name == "default" || name == "crate" || name == "bound")
+}
+
+/// Refuses the options that would let the type lose something.
+pub(crate) fn check(item: &DeriveInput, is_open: bool) -> Result<()> {
+    for name in written(item, is_open) {
+        if name == "tag" && matches!(item.data, Data::Struct(_)) {
+            let help = "a stored struct can't have a `tag`: make it an enum with one variant";
+            return Err(Error::new_spanned(name, help));
+        }
+        if name == "deny_unknown_fields" && is_open {
+            let help = "write `#[stored(closed)]` in place of `deny_unknown_fields`";
+            return Err(Error::new_spanned(name, help));
+        }
         if let Some((_, instead)) = LOSSY.iter().find(|(lossy, _)| name == lossy) {
             let help = format!("`#[serde({name})]` could lose stored data: {instead}");
             return Err(Error::new_spanned(name, help));

@@ -3,7 +3,7 @@
 use crate::shuffled::{HashMap, HashSet};
 use crate::world::World;
 use futures_util::try_join;
-use selvedge_role::{Call, Context, Flow, Map, Registry, Result, Stored, role, stored};
+use selvedge_role::{Call, Context, Flow, Json, Map, Registry, Result, Stored, role, stored};
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, LinkedList, VecDeque};
 use std::{cell::RefCell, cmp::Reverse, rc::Rc, sync::Arc};
 
@@ -119,6 +119,33 @@ fn an_untagged_variant_that_an_earlier_one_matches_is_refused() {
     by_every_way!(false, Kept, Kept::Ranking(vec![3, 1, 2]));
     by_every_way!(false, Kept, Kept::Refund { cents: 5, why: None });
     by_every_way!(false, Kept, Kept::Lamp(Lamp::Off));
+}
+
+#[test]
+#[allow(clippy::unit_arg)]
+fn what_json_cannot_carry_is_refused_in_a_type_without_attributes_too() {
+    #[stored]
+    struct Unit;
+
+    #[stored]
+    struct Wrapper(Box<Option<u8>>);
+
+    #[stored]
+    enum Chain {
+        End,
+        Link(Vec<Chain>),
+    }
+
+    fn chain(links: u8) -> Chain {
+        (0..links).fold(Chain::End, |inner, _| Chain::Link(vec![inner]))
+    }
+
+    by_every_way!(true, (Chain, Option<Wrapper>), (chain(20), Some(Wrapper(Some(1).into()))));
+    by_every_way!(false, Chain, chain(70));
+    by_every_way!(false, Option<Unit>, Some(Unit));
+    by_every_way!(false, Option<Wrapper>, Some(Wrapper(None.into())));
+    by_every_way!(false, Option<f32>, Some(f32::NAN));
+    by_every_way!(false, Option<Json>, Some(serde_json::from_str("null").unwrap()));
 }
 
 #[test]

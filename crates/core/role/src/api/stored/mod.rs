@@ -22,11 +22,18 @@ pub type Json = alloc::boxed::Box<serde_json::value::RawValue>;
     note = "in place of a reference, use an owned value, such as a `String`"
 )]
 pub trait Stored: Serialize + DeserializeOwned {
-    /// Whether every value reads back as it was and has no [`Rest`](crate::Rest), so that none need be tried.
+    /// Whether a value may be written as `null`.
     #[doc(hidden)]
-    const IS_EXACT: bool = false;
+    const MAY_BE_NULL: bool = true;
 
-    /// Whether nothing that this build knows of tells the two apart. Each value that is written is
+    /// Whether it is sure to read back, has nothing in a [`Rest`](crate::Rest), and nests at most
+    /// `depth` types. Such a value is written without a check.
+    #[doc(hidden)]
+    fn is_plain(&self, _depth: u8) -> bool {
+        false
+    }
+
+    /// Whether nothing that this build knows of tells the two apart. A value that is written is
     /// compared by this with what reads back.
     fn is_same(&self, other: &Self) -> bool;
 

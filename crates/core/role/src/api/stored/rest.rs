@@ -22,6 +22,11 @@ impl Rest {
     pub const NONE: Rest = Rest(Vec::new());
 }
 
+/// Whether `rest` has no field.
+pub fn is_empty(rest: &Rest) -> bool {
+    rest.0.is_empty()
+}
+
 /// Empties `rest`, and says whether it had anything.
 pub fn clear(rest: &mut Rest) -> bool {
     !core::mem::take(&mut rest.0).is_empty()

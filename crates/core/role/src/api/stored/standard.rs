@@ -13,11 +13,15 @@ use core::{cmp::Reverse, mem};
 use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, PinId, RoleId, SmolStr};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Types without parts that could be a user's.
+/// Types without parts that could be a user's. The flag says that every value reads back, and none is null.
 macro_rules! leaves {
-    ($is_exact:literal: $($ty:ty),*) => {$(
+    ($is_plain:literal: $($ty:ty),*) => {$(
         impl Stored for $ty {
-            const IS_EXACT: bool = $is_exact;
+            const MAY_BE_NULL: bool = !$is_plain;
+
+            fn is_plain(&self, _: u8) -> bool {
+                $is_plain
+            }
 
             fn is_same(&self, other: &Self) -> bool {
                 self == other
@@ -34,7 +38,7 @@ macro_rules! integers {
 }
 
 integers!(u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize);
-leaves!(true: (), bool, char, String, Box<str>, Rc<str>, Arc<str>, Cow<'static, str>, SmolStr);
+leaves!(true: bool, char, String, Box<str>, Rc<str>, Arc<str>, Cow<'static, str>, SmolStr);
 leaves!(true: Bytes, Hash, PinId, Generation, Duration);
 leaves!(false: Value, Error, RoleId, Fence, CString);
 leaves!(false: IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6);
@@ -42,6 +46,13 @@ leaves!(false: IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV
 macro_rules! floats {
     ($($float:ty)*) => {$(
         impl Stored for $float {
+            // One that would be is not plain.
+            const MAY_BE_NULL: bool = false;
+
+            fn is_plain(&self, _: u8) -> bool {
+                self.is_finite()
+            }
+
             fn is_same(&self, other: &Self) -> bool {
                 self.to_bits() == other.to_bits()
             }
@@ -51,8 +62,21 @@ macro_rules! floats {
 }
 floats!(f32 f64);
 
+impl Stored for () {
+    fn is_plain(&self, _: u8) -> bool {
+        true
+    }
+
+    fn is_same(&self, (): &()) -> bool {
+        true
+    }
+}
+impl Closed for () {}
+
 impl Stored for Json {
-    const IS_EXACT: bool = true;
+    fn is_plain(&self, _: u8) -> bool {
+        true
+    }
 
     fn is_same(&self, other: &Json) -> bool {
         self.get() == other.get()
@@ -76,15 +100,25 @@ fn are_same<'a, T: Stored + 'a>(
         && theirs.next().is_none()
 }
 
+fn are_plain<'a, T: Stored + 'a>(parts: impl IntoIterator<Item = &'a T>, depth: u8) -> bool {
+    depth > 0 && parts.into_iter().all(|part| part.is_plain(depth - 1))
+}
+
 pub(super) fn drop_each<'a, T: Stored + 'a>(parts: impl IntoIterator<Item = &'a mut T>) -> bool {
     parts.into_iter().fold(false, |any, part| part.drop_rest() | any)
 }
 
-/// Types that hold some `T` in an order. Each says how to go through them, and how to change them.
+/// Types that hold some `T` in an order. Each says whether it may be null, how to go through them,
+/// and how to change them.
 macro_rules! holders {
-    ($($ty:ty $(where $bound:ident)?: $is_exact:expr, |$it:ident| $parts:expr, $parts_mut:expr;)*) => {$(
-        impl<T: Stored $(+ $bound)?> Stored for $ty {
-            const IS_EXACT: bool = $is_exact;
+    ($($ty:ty : $may_be_null:expr, |$it:ident| $parts:expr, $parts_mut:expr;)*) => {$(
+        impl<T: Stored> Stored for $ty {
+            const MAY_BE_NULL: bool = $may_be_null;
+
+            fn is_plain(&self, depth: u8) -> bool {
+                let $it = self;
+                are_plain::<T>($parts, depth)
+            }
 
             fn is_same(&self, other: &Self) -> bool {
                 are_same::<T>({ let $it = self; $parts }, { let $it = other; $parts })
@@ -95,28 +129,42 @@ macro_rules! holders {
                 drop_each::<T>($parts_mut)
             }
         }
-        impl<T: Closed $(+ $bound)?> Closed for $ty {}
+        impl<T: Closed> Closed for $ty {}
     )*};
 }
 
 // A pointer that has just been read is shared with no other.
 holders! {
-    Option<T>: false, |it| it, it;
-    Vec<T>: T::IS_EXACT, |it| it, it;
-    VecDeque<T>: T::IS_EXACT, |it| it, it;
+    Vec<T>: false, |it| it, it;
+    VecDeque<T>: false, |it| it, it;
     LinkedList<T>: false, |it| it, it;
-    Box<T>: false, |it| [&**it], [&mut **it];
-    Rc<T>: false, |it| [&**it], Rc::get_mut(it);
-    Arc<T>: false, |it| [&**it], Arc::get_mut(it);
+    Box<T>: T::MAY_BE_NULL, |it| [&**it], [&mut **it];
+    Rc<T>: T::MAY_BE_NULL, |it| [&**it], Rc::get_mut(it);
+    Arc<T>: T::MAY_BE_NULL, |it| [&**it], Arc::get_mut(it);
     Box<[T]>: false, |it| it.iter(), it.iter_mut();
     Rc<[T]>: false, |it| it.iter(), Rc::get_mut(it).into_iter().flatten();
     Arc<[T]>: false, |it| it.iter(), Arc::get_mut(it).into_iter().flatten();
-    Wrapping<T>: false, |it| [&it.0], [&mut it.0];
-    Reverse<T>: false, |it| [&it.0], [&mut it.0];
+    Wrapping<T>: T::MAY_BE_NULL, |it| [&it.0], [&mut it.0];
+    Reverse<T>: T::MAY_BE_NULL, |it| [&it.0], [&mut it.0];
     Range<T>: false, |it| [&it.start, &it.end], [&mut it.start, &mut it.end];
     RangeFrom<T>: false, |it| [&it.start], [&mut it.start];
     RangeTo<T>: false, |it| [&it.end], [&mut it.end];
 }
+
+impl<T: Stored> Stored for Option<T> {
+    fn is_plain(&self, depth: u8) -> bool {
+        self.is_none() || !T::MAY_BE_NULL && are_plain(self, depth)
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        are_same(self, other)
+    }
+
+    fn drop_rest(&mut self) -> bool {
+        drop_each(self)
+    }
+}
+impl<T: Closed> Closed for Option<T> {}
 
 impl<T: Stored, const N: usize> Stored for [T; N]
 where
@@ -148,6 +196,10 @@ impl<T: Stored + Ord> Stored for BinaryHeap<T> {
 impl<T: Closed + Ord> Closed for BinaryHeap<T> {}
 
 impl<T: Closed + Ord> Stored for BTreeSet<T> {
+    fn is_plain(&self, depth: u8) -> bool {
+        are_plain(self, depth)
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other)
     }
@@ -155,6 +207,10 @@ impl<T: Closed + Ord> Stored for BTreeSet<T> {
 impl<T: Closed + Ord> Closed for BTreeSet<T> {}
 
 impl<K: Closed + Ord, V: Stored> Stored for BTreeMap<K, V> {
+    fn is_plain(&self, depth: u8) -> bool {
+        are_plain(self.keys(), depth) && are_plain(self.values(), depth)
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         are_same(self.keys(), other.keys()) && are_same(self.values(), other.values())
     }
@@ -218,7 +274,11 @@ macro_rules! tuples {
     ([$($ty:ident $at:tt)*]) => {};
     ([$($ty:ident $at:tt)*] $last:ident $end:tt $($more:tt)*) => {
         impl<$($ty: Stored,)* $last: Stored> Stored for ($($ty,)* $last,) {
-            const IS_EXACT: bool = $($ty::IS_EXACT &&)* $last::IS_EXACT;
+            const MAY_BE_NULL: bool = false;
+
+            fn is_plain(&self, depth: u8) -> bool {
+                $(are_plain([&self.$at], depth) &&)* are_plain([&self.$end], depth)
+            }
 
             fn is_same(&self, other: &Self) -> bool {
                 $(self.$at.is_same(&other.$at) &&)* self.$end.is_same(&other.$end)
