@@ -41,7 +41,7 @@ def _turn(on: Stage) -> tuple[str, Record]:
 
 
 def _nested_fields(on: Stage) -> None:
-    """No record may lose its note or get another's, and a turn that got 503 must leave no trace.
+    """No turn may be refused, and no record may lose its note or get another's.
 
     Each shelf has a twin that only the later build touches, with the turns that were answered.
     """
@@ -53,8 +53,7 @@ def _nested_fields(on: Stage) -> None:
 
     def call(shelf: str, method: str, arguments: Record) -> int:
         path, body = f"/v1/roles/shelf/{shelf}/{method}", json.dumps(arguments).encode()
-        # A call that waits for the later build would be given up only after 10 s.
-        with closing(Client(on.fabric, on.history, 1 if method == "browse" else 30)) as client:
+        with closing(Client(on.fabric, on.history, 30)) as client:
             return client.ask(on.rng.choice(on.peers), "POST", path, body)[0]
 
     run("env", "COURIERS_LATER=1")
@@ -74,6 +73,7 @@ def _nested_fields(on: Stage) -> None:
     statuses = [status for made in turns.values() for _, _, status in made]
     on.fabric.note(f"{statuses.count(200)} turns were taken, and {statuses.count(503)} refused")
     on.expect(statuses.count(200) > len(statuses) / 5, "the earlier build took hardly any turn")
+    on.expect(503 not in statuses, "the earlier build refused a turn")
     for n, made in turns.items():
         states = []
         for method, arguments, status in made:
