@@ -1,5 +1,7 @@
 # Placement: capped rendezvous hashing without scoring every pair
 
+Where sizes and sites conflict, [a later rule](sites-before-shares.md) has replaced the one below.
+
 ## The problem
 
 The target has to be balanced (fullest peer within 1.15x its share), move little when the roster

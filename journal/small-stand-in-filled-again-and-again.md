@@ -1,4 +1,4 @@
-# A stand-in that is too small is filled and emptied again and again (open)
+# A stand-in that is too small was filled and emptied again and again
 
 **How it showed.** An independent tester on live peers saw a nearly full fabric of five move slots for over 5 minutes, in 1,000 views. A small peer took all 64 slots, reported a full disk, lost them, and took them again about every 7 s. At one probe 49 of 162 lists were blocked.
 
@@ -8,9 +8,9 @@
 
 **What ends it.** Adding two peers, or undoing a drain. Draining the small peer does not.
 
-**Cost.** Nothing was changed. While it lasts, the fabric keeps making views and copying slots.
+**Fix.** Stand-ins are ranked by how many slots fit on them, at the size that the other holders give for a slot. [Those now say so](sites-before-shares.md#room) while they still have room, if a stand-in is needed and some peer is small.
 
-**Test.** `known_issue_a_stand_in_that_is_too_small_is_filled_and_emptied_again_and_again` in the simulator's `tests/sizes.rs`.
+**Test.** `a_stand_in_that_is_too_small_is_not_filled_and_emptied_again_and_again` in the simulator's `tests/simulated/sizes.rs`.
 
 **An attempt.** In `disk_report.rs`, a peer that is out and short of space raised its figure to the average of what it had of each slot. That cut the 4,000 moves to between 680 and 860. Partial copies make that average too low, so it still takes many turns. It was left out, since a higher figure also keeps repairs from the peer, and that was not tested.
 

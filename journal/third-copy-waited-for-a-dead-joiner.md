@@ -4,5 +4,5 @@
 
 **Cause.** The dead joiner was those slots' third target, and a member that is down keeps its place for the grace time. With a grace time of 100 s, the same schedule had every third copy within seconds of its end.
 
-**Still open.** Nothing is lost, and the slots are no worse off than if the joiner had died a minute later, as a holder. It was found too late for a change to the planner to be tried by others.
-`known_issue_a_third_copy_waits_for_the_grace_time_of_a_joiner_that_has_died` shows it.
+**Fix.** A slot that has fewer holders than its target takes any spare if no peer of the target can come in. That costs one more move if the joiner returns.
+`a_third_copy_does_not_wait_for_the_grace_time_of_a_joiner_that_has_died` shows it.

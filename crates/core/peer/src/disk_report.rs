@@ -130,12 +130,16 @@ fn space(
     // The cache gives its space up as data needs it.
     let capacity = (chunks.disk_bytes + roles + store.cache_bytes())
         .saturating_add(store.disk_health().room());
+    let is_asked = |times: u64| {
+        let slot_bytes = (held * times).checked_div(store.view.slots_of(me).len() as u64);
+        slot_bytes.is_some_and(|bytes| store.view.asks_for_slot_bytes(me, bytes))
+    };
     let slot_bytes = match told {
         // A peer that is losing its slots, or has yet to get any, can't tell how large they are.
         Some(told) if member.out => told.slot_bytes.max(first_slots.unwrap_or(0)),
         _ if first_slots.is_some() => first_slots?,
-        None if capacity >= 2 * held => return None,
-        Some(_) if capacity >= 3 * held => return None,
+        None if capacity >= 2 * held && !is_asked(2) => return None,
+        Some(_) if capacity >= 3 * held && !is_asked(3) => return None,
         _ => {
             let slots = store.slots.iter().filter(|(_, slot)| slot.config.holders.contains(&me));
             held.checked_div(slots.count() as u64)?

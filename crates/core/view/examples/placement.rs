@@ -13,7 +13,14 @@ const SLOTS: u32 = DEFAULT_SLOTS;
 fn roster(peers: u32) -> Vec<Candidate> {
     let site = |id: u32| SiteId(if id < 4000 && id % 40 < 3 { 0 } else { 1 + id % 59 } as u16);
     (0..peers)
-        .map(|id| Candidate { peer: PeerId(id), site: site(id), weight: 1, size: None })
+        .map(|id| Candidate {
+            peer: PeerId(id),
+            site: site(id),
+            host: PeerId(id),
+            weight: 1,
+            size: None,
+            ration: None,
+        })
         .collect()
 }
 

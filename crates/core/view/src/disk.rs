@@ -1,6 +1,6 @@
 //! What a view records about a member's disk.
 
-use crate::shares::{CAP_PERCENT_BY_SIZE, Shares, caps};
+use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
 use crate::{Candidate, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Holders, PeerId};
@@ -39,7 +39,7 @@ pub struct Space {
 pub struct Disk {
     /// What it can still do.
     pub condition: Condition,
-    /// `None` while it could take at least as much again as it holds.
+    /// `None` while it could take at least as much again as it holds, unless [it is asked](View::asks_for_slot_bytes).
     pub space: Option<Space>,
     /// The most bytes that its files may take, if it was given a size.
     pub size: Option<u64>,
@@ -73,9 +73,32 @@ impl Disk {
 
     /// The same for slots that need no memory.
     pub(crate) fn fits_without_memory(&self, slots: u64) -> bool {
-        let most = self.space.and_then(|space| space.slots_without_memory());
-        most.map_or_else(|| self.fits(slots), |most| slots <= most.into())
+        self.slots_by_own_word().is_none_or(|most| slots <= most)
     }
+
+    /// How many slots fit, whatever its memory, if it has said.
+    pub(crate) fn slots_by_own_word(&self) -> Option<u64> {
+        self.space.map(|it| it.slots_without_memory().map_or_else(|| it.slots(), u64::from))
+    }
+
+    /// How many slots of this size fit, if it has said how large it is.
+    pub(crate) fn slots_of_size(&self, slot_bytes: u64) -> Option<u64> {
+        let told = self.space.filter(|it| it.slots_without_memory().is_none());
+        let by_size = self.size.map(|size| size - size / KEPT_PART);
+        Some(Space { capacity: told.map(|it| it.capacity).or(by_size)?, slot_bytes }.slots())
+    }
+}
+
+/// The middle one of `words`, each of which counts as often as it says.
+fn median<T: Ord>(words: impl Iterator<Item = (T, usize)>) -> Option<T> {
+    let mut words: Vec<_> = words.collect();
+    words.sort_unstable();
+    let (all, mut counted) = (words.iter().map(|it| it.1).sum::<usize>(), 0);
+    let is_median = |word: &(T, usize)| {
+        counted += word.1;
+        counted * 2 >= all
+    };
+    Some(words.into_iter().find(is_median)?.0)
 }
 
 impl View {
@@ -85,8 +108,9 @@ impl View {
         let Some(mut space) = member.disk.space.filter(|_| member.out) else { return true };
         // Its own figure dates from when it went out, and much may have been deleted since.
         space.slot_bytes = space.slot_bytes.min(self.slot_bytes_by_size().unwrap_or(u64::MAX));
-        let own = member.candidate(PeerId(0));
-        let all: Vec<_> = self.takers().map(|(peer, it)| it.candidate(peer)).chain([own]).collect();
+        let own = member.candidate(PeerId(0), PeerId(0));
+        let mut all = self.candidates(self.takers());
+        all.push(own);
         self.share_among(&all)(&own) <= space.slots()
     }
 
@@ -104,42 +128,30 @@ impl View {
     /// The most slots for each peer, whatever it says of their size: its share, or as many as fit by
     /// the word of the others. Its own word lags while it fills, and is missing until half way.
     pub(crate) fn slot_limits(&self) -> BTreeMap<PeerId, u64> {
-        let Some(slot_bytes) = self.reported_slot_bytes() else { return BTreeMap::new() };
-        let all: Vec<_> = self.takers().map(|(peer, it)| it.candidate(peer)).collect();
-        let (share, shares) = (self.share_among(&all), Shares::among(&all));
+        // Most holders must have said something.
+        let Some(slot_bytes) = median(self.slot_sizes()).flatten() else { return BTreeMap::new() };
+        let all = self.candidates(self.takers());
+        let share = self.share_among(&all);
         // What a large peer can't hold of its share falls to the others.
-        let each: Vec<_> = all.iter().map(|it| shares.of(it)).collect();
-        let copies = u64::from(self.slot_count()) * 3 * CAP_PERCENT_BY_SIZE / 100;
-        let caps = caps(&each, self.slot_count(), copies);
-        let limit = |((peer, member), cap): ((PeerId, &Member), u64)| {
-            let told = member.disk.space.filter(|it| it.slots_without_memory().is_none());
-            let by_size = member.disk.size.map(|size| size - size / KEPT_PART);
-            let capacity = told.map(|it| it.capacity).or(by_size)?;
-            let least = cap.max(share(&member.candidate(peer)));
-            Some((peer, Space { capacity, slot_bytes }.slots().max(least)))
+        let caps = Shares::among(&all).levelled(&all, self.slot_count(), CAP_PERCENT_BY_SIZE);
+        let limit = |(((peer, member), own), cap): (((PeerId, &Member), &Candidate), u64)| {
+            Some((peer, member.disk.slots_of_size(slot_bytes)?.max(cap).max(share(own))))
         };
-        self.takers().zip(caps).filter_map(limit).collect()
+        self.takers().zip(&all).zip(caps).filter_map(limit).collect()
     }
 
-    /// The median of what the holders of all copies say that a slot takes, if most say anything.
-    fn reported_slot_bytes(&self) -> Option<u64> {
-        let word = |(peer, member): (PeerId, &Member)| {
+    /// What a slot takes: the median over the copies whose holders say.
+    pub(crate) fn told_slot_bytes(&self) -> Option<u64> {
+        median(self.slot_sizes().filter_map(|(bytes, held)| Some((bytes?, held))))
+    }
+
+    /// What each peer whose word is current says that a slot takes, and how many it has.
+    fn slot_sizes(&self) -> impl Iterator<Item = (Option<u64>, usize)> {
+        let current = self.members().filter(|(_, member)| member.is_up() && !member.out);
+        current.map(|(peer, member)| {
             let space = member.disk.space.filter(|_| !member.lacks_memory());
             (space.map(|it| it.slot_bytes), self.slots_of(peer).len())
-        };
-        let current = self.members().filter(|(_, member)| member.is_up() && !member.out);
-        let mut words: Vec<_> = current.map(word).collect();
-        words.sort_unstable();
-        let (copies, mut counted) = (words.iter().map(|it| it.1).sum::<usize>(), 0);
-        let is_median = |word: &(_, usize)| {
-            counted += word.1;
-            counted * 2 >= copies
-        };
-        words.into_iter().find(is_median)?.0
-    }
-
-    fn takers(&self) -> impl Iterator<Item = (PeerId, &Member)> {
-        self.members().filter(|(_, member)| member.takes_slots())
+        })
     }
 
     /// About the most that a slot takes, going by the peers with a size. One that says nothing of

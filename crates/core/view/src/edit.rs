@@ -75,6 +75,8 @@ pub enum Edit {
     Lose(Loss),
     /// No pin gets an id that a forgotten history may have used. This number moves the count on.
     SkipPins(u32),
+    /// Limits the slots that a peer takes past its share to keep copies apart, or ends the limit.
+    Ration { peer: PeerId, slots: Option<u32> },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.

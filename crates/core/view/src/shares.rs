@@ -30,7 +30,7 @@ impl Shares {
     }
 
     /// The peer's size, or what its weight stands for. `None` if no peer has a size.
-    fn bytes(self, candidate: &Candidate) -> Option<u64> {
+    pub fn bytes(self, candidate: &Candidate) -> Option<u64> {
         let by_weight = self.0?.saturating_mul(candidate.weight.max(1).into());
         Some(candidate.size.unwrap_or(by_weight).min(LARGEST_SIZE))
     }
@@ -39,11 +39,45 @@ impl Shares {
     pub fn of(self, candidate: &Candidate) -> u64 {
         self.bytes(candidate).map_or(candidate.weight.into(), |bytes| bytes >> 10).max(1)
     }
+
+    /// The most slots for each of `candidates`, if they may have this percentage of their shares.
+    pub fn caps(self, candidates: &[Candidate], slots: u32, percent: u64) -> Vec<u64> {
+        let caps = if self.are_by_size() { Shares::levelled } else { Shares::in_proportion };
+        caps(self, candidates, slots, percent)
+    }
+
+    /// What a large peer can't hold of its share falls to the others.
+    pub fn levelled(self, candidates: &[Candidate], slots: u32, percent: u64) -> Vec<u64> {
+        let each: Vec<u64> = candidates.iter().map(|it| self.of(it)).collect();
+        caps(&each, slots, copies(candidates, slots) * percent / 100)
+    }
+
+    /// A weight's share is rounded up. A size's is not, since one slot may be more than it holds.
+    fn in_proportion(self, candidates: &[Candidate], slots: u32, percent: u64) -> Vec<u64> {
+        let total: u128 = candidates.iter().map(|it| u128::from(self.of(it))).sum();
+        let cap = |candidate| {
+            let share = u128::from(self.of(candidate)) * u128::from(copies(candidates, slots));
+            let least = if self.are_by_size() { 0 } else { share.div_ceil(total) };
+            least.max(share * u128::from(percent) / (total * 100)) as u64
+        };
+        candidates.iter().map(cap).collect()
+    }
+
+    /// The slots that each of `candidates` takes whatever its ration: 1.1 times its share, or its
+    /// part of what larger peers can't hold. So a fabric that is full all over is placed by shares.
+    pub fn dues(self, candidates: &[Candidate], slots: u32) -> Vec<u64> {
+        let by_share = self.in_proportion(candidates, slots, 110).into_iter();
+        by_share.zip(self.levelled(candidates, slots, 100)).map(|(a, b)| a.max(b)).collect()
+    }
+}
+
+fn copies(candidates: &[Candidate], slots: u32) -> u64 {
+    candidates.len().min(3) as u64 * u64::from(slots)
 }
 
 /// The most slots for each of `shares`, such that there is room for `copies` and the fullest peer is
 /// as empty as can be. Rounding down spares a peer for which one slot more would be a large part.
-pub(crate) fn caps(shares: &[u64], slots: u32, copies: u64) -> Vec<u64> {
+fn caps(shares: &[u64], slots: u32, copies: u64) -> Vec<u64> {
     let cap =
         |level: u128, share: u64| ((level * u128::from(share)) >> 64).min(slots.into()) as u64;
     // A level is the slots for each unit of share, times 2^64.

@@ -8,7 +8,7 @@ use selvedge_peer::survey::{self, SAMPLE, SiteSurvey};
 use selvedge_peer::{Condition, Verdict};
 use selvedge_types::operation::Topic;
 use selvedge_types::{Hash, PeerId, SlotId, SmolStr};
-use selvedge_view::View;
+use selvedge_view::{Exposure, Unusable, View};
 use serde::Serialize;
 use serde_json::Value;
 use std::cmp::Reverse;
@@ -54,6 +54,8 @@ struct Report {
     redundant: bool,
     declared: BTreeMap<SmolStr, u32>,
     slots: Slots,
+    exposure: Exposure,
+    unusable: Unusable,
     by_site: BTreeMap<SmolStr, SiteSurvey>,
     /// `None` if no peer answers.
     health: Option<Verdict>,
@@ -129,6 +131,8 @@ async fn survey(session: &Session, all: bool) -> Report {
         redundant: view.is_redundant(),
         declared: view.declared().iter().cloned().collect(),
         slots,
+        exposure: view.exposure().clone(),
+        unusable: view.unusable(),
         by_site: survey::by_site(
             &view,
             answers.iter().filter_map(|(peer, it)| Some((*peer, it.as_ref()?))),
@@ -228,6 +232,9 @@ impl Report {
         if !self.redundant {
             rows.push(("Warning", "not redundant: some slots have fewer than 3 holders".into()));
         }
+        let risks = self.exposure.site.iter().chain(&self.exposure.host);
+        rows.extend(risks.map(|risk| ("Risk", risk.text.clone())));
+        rows.extend(unusable(self.unusable).map(|text| ("Unusable", text)));
         if let Some(health) = &self.health {
             rows.extend(space(health).map(|text| ("Disks", text)));
             let troubles = health.troubles.iter().map(|trouble| &trouble.text);
@@ -262,6 +269,15 @@ fn space(health: &Verdict) -> Option<String> {
         [health.free_bytes, health.total_bytes, health.fullest_free_bytes].map(output::bytes);
     let fullest = health.fullest_peer.as_ref()?;
     Some(format!("{free} free of {total}; the least is {least}, on {fullest}"))
+}
+
+fn unusable(Unusable { percent, bytes }: Unusable) -> Option<String> {
+    let amount = match bytes {
+        Some(bytes) => format!("{}, {percent}% of the sizes,", output::bytes(bytes)),
+        None => format!("{percent}% of the space, by weight,"),
+    };
+    let text = "fills only once smaller sites and hosts are full, and copies must share one";
+    (percent > 0).then(|| format!("{amount} {text}"))
 }
 
 /// Adds the first few of `lines`, and counts the rest with those that were `unlisted` already.

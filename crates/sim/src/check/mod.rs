@@ -21,6 +21,7 @@ mod receipts;
 mod recovery;
 mod role_messages;
 pub mod settling;
+pub mod sites;
 mod work;
 
 pub use acks::Acks;

@@ -25,6 +25,43 @@ fn a_fabric_fills_to_85_percent_and_then_refuses_chunks_for_that_reason() {
     assert!(puts.ok * 3 * (16 << 10) > (384 << 20) * 85 / 100, "{report}");
 }
 
+/// Three sites could hold only half as much.
+#[test]
+fn uneven_sites_fill_to_80_percent_before_a_write_is_refused() {
+    let text = "name = 'uneven-fill'
+        duration = '100s'
+        fabric = { peers = 6, sites = 3, largest_site = 4, roles = 8, slots = 256, sizes = ['32MiB'] }
+        load = { rate = 40, mix = { chunk_put = 1 }, chunk_sizes = { 16KiB = 1 } }";
+    let scenario = Scenario::parse(text).unwrap();
+    let Run { report, marks, .. } = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap();
+    assert!(report.ok && !marks.contains_key("planner-evict"), "{report}");
+    let stored: u64 = report.requests.values().map(|kind| kind.ok).sum();
+    assert!(stored * 3 * (16 << 10) > (192 << 20) * 80 / 100, "{report}");
+}
+
+/// The third site is away while the data is written, and is then due a copy of every slot.
+#[test]
+fn a_tiny_third_site_is_not_filled_and_evicted_again_and_again() {
+    let text = "name = 'tiny-third-site'
+        duration = '150s'
+        fabric = { peers = 5, sites = 3, roles = 4, slots = 256, grace = '1s', sizes = ['256MiB', '256MiB', '256MiB', '256MiB', 'TINY'] }
+        load = { rate = 100, mix = { chunk_put = 1 }, chunk_sizes = { 16KiB = 1 } }
+        phase = [{ at = '20s', rate = 1 }]
+        fault = [{ at = '0s', kind = 'kill', who = 'peer:4', lasts = '25s' }]";
+    // The smaller takes a fifth less than it says while it is empty, and so may fill once.
+    for (size, evictions) in [("16MiB", 0), ("8MiB", 1)] {
+        let scenario = Scenario::parse(&text.replace("TINY", size)).unwrap();
+        for seed in 1..=4 {
+            let Run { report, marks, .. } =
+                Simulator::new(Registry::stock()).run(&scenario, seed).unwrap();
+            assert!(report.ok && report.failure_causes.is_empty(), "{report}");
+            assert!(marks.contains_key("planner-cuts-ration"), "{size}, seed {seed}");
+            assert!(*marks.get("planner-evict").unwrap_or(&0) <= evictions, "{size}, seed {seed}");
+            assert!(report.slots_moved <= 2 * 256, "{size}, seed {seed}: {report}");
+        }
+    }
+}
+
 #[test]
 fn a_slot_is_not_moved_again_and_again_to_a_peer_that_it_does_not_fit() {
     let text = "name = 'small-spare'
@@ -100,10 +137,9 @@ fn known_issue_a_full_peer_with_tiny_journal_files_may_never_catch_up() {
     });
 }
 
-/// Peer 0 goes out while slots are small. Two drains then make it a stand-in, until it is full.
+/// Peer 0 goes out while slots are small. Two drains then call for a stand-in.
 #[test]
-#[should_panic(expected = "slots keep moving")]
-fn known_issue_a_stand_in_that_is_too_small_is_filled_and_emptied_again_and_again() {
+fn a_stand_in_that_is_too_small_is_not_filled_and_emptied_again_and_again() {
     let text = "name = 'small-stand-in'
         duration = '150s'
         fabric = { peers = 5, sites = 5, roles = 4, slots = 64, grace = '3s', sizes = ['8MiB', '24MiB', '24MiB', '24MiB', '24MiB'] }

@@ -24,6 +24,7 @@ const MOST_DELIVERIES: usize = 40_000;
 pub struct Fabric {
     pub net: Network<()>,
     pub rng: Rng,
+    sites: usize,
     /// What the wall clocks showed at the start.
     pub first_wall_ms: u64,
     pub peers: Vec<Option<Peer>>,
@@ -68,12 +69,12 @@ pub fn endpoint(node: usize) -> Endpoint {
     }
 }
 
-fn identity(node: usize) -> Identity {
+fn identity(node: usize, sites: usize) -> Identity {
     Identity {
         sole: Default::default(),
         fabric: FabricId(1),
         name: format!("p{node}").into(),
-        site: format!("s{}", node % 3).into(),
+        site: format!("s{}", node % sites).into(),
         address: address(node),
         weight: 1,
         kinds: vec!["list".into()],
@@ -93,12 +94,22 @@ impl Fabric {
 
     /// Founds it as a build with these rules would have.
     pub fn under_rules(seed: u64, rules: u16) -> Fabric {
-        let members = (0..FOUNDERS).map(|node| identity(node).applicant()).collect();
+        Fabric::found(seed, rules, 3)
+    }
+
+    /// Each founder has a site of its own, and so three of the four slots.
+    pub fn even(seed: u64) -> Fabric {
+        Fabric::found(seed, RULES, FOUNDERS)
+    }
+
+    fn found(seed: u64, rules: u16, sites: usize) -> Fabric {
+        let members = (0..FOUNDERS).map(|node| identity(node, sites).applicant()).collect();
         let (declared, grace) = (vec![("list".into(), 2)], Grace::default());
         let founding = Founding { fabric: FabricId(1), slots: 4, members, declared, grace };
         let (view, mut rng) = (View::found(founding).unwrap().under_rules(rules), Rng::new(seed));
         let mut fabric = Fabric {
             tuning: Tuning::draw(&mut rng),
+            sites,
             bug: None,
             registry: Registry::stock(),
             rng,
@@ -125,7 +136,7 @@ impl Fabric {
             renamed: None,
         };
         for node in 0..FOUNDERS {
-            for (name, parts) in founding_files(&view, &identity(node).name) {
+            for (name, parts) in founding_files(&view, &identity(node, sites).name) {
                 fabric.disks[node].insert(&name, &parts);
             }
             fabric.start(node);
@@ -166,11 +177,11 @@ impl Fabric {
             (Arc::new(Unshared), Probe { bug: self.bug, ..Probe::default() }, self.tuning.clone());
         self.requests.retain(|(owner, _)| *owner != node);
         if node == CLIENT {
-            let (seeds, tuning) = (identity(node).seeds, tuning.router);
+            let (seeds, tuning) = (identity(node, self.sites).seeds, tuning.router);
             let config = ClientConfig { seeds, site: None, seed, views, probe, tuning };
             self.client = Some(Client::new(now, config, &mut out));
         } else {
-            let (mut identity, registry) = (identity(node), self.registry.clone());
+            let (mut identity, registry) = (identity(node, self.sites), self.registry.clone());
             if self.renamed == Some(node) {
                 identity.name = "newcomer".into();
             }

@@ -72,7 +72,7 @@ fn restart(fabric: &mut Fabric) {
 }
 
 fn fabric() -> Fabric {
-    let mut fabric = Fabric::new(7);
+    let mut fabric = Fabric::even(7);
     fabric.most_deliveries += 200_000;
     fabric.registry = Registry::default().with_role::<Depot>();
     fabric.tuning.data_plane.memory_bytes = BUDGET;

@@ -15,7 +15,7 @@ struct Full(Fabric);
 
 impl Full {
     fn with_disks_of(size: usize) -> Full {
-        Full::of(Fabric::new(1), size)
+        Full::of(Fabric::even(1), size)
     }
 
     fn of(mut fabric: Fabric, size: usize) -> Full {

@@ -6,7 +6,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::operation::RefusedEffect;
 use selvedge_types::{Duration, PeerId, SlotId, SmolStr, ViewVersion};
-use selvedge_view::View;
+use selvedge_view::{Exposure, View};
 use serde::{Deserialize, Serialize};
 
 /// The fabric's health in one word.
@@ -65,6 +65,8 @@ pub struct Verdict {
     pub refused_effects: Vec<RefusedEffect>,
     /// How many more there are.
     pub unlisted_effects: u32,
+    /// What the loss of one site or one host would cost.
+    pub exposure: Exposure,
     /// The free bytes of the peers that reported. A disk that peers share is counted for each.
     pub free_bytes: u64,
     /// The size of their disks.
@@ -135,6 +137,7 @@ impl Verdict {
             drains: drains(view, &findings),
             refused_effects: effects,
             unlisted_effects,
+            exposure: view.exposure().clone(),
             troubles,
             unlisted,
             free_bytes: free,
@@ -166,7 +169,9 @@ impl Verdict {
         {
             (Condition::Unknown, "some peers have not reported".into())
         } else {
-            (Condition::Healthy, "everything has three durable copies".into())
+            let risk = self.exposure.worst().map(|risk| format!(", but {}", risk.text));
+            let text = format!("everything has three durable copies{}", risk.unwrap_or_default());
+            (Condition::Healthy, text)
         }
     }
 }

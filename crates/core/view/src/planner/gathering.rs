@@ -1,7 +1,7 @@
 //! The moves that make an incomplete slot whole, by bringing all its data onto two disks.
 
-use super::room::Room;
-use super::steps::{crowding, has_bad_disk, is_full, stays};
+use super::room::{Room, with};
+use super::steps::{has_bad_disk, is_full, staying, stays};
 use crate::View;
 use crate::view::Row;
 use selvedge_types::{Holders, PeerId, SlotId};
@@ -79,10 +79,7 @@ pub(super) fn gather(
 
 /// Those with the old data stay in front, so a stand-in makes way, unless the slot needs its room.
 fn take_back(view: &View, holders: &Holders, back: PeerId) -> Holders {
-    let with = |outgoing: Option<usize>| {
-        let staying = (0..holders.len()).filter(|&at| Some(at) != outgoing).map(|at| holders[at]);
-        [back].into_iter().chain(staying).collect::<Holders>()
-    };
+    let with = |outgoing| [back].into_iter().chain(staying(holders, outgoing)).collect::<Holders>();
     let down = holders.iter().position(|&peer| !view.is_up(peer));
     if down.is_some() || !holders.is_full() {
         return with(down);
@@ -105,11 +102,9 @@ fn add_room(
     let down = holders.iter().position(|&peer| !view.is_up(peer));
     let bad = holders.iter().rposition(|&peer| has_bad_disk(view, peer));
     let outgoing = down.or(bad.filter(|_| holders.is_full()));
-    let spare = room.any_spare(slot, holders, true, crowding(view, holders, outgoing))?;
-    let mut next = holders.clone();
-    match outgoing {
-        Some(at) => next[at] = spare,
-        None => next.try_push(spare).ok()?,
+    if outgoing.is_none() && holders.is_full() {
+        return None;
     }
-    Some(next)
+    let spare = room.any_spare(slot, holders, true, &staying(holders, outgoing))?;
+    Some(with(holders, outgoing, spare))
 }

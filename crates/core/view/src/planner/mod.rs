@@ -6,6 +6,7 @@
 mod clocks;
 mod gathering;
 mod moves;
+mod rations;
 mod room;
 mod roster;
 mod steps;

@@ -1,6 +1,7 @@
 //! When slots move towards the target.
 
 use super::gathering::{brings_room, gather, is_cramped};
+use super::rations::Rations;
 use super::room::Room;
 use super::steps::{
     down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_outdated,
@@ -38,6 +39,7 @@ pub(super) struct Moves {
     /// How often moves have run out of time since the slots were last balanced. That doubles the
     /// time, since a move that is given up loses what it had copied.
     timeouts: u32,
+    rations: Rations,
 }
 
 #[derive(Clone, Debug)]
@@ -94,6 +96,7 @@ impl Moves {
             window: tuning.moves_per_peer.max(1),
             limited: false,
             timeouts: 0,
+            rations: Rations::default(),
         }
     }
 
@@ -212,7 +215,12 @@ impl Moves {
         } else if slow > 3 * finished.len() {
             self.window = (self.window / 2).max(round.tuning.moves_per_peer.div_ceil(4)).max(1);
         }
-        if !self.balanced && (self.is_quiet(round) || has_urgent_moves(view)) {
+        let is_due = !self.balanced && (self.is_quiet(round) || has_urgent_moves(view));
+        if is_due {
+            self.target.get_or_insert_with(|| view.target());
+        }
+        let is_overdrawn = self.rations.plan(cx, round, self.target.as_deref());
+        if is_due && !is_overdrawn {
             self.start_moves(cx, round, load, &finished);
         }
     }
@@ -235,6 +243,11 @@ impl Moves {
     ) {
         let view = round.view;
         let target = self.target.get_or_insert_with(|| view.target());
+        if cx.bug("planner-puts-sizes-before-sites") && view.stand_ins().is_empty() {
+            let mut all = view.candidates(view.takers());
+            all.iter_mut().for_each(|candidate| candidate.ration = Some(0));
+            *target = crate::target(&all, view.slot_count());
+        }
         if cx.bug("planner-sheds-a-copy") {
             target.iter_mut().for_each(|goal| goal.retain(|peer| stays(view, *peer)));
         }
@@ -258,7 +271,7 @@ impl Moves {
             }
             balanced = false;
             if holders.iter().filter(|&&peer| view.is_up(peer)).count() * 2 <= holders.len() {
-                if let Some(holders) = refill(view, row, goal) {
+                if let Some(holders) = refill(view, &room, slot, row, goal) {
                     cx.mark("planner-refill");
                     round.edits.push(Edit::Refill { slot, holders });
                 }
@@ -271,6 +284,10 @@ impl Moves {
                 list.push((slot, holders.clone(), next, repair));
             }
         }
+        // Slots whose copies share a host or a site are mended first.
+        others.sort_by_cached_key(|(_, holders, next, _)| {
+            view.crowding(next) >= view.crowding(holders)
+        });
         self.limited = false;
         let mut allowance = round.tuning.moves_per_view.max(1);
         for (slot, holders, next, repair) in repairs.into_iter().chain(others) {

@@ -3,10 +3,27 @@
 use super::steps::lacks_memory;
 use crate::View;
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::{PeerId, SlotId};
+use selvedge_types::{Holders, PeerId, SiteId, SlotId};
 
-/// The search for a spare looks at so many that have room, for one in a site of its own.
+/// The search for a spare looks at so many that have room, before it goes through the sites.
 const SPARES_COMPARED: usize = 16;
+
+/// Some peers that had room at first, and the same by site.
+#[derive(Default)]
+struct Spares {
+    all: Vec<PeerId>,
+    by_site: BTreeMap<SiteId, Vec<PeerId>>,
+}
+
+/// `holders` with `incoming` in the place of the `outgoing` one, or else added.
+pub(super) fn with(holders: &[PeerId], outgoing: Option<usize>, incoming: PeerId) -> Holders {
+    let mut next: Holders = holders.iter().copied().collect();
+    match outgoing {
+        Some(index) => next[index] = incoming,
+        None => next.push(incoming),
+    }
+    next
+}
 
 /// The peers' room during one pass of housekeeping.
 pub(super) struct Room<'a> {
@@ -16,17 +33,16 @@ pub(super) struct Room<'a> {
     /// The most slots for those peers that have such a limit.
     limits: BTreeMap<PeerId, u64>,
     /// Those that had room at first, and mean to stay: the ones that take slots, and those that are out.
-    spares: [Vec<PeerId>; 2],
+    spares: [Spares; 2],
     /// The same for those that have had no memory for some role.
-    last_resorts: [Vec<PeerId>; 2],
+    last_resorts: [Spares; 2],
 }
 
 impl View {
     /// Whether `peer` has slots, and no other peer has room for any of them.
     pub fn has_no_room_for_slots_of(&self, peer: PeerId) -> bool {
         let room = Room::new(self);
-        let has_taker =
-            |slot| room.any_spare(slot, &self.slot(slot).holders, false, |_| 0).is_some();
+        let has_taker = |slot| room.any_spare(slot, &self.slot(slot).holders, false, &[]).is_some();
         self.slots_of(peer).len() > 0 && !self.slots_of(peer).any(has_taker)
     }
 }
@@ -39,7 +55,9 @@ impl<'a> Room<'a> {
             if !member.draining && room.has_disk(peer) {
                 let lists =
                     if member.lacks_memory() { &mut room.last_resorts } else { &mut room.spares };
-                lists[usize::from(member.out)].push(peer);
+                let spares = &mut lists[usize::from(member.out)];
+                spares.all.push(peer);
+                spares.by_site.entry(member.site).or_default().push(peer);
             }
         }
         room
@@ -65,16 +83,16 @@ impl<'a> Room<'a> {
         *self.taken.entry(peer).or_default() += 1;
     }
 
-    /// A peer for a slot that can't wait for those of its target, with the least `crowding`. One
-    /// that is out will have to pass the slot on, so it serves only if a copy `is_lacking`.
+    /// A peer for a slot that can't wait for those of its target, as far apart as can be from the
+    /// holders that are `staying`. One that is out will have to pass the slot on, so it serves only if a copy `is_lacking`.
     pub fn spare(
         &self,
         slot: SlotId,
         holders: &[PeerId],
         is_lacking: bool,
-        crowding: impl Fn(&PeerId) -> usize,
+        staying: &[PeerId],
     ) -> Option<PeerId> {
-        self.choose(&self.spares, slot, holders, is_lacking, crowding)
+        self.choose(&self.spares, slot, holders, is_lacking, staying)
     }
 
     /// A spare, or one without memory if no other has room. This slot's roles may fit there.
@@ -83,29 +101,45 @@ impl<'a> Room<'a> {
         slot: SlotId,
         holders: &[PeerId],
         is_lacking: bool,
-        crowding: impl Fn(&PeerId) -> usize + Copy,
+        staying: &[PeerId],
     ) -> Option<PeerId> {
-        self.spare(slot, holders, is_lacking, crowding).or_else(|| {
-            let peer = self.choose(&self.last_resorts, slot, holders, is_lacking, crowding)?;
+        self.spare(slot, holders, is_lacking, staying).or_else(|| {
+            let peer = self.choose(&self.last_resorts, slot, holders, is_lacking, staying)?;
             // The move would be given up for such a one.
-            self.spare(slot, holders, true, crowding).is_none().then_some(peer)
+            self.spare(slot, holders, true, staying).is_none().then_some(peer)
         })
     }
 
     fn choose(
         &self,
-        lists: &[Vec<PeerId>; 2],
+        lists: &[Spares; 2],
         slot: SlotId,
         holders: &[PeerId],
         is_lacking: bool,
-        crowding: impl Fn(&PeerId) -> usize,
+        staying: &[PeerId],
     ) -> Option<PeerId> {
-        lists.iter().take(1 + usize::from(is_lacking)).find_map(|peers| {
-            let start = crate::target::mix(slot.0.into()).checked_rem(peers.len() as u64)?;
-            let (before, after) = peers.split_at(start as usize);
-            let turns = after.iter().chain(before).copied();
-            let usable = turns.filter(|&peer| !holders.contains(&peer) && self.has_disk(peer));
-            usable.take(SPARES_COMPARED).min_by_key(&crowding)
-        })
+        let view = self.view;
+        let crowding = |peer: &PeerId| view.crowding(&with(staying, None, *peer));
+        let is_usable = |peer: &PeerId| !holders.contains(peer) && self.has_disk(*peer);
+        let has_own_host =
+            |peer: &PeerId| staying.iter().all(|&it| view.host_of(it) != view.host_of(*peer));
+        let best_of = |spares: &Spares| {
+            let near = in_turn(&spares.all, slot).filter(is_usable).take(SPARES_COMPARED);
+            let near = near.min_by_key(crowding)?;
+            if crowding(&near) == view.crowding(staying) {
+                return Some(near);
+            }
+            let of_site = |peers| in_turn(peers, slot).filter(has_own_host).find(is_usable);
+            let far = spares.by_site.values().map(Vec::as_slice).filter_map(of_site);
+            [near].into_iter().chain(far).min_by_key(crowding)
+        };
+        lists.iter().take(1 + usize::from(is_lacking)).find_map(best_of)
     }
+}
+
+/// All of `peers`, from a place that differs between slots.
+fn in_turn(peers: &[PeerId], slot: SlotId) -> impl Iterator<Item = PeerId> {
+    let start = crate::target::mix(slot.0.into()).checked_rem(peers.len() as u64).unwrap_or(0);
+    let (before, after) = peers.split_at(start as usize);
+    after.iter().chain(before).copied()
 }

@@ -82,16 +82,17 @@ fn found(founding: Founding, size_of: &dyn Fn(usize) -> Option<u64>) -> Result<V
         return Err("a fabric needs at least one founder".into());
     }
     let version = ViewVersion(1);
-    let (mut sites, mut members, mut candidates) = (Arc::new(Vec::new()), Vec::new(), Vec::new());
-    for (peer, founder) in (0..).map(PeerId).zip(&founders) {
+    let (mut sites, mut members) = (Arc::new(Vec::new()), Vec::new());
+    for founder in &founders {
         founder.check()?;
         let name = crate::site_names::spelling(&sites, &founder.site);
         let site = site_id(&mut sites, &name)?;
         let mut member = Member::new(founder, site, version);
         member.disk.size = size_of(members.len());
-        candidates.push(member.candidate(peer));
         members.push(member);
     }
+    let placed = (0..).map(PeerId).zip(&members).zip(crate::member::hosts(members.iter()));
+    let candidates: Vec<_> = placed.map(|((peer, it), host)| it.candidate(peer, host)).collect();
     let row = |holders| Row::from(Fields { holders, placed: version, rare: None });
     let rows = target(&candidates, slots).into_iter().map(row).collect();
     let (link, rules, proposer) = (Hash::default(), RULES, None);

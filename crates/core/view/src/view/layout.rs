@@ -13,6 +13,8 @@ pub(super) struct Layout {
     /// For each id, its group and its index there.
     places: Vec<Option<(u32, u32)>>,
     by_address: Vec<PeerId>,
+    /// For each id, the first on its host.
+    hosts: Vec<PeerId>,
     kinds: BTreeSet<SmolStr>,
 }
 
@@ -33,7 +35,8 @@ impl Layout {
         }
         let mut by_address: Vec<_> = body.roster().map(|(peer, _)| peer).collect();
         by_address.sort_by_cached_key(|&peer| body.address(peer));
-        Layout { sites, groups, places, by_address, kinds }
+        let hosts = crate::member::hosts(body.members.iter());
+        Layout { sites, groups, places, by_address, hosts, kinds }
     }
 }
 
@@ -98,6 +101,20 @@ impl View {
     /// The site's members, up or down, by ascending id.
     pub fn site_members(&self, site: SiteId) -> &[PeerId] {
         self.body.layout().sites.get(usize::from(site.0)).map_or(&[], |peers| peers)
+    }
+
+    /// The first member that was ever on the [host](Member::host) of `peer`.
+    pub fn host_of(&self, peer: PeerId) -> PeerId {
+        self.body.layout().hosts.get(peer.0 as usize).copied().unwrap_or(peer)
+    }
+
+    /// How many pairs of `peers` share a host, and how many a site. Less is better.
+    pub fn crowding(&self, peers: &[PeerId]) -> (usize, usize) {
+        let site = |peer| self.member(peer).map(|member| member.site);
+        let pairs =
+            (1..peers.len()).flat_map(|at| peers[..at].iter().map(move |&it| (it, peers[at])));
+        let hosts = pairs.clone().filter(|&(a, b)| self.host_of(a) == self.host_of(b)).count();
+        (hosts, pairs.filter(|&(a, b)| site(a) == site(b)).count())
     }
 
     /// The roster in groups of about the square root of its size, for two-level trees. A group is

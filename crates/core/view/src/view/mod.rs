@@ -20,7 +20,7 @@ pub use recall::Recall;
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
 
-use crate::{Member, pages::Pages};
+use crate::{Candidate, Exposure, Member, pages::Pages};
 use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 use core::fmt;
 use declared::Declared;
@@ -90,6 +90,7 @@ pub struct View {
     delta: Option<Delta>,
     succession: OnceBox<Vec<PeerId>>,
     snapshot: OnceBox<Bytes>,
+    exposure: OnceBox<Exposure>,
 }
 
 impl View {
@@ -291,28 +292,47 @@ impl View {
         let stand_ins = self.stand_ins();
         let takers =
             self.members().filter(|(peer, it)| it.takes_slots() || stand_ins.contains(peer));
-        let candidates: Vec<_> = takers.map(|(peer, member)| member.candidate(peer)).collect();
-        crate::target(&candidates, self.slot_count())
+        crate::target(&self.candidates(takers), self.slot_count())
+    }
+
+    pub(crate) fn takers(&self) -> impl Iterator<Item = (PeerId, &Member)> {
+        self.members().filter(|(_, member)| member.takes_slots())
+    }
+
+    pub(crate) fn candidates<'a>(
+        &self,
+        members: impl Iterator<Item = (PeerId, &'a Member)>,
+    ) -> Vec<Candidate> {
+        members.map(|(peer, member)| member.candidate(peer, self.host_of(peer))).collect()
     }
 
     /// The peers that are in the target only because too few take slots for three copies: those
-    /// that are up, and of them first those with a usable disk that mean to stay, in sites of their own.
+    /// that are up, and of them first those with a usable disk that holds everything, that mean to
+    /// stay, and that are on hosts and in sites of their own.
     pub fn stand_ins(&self) -> Holders {
-        let takers = self.members().filter(|(_, member)| member.takes_slots());
-        let mut sites: Vec<_> = takers.take(3).map(|(_, member)| member.site).collect();
-        let mut chosen = Holders::new();
-        while sites.len() < 3 {
-            let able = self
-                .members()
-                .filter(|(peer, it)| it.is_up() && !it.takes_slots() && !chosen.contains(peer));
+        let mut all: Holders = self.takers().take(3).map(|(peer, _)| peer).collect();
+        let takers = all.len();
+        while !all.is_full() {
+            let slot_bytes = self.told_slot_bytes();
+            let able = self.members().filter(|(peer, it)| it.is_up() && !all.contains(peer));
             let rank = |&(peer, it): &(PeerId, &Member)| {
-                (it.has_bad_disk(), it.leaving, it.draining, sites.contains(&it.site), peer)
+                let with: Holders = all.iter().copied().chain([peer]).collect();
+                let fit = slot_bytes.and_then(|bytes| it.disk.slots_of_size(bytes));
+                let too_many =
+                    fit.map_or(0, |fit| u64::from(self.slot_count()).saturating_sub(fit));
+                let disk =
+                    (it.has_bad_disk() && !it.has_reached_size(), too_many, it.has_bad_disk());
+                (disk, it.leaving, it.draining, self.crowding(&with), peer)
             };
-            let Some((peer, member)) = able.min_by_key(rank) else { break };
-            chosen.push(peer);
-            sites.push(member.site);
+            let Some((peer, _)) = able.min_by_key(rank) else { break };
+            all.push(peer);
         }
-        chosen
+        all[takers..].iter().copied().collect()
+    }
+
+    /// What the loss of one site or one host would cost.
+    pub fn exposure(&self) -> &Exposure {
+        self.exposure.get_or_init(|| Exposure::of(self).into())
     }
 
     /// Whether every slot has three holders.
@@ -320,7 +340,7 @@ impl View {
         self.body.short_slots == 0
     }
 
-    /// The version that last changed which peers take slots, or their sites, weights or sizes.
+    /// The version that last changed which peers take slots, or their sites, weights, sizes or rations.
     pub fn retargeted(&self) -> ViewVersion {
         self.body.header.retargeted
     }

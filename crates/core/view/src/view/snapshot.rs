@@ -37,6 +37,9 @@ struct Snapshot {
 /// From rules 4 on, all three are always there, so that more can follow.
 type Disks = Vec<(PeerId, Disk)>;
 
+/// Follows those from rules 4 on.
+type Rations = Vec<(PeerId, u32)>;
+
 impl View {
     /// The whole view, for a disk or for a peer that is far behind. It is encoded only once.
     pub fn snapshot(&self) -> Bytes {
@@ -53,6 +56,11 @@ impl View {
                 }
             } else if !disks.is_empty() {
                 bytes = encode(&disks, bytes);
+            }
+            if header.rules >= 4 {
+                let all = (0..).map(PeerId).zip(members.iter());
+                let rations = all.filter_map(|(peer, member)| Some((peer, member.ration?)));
+                bytes = encode(&rations.collect::<Rations>(), bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -78,9 +86,18 @@ impl View {
             }
             members.get_mut(peer.0).disk = disk;
         }
-        let (mut deletions, rest) = take_addition::<Deletions>(rest, &header).map_err(damaged)?;
+        let (mut deletions, mut rest) =
+            take_addition::<Deletions>(rest, &header).map_err(damaged)?;
         if header.rules >= 3 {
-            (deletions.lasting, _) = take_addition(rest, &header).map_err(damaged)?;
+            (deletions.lasting, rest) = take_addition(rest, &header).map_err(damaged)?;
+        }
+        if header.rules >= 4 {
+            for (peer, slots) in take_addition::<Rations>(rest, &header).map_err(damaged)?.0 {
+                if members.get(peer.0).is_none() {
+                    return Err(DecodeError::Damaged("it lists the ration of no member".into()));
+                }
+                members.get_mut(peer.0).ration = Some(slots);
+            }
         }
         if !deletions.is_sound() {
             return Err(DecodeError::Damaged("its pins and takedowns don't fit together".into()));
@@ -122,9 +139,10 @@ pub(super) fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u
 /// A member's term. A disk with nothing to report adds nothing, as under rules 1.
 pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u128 {
     let disk = (member.disk != Disk::default()).then_some(member.disk);
-    match disk {
-        Some(disk) => term(id, &(member, disk), scratch),
-        None => term(id, member, scratch),
+    match (disk, member.ration) {
+        (_, Some(ration)) => term(id, &(member, member.disk, ration), scratch),
+        (Some(disk), None) => term(id, &(member, disk), scratch),
+        (None, None) => term(id, member, scratch),
     }
 }
 
@@ -219,6 +237,7 @@ impl Body {
             delta,
             succession: OnceBox::new(),
             snapshot: OnceBox::new(),
+            exposure: OnceBox::new(),
         }
     }
 }

@@ -39,16 +39,24 @@ pub struct Fabric {
     /// The peers that never say that a move is ready, or that they have caught up.
     pub slow: Vec<PeerId>,
     pub moves: usize,
+    /// Who the first peers are, if not the usual applicants.
+    pub cast: Vec<Applicant>,
+    /// Every view from now on, if set.
+    pub history: Option<Vec<Arc<View>>>,
 }
 
 impl Fabric {
     /// Every founder is up.
     pub fn new(peers: u32, sites: u32, slots: u32) -> Fabric {
-        let (view, planner) =
-            (Arc::new(founded(peers, sites, slots)), Planner::new(Tuning::default()));
-        let mut fabric = Fabric { view, planner, now: Time(0), sites, slow: Vec::new(), moves: 0 };
+        let mut fabric = Fabric { sites, ..Fabric::of(founded(peers, sites, slots)) };
         fabric.start(0..peers);
         fabric
+    }
+
+    pub fn of(view: View) -> Fabric {
+        let (view, planner) = (Arc::new(view), Planner::new(Tuning::default()));
+        let (slow, cast, history) = Default::default();
+        Fabric { view, planner, now: Time(0), sites: 1, slow, moves: 0, cast, history }
     }
 
     /// Decides those of `edits` that apply, and returns how many do.
@@ -57,12 +65,15 @@ impl Fabric {
         assert_eq!(self.view.apply(&change).as_ref(), Ok(&view));
         self.moves += change.edits.iter().filter(|e| matches!(e, Edit::FinishMove { .. })).count();
         self.view = Arc::new(view);
+        self.history.iter_mut().for_each(|views| views.push(self.view.clone()));
         self.planner.on_view(self.now, &self.view);
         change.edits.len()
     }
 
     pub fn admission(&self, number: u32, trust_level: TrustLevel) -> Edit {
-        let applicant = Box::new(applicant(number, number % self.sites));
+        let applicant = self.cast.get(number as usize).cloned();
+        let applicant =
+            Box::new(applicant.unwrap_or_else(|| self::applicant(number, number % self.sites)));
         let member = self.view.find(&applicant.name).and_then(|peer| self.view.member(peer));
         let predecessor = member.and_then(|member| member.incarnation);
         let incarnation = Incarnation(self.view.version().0);

@@ -11,4 +11,5 @@ mod planning;
 mod safety;
 mod schedules;
 mod site_names;
+mod sites;
 mod sizes;

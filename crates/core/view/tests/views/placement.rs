@@ -7,7 +7,14 @@ fn roster(site_sizes: &[u32]) -> Vec<Candidate> {
         (0..).zip(site_sizes).flat_map(|(site, &size)| (0..size).map(move |_| SiteId(site)));
     (0..)
         .zip(sites)
-        .map(|(id, site)| Candidate { peer: PeerId(id), site, weight: 1, size: None })
+        .map(|(id, site)| Candidate {
+            peer: PeerId(id),
+            site,
+            host: PeerId(id),
+            weight: 1,
+            size: None,
+            ration: None,
+        })
         .collect()
 }
 
@@ -77,7 +84,10 @@ fn shares_follow_weights() {
 fn spread_yields_to_capacity_and_no_sooner() {
     for (sizes, sites) in [(&[5, 5, 5][..], 3), (&[3, 3, 3, 3], 3), (&[6, 6], 2), (&[10, 1, 1], 1)]
     {
-        let roster = roster(sizes);
+        let mut roster = roster(sizes);
+        let table = target(&roster, 4096);
+        assert!(table.iter().all(|holders| sites_of(holders, &roster) == sizes.len().min(3)));
+        roster.iter_mut().for_each(|candidate| candidate.ration = Some(0));
         let table = target(&roster, 4096);
         assert_eq!(table.iter().map(|holders| sites_of(holders, &roster)).min(), Some(sites));
         let fullest = loads(&table, roster.len()).into_iter().max().unwrap();

@@ -451,10 +451,8 @@ fn a_holder_that_nobody_can_replace_keeps_its_slots() {
     assert_eq!(fabric.view.slots_of(PeerId(2)).len(), 16);
 }
 
-/// The planner keeps the place for the joiner, as it would for a holder that is down.
 #[test]
-#[should_panic(expected = "a slot has two holders")]
-fn known_issue_a_third_copy_waits_for_the_grace_time_of_a_joiner_that_has_died() {
+fn a_third_copy_does_not_wait_for_the_grace_time_of_a_joiner_that_has_died() {
     let mut fabric = Fabric::new(2, 1, 16);
     fabric.grow_to(5);
     fabric.kill([4]);

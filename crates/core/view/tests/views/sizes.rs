@@ -11,7 +11,14 @@ const KEPT_BYTES: u64 = 140 << 20;
 
 fn roster(peers: u32, sites: u32, mut size: impl FnMut(u32) -> u64) -> Vec<Candidate> {
     let site = |id| SiteId((id % sites) as u16);
-    let peer = |id| Candidate { peer: PeerId(id), site: site(id), weight: 1, size: Some(size(id)) };
+    let peer = |id| Candidate {
+        peer: PeerId(id),
+        site: site(id),
+        host: PeerId(id),
+        weight: 1,
+        size: Some(size(id)),
+        ration: None,
+    };
     (0..peers).map(peer).collect()
 }
 

@@ -1,0 +1,132 @@
+//! What the loss of one site or one host would cost, and how much space keeping copies apart leaves unused.
+
+use crate::shares::Shares;
+use crate::{Candidate, Member, View};
+use alloc::collections::BTreeMap;
+use alloc::{format, string::String, vec::Vec};
+use selvedge_types::{PeerId, SmolStr};
+use serde::{Deserialize, Serialize};
+
+/// A site or a host that has most copies of some slots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Risk {
+    /// Its name.
+    pub name: SmolStr,
+    /// The slots that have no copy elsewhere.
+    pub slots_lost: u32,
+    /// The other slots that would have no quorum without it.
+    pub slots_stopped: u32,
+    /// The same in a sentence.
+    pub text: String,
+}
+
+/// The worst that the loss of one site, or of one host, would do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exposure {
+    /// `None` if every slot would serve without any one site.
+    pub site: Option<Risk>,
+    /// `None` if every slot would serve without any one host.
+    pub host: Option<Risk>,
+}
+
+/// The space that fills only once copies have to share sites or hosts more than they need to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Unusable {
+    /// Of all sizes, or of all weights where no peer has a size.
+    pub percent: u8,
+    /// `None` if no peer has a size.
+    pub bytes: Option<u64>,
+}
+
+impl Exposure {
+    /// It looks at every slot.
+    pub(crate) fn of(view: &View) -> Exposure {
+        let member = |peer| view.member(peer).expect("holders are members");
+        let site = |peer| member(peer).site;
+        Exposure {
+            site: worst(view, "site", site, |site| view.site_name(site)),
+            host: worst(view, "host", |peer| view.host_of(peer), |first| member(first).host()),
+        }
+    }
+
+    /// The graver of the two.
+    pub fn worst(&self) -> Option<&Risk> {
+        let risks = self.site.iter().chain(&self.host);
+        risks.max_by_key(|risk| (risk.slots_lost, risk.slots_stopped))
+    }
+}
+
+fn worst<'a, Domain: Copy + Ord>(
+    view: &View,
+    what: &str,
+    domain_of: impl Fn(PeerId) -> Domain,
+    name_of: impl Fn(Domain) -> &'a str,
+) -> Option<Risk> {
+    let mut costs = BTreeMap::<Domain, (u32, u32)>::new();
+    for holders in view.rows().map(|(_, row)| row.holders()) {
+        for (index, domain) in holders.iter().map(|&peer| domain_of(peer)).enumerate() {
+            // Only the count from the domain's first holder on can be so high.
+            let copies = holders[index..].iter().filter(|&&it| domain_of(it) == domain).count();
+            if copies == holders.len() {
+                costs.entry(domain).or_default().0 += 1;
+                break;
+            } else if copies * 2 >= holders.len() {
+                costs.entry(domain).or_default().1 += 1;
+            }
+        }
+    }
+    let (domain, (lost, stopped)) = costs.into_iter().max_by_key(|&(_, cost)| cost)?;
+    let (name, all) = (name_of(domain), view.slot_count());
+    let cost = match (lost, stopped) {
+        (0, _) => format!("stop {stopped} of {all} slots"),
+        (_, 0) => format!("lose {lost} of {all} slots"),
+        _ => format!("lose {lost} of {all} slots, and stop {stopped} more"),
+    };
+    let text = format!("the loss of {what} {name} would {cost}");
+    Some(Risk { name: name.into(), slots_lost: lost, slots_stopped: stopped, text })
+}
+
+impl View {
+    /// How much of the space of the peers that take slots is in sites or hosts too large for the
+    /// others to match. It looks at every member.
+    pub fn unusable(&self) -> Unusable {
+        let all = self.candidates(self.takers());
+        let shares = Shares::among(&all);
+        let space = |it: &Candidate| u128::from(shares.bytes(it).unwrap_or(it.weight.into()));
+        let usable_by = |domain_of: fn(&Candidate) -> u32| {
+            let mut sums = BTreeMap::<u32, u128>::new();
+            all.iter().for_each(|it| *sums.entry(domain_of(it)).or_default() += space(it));
+            usable(sums.into_values().collect(), all.len().min(3))
+        };
+        let total: u128 = all.iter().map(space).sum();
+        let left = total - usable_by(|it| it.site.0.into()).min(usable_by(|it| it.host.0));
+        Unusable {
+            percent: (left * 100).checked_div(total).unwrap_or(0) as u8,
+            bytes: shares.are_by_size().then(|| left.try_into().unwrap_or(u64::MAX)),
+        }
+    }
+
+    /// Whether the planner needs to hear that a slot takes this much, though `peer` has room. A
+    /// small peer may be given every slot, and should not have to fill up to learn that they don't fit.
+    pub fn asks_for_slot_bytes(&self, peer: PeerId, slot_bytes: u64) -> bool {
+        let is_small = |(_, member): (PeerId, &Member)| {
+            member.disk.slots_of_size(slot_bytes).is_some_and(|fit| fit < self.slot_count().into())
+        };
+        // Any few peers will do, and those of one slot are likely to hold many.
+        self.rows().next().is_some_and(|(_, row)| row.holders().contains(&peer))
+            && self.members().any(is_small)
+            && (self.unusable().percent > 0 || !self.stand_ins().is_empty())
+    }
+}
+
+/// How much of these sums can be filled with `copies` of everything, spread as widely as they can be.
+fn usable(mut sums: Vec<u128>, copies: usize) -> u128 {
+    sums.sort_unstable_by(|a, b| b.cmp(a));
+    // While the largest are as full as they may be, the rest must hold the other copies.
+    let most = (copies + 1).saturating_sub(sums.len()).max(1);
+    let bound = |large: usize| {
+        let rest: u128 = sums.iter().skip(large).sum();
+        (rest * copies as u128).checked_div(copies.saturating_sub(large * most) as u128)
+    };
+    (0..copies).filter_map(bound).min().unwrap_or(0)
+}

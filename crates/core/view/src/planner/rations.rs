@@ -1,0 +1,114 @@
+//! How much of the slots fits on the peers that get more than their share, to keep copies apart.
+//!
+//! A ration is cut when the peer's slots no longer fit, to an eighth below what does. It is raised
+//! only once that would add an eighth, and has for a while. So data that hovers moves no slot.
+
+use super::Round;
+use crate::shares::Shares;
+use crate::{Condition, Edit, Member, View};
+use alloc::{collections::BTreeMap, vec, vec::Vec};
+use core::cell::LazyCell;
+use selvedge_types::{Backoff, Cx, Duration, Holders, PeerId, Time};
+
+/// A ration leaves one part in this many free, and rises by as much at least.
+const MARGIN: u64 = 8;
+
+/// The longest wait for a rise is this many doublings of the probation.
+const MAX_RELAPSES: u32 = 8;
+
+/// A disk that fills although its slots should fit counts as this many relapses.
+const RELAPSES_PER_FILL: u32 = 3;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Rations {
+    /// The peers whose rations should change: whether to rise, and since when.
+    wishes: BTreeMap<PeerId, (bool, Time)>,
+    pasts: BTreeMap<PeerId, Past>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Past {
+    /// Whether the last change was a rise.
+    has_risen: bool,
+    /// How often a cut has followed one. A peer that sheds one very large slot, or thinks its disk
+    /// larger than it is, would otherwise take too much again and again.
+    relapses: u32,
+    /// Whether the disk has been full since the last cut.
+    is_still_full: bool,
+}
+
+impl Rations {
+    /// Says whether a peer got its first ration, so that `target` is more than it can hold.
+    pub fn plan(&mut self, cx: &mut Cx, round: &mut Round, target: Option<&[Holders]>) -> bool {
+        let (view, wishes) = (round.view, core::mem::take(&mut self.wishes));
+        if view.members().all(|(_, it)| it.disk.space.is_none() && it.ration.is_none()) {
+            return false;
+        }
+        let (slot_bytes, all) = (view.told_slot_bytes(), u64::from(view.slot_count()));
+        let loads = target.map(|target| loads(view, target));
+        let dues = LazyCell::new(|| {
+            let all = view.candidates(view.takers());
+            Shares::among(&all).dues(&all, view.slot_count())
+        });
+        let mut is_first = false;
+        for (index, (peer, member)) in view.takers().enumerate() {
+            let held = view.slots_of(peer).len() as u64;
+            let ration = member.ration.map_or(all, u64::from);
+            let load = loads.as_ref().map_or(held, |loads| loads[peer.0 as usize]).min(ration);
+            let past = self.pasts.entry(peer).or_default();
+            let is_full = member.disk.condition == Condition::Full;
+            past.is_still_full &= is_full;
+            let has_filled = is_full && !past.is_still_full;
+            let most = if has_filled { load.min(held) * 9 / 10 } else { u64::MAX };
+            let fit = slots_that_fit(member, held, slot_bytes).min(most);
+            let next = (fit - fit / MARGIN).min(all);
+            let is_rise =
+                !is_full && (next > ration + ration / MARGIN || next == all && ration < all);
+            if !is_rise && (fit >= load || load <= dues[index]) {
+                continue;
+            }
+            let since = wishes.get(&peer).filter(|it| it.0 == is_rise).map_or(round.now, |it| it.1);
+            let wait = if is_rise {
+                Backoff::new(round.tuning.probation, MAX_RELAPSES).wait(past.relapses)
+            } else if has_filled || member.ration.is_none() {
+                Duration::ZERO
+            } else {
+                // A peer's figure is too high for a moment after it has shed slots.
+                round.tuning.quiet
+            };
+            if !round.reached(since + wait) {
+                self.wishes.insert(peer, (is_rise, since));
+                continue;
+            }
+            cx.mark(if is_rise { "planner-raises-ration" } else { "planner-cuts-ration" });
+            let relapses = match has_filled && member.ration.is_some() {
+                true => RELAPSES_PER_FILL,
+                false => u32::from(past.has_risen && !is_rise),
+            };
+            *past = Past {
+                has_risen: is_rise,
+                relapses: past.relapses + relapses,
+                is_still_full: is_full,
+            };
+            is_first |= member.ration.is_none();
+            round.edits.push(Edit::Ration { peer, slots: (next < all).then_some(next as u32) });
+        }
+        is_first
+    }
+}
+
+/// By the peer's own word, or else by its size and the others' word on what a slot takes.
+fn slots_that_fit(member: &Member, held: u64, slot_bytes: Option<u64>) -> u64 {
+    member.disk.slots_by_own_word().unwrap_or_else(|| {
+        let by_size = slot_bytes.and_then(|bytes| member.disk.slots_of_size(bytes));
+        // One that says nothing is under half full.
+        by_size.unwrap_or(u64::MAX).max(held * 9 / 5)
+    })
+}
+
+/// How many slots `target` gives each id.
+fn loads(view: &View, target: &[Holders]) -> Vec<u64> {
+    let mut loads = vec![0; view.id_limit()];
+    target.iter().flatten().for_each(|peer| loads[peer.0 as usize] += 1);
+    loads
+}

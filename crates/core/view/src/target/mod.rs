@@ -1,0 +1,71 @@
+//! Where each slot belongs: a pure function of the roster, in integers only.
+//!
+//! Keeping a slot's copies apart comes before the peers' shares, and yields only to their rations.
+
+mod table;
+mod walker;
+
+pub(crate) use walker::mix;
+
+use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
+use alloc::vec::Vec;
+use selvedge_types::{Holders, PeerId, SiteId};
+use table::{Spread, Table};
+
+/// A peer that may be given slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// Who.
+    pub peer: PeerId,
+    /// Where.
+    pub site: SiteId,
+    /// The first member on its machine.
+    pub host: PeerId,
+    /// Its share, relative to the others.
+    pub weight: u16,
+    /// Its size in bytes, which then sets its share.
+    pub size: Option<u64>,
+    /// The most slots that it takes, if that is more than its share.
+    pub ration: Option<u32>,
+}
+
+/// From the best to the worst. A slot gets a copy under one only if it can't under those before.
+const SPREADS: [Spread; 6] = [
+    Spread { per_site: 1, per_host: 1 },
+    Spread { per_site: 2, per_host: 1 },
+    Spread { per_site: 3, per_host: 1 },
+    Spread { per_site: 1, per_host: 3 },
+    Spread { per_site: 2, per_host: 3 },
+    Spread { per_site: 3, per_host: 3 },
+];
+
+/// The holders of each of `slots` slots. The order of `candidates` makes no difference.
+///
+/// A slot's copies are on different hosts, and in different sites, as far as the rations allow.
+/// Within that, no peer gets over 1.1 times its share. Peers with sizes are kept nearer to their
+/// shares, since the fullest decides when the fabric is full.
+pub fn target(candidates: &[Candidate], slots: u32) -> Vec<Holders> {
+    let shares = Shares::among(candidates);
+    let mut table = Table::new(candidates, shares, slots);
+    let room = |(it, due): (&Candidate, u64)| u64::from(it.ration.unwrap_or(slots)).max(due);
+    let room: Vec<u64> = candidates.iter().zip(shares.dues(candidates, slots)).map(room).collect();
+    let caps = |percent| -> Vec<u64> {
+        let caps = shares.caps(candidates, slots, percent);
+        caps.into_iter().zip(&room).map(|(cap, &room)| cap.min(room)).collect()
+    };
+    let is_one_host = candidates.iter().all(|it| it.host == candidates[0].host);
+    let spreads = &SPREADS[if is_one_host { 3 } else { 0 }..];
+    if shares.are_by_size() {
+        table.walk(spreads[0], &caps(CAP_PERCENT_BY_SIZE));
+        table.walk(spreads[0], &caps(105));
+    }
+    let by_share = caps(110);
+    for &spread in spreads {
+        table.fill(spread, &by_share);
+        table.fill(spread, &room);
+        table.share_out(spread, &room);
+    }
+    // What is left can go only to peers that have no room for it.
+    table.walk(SPREADS[5], &alloc::vec![u64::MAX; candidates.len()]);
+    table.into_holders()
+}
