@@ -474,8 +474,8 @@ fn mangled_messages_never_panic() {
 }
 
 #[test]
-fn names_that_reach_the_disk_after_their_slot_has_left_are_not_wanted() {
-    for (seat, after) in [(1, Presence::Held), (3, Presence::Absent)] {
+fn names_that_reach_the_disk_after_their_slot_has_left_are_leftovers() {
+    for (seat, after) in [(1, Presence::Held), (3, Presence::Wanted)] {
         let mut net = Net::new(1, 1, Tuning::default());
         net.put(0, 0..3);
         let Node { bench, chunks, .. } = &mut net.nodes[1];
@@ -485,8 +485,9 @@ fn names_that_reach_the_disk_after_their_slot_has_left_are_not_wanted() {
         assert!(!chunks.is_idle(), "the names are being written");
         // Peer 3 holds nothing. Peer 1 stands for one that got the slot back at once.
         chunks.on_view(&mut bench.cx(), net.view.clone(), Some(PeerId(seat)));
-        chunks.drop_slot(&mut bench.cx(), SlotId(0));
+        chunks.leave_slot(SlotId(0));
         net.run(5 * SECOND);
+        assert_eq!(net.nodes[1].notices.contains(&Notice::Leftover(SlotId(0))), seat == 3);
         assert_eq!(net.count(1, 0..3, after), 3);
     }
 }

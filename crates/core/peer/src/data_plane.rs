@@ -14,6 +14,7 @@ use selvedge_holder::replication::{
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
 use selvedge_owner::{OwnerCx, Owners, Report, Reported, Resource, Work};
 use selvedge_repair::anti_entropy::{self, AntiEntropy, AntiEntropyMessage, Sparing};
+use selvedge_repair::handover::Handover;
 use selvedge_repair::health::Health;
 use selvedge_role::Registry;
 use selvedge_serve::deletion::Deletion;
@@ -37,6 +38,7 @@ pub struct DataPlane {
     pub upcalls: Upcalls,
     /// The peer refreshes it before each input.
     pub quorum_check: QuorumCheck,
+    handover: Handover,
     pulls: Pulls,
     exports: Exports,
     serving: Serving,
@@ -66,6 +68,7 @@ impl DataPlane {
             home,
             upcalls: Upcalls::default(),
             quorum_check: QuorumCheck::default(),
+            handover: Handover::default(),
             pulls: Pulls::new(),
             exports: Exports::default(),
             serving: Serving::default(),
@@ -77,8 +80,9 @@ impl DataPlane {
 
     /// Apart from `tick`, since the model of the slot protocol has no use for it.
     pub fn tick_health(&mut self, cx: &mut Cx) {
-        let DataPlane { health, store, pulls, anti_entropy, owners, upcalls, .. } = self;
-        health.tick(cx, store, pulls, anti_entropy, || owners.refused_effects(), upcalls);
+        let DataPlane { health, store, pulls, anti_entropy, handover, owners, upcalls, .. } = self;
+        let repairs = (&*anti_entropy, &*handover);
+        health.tick(cx, store, pulls, repairs, || owners.refused_effects(), upcalls);
         for chunk in self.health.receipts.take_complete() {
             self.anti_entropy.on_receipts(&self.store, chunk);
         }
@@ -132,6 +136,7 @@ impl DataPlane {
 
     fn enter(&mut self, cx: &mut Cx, slots: &[SlotId], skipped: bool) {
         self.store.chunks.on_view(cx, self.store.view.clone(), self.store.me());
+        self.handover.on_view(cx, &mut self.store);
         if self.store.me().is_some() && self.deletion.tell_store(cx, &mut self.store) {
             self.anti_entropy.compare_all(cx, &self.store);
         }
@@ -152,14 +157,17 @@ impl DataPlane {
         {
             return caller.refuse(cx, ViewVersion(0), refusal);
         }
-        let written = match &kind {
+        let needs_two_disks = match &kind {
             RequestKind::Put { hash, .. } | RequestKind::TakeDown(hash) => {
                 Some(hash.slot(store.view.slot_count()))
             }
-            RequestKind::Call { invocation, .. } => Some(store.slot_of(&invocation.role)),
+            // A poll would take the one disk's last record for committed.
+            RequestKind::Call { invocation, .. } | RequestKind::QueryReplica { invocation, .. } => {
+                Some(store.slot_of(&invocation.role))
+            }
             _ => None,
         };
-        if let Some(slot) = written.filter(|&slot| store.holds_alone(cx, slot)) {
+        if let Some(slot) = needs_two_disks.filter(|&slot| store.holds_alone(cx, slot)) {
             return caller.refuse(cx, store.epoch(slot), Refusal::CatchingUp);
         }
         let (hash, result) = match kind {
@@ -302,7 +310,10 @@ impl DataPlane {
     }
 
     pub fn on_anti_entropy(&mut self, cx: &mut Cx, from: PeerId, message: AntiEntropyMessage) {
-        self.anti_entropy.on_message(cx, &mut self.store, &mut self.pulls, from, message);
+        let DataPlane { store, pulls, upcalls, .. } = self;
+        if let Some(other) = self.handover.on_message(cx, store, (pulls, upcalls), from, message) {
+            self.anti_entropy.on_message(cx, store, pulls, from, other);
+        }
     }
 
     /// Takes a message that came before the store was open, unless it must wait for that.
@@ -419,6 +430,10 @@ impl DataPlane {
             Notice::Orphaned(slot, epoch) => {
                 self.upcalls.member_requests.push(MemberRequest::Renew { slot, epoch })
             }
+            Notice::Leftover(slot) if store.slots.get(slot).is_none() => {
+                self.handover.begin(cx, store, slot)
+            }
+            Notice::Leftover(_) => {}
             Notice::Filled(slot) => {
                 anti_entropy.settle(cx, store, slot);
                 store.on_filled(slot);
@@ -436,6 +451,7 @@ impl DataPlane {
         let is_recovering = || !self.quorum_check.majority || self.owners.counts().1 > 0;
         self.anti_entropy.take_turns(cx, &mut self.store, is_recovering);
         self.anti_entropy.flush(cx, &self.store, &mut self.upcalls);
+        self.handover.flush(cx, &mut self.store, &mut self.upcalls);
         self.store.set_cache_usage(self.home.usage());
         self.deletion.flush(cx, &mut self.store);
         self.upcalls.member_requests.extend(self.deletion.recall(cx, &self.store));
@@ -473,6 +489,7 @@ impl DataPlane {
         let stall = self.stall.deadline(self.store.stalled_since(), self.store.tuning.stall_limit);
         let machines =
             self.pulls.deadline().min(self.anti_entropy.deadline()).min(self.owners.deadline());
+        let machines = machines.min(self.handover.deadline());
         machines.min(self.store.deadline()).min(stall).min(self.disk_report.deadline())
     }
 

@@ -60,6 +60,7 @@ pub fn planted() -> Vec<&'static str> {
         "record-trusts-all",
         "level-from-any-one",
         "move-ready-before-copy",
+        "handover-deletes-unconfirmed",
         "holder-denies-wanted",
         "holder-is-sure-before-copy",
         "any-survivor-excuses",

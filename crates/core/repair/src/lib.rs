@@ -4,5 +4,6 @@
 extern crate alloc;
 
 pub mod anti_entropy;
+pub mod handover;
 pub mod health;
 pub mod restore;

@@ -221,7 +221,7 @@ impl Serving {
             _ => caller.answer(cx, epoch, Response::Deposed),
         }
         if store.slots.get(slot).is_none() {
-            store.chunks.drop_late_writes(cx, slot);
+            store.chunks.on_late_write(slot);
         }
         Some((hash, pin.unwrap_or_default()))
     }

@@ -26,6 +26,8 @@ pub enum Event {
     /// This holder of `slot` sent its acknowledgement of a chunk written under `fence`. Only with
     /// marks on.
     FencedPut { slot: SlotId, epoch: ViewVersion, hash: Hash, fence: Fence },
+    /// This peer has deleted its leftover of a chunk, on receipts of that epoch. Only with marks on.
+    HandedOver { slot: SlotId, epoch: ViewVersion, hash: Hash },
     /// The read whose first request was `op` took its result from replicas. Only with marks on.
     Polled { op: OpId, role: RoleId, epoch: ViewVersion, record: Pos },
     /// An owner ran this method, and logged these bytes for its turn. Only with marks on.

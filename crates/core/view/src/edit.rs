@@ -136,6 +136,8 @@ pub enum MemberRequest {
     Skip(ViewVersion),
     /// I have kept these takedowns, which views have forgotten.
     Recall(Recall),
+    /// I am leaving, and in view `since` I had handed over all that I had of any slot.
+    HandedOver { since: ViewVersion },
 }
 
 /// Why a change makes no view.

@@ -76,6 +76,9 @@ impl Checkers {
                     self.fences.acked(fences::Ack { node, slot, epoch, hash, fence }, is_quorum);
                 acked.map_err(|detail| (Promise::Fencing, detail))
             }
+            &Event::HandedOver { slot, epoch, hash } => {
+                self.chunks.handed_over(world, &self.chain, (slot, epoch), hash)
+            }
             &Event::Polled { op, ref role, epoch, record }
                 if world.shared.net.peers <= WATCHED_REPLICAS =>
             {

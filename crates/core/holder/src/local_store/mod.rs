@@ -291,7 +291,7 @@ impl LocalStore {
         // A first process has missed nothing before its admission. A record speaks for the views
         // that its writer had seen.
         let vouched = if first { since } else { since.min(self.opened_in) };
-        let changes = self.slots.adopt(view, me, true, |slot| {
+        let entered = self.slots.adopt(view, me, true, |slot| {
             let is_vouched = trust_level == TrustLevel::Trusted
                 && (first || closed.contains(&slot))
                 || inherited.binary_search(&slot).is_ok() && !replicas.is_blank(slot);
@@ -317,8 +317,7 @@ impl LocalStore {
             self.chunks.inherit_intact(slot);
         }
         self.trust.on_view(&self.slots);
-        self.drop_slots(cx, &changes.left);
-        changes.entered
+        entered
     }
 
     fn shares_with_given_up(&self, me: PeerId) -> bool {
@@ -329,18 +328,32 @@ impl LocalStore {
     /// Follows `self.view`, and returns the slots that entered a new epoch.
     pub fn follow(&mut self, cx: &mut Cx, me: PeerId, skipped: bool) -> Vec<SlotId> {
         let skipped = skipped && !cx.bug("skipped-refill-is-trusted");
-        let changes = self.slots.adopt(&self.view, me, skipped, |_| TrustLevel::Blank);
+        let entered = self.slots.adopt(&self.view, me, skipped, |_| TrustLevel::Blank);
         self.trust.on_view(&self.slots);
-        self.drop_slots(cx, &changes.left);
-        changes.entered
+        entered
     }
 
-    fn drop_slots(&mut self, cx: &mut Cx, slots: &[SlotId]) {
-        for &slot in slots {
+    /// What the peer has of the slot is a leftover from now on. It goes piece by piece, so no
+    /// record may say any more that the disk has it all.
+    pub fn leave_slot(&mut self, slot: SlotId) {
+        assert!(self.slots.get(slot).is_none(), "a member's data is no leftover");
+        self.slots.found([slot].into_iter());
+        self.chunks.leave_slot(slot);
+        if self.replicas.caught_up_in(slot) > ViewVersion(0) {
+            self.replicas.record_caught_up(slot, ViewVersion(0), self.replicas.caught_up_chunks);
+        }
+    }
+
+    /// Forgets a leftover whose logs and fences have been handed over, unless it still has a chunk.
+    pub fn forget_slot(&mut self, cx: &mut Cx, slot: SlotId) -> bool {
+        let is_empty = self.chunks.store().names_after(slot, None).next().is_none();
+        if is_empty {
             cx.mark("slots-dropped");
             self.replicas.drop_slot(slot);
-            self.chunks.drop_slot(cx, slot);
+            self.chunks.store_mut().drop_slot(cx, slot);
+            self.slots.forget(slot);
         }
+        is_empty
     }
 
     /// Whether this peer alone would make the slot's quorum, though the roster has another disk.

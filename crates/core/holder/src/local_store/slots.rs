@@ -109,16 +109,7 @@ impl Slot {
     }
 }
 
-/// What a view did to the peer's slots.
-#[derive(Default)]
-pub struct Changes {
-    /// Slots in a new epoch, new ones included, and those to catch up with, in order.
-    pub entered: Vec<SlotId>,
-    /// Slots that the peer no longer needs to keep.
-    pub left: Vec<SlotId>,
-}
-
-/// The slots that the peer holds.
+/// The slots that the peer is a member of, and those that it has yet to hand over.
 #[derive(Default)]
 pub struct Slots {
     /// In order, so that a view's pass over all of a founder's 65,536 slots stays in the cache.
@@ -241,7 +232,7 @@ impl Slots {
         self.returned.filter(|_| self.behind.is_empty())
     }
 
-    /// Notes slots found on disk, so that those which have moved away are dropped.
+    /// Notes slots found on disk, so that those which have moved away are handed over.
     pub fn found(&mut self, slots: impl Iterator<Item = SlotId>) {
         self.leftover.extend(slots);
     }
@@ -262,14 +253,15 @@ impl Slots {
     }
 
     /// Follows `view`. `trust_level` judges a slot that the peer turns out to be a holder of.
+    /// Returns the slots in a new epoch, new ones included, and those to catch up with, in order.
     pub fn adopt(
         &mut self,
         view: &View,
         me: PeerId,
         skipped: bool,
         trust_level: impl Fn(SlotId) -> TrustLevel,
-    ) -> Changes {
-        let mut changes = Changes::default();
+    ) -> Vec<SlotId> {
+        let mut entered = Vec::new();
         if !view.slots_of(me).eq(self.ids.iter().copied()) {
             self.replace(view.slots_of(me).collect(), |id| {
                 let holder = view.slot(id).holders.contains(&me);
@@ -300,19 +292,21 @@ impl Slots {
                 slot.enter(view, id, config, me, skipped);
             }
             if is_new || has_changed && returned.is_some() {
-                changes.entered.push(id);
+                entered.push(id);
             }
         }
-        // A holder that was replaced without handing over keeps its data until it has.
-        self.leftover.retain(|&id| {
-            if self.ids.binary_search(&id).is_ok() || id.0 >= view.slot_count() {
-                return false;
-            }
-            let keep = view.slot(id).missing.contains(&me);
-            changes.left.extend((!keep).then_some(id));
-            keep
-        });
-        changes.left.iter().for_each(|&id| self.clear_suspect(id));
-        changes
+        self.leftover.retain(|id| self.ids.binary_search(id).is_err() && id.0 < view.slot_count());
+        entered
+    }
+
+    /// The slots that the peer is no member of, and may have data of, in order.
+    pub fn leftovers(&self) -> impl Iterator<Item = SlotId> {
+        self.leftover.iter().copied()
+    }
+
+    /// Nothing is left of such a slot.
+    pub(super) fn forget(&mut self, slot: SlotId) {
+        self.leftover.remove(&slot);
+        self.clear_suspect(slot);
     }
 }

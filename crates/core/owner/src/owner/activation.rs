@@ -291,6 +291,9 @@ impl Activation {
         // Answers may come long after the proof that let the role run, even through a one-way cut.
         if first && !ocx.quorum_check.majority {
             shared.unproven.insert(self.role.clone());
+        } else if ocx.store.holds_alone(cx, self.slot) {
+            // A move that was to sync the second copy has been cancelled, so the next one must.
+            cx.mark("owner-awaits-second-disk");
         } else if self.gate.advance(cx, config, self.generation) {
             if first {
                 cx.emit(Event::Activated { role: self.role.clone(), generation: self.generation });

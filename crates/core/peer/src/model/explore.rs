@@ -4,6 +4,7 @@
 
 use super::Channel::Link;
 use super::Step::{self, *};
+use super::leftovers::GROWING;
 use super::std::{eprintln, thread};
 use super::world::World;
 use super::{A, B, C, D, X, Y};
@@ -97,8 +98,18 @@ const RESTART_SCRIPTS: &[&[Step]] = &[
     &[Restart(B), Replace(A), Put(X, 1), Append(X, 1), Wipe(D), Down(C), Read(Y), Get(Y, 1), Up(C)],
 ];
 
+/// These follow [`GROWING`]. The move is cancelled, and the sole holder loses its disk.
+#[rustfmt::skip]
+const GROWTH_SCRIPTS: &[&[Step]] = &[
+    &[Put(X, 1), Append(X, 1), Cancel, Wipe(A), Lose(A), Add(B), Get(Y, 1), Read(Y)],
+    &[Put(X, 1), Append(X, 1), Cancel, Restart(D), Add(B), Wipe(A), Lose(A), Get(Y, 1), Read(Y)],
+    // The peer with the leftover is taken in again while it hands over.
+    &[Copy(A), Put(X, 1), Append(X, 1), Cancel, RollBack(A), Drag, Add(B), Cancel, Add(D), Get(Y, 1)],
+];
+
 fn scripts() -> impl Iterator<Item = &'static [Step]> + Clone {
-    SCRIPTS.iter().chain(POLLED_SCRIPTS).chain(LOSS_SCRIPTS).chain(RESTART_SCRIPTS).copied()
+    let kinds = [SCRIPTS, POLLED_SCRIPTS, LOSS_SCRIPTS, RESTART_SCRIPTS, GROWTH_SCRIPTS];
+    kinds.into_iter().flatten().copied()
 }
 
 /// After any script the slot must recover, and still have everything.
@@ -116,13 +127,22 @@ fn run(
     } else {
         World::new(bug)
     };
+    if GROWTH_SCRIPTS.contains(&script) {
+        world.play(GROWING).deliveries = 0;
+    }
     world.delays = delays.to_vec();
     let deliveries = world.play(script).deliveries;
     world.delays.clear();
     if LOSS_SCRIPTS.contains(&script) {
         world.play(&[Heal, Heal, TakeBack]).play(&[Heal; 24]);
     }
-    let history = &world.play(ENDING).history;
+    if GROWTH_SCRIPTS.contains(&script) {
+        world.play(&[Heal; 16]);
+    }
+    if world.play(ENDING).has_deleted_early {
+        return Err(format!("a leftover was deleted early\nin {script:?}\nwith {delays:?}"));
+    }
+    let history = &world.history;
     let recovered =
         if history.ends_well(3) { Ok(()) } else { Err("the slot did not recover".into()) };
     history
@@ -185,8 +205,8 @@ fn every_schedule_with_two_stalls_is_right() {
 
 #[test]
 fn sampled_schedules_with_many_stalls_are_right() {
-    let counts = [3000, 3000, 1000, 1000];
-    let kinds = [SCRIPTS, POLLED_SCRIPTS, LOSS_SCRIPTS, RESTART_SCRIPTS];
+    let counts = [3000, 3000, 1000, 1000, 1000];
+    let kinds = [SCRIPTS, POLLED_SCRIPTS, LOSS_SCRIPTS, RESTART_SCRIPTS, GROWTH_SCRIPTS];
     for (scripts, count) in kinds.into_iter().zip(counts) {
         sample(scripts, count, None).unwrap_or_else(|why| panic!("{why}"));
     }
@@ -217,6 +237,15 @@ fn the_check_finds_planted_bugs_in_polls() {
 #[test]
 fn the_check_finds_a_chunk_that_is_wrongly_given_up() {
     assert!(sample(LOSS_SCRIPTS, 1000, Some("mending-believes-unsure")).is_err());
+}
+
+#[test]
+fn the_check_finds_a_leftover_that_is_deleted_early_or_not_waited_for() {
+    for bug in
+        ["handover-deletes-unconfirmed", "handover-trusts-sole-holder", "level-ignores-leftovers"]
+    {
+        assert!(sample(GROWTH_SCRIPTS, 1000, Some(bug)).is_err(), "{bug}");
+    }
 }
 
 #[test]

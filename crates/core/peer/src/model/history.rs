@@ -3,7 +3,7 @@
 use super::Step;
 use alloc::{format, string::String, vec, vec::Vec};
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
-use selvedge_types::{Bytes, Fence, Generation, Hash, OpId, RoleId};
+use selvedge_types::{Bytes, Fence, Generation, Hash, OpId, PinId, RoleId};
 use serde_json::Value;
 
 struct Op {
@@ -63,6 +63,10 @@ impl History {
                     Some(Fence { role: History::actor(), generation: Generation(generation) }),
                 ),
             ),
+            Step::PinnedPut(client, chunk, pin) => {
+                let (bytes, pin) = (Bytes::from(vec![chunk]), PinId(pin));
+                (client, Operation::PutPinned { bytes, pin, fence: None })
+            }
             Step::Get(client, chunk) => (client, Operation::Get(Hash::of(&[chunk]))),
             Step::Append(client, value) => {
                 let invocation =

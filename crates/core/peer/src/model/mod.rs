@@ -10,6 +10,7 @@ mod bodies;
 mod crashes;
 mod explore;
 mod history;
+mod leftovers;
 mod losses;
 mod ownerless;
 mod refills;
@@ -41,6 +42,10 @@ enum Channel {
 enum Step {
     Put(usize, u8),
     FencedPut(usize, u8, u64),
+    /// Makes the pins 1 and 2.
+    CreatePins,
+    PinnedPut(usize, u8, u64),
+    DropPin(u64),
     Get(usize, u8),
     Append(usize, u8),
     Read(usize),
@@ -77,6 +82,9 @@ enum Step {
     TakeBack,
     /// Ends the move, as the planner does when only a holder with a bad disk is late.
     Finish,
+    /// No move ends by itself until one is cancelled, as if the slot were large.
+    Drag,
+    Cancel,
     /// The peer's reads fail, and a view says so.
     FailReads(usize),
     Mend(usize),

@@ -4,7 +4,7 @@ use super::history::History;
 use super::{A, C, Channel, D, Step, X, Y};
 use crate::data_plane::DataPlane;
 use crate::{ReplicationMessage, Tuning};
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Admitted, Remembered};
@@ -83,6 +83,11 @@ pub struct World {
     held: BTreeMap<Channel, usize>,
     /// The move that each peer has last said it is ready for.
     ready: BTreeMap<usize, ViewVersion>,
+    is_dragging: bool,
+    /// The peers that have ever held the chunk 1.
+    have_held: BTreeSet<PeerId>,
+    /// Whether one has deleted it before two members of the slot, and a quorum, had held it.
+    pub has_deleted_early: bool,
     step: usize,
     tuning: Tuning,
     /// The peers that run `OldActor`.
@@ -145,6 +150,9 @@ impl World {
             items: Queue::new(Time(0)),
             held: BTreeMap::new(),
             ready: BTreeMap::new(),
+            is_dragging: false,
+            have_held: BTreeSet::new(),
+            has_deleted_early: false,
             step: 0,
             tuning,
             old_builds: old_builds.to_vec(),
@@ -314,6 +322,17 @@ impl World {
             Step::Finish => {
                 self.decide(Edit::FinishMove { slot: SLOT, placed: self.view.slot(SLOT).placed });
             }
+            Step::Drag => self.is_dragging = true,
+            Step::Cancel => {
+                self.is_dragging = false;
+                self.decide(Edit::CancelMove(SLOT));
+            }
+            Step::CreatePins => ["p", "q"].into_iter().for_each(|name| {
+                self.decide(Edit::Order(Order::CreatePin { name: name.into(), fence: None }))
+            }),
+            Step::DropPin(pin) => {
+                self.decide(Edit::Order(Order::DropPin { pin: PinId(pin), fence: None }))
+            }
             Step::FailReads(node) | Step::Mend(node) => {
                 let fails = matches!(step, Step::FailReads(_));
                 self.nodes[node].disk.failing_reads = if fails { u32::MAX } else { 0 };
@@ -445,6 +464,7 @@ impl World {
 
     /// Gives a node an input, flushes it, and routes its outputs.
     fn run(&mut self, node: usize, input: impl FnOnce(&mut Node, &mut Cx)) {
+        let had = self.holds(node, 1);
         let (it, mut out, mut member_requests) =
             (&mut self.nodes[node], Outputs::default(), Vec::new());
         let sender = Sender {
@@ -475,6 +495,16 @@ impl World {
             }
             Machine::Dead => {}
         }
+        if self.holds(node, 1) {
+            self.have_held.insert(self.ids[node]);
+        } else if had && self.data_plane(node).is_some_and(|it| it.store.slots.get(SLOT).is_none())
+        {
+            let (config, has) =
+                (self.nodes[node].view.slot(SLOT), |it| self.have_held.contains(&it));
+            let is_safe =
+                config.is_quorum(has) && config.members().filter(|&it| has(it)).count() > 1;
+            self.has_deleted_early |= !is_safe && !config.missing.contains(&self.ids[node]);
+        }
         for send in out.sends {
             let to = (A..=Y).find(|&other| self.endpoint(other) == send.to).unwrap();
             self.items.push((Channel::Link(node, to), Item::Frame(send.frame)));
@@ -497,7 +527,9 @@ impl World {
             let ready = |peer: &PeerId| {
                 self.ready.iter().any(|(&node, &it)| self.ids[node] == *peer && it == placed)
             };
-            if self.view.slot(SLOT).next.is_some_and(|next| next.iter().all(ready)) {
+            if !self.is_dragging
+                && self.view.slot(SLOT).next.is_some_and(|next| next.iter().all(ready))
+            {
                 self.decide(Edit::FinishMove { slot, placed });
             }
         }
@@ -520,6 +552,10 @@ impl World {
 
     pub fn holds(&self, node: usize, chunk: u8) -> bool {
         self.data_plane(node).is_some_and(|data_plane| data_plane.store.holds(&Hash::of(&[chunk])))
+    }
+
+    pub fn has_leftovers(&self, node: usize) -> bool {
+        self.data_plane(node).is_some_and(|it| it.store.slots.leftovers().next().is_some())
     }
 
     pub fn wants_any(&self, node: usize) -> bool {

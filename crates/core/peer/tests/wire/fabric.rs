@@ -209,6 +209,15 @@ impl Fabric {
         self.start(node);
     }
 
+    /// The same on the folder of the one that is gone, without its journal of views.
+    pub fn rejoin(&mut self, node: usize) {
+        let names = self.disks[node].files().map(|(name, _)| name.clone());
+        let own = Vec::from_iter(names.filter(|name| name.starts_with("views")));
+        own.iter().for_each(|name| self.disks[node].remove(name));
+        self.renamed = Some(node);
+        self.start(node);
+    }
+
     /// Gives a process one input, and returns what it asked for.
     pub fn give(&mut self, node: usize, input: Input) -> Outputs {
         let (now, mut out) = (self.now_at(node), Outputs::default());
@@ -253,6 +262,11 @@ impl Fabric {
                 self.fatal.push(cause);
                 // A peer that was removed gives up at every start.
                 self.deliveries += 100;
+                if self.most_deliveries == usize::MAX
+                    && self.peers[from].as_ref().is_some_and(Peer::was_removed)
+                {
+                    return self.peers[from] = None;
+                }
                 return self.start(from);
             }
         }

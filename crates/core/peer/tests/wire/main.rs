@@ -8,6 +8,7 @@ mod full_slots;
 mod healing;
 mod health;
 mod late_answers;
+mod leftovers;
 mod limits;
 mod memory;
 mod mutate;

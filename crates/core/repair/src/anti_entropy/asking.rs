@@ -271,7 +271,7 @@ impl AntiEntropy {
     /// When `tick` is next due.
     pub fn deadline(&self) -> Time {
         let turns = self.queue.deadline().min(self.next_initial_round());
-        self.retry_at.min(self.audit_at).min(self.begin_at).min(turns)
+        self.retry_at.min(self.audit_at).min(self.begin_at).min(turns).min(self.census.deadline())
     }
 
     fn next_initial_round(&self) -> Time {

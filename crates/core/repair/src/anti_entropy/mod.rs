@@ -17,6 +17,7 @@ mod strain;
 mod survivor;
 mod written;
 
+use crate::handover::Census;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
@@ -99,6 +100,7 @@ pub struct AntiEntropy {
     /// The return that the peer has caught up with, and what must be durable before it says so.
     caught_up: Option<(ViewVersion, Option<Lsn>)>,
     survivors: Survivors,
+    census: Census,
     trusted: Vec<SlotId>,
     compared: Vec<SlotId>,
     tickets: u32,
@@ -128,6 +130,7 @@ impl AntiEntropy {
             ready: VecDeque::new(),
             caught_up: None,
             survivors: Survivors::default(),
+            census: Census::default(),
             trusted: Vec::new(),
             compared: Vec::new(),
             tickets: 0,
@@ -154,6 +157,7 @@ impl AntiEntropy {
     /// Earlier answers about the slot count for nothing now.
     fn on_epoch(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
         self.rounds.remove(&slot);
+        self.census.forget(slot);
         if store.slots.get(slot).is_none_or(|held| held.trust_level != TrustLevel::Trusted) {
             store.chunks.unmark_intact(slot);
         }
@@ -268,7 +272,15 @@ impl AntiEntropy {
                 }
             }
             AntiEntropyMessage::CanSpare(admitted) => sparing::answer(cx, store, from, admitted),
-            AntiEntropyMessage::Spares { .. } => {}
+            AntiEntropyMessage::Leftovers { view, slots } => {
+                for slot in self.census.on_answer(from, view, slots) {
+                    self.review(cx, store, slot);
+                }
+            }
+            AntiEntropyMessage::Spares { .. }
+            | AntiEntropyMessage::Offers(_)
+            | AntiEntropyMessage::Receipts(_)
+            | AntiEntropyMessage::AnyLeftovers => {}
         }
     }
 
@@ -398,9 +410,15 @@ impl AntiEntropy {
         let hasty = cx.bug("level-from-any-one") && !copies.is_empty();
         copies.push((me, CopyState::own(store, slot, held)));
         let is_vouched = store.is_restored && crate::restore::is_vouched_for(&held.config, &copies);
-        if !held.is_caught_up()
-            && (is_enough(cx, &store.view, held, &copies, heard_all) || is_vouched || hasty)
+        let has_enough = !held.is_caught_up()
+            && (is_enough(cx, &store.view, held, &copies, heard_all) || is_vouched || hasty);
+        let has_merged = heard_all && !held.config.missing.is_empty() && !held.has_gathered();
+        if (has_enough || has_merged)
+            && self.census.holds_up(&store.view, (slot, &held.config), &copies)
+            && !cx.bug("level-ignores-leftovers")
         {
+            cx.mark("level-waits-for-leftovers");
+        } else if has_enough {
             assert!(held.config.up.contains(&me), "a holder that is down catches up with nobody");
             if held.trust_level != TrustLevel::Trusted {
                 self.survivors.forget(slot);
@@ -408,7 +426,7 @@ impl AntiEntropy {
             store.slots.mark_trusted(slot);
             self.trusted.push(slot);
             self.settle(cx, store, slot);
-        } else if heard_all && !held.config.missing.is_empty() && !held.has_gathered() {
+        } else if has_merged {
             store.slots.mark_merged(slot);
             self.settle(cx, store, slot);
         }
@@ -517,12 +535,14 @@ impl AntiEntropy {
             .iter()
             .copied()
             .filter(|&peer| trust_level(peer) == TrustLevel::Blank)
+            .chain(self.census.awaited(slot))
             .collect()
     }
 
     /// Sends questions, and ends the rounds whose results are durable.
     pub fn flush(&mut self, cx: &mut Cx, store: &LocalStore, upcalls: &mut Upcalls) {
         self.send_questions(cx, store);
+        self.census.flush(cx, store);
         let durable = store.replicas.journal().durable();
         while let Some((_, slot, placed)) = self.ready.pop_front_if(|(lsn, ..)| *lsn <= durable) {
             cx.mark("move-ready");

@@ -2,6 +2,7 @@
 
 use super::enough::CopyState;
 use super::flow::BatchNumber;
+use crate::handover::{Offer, Receipt};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
 use selvedge_holder::local_store::{LocalStore, Pos, Slot};
@@ -30,6 +31,19 @@ pub enum AntiEntropyMessage {
         admitted: ViewVersion,
         /// The sender's view, if it can.
         view: Option<ViewVersion>,
+    },
+    /// From a peer that has left these slots. Which of this do you have? Fetch the rest.
+    Offers(Vec<Offer>),
+    /// The answers.
+    Receipts(Vec<Receipt>),
+    /// Have you left any of my slots, and kept something that I may lack?
+    AnyLeftovers,
+    /// The answer.
+    Leftovers {
+        /// The sender's view.
+        view: ViewVersion,
+        /// The slots.
+        slots: Vec<SlotId>,
     },
 }
 

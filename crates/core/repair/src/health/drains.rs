@@ -25,7 +25,11 @@ pub(super) fn drains(view: &View, findings: &[Finding]) -> Vec<Drain> {
     let draining = view.members().filter(|(_, member)| member.draining || member.leaving);
     let drains = draining.filter_map(|(peer, member)| {
         let (name, slots) = (member.name.clone(), view.slots_needing(peer).count() as u32);
+        let has_leftovers = |it: &Finding| it.peer == peer && it.cause == Cause::Leftovers;
         let text = match slots {
+            0 if member.leaving && findings.iter().any(has_leftovers) => {
+                format!("{name} can't be removed yet: it {}", Cause::Leftovers.words())
+            }
             0 => {
                 let why = view.check(&Edit::Remove(peer)).err().filter(|_| member.leaving)?;
                 format!("{name} holds nothing, and can't be removed yet: {why}")

@@ -22,6 +22,7 @@ mod summary;
 mod verdict;
 
 use crate::anti_entropy::AntiEntropy;
+use crate::handover::Handover;
 use alloc::vec::Vec;
 use backlog::Backlog;
 use clock::{Clock, Reading};
@@ -111,7 +112,7 @@ impl Health {
         cx: &mut Cx,
         store: &LocalStore,
         pulls: &Pulls,
-        anti_entropy: &AntiEntropy,
+        (anti_entropy, handover): (&AntiEntropy, &Handover),
         refused_effects: impl FnOnce() -> (Vec<RefusedEffect>, u32),
         upcalls: &mut Upcalls,
     ) {
@@ -140,6 +141,7 @@ impl Health {
             (Cause::Refilling, refilling),
             (Cause::MissingBodies, lacking),
             (Cause::RoleBehind, self.backlog.lagging(cx, store, pulls)),
+            (Cause::Leftovers, handover.count_late()),
         ];
         let own = copies.into_iter().filter(|(_, slots)| *slots > 0).chain(disk);
         let own = own.map(|(cause, slots)| Finding { peer: me, cause, slots: slots as u32 });

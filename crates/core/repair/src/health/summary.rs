@@ -33,6 +33,8 @@ pub enum Cause {
     RoleBehind,
     /// It has not confirmed a chunk that another holder stored seconds ago.
     Undelivered,
+    /// It has data of slots that it has left, which their holders have yet to confirm.
+    Leftovers,
     /// It is up, but has not said how its copies are.
     Unreported,
     /// A fellow holder went down or restarted, and it has yet to compare with those that are up.

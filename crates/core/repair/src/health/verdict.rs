@@ -103,7 +103,10 @@ impl Verdict {
         let (mut findings, short) = from_view(view);
         // Several peers may have reported the same slot of one.
         findings.extend(reported.into_iter().map(|finding| {
-            let held = view.slots_of(finding.peer).len() as u32;
+            let held = match finding.cause {
+                Cause::Leftovers => view.slot_count(),
+                _ => view.slots_of(finding.peer).len() as u32,
+            };
             Finding { slots: finding.slots.min(held), ..finding }
         }));
         findings.sort_unstable();
@@ -222,6 +225,7 @@ impl Cause {
             Cause::RoleBehind => "is behind with its copy of some roles",
             Cause::Uncompared => "has yet to compare its copies since it lost a fellow holder",
             Cause::Undelivered => "has not received its copy of some new chunks",
+            Cause::Leftovers => "keeps data of slots that it has left, until their holders have it",
             Cause::Unreported => "has not reported on its copies",
         }
     }

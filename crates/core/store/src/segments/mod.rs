@@ -8,6 +8,7 @@ mod format;
 mod freeing;
 mod holdings;
 mod index;
+mod leftovers;
 mod reading;
 mod recovery;
 mod room;

@@ -172,6 +172,8 @@ impl Moves {
             } else if is_slow && running.may_shift(view, row) || is_hasty {
                 cx.mark("planner-shift");
                 round.edits.push(Edit::Shift { slot, placed: row.placed() });
+            } else if serves_alone(view, row) {
+                cx.mark("planner-keeps-second-copy");
             } else if round.reached(running.started + timeout) {
                 has_timed_out = true;
                 round.edits.push(Edit::CancelMove(slot));
@@ -350,6 +352,14 @@ fn waits_for_bad_disks(view: &View, row: &Row) -> bool {
     let is_cramped = || row.next().is_some_and(|next| is_cramped(view, next));
     let waits = |it| has_bad_disk(view, it) || !brings_room(view, row, it) && is_cramped();
     !row.missing().is_empty() && row.incoming().map_or_else(is_cramped, waits)
+}
+
+/// Whether the incoming holder has the only copies in reach of what a sole holder acknowledged.
+/// Reads find them while the move stands, and no other move could start in its place.
+fn serves_alone(view: &View, row: &Row) -> bool {
+    let [holder] = row.holders()[..] else { return false };
+    view.member(holder).is_some_and(|it| !it.is_up() && !it.out)
+        && row.incoming().is_some_and(|peer| view.is_up(peer))
 }
 
 /// A move narrows the slot's quorum, so one that can't end is given up.

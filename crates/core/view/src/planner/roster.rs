@@ -2,12 +2,15 @@
 
 use super::Round;
 use super::clocks::{Clocks, Trouble};
-use crate::{Edit, Member, View};
+use crate::{Edit, Member, MemberRequest, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::{Backoff, Cx, PeerId, Time, ViewVersion};
+use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
 
 /// The longest probation is this many doublings of the shortest.
 const MAX_FLAPS: u8 = 5;
+
+/// A leaving peer whose holders have everything takes less than this to say so.
+const HANDOVER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Roster {
@@ -16,6 +19,10 @@ pub(super) struct Roster {
     watched: BTreeMap<PeerId, Clock>,
     /// The members that are up and parting, and since when they are not known to serve a client.
     parting: BTreeMap<PeerId, Time>,
+    /// Those that have said that they have no leftovers, each with the view of that word.
+    handed_over: BTreeMap<PeerId, ViewVersion>,
+    /// The others that are leaving and hold no slot, and since when that word has been awaited.
+    awaited: BTreeMap<PeerId, Time>,
     pub clocks: Clocks,
 }
 
@@ -37,6 +44,9 @@ impl Roster {
             Some(changed) => changed.iter().for_each(|&peer| self.observe(now, view, peer)),
             None => (0..view.id_limit() as u32).for_each(|id| self.observe(now, view, PeerId(id))),
         }
+        let holds = |peer, since| !view.reflects(peer, &MemberRequest::HandedOver { since });
+        let is_next = view.version().0 == self.seen.0 + 1;
+        self.handed_over.retain(|&peer, &mut since| is_next && holds(peer, since));
         self.seen = view.version();
     }
 
@@ -60,6 +70,11 @@ impl Roster {
         clock.is_some_and(|clock| !core::mem::replace(&mut clock.has_caught_up, true))
     }
 
+    /// Notes that `peer` has no leftovers, and returns whether that is news.
+    pub fn on_handed_over(&mut self, peer: PeerId, since: ViewVersion) -> bool {
+        self.handed_over.insert(peer, since).is_none()
+    }
+
     pub fn on_still_serving(&mut self, now: Time, peer: PeerId) {
         self.parting.entry(peer).and_modify(|since| *since = now);
     }
@@ -77,6 +92,7 @@ impl Roster {
             *down_in.entry(member.site).or_insert(0) += 1;
         }
         let (mut settling, parting) = (Vec::new(), core::mem::take(&mut self.parting));
+        let awaited = core::mem::take(&mut self.awaited);
         for (peer, member, Clock { state: (_, trouble), started, has_caught_up }) in watched() {
             let away_too_long = if trouble != Trouble::None {
                 // A stall is more often a busy disk than a dead one, so it gets a peer's time.
@@ -125,7 +141,17 @@ impl Roster {
                     continue;
                 }
             }
+            // A removed peer is shut out, so a running one must have handed everything over. One
+            // that went down while that was overdue may only be restarting, and gets the grace time.
+            let is_idle = member.leaving && view.slots_of(peer).len() == 0;
+            let since = awaited.get(&peer).copied().or(member.is_up().then_some(round.now));
+            let since = since.filter(|_| is_idle && !self.handed_over.contains_key(&peer));
+            self.awaited.extend(since.map(|since| (peer, since)));
+            let is_overdue = |since| !member.out && started >= since + HANDOVER;
+            let may_have_leftovers = since.is_some_and(|since| member.is_up() || is_overdue(since))
+                && !view.is_given_up(peer);
             if (member.leaving || away_too_long)
+                && !may_have_leftovers
                 && view.slots_of(peer).len() == 0
                 && view.check(&Edit::Remove(peer)).is_ok()
             {

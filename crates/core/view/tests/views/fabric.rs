@@ -130,6 +130,8 @@ impl Fabric {
                     peer,
                     MemberRequest::CaughtUp { since: member.since },
                 );
+                let request = MemberRequest::HandedOver { since: self.view.version() };
+                self.planner.request_edit(self.now, &self.view, peer, request);
             }
             self.now = self.now.max(self.planner.deadline().min(end));
             if self.now == end {

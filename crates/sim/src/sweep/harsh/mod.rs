@@ -29,6 +29,7 @@ pub fn draw(seed: u64) -> Option<Scenario> {
         2 | 3 => joiners::stall_in_a_refill(script),
         4..7 => orders::name_two_dead(script),
         7..10 => orders::name_one_that_runs(script),
+        38 | 39 => joiners::cancel_first_move(script),
         _ => one_victim::draw(script),
     })
 }

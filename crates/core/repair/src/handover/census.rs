@@ -1,0 +1,93 @@
+//! Asking the whole roster for leftovers, before a slot that no holder can vouch for is believed.
+//!
+//! What a slot acknowledged is on two of its holders, with one exception: a sole holder's second
+//! copy is on the incoming holder, whose move may have been cancelled since. No view says where
+//! that is. Without this wait, the slot would deny such a chunk, or run a role without its log.
+
+use crate::anti_entropy::{AntiEntropyMessage, CopyState};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+use selvedge_holder::local_store::LocalStore;
+use selvedge_types::net::Lane;
+use selvedge_types::{Cx, Duration, PeerId, SlotConfig, SlotId, Time, TrustLevel, ViewVersion};
+use selvedge_view::{Member, View};
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Census {
+    /// Each peer's last word: its view, and the slots of which it had something that may not be here.
+    answers: BTreeMap<PeerId, (ViewVersion, BTreeSet<SlotId>)>,
+    /// The slots that wait, each with one peer that it waits for.
+    waiting: BTreeMap<SlotId, PeerId>,
+    unasked: BTreeSet<PeerId>,
+    ask_at: Time,
+}
+
+impl Census {
+    /// Whether `copies` stay too few until some other peer has handed its leftovers over.
+    pub fn holds_up(
+        &mut self,
+        view: &View,
+        (slot, config): (SlotId, &SlotConfig),
+        copies: &[(PeerId, CopyState)],
+    ) -> bool {
+        let is_sole = config.holders.len() == 1;
+        let of_holders = copies.iter().filter(|(peer, _)| config.holders.contains(peer));
+        let best = of_holders.map(|(_, copy)| copy.trust_level).max().unwrap_or(TrustLevel::Blank);
+        let is_forgotten = best == TrustLevel::Blank;
+        self.waiting.remove(&slot);
+        if best == TrustLevel::Trusted || !is_sole && !is_forgotten {
+            return false;
+        }
+        // Only an empty sole holder is reason enough to wait for any peer that is away.
+        let counts = |member: &Member| {
+            !member.is_out_of_reach()
+                || is_sole && is_forgotten && !member.lost && member.incarnation.is_some()
+        };
+        for (peer, _) in view.members().filter(|(_, member)| counts(member)) {
+            let word = self.answers.get(&peer);
+            let is_clear =
+                word.is_some_and(|(at, slots)| *at >= config.epoch && !slots.contains(&slot));
+            if !is_clear && !config.has_member(peer) && !config.missing.contains(&peer) {
+                self.waiting.insert(slot, peer);
+                self.unasked.extend(view.is_up(peer).then_some(peer));
+            }
+        }
+        self.waiting.contains_key(&slot)
+    }
+
+    /// A peer that the slot waits for.
+    pub fn awaited(&self, slot: SlotId) -> Option<PeerId> {
+        self.waiting.get(&slot).copied()
+    }
+
+    /// The slot is in a new epoch.
+    pub fn forget(&mut self, slot: SlotId) {
+        self.waiting.remove(&slot);
+    }
+
+    /// Takes a peer's word, and returns the slots that were waiting for it.
+    pub fn on_answer(
+        &mut self,
+        from: PeerId,
+        view: ViewVersion,
+        slots: Vec<SlotId>,
+    ) -> Vec<SlotId> {
+        self.answers.insert(from, (view, slots.into_iter().collect()));
+        self.waiting.extract_if(.., |_, peer| *peer == from).map(|(slot, _)| slot).collect()
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx, store: &LocalStore) {
+        if cx.now >= self.deadline() {
+            self.ask_at = cx.now + ASK_EVERY;
+            for peer in core::mem::take(&mut self.unasked) {
+                store.send(cx, peer, Lane::Data, &AntiEntropyMessage::AnyLeftovers);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.unasked.is_empty() { Time::NEVER } else { self.ask_at }
+    }
+}
