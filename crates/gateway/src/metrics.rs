@@ -171,6 +171,11 @@ fn add_health(registry: &mut Registry, health: &Verdict) {
         ("slots_unavailable", "Slots that can't serve", health.slots_unavailable.into()),
         ("refused_effects", "Effects that their resources go on refusing", refused),
         ("slots_at_risk", "The most slots that one site or host has every copy of", at_risk.into()),
+        (
+            "lost_chunks",
+            "Chunks with no good copy, at least",
+            (health.lost_chunks + health.slots_with_more_lost).into(),
+        ),
         ("free_bytes", "Free bytes, summed over the peers", health.free_bytes),
         ("total_bytes", "Disk sizes, summed over the peers", health.total_bytes),
     ] {

@@ -325,7 +325,13 @@ fn a_want_is_dropped_only_when_every_member_says_that_it_has_no_body() {
     net.silent = None;
     net.edit(Edit::Up { peer, incarnation });
     (0..3).for_each(|at| net.adopt(at));
+    net.run(30 * SECOND);
+    assert_eq!(net.count(0, 1..2, Presence::Wanted), 1, "no view lists the loss");
+    let Some(Notice::Sightings(sightings)) = net.nodes[0].notices.pop() else { panic!() };
+    net.edit(Edit::Sightings { peer: PeerId(0), sightings });
+    (0..3).for_each(|at| net.adopt(at));
     net.run(SECOND);
+    assert!(net.view.may_have_lost(&chunk(1).0));
     assert_eq!(net.count(0, 1..2, Presence::Absent), 1);
 }
 

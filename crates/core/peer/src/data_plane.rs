@@ -434,6 +434,9 @@ impl DataPlane {
                 self.handover.begin(cx, store, slot)
             }
             Notice::Leftover(_) => {}
+            Notice::Sightings(sightings) => {
+                self.upcalls.member_requests.push(MemberRequest::Sightings(sightings))
+            }
             Notice::Filled(slot) => {
                 anti_entropy.settle(cx, store, slot);
                 store.on_filled(slot);

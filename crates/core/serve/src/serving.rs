@@ -106,7 +106,8 @@ impl Serving {
                 if !quorum_check.majority {
                     return Err(Refusal::NoMajority);
                 }
-                caller.answer(cx, config.epoch, denial);
+                let is_lost = store.view.may_have_lost(&hash);
+                caller.answer(cx, config.epoch, if is_lost { Response::Lost } else { denial });
                 Ok(())
             }
         }

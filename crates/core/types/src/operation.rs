@@ -85,6 +85,13 @@ pub enum Order {
         /// The sender's view.
         seen: ViewVersion,
     },
+    /// Forget chunks that have no good copy, so that they read as absent.
+    AcceptLoss {
+        /// One of them, or else all.
+        chunk: Option<Hash>,
+        /// The view that the operator saw. What is listed later stays.
+        seen: ViewVersion,
+    },
 }
 
 impl Order {

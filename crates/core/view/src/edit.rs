@@ -1,6 +1,6 @@
 //! The steps from one view to the next, and what peers ask the proposer for.
 
-use crate::{Applicant, Cause, Disk, Recall};
+use crate::{Applicant, Cause, Disk, Recall, Sighting};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::dating::OrderId;
 use selvedge_types::net::SocketAddr;
@@ -77,6 +77,8 @@ pub enum Edit {
     SkipPins(u32),
     /// Limits the slots that a peer takes past its share to keep copies apart, or ends the limit.
     Ration { peer: PeerId, slots: Option<u32> },
+    /// What a member has found of chunks that have no good copy, or had none.
+    Sightings { peer: PeerId, sightings: Vec<Sighting> },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -138,6 +140,8 @@ pub enum MemberRequest {
     Recall(Recall),
     /// I am leaving, and in view `since` I had handed over all that I had of any slot.
     HandedOver { since: ViewVersion },
+    /// Nobody has a good copy of these chunks, or I have one again.
+    Sightings(Vec<Sighting>),
 }
 
 /// Why a change makes no view.

@@ -6,6 +6,7 @@ mod deletion;
 mod fabric;
 mod files;
 mod health;
+mod losses;
 mod page;
 mod placement;
 mod roles;
@@ -176,6 +177,18 @@ async fn route(
         ["v1", "takedowns", "files", hash] => {
             is("order", "PUT")?;
             deletion::take_down_file(gateway, granted, head, parse_hash(hash)?).await
+        }
+        ["v1", "lost-chunks"] if head.method == Method::DELETE => {
+            is("order", "DELETE")?;
+            losses::accept(gateway, granted, head, None).await
+        }
+        ["v1", "lost-chunks"] => {
+            is("lost_chunks", "GET").map_err(|_| Error::wrong_method("GET, DELETE"))?;
+            losses::list(gateway).await
+        }
+        ["v1", "lost-chunks", hash] => {
+            is("order", "DELETE")?;
+            losses::accept(gateway, granted, head, Some(parse_hash(hash)?)).await
         }
         ["v1", "space"] => {
             is("space", "GET")?;

@@ -153,3 +153,32 @@ async fn a_download_from_just_before_a_part_that_is_gone_gets_the_bytes_up_to_it
         assert!(answer.ends_with(&format!("\r\n\r\n{}", "a".repeat(1000))));
     }
 }
+
+#[tokio::test]
+async fn a_chunk_with_no_good_copy_gets_503_until_its_loss_is_accepted() {
+    let (fabric, body) = (Fabric::start().await, "a body that will rot");
+    let hash = fabric.put(body).await;
+    for settings in &fabric.settings {
+        let rot = |entry: std::fs::DirEntry| {
+            let bytes = std::fs::read(entry.path()).ok()?;
+            let at = bytes.windows(body.len()).position(|it| it == body.as_bytes())?;
+            let file = std::fs::File::options().write(true).open(entry.path()).ok()?;
+            std::os::unix::fs::FileExt::write_all_at(&file, b"rot", at as u64).ok()
+        };
+        let entries = || std::fs::read_dir(&settings.dir).unwrap().flatten();
+        eventually(async || entries().filter_map(rot).count() > 0).await;
+    }
+    let get = format!("GET /v1/chunks/{hash}");
+    fabric.ask(&get, "").await.assert_error(503, "no holder has a good copy");
+    let listed = fabric.ask("GET /v1/lost-chunks", "").await.json();
+    assert_eq!(listed["chunks"], json!([hash]));
+    assert_eq!(fabric.ask("GET /v1/health", "").await.json()["lost_chunks"], 1);
+
+    let writer = fabric.bearer(Access::Write);
+    assert_eq!(fabric.send("DELETE /v1/lost-chunks", &[&writer], "").await.status, 403);
+    assert_eq!(fabric.ask("DELETE /v1/lost-chunks?veiw=1", "").await.status, 400);
+    assert_eq!(fabric.ask("DELETE /v1/lost-chunks?view=1", "").await.json()["accepted"], 0);
+    let accepted = fabric.ask(&format!("DELETE /v1/lost-chunks/{hash}"), "").await;
+    assert_eq!(accepted.json()["accepted"], 1);
+    fabric.until(&get, |answer| answer.status == 404).await;
+}

@@ -12,6 +12,7 @@ mod issue;
 mod lifecycle;
 mod load;
 mod load_worker;
+mod losses;
 mod orders;
 mod peer;
 mod peers;
@@ -34,6 +35,7 @@ mod up;
 
 use crate::Program;
 use lifecycle::{delete_role, resume, suspend};
+use losses::{accept_loss, lost_chunks};
 use orders::{declare, declare_lost, drain, remove};
 use std::process::ExitCode;
 
@@ -90,6 +92,8 @@ commands! {
     Drain => drain,
     Remove => remove,
     DeclareLost => declare_lost,
+    LostChunks => lost_chunks,
+    AcceptLoss => accept_loss,
     Sim => sim,
     Sweep => sweep,
     Trace => trace,

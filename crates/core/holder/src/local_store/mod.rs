@@ -230,6 +230,9 @@ impl LocalStore {
         // A doubted disk is believed up to its records of catching up, but this one lost older
         // names.
         let mut is_void = self.chunks.was_torn_within(self.replicas.caught_up_chunks);
+        let recorded = admitted.remembered.as_ref().map(|it| it.ends.last_segment);
+        let left = self.recovery.ends.iter().flatten().copied().chain(recorded).max();
+        self.chunks.store_mut().was_left_at(cx, left.unwrap_or_default());
         let mut remembered =
             admitted.remembered.filter(|_| admitted.trust_level == TrustLevel::Trusted);
         // The list is out of date if a process has run since the one that wrote it.

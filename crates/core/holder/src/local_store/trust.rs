@@ -15,7 +15,7 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ends {
     roles: JournalEnd,
-    last_segment: Extent,
+    pub(super) last_segment: Extent,
     segments: u32,
     revision: u32,
 }

@@ -62,6 +62,8 @@ impl Verdicts {
             Order::Drain(_) | Order::Undrain(_) | Order::Remove(_) | Order::DeclareRoles { .. } => {
                 seen < self.roster
             }
+            // It carries its own date.
+            Order::AcceptLoss { .. } => false,
             Order::DeclareLost(_) => seen < self.losses,
             Order::CreatePin { .. } => seen < self.pins,
             // Once it is carried out, views judge it by its own date.

@@ -514,8 +514,12 @@ impl World {
         }
         self.outside.extend(out.outside.into_iter().map(|(_, effect)| effect));
         for member_request in member_requests {
-            if matches!(member_request, MemberRequest::Renew { .. } | MemberRequest::Excuse { .. })
-                && let Some(edit) = self.view.edit_for(self.ids[node], &member_request)
+            if matches!(
+                member_request,
+                MemberRequest::Renew { .. }
+                    | MemberRequest::Excuse { .. }
+                    | MemberRequest::Sightings(_)
+            ) && let Some(edit) = self.view.edit_for(self.ids[node], &member_request)
             {
                 self.decide(edit);
             }

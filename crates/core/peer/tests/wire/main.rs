@@ -10,6 +10,7 @@ mod health;
 mod late_answers;
 mod leftovers;
 mod limits;
+mod lost_chunks;
 mod memory;
 mod mutate;
 mod orders;

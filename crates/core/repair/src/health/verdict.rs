@@ -17,7 +17,7 @@ pub enum Condition {
     Healthy,
     /// Something has fewer, or is on a disk that can't take the next write.
     Degraded,
-    /// Some slots have no quorum, are incomplete, or wait for an operator.
+    /// Some slots have no quorum, are incomplete, or wait for an operator, or some chunks are lost.
     Unavailable,
     /// Nothing is known to be wrong, but some peers have not been heard from.
     #[default]
@@ -55,6 +55,10 @@ pub struct Verdict {
     pub slots_short: u32,
     /// Those that have no quorum, are incomplete, or wait for an operator.
     pub slots_unavailable: u32,
+    /// How many chunks the view names as having no good copy.
+    pub lost_chunks: u32,
+    /// The slots that have lost more than it can name.
+    pub slots_with_more_lost: u32,
     /// The gravest first.
     pub troubles: Vec<Trouble>,
     /// How many more there are.
@@ -137,6 +141,8 @@ impl Verdict {
             slots: view.slot_count(),
             slots_short: counts.fold(0, u32::saturating_add).min(view.slot_count()),
             slots_unavailable: unavailable,
+            lost_chunks: view.lost_chunks().len() as u32,
+            slots_with_more_lost: view.slots_with_unnamed_losses().len() as u32,
             drains: drains(view, &findings),
             refused_effects: effects,
             unlisted_effects,
@@ -159,10 +165,25 @@ impl Verdict {
         Verdict { condition, text, ..Verdict::default() }
     }
 
+    fn losses(&self) -> Option<String> {
+        let chunks = match (self.lost_chunks, self.slots_with_more_lost) {
+            (0, 0) => return None,
+            (1, 0) => "1 chunk is".into(),
+            (named, 0) => format!("{named} chunks are"),
+            (named, _) => format!("more than {named} chunks are"),
+        };
+        Some(format!(
+            "{chunks} lost, with no good copy: see `lost-chunks`, then store again or `accept-loss`"
+        ))
+    }
+
     fn judge(&self) -> (Condition, String) {
         let Verdict { slots, slots_short: short, slots_unavailable: unavailable, .. } = *self;
-        if unavailable > 0 {
-            (Condition::Unavailable, format!("{unavailable} of {slots} slots can't serve"))
+        let unserved =
+            (unavailable > 0).then(|| format!("{unavailable} of {slots} slots can't serve"));
+        let grave: Vec<_> = unserved.into_iter().chain(self.losses()).collect();
+        if !grave.is_empty() {
+            (Condition::Unavailable, grave.join(", and "))
         } else if short > 0 {
             let text = format!("up to {short} of {slots} slots are short of three durable copies");
             (Condition::Degraded, text)

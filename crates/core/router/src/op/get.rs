@@ -7,7 +7,7 @@
 use super::Run;
 use super::visit::Visit;
 use selvedge_types::net::Lane;
-use selvedge_types::operation::{Done, Outcome};
+use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::{Refusal, Request, RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, SlotConfig, ViewVersion};
 
@@ -27,11 +27,13 @@ pub(crate) struct Get {
     visit: Option<Visit>,
     /// The epoch in which a quorum lacked the chunk.
     pub lacked: Option<ViewVersion>,
+    /// Whether a holder that lacks it has said that it was stored.
+    pub is_lost: bool,
 }
 
 impl Get {
     pub fn new(hash: Hash, purpose: Purpose) -> Get {
-        Get { hash, purpose, visit: None, lacked: None }
+        Get { hash, purpose, visit: None, lacked: None, is_lost: false }
     }
 
     pub fn choose_home(&mut self, run: &mut Run) {
@@ -70,6 +72,12 @@ impl Get {
             let lacks = |peer| run.acked(peer, config.epoch).is_some();
             if run.cx.bug("router-absent-from-one") && config.members().any(lacks) {
                 return Some(Ok(Done::Absent));
+            }
+            if self.is_lost && (self.lacked.is_some() || config.is_quorum(lacks)) {
+                let cause = "no holder has a good copy of the chunk; \
+                    store it again, or accept its loss with `accept-loss`";
+                let (cause, retry_after) = (cause.into(), Failure::OPERATOR_WAIT);
+                return Some(Err(Failure::Refused { cause, retry_after }));
             }
             if self.lacked.is_none() && config.is_quorum(lacks) {
                 if config.missing.is_empty() {

@@ -55,6 +55,24 @@ pub(super) struct Listed {
     pub pins: Pins,
 }
 
+impl Listed {
+    /// Whether it says that the name's body was durable here, and is gone. Such a record has an
+    /// empty body, under a name that is not the empty chunk's.
+    pub fn is_spoiled(&self) -> bool {
+        self.body.is_some_and(|body| body.len == 0) && may_be_marked(&self.name)
+    }
+
+    /// Its body, unless that is only such a mark.
+    pub fn real_body(&self) -> Option<BodyRange> {
+        self.body.filter(|_| !self.is_spoiled())
+    }
+}
+
+/// Whether an empty body can't be the real one of `name`.
+pub(super) fn may_be_marked(name: &Hash) -> bool {
+    *name != Hash::of(&[])
+}
+
 /// The two files of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum File {

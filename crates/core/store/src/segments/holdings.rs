@@ -124,6 +124,8 @@ pub(super) struct Holdings {
     pub salvage: BTreeSet<(Hash, Place)>,
     /// The bodies of those last batches, which may be only in the page cache.
     pub unproven: BTreeSet<Place>,
+    /// The wanted names whose bodies were durable here.
+    pub spoiled: BTreeSet<Hash>,
     pub dropped: Dropped,
     /// The takedowns whose dead bytes have yet to be looked for.
     pub erasing: BTreeSet<Fingerprint>,
@@ -161,6 +163,9 @@ impl Holdings {
             self.erasing.insert(fingerprint(&name));
         } else if pins.is_none() && place.body.is_none() {
             return self.remove(&name);
+        }
+        if place.body.is_some() || pins == Pins::TakenDown {
+            self.spoiled.remove(&name);
         }
         segment.take_if(|segment| *segment == place.segment || pins.is_none());
         let label = Label { pins, segment };
@@ -201,6 +206,7 @@ impl Holdings {
 
     pub fn remove(&mut self, name: &Hash) {
         self.stop_salvaging(*name, |_| true);
+        self.spoiled.remove(name);
         if let Some((place, label)) = self.index.take(name) {
             self.counts.forget(name, place, &label);
         }
@@ -208,6 +214,7 @@ impl Holdings {
 
     pub fn remove_span(&mut self, span: Span) {
         self.salvage.retain(|(name, _)| !span.contains(name));
+        self.spoiled.retain(|name| !span.contains(name));
         self.index.remove(span, |name, place, label| self.counts.forget(name, place, label));
     }
 
@@ -274,7 +281,13 @@ impl Holdings {
     pub fn lose(&mut self, name: Hash, place: Place) {
         self.salvage.remove(&(name, place));
         if let Some((_, label)) = self.index.find(&name).filter(|(own, _)| *own == place) {
+            self.spoiled.extend(place.body.map(|_| name));
             self.set(name, Place { body: None, ..place }, label.clone());
         }
+    }
+
+    /// The place of `name`, if it is wanted.
+    pub fn wanted_at(&self, name: &Hash) -> Option<Place> {
+        self.index.find(name).filter(|(place, label)| is_wanted(*place, label)).map(|it| it.0)
     }
 }

@@ -24,7 +24,7 @@ pub use vanishing::has_segment;
 use crate::{Space, Tuning};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, vec::Vec};
-use format::File;
+use format::{File, Place};
 use freeing::Freeing;
 use holdings::Holdings;
 use reading::{Purpose, Read, Unreadable};
@@ -157,6 +157,9 @@ pub struct Segments<T> {
     rotten: u64,
     /// Whether a body that the start did not count as held has turned out to be gone.
     has_torn_body: bool,
+    /// Such bodies, until it is known how far the last process left its last segment durable.
+    torn_bodies: Vec<(Hash, Place)>,
+    left_durable: Option<Extent>,
     removed: u64,
     notices: VecDeque<SegmentNotice<T>>,
 }
@@ -187,6 +190,8 @@ impl<T> Segments<T> {
             unreadable: Unreadable::default(),
             rotten: 0,
             has_torn_body: false,
+            torn_bodies: Vec::new(),
+            left_durable: None,
             removed: 0,
             notices: VecDeque::new(),
         }
@@ -307,6 +312,22 @@ impl<T> Segments<T> {
             Some(_) => Presence::Wanted,
             None => Presence::Absent,
         }
+    }
+
+    /// The pins that `name` has here.
+    pub fn pins(&self, name: &Hash) -> Option<&Pins> {
+        self.holdings.pins(name)
+    }
+
+    /// Whether `name` is wanted, and its body was durable here. That outlasts compaction and restarts.
+    pub fn was_held(&self, name: &Hash) -> bool {
+        self.holdings.spoiled.contains(name)
+    }
+
+    /// Says how far the last process left its last segment durable, as a record elsewhere shows.
+    pub fn was_left_at(&mut self, cx: &mut Cx, durable: Extent) {
+        self.left_durable = Some(durable);
+        self.judge_torn_bodies(cx);
     }
 
     /// Whether `pins` would add nothing to what is known of `name`.

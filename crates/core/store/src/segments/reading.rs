@@ -145,6 +145,8 @@ impl<T> Segments<T> {
             _ if !held => {
                 cx.mark("segment-torn-body");
                 self.has_torn_body = true;
+                self.torn_bodies.push((name, place));
+                self.judge_torn_bodies(cx);
                 // Its name may have no other record than this one, which can't be relied on.
                 let listing = Place { body: None, ..place };
                 if self.holdings.relies_on(&name, listing) {
@@ -164,6 +166,20 @@ impl<T> Segments<T> {
             }
             self.upkeep.scrub.found_rot(cx.now, self.holdings.counts.names);
             self.notices.push_back(SegmentNotice::Rotten(name));
+        }
+    }
+
+    /// A bad body in a segment's last batch is a torn write, unless it is known to have been durable.
+    pub(super) fn judge_torn_bodies(&mut self, cx: &mut Cx) {
+        let Some(durable) = self.left_durable else { return };
+        for (name, place) in core::mem::take(&mut self.torn_bodies) {
+            let end = place.body.map_or(0, |body| u64::from(body.offset + body.len));
+            let is_within = place.segment == durable.segment && end <= durable.size;
+            if is_within && let Some(listing) = self.holdings.wanted_at(&name) {
+                self.holdings.spoiled.insert(name);
+                self.holdings.salvage.insert((name, listing));
+                self.upkeep.salvage_by(cx.now);
+            }
         }
     }
 

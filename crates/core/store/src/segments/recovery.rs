@@ -55,6 +55,8 @@ pub(super) struct Recovery {
     running: usize,
     entries: Builder,
     unproven: Vec<(Hash, Place, Pins)>,
+    /// The names of which some record shows a durable body that is gone.
+    spoiled: Vec<Hash>,
     segments: BTreeMap<u32, Segment>,
     pub highest: u32,
     pub damaged: bool,
@@ -160,6 +162,8 @@ impl Recovery {
                 holdings.unproven.insert(place);
             }
         }
+        self.spoiled.retain(|name| holdings.wanted_at(name).is_some());
+        holdings.spoiled.extend(self.spoiled);
         holdings
     }
 
@@ -251,12 +255,16 @@ impl Recovery {
         let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
         let mut is_cut = false;
-        for Listed { name, mut body, pins } in proven {
+        for listed in proven {
+            let (mut body, had_body) = (listed.real_body(), listed.body.is_some());
+            let Listed { name, pins, .. } = listed;
             let is_past = |size, it: &BodyRange| u64::from(it.offset) + u64::from(it.len) > size;
             is_cut |= body.take_if(|it| data_size.is_some_and(|size| is_past(size, it))).is_some();
+            self.spoiled.extend((had_body && place(body).body.is_none()).then_some(name));
             self.entries.push(name, place(body), pins);
         }
-        self.unproven.extend(last.into_iter().map(|it| (it.name, place(it.body), it.pins)));
+        self.spoiled.extend(last.iter().filter(|it| it.is_spoiled()).map(|it| it.name));
+        self.unproven.extend(last.into_iter().map(|it| (it.name, place(it.real_body()), it.pins)));
         if gap {
             cx.mark("segment-torn-tail");
             self.torn.push(Extent { segment, size: sound });

@@ -1,6 +1,6 @@
 //! Group commit into the open segment.
 
-use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place, Record};
+use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place, Record, may_be_marked};
 use super::holdings::Finalising;
 use super::{Job, Presence, SegmentNotice, Segments};
 use crate::failures::Failures;
@@ -10,6 +10,8 @@ use selvedge_types::{Bytes, Cx, Event, Hash, Pins, Table, Time};
 
 /// A batch takes no more once it has this many names, which bounds what a start must check.
 const BATCH_NAMES: usize = 4096;
+
+static NO_BYTES: Bytes = Bytes::new();
 
 /// One who waits for a body to be durable, with these pins.
 #[derive(Clone, Debug)]
@@ -159,6 +161,9 @@ impl<T> Segments<T> {
             if let Some(known) = self.holdings.pins(&record.name) {
                 record.pins = known.join(&record.pins);
             }
+            if self.holdings.spoiled.contains(&record.name) && may_be_marked(&record.name) {
+                record.body.get_or_insert(&NO_BYTES);
+            }
         }
         let Batch { parts, listed, end } = Batch::new(writer.segment, writer.size, records);
         (writer.listed, writer.end) = (listed, end);
@@ -206,7 +211,7 @@ impl<T> Segments<T> {
                 }
             }
         }
-        let mut bodies = listed.into_iter().map(|it| it.body);
+        let mut bodies = listed.iter().map(Listed::real_body);
         let mut batch = core::mem::take(&mut self.writer.batch);
         for write in batch.drain(..) {
             self.writer.unsynced -= write.cost();

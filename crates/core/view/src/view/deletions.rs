@@ -12,7 +12,7 @@ use once_cell::race::OnceBox;
 use selvedge_types::operation::Order;
 use selvedge_types::pin::{Dropped, MAX_PINS, check_pin_name};
 use selvedge_types::request::{Refusal, RequestKind};
-use selvedge_types::{Fence, Generation, Hash, PinId, RoleId, SlotId, SmolStr, ViewVersion};
+use selvedge_types::{Fence, Generation, Hash, PinId, Pins, RoleId, SlotId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// A skip leaves room for so many ids. Up to view 2^31 they stay exact as JSON's doubles.
@@ -87,6 +87,16 @@ impl Deletions {
         if self.listed.get(&hash) == 0 {
             self.takedowns += 1;
             self.listed.raise(hash, self.takedowns);
+        }
+    }
+
+    /// Those of `pins` that still keep the chunk.
+    pub fn keeping(&self, hash: &Hash, pins: &Pins) -> Pins {
+        let is_live = |pin: &PinId| *pin > self.last_pin || self.pins.contains_key(pin);
+        match pins {
+            _ if self.listed.get(hash) > 0 => Pins::none(),
+            Pins::Permanent => Pins::Permanent,
+            _ => Pins::Listed(pins.listed().iter().copied().filter(is_live).collect()),
         }
     }
 

@@ -129,6 +129,7 @@ impl<'a> Draft<'a> {
                 Ok(())
             }
             Edit::Ration { peer, slots } => self.ration(peer, slots),
+            Edit::Sightings { peer, ref sightings } => self.sight(peer, sightings),
             Edit::Evict(peer) => self.evict(peer),
             Edit::Excuse { slot, placed, ref peers } => self.excuse(slot, placed, peers),
         }

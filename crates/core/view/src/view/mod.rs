@@ -6,6 +6,7 @@ mod draft;
 mod founding;
 mod layout;
 mod losses;
+mod lost_chunks;
 mod member_requests;
 mod owner;
 mod recall;
@@ -16,6 +17,7 @@ mod snapshot;
 
 pub use deletions::Pin;
 pub use founding::{Founding, FoundingError, Grace};
+pub use lost_chunks::{LossReport, LostChunk, MAX_LOST_CHUNKS, Sighting};
 pub use recall::Recall;
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
@@ -69,6 +71,7 @@ struct Body {
     sites: Arc<Vec<SmolStr>>,
     declared: Arc<Declared>,
     deletions: Arc<Deletions>,
+    lost_chunks: Arc<lost_chunks::LostChunks>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,

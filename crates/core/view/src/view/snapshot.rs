@@ -61,6 +61,7 @@ impl View {
                 let all = (0..).map(PeerId).zip(members.iter());
                 let rations = all.filter_map(|(peer, member)| Some((peer, member.ration?)));
                 bytes = encode(&rations.collect::<Rations>(), bytes);
+                bytes = encode(&self.body.lost_chunks, bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -92,19 +93,26 @@ impl View {
             (deletions.lasting, rest) = take_addition(rest, &header).map_err(damaged)?;
         }
         if header.rules >= 4 {
-            for (peer, slots) in take_addition::<Rations>(rest, &header).map_err(damaged)?.0 {
+            let rations: Rations;
+            (rations, rest) = take_addition(rest, &header).map_err(damaged)?;
+            for (peer, slots) in rations {
                 if members.get(peer.0).is_none() {
                     return Err(DecodeError::Damaged("it lists the ration of no member".into()));
                 }
                 members.get_mut(peer.0).ration = Some(slots);
             }
         }
+        let (lost_chunks, _) = take_addition(rest, &header).map_err(damaged)?;
         if !deletions.is_sound() {
             return Err(DecodeError::Damaged("its pins and takedowns don't fit together".into()));
         }
         let body = Declared::new(declared)
             .and_then(|declared| Body::assemble(header, members, rows, sites.into(), declared));
-        let body = Body { deletions: deletions.into(), ..body.map_err(DecodeError::Damaged)? };
+        let body = Body {
+            deletions: deletions.into(),
+            lost_chunks,
+            ..body.map_err(DecodeError::Damaged)?
+        };
         let view = body.seal(None);
         if view.digest != digest {
             return Err(DecodeError::Damaged("it does not match its digest".into()));
@@ -214,6 +222,7 @@ impl Body {
             sites,
             declared: Arc::new(declared),
             deletions: Arc::default(),
+            lost_chunks: Arc::default(),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
@@ -231,6 +240,7 @@ impl Body {
         let covered = (&self.header, &self.sites, &self.declared.kinds, self.sum);
         let mut covered = encode(&covered, Vec::new());
         covered.extend(self.deletions.digest(self.header.rules).iter().flat_map(|digest| digest.0));
+        covered.extend(self.lost_chunks.digest().iter().flat_map(|digest| digest.0));
         View {
             digest: Hash::of(&covered),
             body: self,

@@ -6,6 +6,7 @@ mod edits;
 mod fabric;
 mod following;
 mod lent_chunks;
+mod lost_chunks;
 mod placement;
 mod planning;
 mod safety;

@@ -1,0 +1,217 @@
+//! Chunks of which no good copy is left.
+
+use super::fabric::{Fabric, PEERS, list};
+use selvedge_peer::{Condition, Input, Peer};
+use selvedge_types::disk::DiskDone;
+use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
+use selvedge_types::{Bytes, Hash, PinId};
+
+const CHUNK: Bytes = Bytes::from_static(&[7; 3000]);
+const NEIGHBOUR: Bytes = Bytes::from_static(b"its neighbour");
+const PIN: PinId = PinId(1);
+
+fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
+    let op = fabric.submit(operation);
+    while fabric.outcome(op).is_none() {
+        fabric.step(&mut |_, _| {});
+    }
+    fabric.outcome(op).unwrap().clone()
+}
+
+fn order(fabric: &mut Fabric, order: Order) {
+    run(fabric, Operation::Order(order)).unwrap();
+}
+
+fn put(fabric: &mut Fabric, pin: PinId) {
+    run(fabric, Operation::PutPinned { bytes: CHUNK, pin, fence: None }).unwrap();
+    fabric.wait(5);
+}
+
+fn read(fabric: &mut Fabric) -> Outcome {
+    run(fabric, Operation::GetHeld(Hash::of(&CHUNK)))
+}
+
+fn peer(fabric: &Fabric, node: usize) -> &Peer {
+    fabric.peers[node].as_ref().unwrap()
+}
+
+/// A fabric whose last write was the chunk, and the chunk's holders.
+fn stocked() -> (Fabric, [usize; 3]) {
+    let mut fabric = Fabric::new(1);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    fabric.boot_records = Some(Default::default());
+    (0..PEERS).for_each(|node| fabric.start(node));
+    fabric.wait(60);
+    ["one", "two"]
+        .into_iter()
+        .for_each(|it| order(&mut fabric, Order::CreatePin { name: it.into(), fence: None }));
+    run(&mut fabric, Operation::Put { bytes: NEIGHBOUR, fence: None }).unwrap();
+    put(&mut fabric, PIN);
+    let view = peer(&fabric, 0).view().unwrap();
+    let holders = view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders;
+    (fabric, [0, 1, 2].map(|place| holders[place].0 as usize))
+}
+
+fn find(fabric: &Fabric, node: usize) -> Option<(String, usize)> {
+    fabric.disks[node].files().find_map(|(name, file)| {
+        Some((name.to_string(), file.windows(64).position(|it| *it == CHUNK[..64])?))
+    })
+}
+
+fn rot(fabric: &mut Fabric, node: usize) {
+    let (file, at) = find(fabric, node).unwrap();
+    fabric.disks[node].flip(&file, at + 100);
+}
+
+fn lost() -> (Fabric, [usize; 3]) {
+    let (mut fabric, holders) = stocked();
+    holders.into_iter().for_each(|node| rot(&mut fabric, node));
+    assert_lost(&mut fabric);
+    (fabric, holders)
+}
+
+fn restart_all(fabric: &mut Fabric) {
+    fabric.boot_records = Some(Default::default());
+    for node in 0..PEERS {
+        fabric.disks[node].crash();
+        fabric.start(node);
+    }
+}
+
+#[track_caller]
+fn assert_lost(fabric: &mut Fabric) {
+    for _ in 0..20 {
+        assert!(read(fabric).is_err());
+        fabric.wait(1);
+    }
+    let read = read(fabric);
+    assert!(matches!(&read, Err(Failure::Refused { cause, .. }) if cause.contains("good copy")));
+    for node in 0..PEERS {
+        let (health, status) =
+            (peer(fabric, node).health(fabric.now()), peer(fabric, node).status(fabric.now()));
+        assert_eq!((health.condition, health.lost_chunks), (Condition::Unavailable, 1));
+        assert_eq!((health.slots_short, status.chunks.wanted, status.ready), (0, 0, true));
+    }
+}
+
+#[track_caller]
+fn assert_healthy(fabric: &mut Fabric) {
+    fabric.wait(20);
+    let health = peer(fabric, 0).health(fabric.now());
+    assert_eq!(health.condition, Condition::Healthy, "{health:?}");
+}
+
+#[test]
+fn a_loss_outlasts_restarts_and_moves_and_holds_nothing_up() {
+    let (mut fabric, holders) = lost();
+    restart_all(&mut fabric);
+    assert_lost(&mut fabric);
+    for node in holders {
+        let name = || format!("p{node}").into();
+        order(&mut fabric, Order::Drain(name()));
+        assert_lost(&mut fabric);
+        let view = peer(&fabric, 0).view().unwrap();
+        assert_eq!(view.slots_needing(view.find(&name()).unwrap()).count(), 0);
+        order(&mut fabric, Order::Undrain(name()));
+    }
+    assert_eq!(run(&mut fabric, Operation::Get(Hash::of(&NEIGHBOUR))), Ok(Done::Chunk(NEIGHBOUR)));
+    let invocation = list("append", r#"{"value":"x"}"#);
+    run(&mut fabric, Operation::Call { invocation, key: None }).unwrap();
+    for absent in (0..16).map(|byte| Hash::of(&[byte])) {
+        assert_eq!(run(&mut fabric, Operation::Get(absent)), Ok(Done::Absent));
+    }
+}
+
+#[test]
+fn an_accepted_loss_stays_accepted_and_covers_only_what_was_seen() {
+    let (mut fabric, _) = stocked();
+    let before = peer(&fabric, 0).view().unwrap().version();
+    for node in Vec::from_iter((0..PEERS).filter(|&node| find(&fabric, node).is_some())) {
+        rot(&mut fabric, node);
+    }
+    assert_lost(&mut fabric);
+    order(&mut fabric, Order::AcceptLoss { chunk: None, seen: before });
+    let seen = peer(&fabric, 0).view().unwrap().version();
+    order(&mut fabric, Order::AcceptLoss { chunk: Some(Hash::of(&NEIGHBOUR)), seen });
+    assert_lost(&mut fabric);
+    order(&mut fabric, Order::AcceptLoss { chunk: None, seen });
+    for _ in 0..2 {
+        assert_healthy(&mut fabric);
+        assert_eq!(read(&mut fabric), Ok(Done::Absent));
+        restart_all(&mut fabric);
+    }
+}
+
+#[test]
+fn a_chunk_that_is_stored_again_gets_its_pins_back() {
+    let (mut fabric, _) = lost();
+    put(&mut fabric, PinId(2));
+    assert_healthy(&mut fabric);
+    order(&mut fabric, Order::DropPin { pin: PinId(2), fence: None });
+    assert_healthy(&mut fabric);
+    assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+}
+
+#[test]
+fn a_drop_or_a_takedown_ends_the_loss() {
+    for deletion in [Order::DropPin { pin: PIN, fence: None }, Order::TakeDown(Hash::of(&CHUNK))] {
+        let (mut fabric, _) = lost();
+        order(&mut fabric, deletion);
+        assert_healthy(&mut fabric);
+        assert!(matches!(read(&mut fabric), Ok(Done::Absent) | Err(Failure::Gone(_))));
+    }
+}
+
+/// A start checks the last batch, where a crash leaves bad bytes too.
+#[test]
+fn rot_while_the_holders_are_off_is_not_taken_for_a_torn_write() {
+    for is_orderly in [true, false] {
+        let (mut fabric, holders) = stocked();
+        if is_orderly {
+            (0..PEERS).for_each(|node| drop(fabric.give(node, Input::Stop)));
+            fabric.wait(20);
+            fabric.boot_records = None;
+        }
+        holders.into_iter().for_each(|node| rot(&mut fabric, node));
+        (0..PEERS).for_each(|node| fabric.start(node));
+        assert_lost(&mut fabric);
+    }
+}
+
+#[test]
+fn segments_that_are_deleted_on_every_holder_are_a_loss() {
+    let (mut fabric, holders) = stocked();
+    order(&mut fabric, Order::TakeDown(Hash::of(&NEIGHBOUR)));
+    fabric.wait(10);
+    for node in holders {
+        let (file, _) = find(&fabric, node).unwrap();
+        fabric.disks[node].remove(&file);
+        DiskDone::vanished(vec![file.into()])
+            .for_each(|it| drop(fabric.give(node, Input::Disk(it))));
+    }
+    assert_lost(&mut fabric);
+}
+
+/// By the time that the third holder answers, no disk has the bad bytes.
+#[test]
+fn holders_remember_a_bad_body_through_compaction_and_a_restart() {
+    let (mut fabric, [first, second, away]) = stocked();
+    fabric.peers[away] = None;
+    [first, second].into_iter().for_each(|node| rot(&mut fabric, node));
+    assert!(read(&mut fabric).is_err());
+    // A takedown has its segment written again.
+    let slot = |bytes: &[u8]| Hash::of(bytes).slot(4);
+    let filler = (0..=255).map(|byte| vec![byte; 9]).find(|it| slot(it) == slot(&CHUNK)).unwrap();
+    run(&mut fabric, Operation::Put { bytes: filler.clone().into(), fence: None }).unwrap();
+    order(&mut fabric, Order::TakeDown(Hash::of(&filler)));
+    fabric.wait(10);
+    assert_eq!([first, second].map(|node| find(&fabric, node)), [None, None]);
+    for node in [first, second] {
+        fabric.start(node);
+        fabric.wait(5);
+    }
+    fabric.disks[away] = selvedge_store::testing::Disk::new(1);
+    fabric.start(away);
+    fabric.wait(30);
+    assert_lost(&mut fabric);
+}

@@ -1,0 +1,191 @@
+//! The chunks that were stored, and of which no holder has a good copy.
+//!
+//! Holders forget such a name only once it is listed here, so that it holds nothing up, and no
+//! restart or move makes it absent.
+
+use super::draft::{Applied, Draft, require};
+use super::snapshot::encode;
+use super::{Body, View};
+use alloc::{collections::BTreeMap, sync::Arc, vec::Vec};
+use once_cell::race::OnceBox;
+use selvedge_types::{Hash, PeerId, Pins, SlotId, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// The most that views name. Of later ones they keep only the slot, which then denies no chunk.
+pub const MAX_LOST_CHUNKS: usize = 1 << 15;
+
+/// What a member of a chunk's slot has found.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The chunk.
+    pub name: Hash,
+    /// The pins that the member has for it.
+    pub pins: Pins,
+    /// The slot's epoch at the time. It says nothing of a later one.
+    pub epoch: ViewVersion,
+    /// Whether the member has checked a copy of its own. Otherwise nobody has one.
+    pub is_held: bool,
+}
+
+/// A chunk with no good copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostChunk {
+    /// The live pins that it had.
+    pub pins: Pins,
+    /// The view that listed it.
+    pub since: ViewVersion,
+    /// The holders that have it again, with those pins. A majority ends the loss.
+    pub held_by: Vec<PeerId>,
+}
+
+/// Shared by every view until an edit changes it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LostChunks {
+    named: BTreeMap<Hash, LostChunk>,
+    /// The slots that have lost more, each since this view.
+    unnamed: BTreeMap<SlotId, ViewVersion>,
+    #[serde(skip)]
+    digest: OnceBox<Hash>,
+}
+
+impl LostChunks {
+    /// `None` while nothing is lost.
+    pub fn digest(&self) -> Option<Hash> {
+        (!self.named.is_empty() || !self.unnamed.is_empty())
+            .then(|| *self.digest.get_or_init(|| Hash::of(&encode(self, Vec::new())).into()))
+    }
+
+    /// Whether an order for `chunk`, or for all, has anything left of what view `seen` listed.
+    pub fn has_any(&self, chunk: Option<Hash>, seen: ViewVersion) -> bool {
+        match chunk {
+            Some(name) => self.named.get(&name).is_some_and(|it| it.since <= seen),
+            None => {
+                let named = self.named.values().map(|it| &it.since);
+                named.chain(self.unnamed.values()).any(|&since| since <= seen)
+            }
+        }
+    }
+}
+
+/// The losses, as commands and the gateway show them.
+#[derive(Clone, Debug, Serialize)]
+pub struct LossReport {
+    /// The view that lists them.
+    pub view: ViewVersion,
+    /// The chunks' hashes.
+    pub chunks: Vec<Hash>,
+    /// The slots that have lost more chunks than views can name.
+    pub slots_with_more: Vec<SlotId>,
+}
+
+impl View {
+    /// The lost chunks that it names.
+    pub fn lost_chunks(&self) -> impl ExactSizeIterator<Item = (&Hash, &LostChunk)> {
+        self.body.lost_chunks.named.iter()
+    }
+
+    /// The entry of one of them.
+    pub fn lost_chunk(&self, name: &Hash) -> Option<&LostChunk> {
+        self.body.lost_chunks.named.get(name)
+    }
+
+    /// The slots that have lost chunks which it does not name.
+    pub fn slots_with_unnamed_losses(&self) -> impl ExactSizeIterator<Item = SlotId> {
+        self.body.lost_chunks.unnamed.keys().copied()
+    }
+
+    /// Whether holders that lack the chunk must not call it absent.
+    pub fn may_have_lost(&self, name: &Hash) -> bool {
+        let LostChunks { named, unnamed, .. } = &*self.body.lost_chunks;
+        named.contains_key(name) || unnamed.contains_key(&name.slot(self.slot_count()))
+    }
+
+    /// All that it says of lost chunks.
+    pub fn report_losses(&self) -> LossReport {
+        let chunks = self.lost_chunks().map(|(name, _)| *name).collect();
+        let slots_with_more = self.slots_with_unnamed_losses().collect();
+        LossReport { view: self.version(), chunks, slots_with_more }
+    }
+
+    /// Whether the sighting by `peer` is of this epoch, and would change the list.
+    pub fn needs_sighting(&self, peer: PeerId, sighting: &Sighting) -> bool {
+        let config = self.slot(sighting.name.slot(self.slot_count()));
+        config.epoch == sighting.epoch
+            && (config.holders.contains(&peer) || !sighting.is_held && config.has_member(peer))
+            && self.body.is_news(peer, sighting)
+    }
+}
+
+impl Body {
+    fn is_news(&self, peer: PeerId, Sighting { name, pins, is_held, .. }: &Sighting) -> bool {
+        let LostChunks { named, unnamed, .. } = &*self.lost_chunks;
+        let live = self.deletions.keeping(name, pins);
+        match (named.get(name), is_held) {
+            (Some(lost), true) => live.covers(&lost.pins) && !lost.held_by.contains(&peer),
+            (Some(lost), false) => !lost.pins.covers(&live) || !lost.held_by.is_empty(),
+            (None, true) => false,
+            (None, false) => {
+                let has_room = named.len() < MAX_LOST_CHUNKS;
+                !live.is_none()
+                    && (has_room || !unnamed.contains_key(&name.slot(self.rows.len() as u32)))
+            }
+        }
+    }
+}
+
+impl Draft<'_> {
+    fn lost_chunks(&mut self) -> &mut LostChunks {
+        let lost = Arc::make_mut(&mut self.body.lost_chunks);
+        lost.digest = OnceBox::new();
+        lost
+    }
+
+    pub fn sight(&mut self, peer: PeerId, sightings: &[Sighting]) -> Applied {
+        require(self.body.header.rules >= 4, "the fabric's rules are too old for this edit")?;
+        let (base, since, mut has_news) = (self.base, self.version(), false);
+        for sighting @ Sighting { name, pins, is_held, .. } in sightings {
+            if !base.needs_sighting(peer, sighting) || !self.body.is_news(peer, sighting) {
+                continue;
+            }
+            has_news = true;
+            let (slot, pins) =
+                (name.slot(base.slot_count()), self.body.deletions.keeping(name, pins));
+            let LostChunks { named, unnamed, .. } = self.lost_chunks();
+            let has_room = named.len() < MAX_LOST_CHUNKS;
+            match named.get_mut(name) {
+                Some(lost) if *is_held => {
+                    let holders = base.slot(slot).holders;
+                    lost.held_by.push(peer);
+                    lost.held_by.retain(|it| holders.contains(it));
+                    if lost.held_by.len() * 2 > holders.len() {
+                        named.remove(name);
+                    }
+                }
+                Some(lost) => (lost.pins, lost.held_by) = (lost.pins.join(&pins), Vec::new()),
+                None if has_room => {
+                    named.insert(*name, LostChunk { pins, since, held_by: Vec::new() });
+                }
+                None => _ = unnamed.insert(slot, since),
+            }
+        }
+        require(has_news, "it adds nothing")
+    }
+
+    /// Forgets `chunk`, or all, as far as view `seen` listed them.
+    pub fn accept_loss(&mut self, chunk: Option<Hash>, seen: ViewVersion) {
+        let LostChunks { named, unnamed, .. } = self.lost_chunks();
+        named.retain(|name, lost| lost.since > seen || chunk.is_some_and(|it| it != *name));
+        unnamed.retain(|_, since| *since > seen || chunk.is_some());
+    }
+
+    /// Forgets those that have been dropped or taken down.
+    pub fn forget_deleted_losses(&mut self) {
+        if !self.body.lost_chunks.named.is_empty() {
+            let deletions = self.body.deletions.clone();
+            self.lost_chunks().named.retain(|name, lost| {
+                lost.pins = deletions.keeping(name, &lost.pins);
+                !lost.pins.is_none()
+            });
+        }
+    }
+}
