@@ -2,7 +2,7 @@
 //!
 //! One thread runs the core, its links and the gateway. Three more change files: one each for
 //! chunks, journals and the site's cache, so that a slow chunk sync never holds up a role or a vote.
-//! Reads that the page cache can't answer have threads of their own.
+//! Reads that the page cache can't answer have threads of their own, and so do probes of the disk.
 
 mod boot_record;
 mod build;

@@ -2,7 +2,7 @@
 
 use crate::disk::Disk;
 use crate::folder::DataFolder;
-use selvedge_types::disk::{Area, DiskOp, DiskReply, DiskRequest, DiskTag};
+use selvedge_types::disk::{Area, DiskError, DiskOp, DiskReply, DiskRequest, DiskTag};
 use selvedge_types::{Bytes, FabricId, Rng};
 use std::fs;
 use std::path::PathBuf;
@@ -54,9 +54,13 @@ impl Drop for Machine {
 }
 
 async fn run(disk: &mut Disk, op: DiskOp) -> DiskReply {
+    attempt(disk, op).await.unwrap()
+}
+
+async fn attempt(disk: &mut Disk, op: DiskOp) -> Result<DiskReply, DiskError> {
     disk.start_on_thread(DiskRequest { tag: DiskTag { area: Area::Chunks, id: 0 }, op });
     let done = std::future::poll_fn(|cx| disk.poll(cx).map_or(Poll::Pending, Poll::Ready));
-    done.await.result.unwrap()
+    done.await.result
 }
 
 #[tokio::test]
@@ -101,4 +105,26 @@ async fn what_a_start_has_found_outlasts_a_power_cut() {
             assert_eq!(found.ok(), Some(format!("{n}\n")), "{script}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_probe_reaches_the_disk_itself_and_needs_no_room() {
+    let Some(machine) = Machine::new() else { return };
+    let mut disk = machine.start("a/data");
+    machine.sh("cat /dev/zero 2>/dev/null > a/filler || true; cat a/data/* > /dev/null");
+    assert_eq!(run(&mut disk, DiskOp::Probe).await, DiskReply::Done);
+
+    machine.sh("fsfreeze -f a");
+    let is_held = {
+        let mut probe = std::pin::pin!(run(&mut disk, DiskOp::Probe));
+        let early = tokio::time::timeout(std::time::Duration::from_millis(200), &mut probe).await;
+        machine.sh("fsfreeze -u a");
+        early.is_err() && probe.await == DiskReply::Done
+    };
+    assert!(is_held, "a frozen file system answered");
+
+    // The device now fails every read, and the page cache still has the files.
+    machine
+        .sh("truncate -s 0 a.img; losetup -c $(losetup -nO NAME -j a.img); test -s a/data/OWNER");
+    assert!(attempt(&mut disk, DiskOp::Probe).await.is_err());
 }

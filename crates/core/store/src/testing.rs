@@ -31,6 +31,8 @@ pub struct Disk {
     pub failing_syncs: u32,
     /// This many of the next reads fail.
     pub failing_reads: u32,
+    /// Whether it fails probes.
+    pub is_dead: bool,
     /// This many of the next removals fail.
     pub failing_removals: u32,
 }
@@ -46,6 +48,7 @@ impl Disk {
             size: AMPLE_BYTES,
             failing_syncs: 0,
             failing_reads: 0,
+            is_dead: false,
             failing_removals: 0,
         }
     }
@@ -209,6 +212,8 @@ impl Disk {
                 return Err(DiskError::Failed("the removal failed".into()));
             }
             DiskOp::Remove { file } => self.remove(&file),
+            DiskOp::Probe if self.is_dead => return Err(DiskError::Failed("it is dead".into())),
+            DiskOp::Probe => {}
             DiskOp::Survey => {
                 let free = if self.full { 0 } else { (self.size - self.bytes()) as u64 };
                 return Ok(DiskReply::Space { free, total: self.size as u64 });

@@ -51,6 +51,8 @@ pub enum DiskOp {
     Remove { file: SmolStr },
     /// Measures the disk's space. It fails if the folder can't be used.
     Survey,
+    /// Reads some block from the disk itself, behind no other operation, to see that it answers.
+    Probe,
 }
 
 impl DiskOp {

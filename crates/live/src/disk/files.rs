@@ -44,6 +44,8 @@ pub struct Files {
     /// After a failed sync the kernel may drop the pages and report success the next time.
     poisoned: BTreeSet<SmolStr>,
     bypass: Bypass,
+    /// The file that probes read.
+    probed: Option<PathBuf>,
     switch: Arc<Switch>,
     /// Draws the syncs that the switch fails.
     rng: Rng,
@@ -58,6 +60,7 @@ impl Files {
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
             bypass: Bypass::new(Instant::now()),
+            probed: None,
             switch,
             rng: Rng::new(seed),
         }
@@ -74,6 +77,7 @@ impl Files {
             }
             DiskOp::Remove { file } => self.remove(file).map(done),
             DiskOp::Survey => self.survey(),
+            DiskOp::Probe => super::probe::run(&self.path, &mut self.probed).map(done),
         });
         result.map_err(disk_error)
     }

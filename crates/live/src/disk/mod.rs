@@ -7,6 +7,7 @@ mod cached;
 mod files;
 mod handles;
 mod inventory;
+mod probe;
 mod readers;
 mod reading;
 mod stage;
@@ -73,6 +74,9 @@ impl Shared {
     }
 
     fn run(&self, files: &mut Files, area: Area, op: &DiskOp) -> Result<DiskReply, DiskError> {
+        if *op == DiskOp::Probe {
+            return files.run(area, op);
+        }
         self.take_stock()?;
         if let DiskOp::Remove { file } = op {
             self.inventory().forget(file);
@@ -126,6 +130,8 @@ pub struct Disk {
     journals: Worker,
     chunks: Worker,
     cache: Worker,
+    /// A probe shows whether the disk answers, and not how long a queue is.
+    probes: Worker,
     readers: Readers,
     shared: Arc<Shared>,
     finished: UnboundedReceiver<Finished>,
@@ -155,6 +161,7 @@ impl Disk {
             journals: worker("journals")?,
             chunks: worker("chunks")?,
             cache: worker("cache")?,
+            probes: worker("probes")?,
             readers: Readers::default(),
             shared,
             finished,
@@ -192,6 +199,7 @@ impl Disk {
             });
         }
         let worker = match request.tag.area {
+            _ if request.op == DiskOp::Probe => &self.probes,
             Area::Views | Area::Roles => &self.journals,
             Area::Chunks => &self.chunks,
             Area::Cache => &self.cache,

@@ -20,7 +20,8 @@ pub fn run(handles: &Handles, op: &DiskOp) -> io::Result<DiskReply> {
     let bytes = match op {
         DiskOp::Read { file, offset, len } => read(&*handles.open(file)?, *offset, *len),
         DiskOp::ReadUncached { file, offset, len } => {
-            read_uncached(&handles.folder.join(file.as_str()), *offset, *len)
+            let path = handles.folder.join(file.as_str());
+            read_uncached(|flags| open_waiting(&path, flags), *offset, *len)
         }
         _ => Err(ErrorKind::Unsupported.into()),
     };
@@ -34,11 +35,16 @@ fn read(file: &File, offset: u64, len: u32) -> io::Result<Bytes> {
     Ok(bytes.into())
 }
 
-fn read_uncached(path: &Path, offset: u64, len: u32) -> io::Result<Bytes> {
-    match read_direct(path, offset, len as usize) {
+/// `open` opens the file for reading, with these flags besides.
+pub fn read_uncached(
+    open: impl Fn(OFlags) -> io::Result<File>,
+    offset: u64,
+    len: u32,
+) -> io::Result<Bytes> {
+    match open(OFlags::DIRECT).and_then(|file| read_direct(&file, offset, len as usize)) {
         // This file system reads only through the cache, so the pages are dropped from that.
         Err(error) if error.kind() == ErrorKind::InvalidInput => {
-            let file = open_waiting(path, OFlags::empty())?;
+            let file = open(OFlags::empty())?;
             fadvise(&file, 0, None, Advice::DontNeed)?;
             read(&file, offset, len)
         }
@@ -46,8 +52,7 @@ fn read_uncached(path: &Path, offset: u64, len: u32) -> io::Result<Bytes> {
     }
 }
 
-fn read_direct(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
-    let file = open_waiting(path, OFlags::DIRECT)?;
+fn read_direct(file: &File, offset: u64, len: usize) -> io::Result<Bytes> {
     let skipped = offset as usize % ALIGNMENT;
     let span = (skipped + len).next_multiple_of(ALIGNMENT);
     let mut buffer = vec![0; span + ALIGNMENT];

@@ -131,7 +131,7 @@ impl Recorder {
                 DiskOp::Read { offset, len, .. } | DiskOp::ReadUncached { offset, len, .. } => {
                     step.number(offset << 16 ^ u64::from(*len))
                 }
-                DiskOp::Survey => {}
+                DiskOp::Survey | DiskOp::Probe => {}
                 DiskOp::List { prefix: name } | DiskOp::Remove { file: name } => {
                     step.bytes(name.as_bytes())
                 }

@@ -87,7 +87,7 @@ impl Disk {
                 read = data.map(|data| if fails { Err(failure()) } else { Ok(data) });
                 (size.unwrap_or(0), false)
             }
-            DiskOp::List { .. } | DiskOp::Survey => (0, false),
+            DiskOp::List { .. } | DiskOp::Survey | DiskOp::Probe => (0, false),
             DiskOp::Remove { .. } => (0, true),
         };
         let flush = u64::from(syncs) * u64::from(settings.host.sync_busy_us) * MICROSECOND;
@@ -118,7 +118,9 @@ impl Disk {
 
     /// Whether it has no fault, and nothing to do.
     pub fn is_at_rest(&self) -> bool {
-        self.pending.iter().all(|pending| pending.request.op == DiskOp::Survey)
+        self.pending
+            .iter()
+            .all(|pending| matches!(pending.request.op, DiskOp::Survey | DiskOp::Probe))
             && !(self.full || self.rotten || self.dead)
             && self.failing + self.failing_reads + self.slowness == 0
     }
@@ -221,6 +223,7 @@ impl Disk {
             DiskOp::Survey => {
                 return Ok(DiskReply::Space { free: self.free(), total: self.total() });
             }
+            DiskOp::Probe => {}
             DiskOp::List { prefix } => {
                 let named = files.iter().filter(|(name, _)| name.starts_with(prefix.as_str()));
                 return Ok(DiskReply::Files(

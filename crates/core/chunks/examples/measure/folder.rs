@@ -103,7 +103,7 @@ impl Folder {
                     return Ok(DiskReply::Done);
                 }
             }
-            DiskOp::Survey => return Err(io::ErrorKind::Unsupported.into()),
+            DiskOp::Survey | DiskOp::Probe => return Err(io::ErrorKind::Unsupported.into()),
             DiskOp::Remove { file } => {
                 self.files.remove(&file);
                 match fs::remove_file(self.path.join(file.as_str())) {

@@ -60,7 +60,7 @@ impl LocalStore {
     pub fn stalled_since(&self) -> Option<Time> {
         let journal = self.replicas.journal.stalled_since();
         let others = [self.gauge.exhausted_since, self.chunks.store().unreadable_since()];
-        others.into_iter().chain([journal]).flatten().min()
+        others.into_iter().chain([journal, self.pulse.silent_since()]).flatten().min()
     }
 
     /// Whether the start has met a file that it can't read. A disk that is only slow has none.

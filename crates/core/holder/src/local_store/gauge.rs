@@ -121,8 +121,8 @@ impl Gauge {
         self.exhausted_since = is_exhausted.then(|| self.exhausted_since.unwrap_or(cx.now));
     }
 
-    /// Takes why the role journal and the chunk store are failing, if they are.
-    pub fn judge(&mut self, cx: &mut Cx, failures: [Option<&DiskError>; 2]) {
+    /// Takes why the role journal, the chunk store and the probes are failing, if they are.
+    pub fn judge(&mut self, cx: &mut Cx, failures: [Option<&DiskError>; 3]) {
         let own = [self.views_failure.as_ref(), self.survey_failure.as_ref()];
         let failures = failures.into_iter().chain(own).flatten();
         let state = match failures.max_by_key(|it| **it != DiskError::Full) {

@@ -16,6 +16,7 @@ mod log;
 mod memory;
 mod partial;
 mod pinned;
+mod pulse;
 mod record;
 mod recovery;
 mod replicas;
@@ -87,6 +88,7 @@ pub struct LocalStore {
     /// Whether an operator has put the folder back from a backup, and some of it is still in doubt.
     pub is_restored: bool,
     gauge: Gauge,
+    pulse: pulse::Pulse,
     /// What the site's cache takes of the same disk.
     cache: selvedge_cache::Usage,
     trust: Trust,
@@ -134,6 +136,7 @@ impl LocalStore {
             view,
             is_restored: false,
             gauge: Gauge::default(),
+            pulse: Default::default(),
             cache: Default::default(),
             trust: Trust::default(),
             recovery: Recovery::default(),
@@ -187,7 +190,9 @@ impl LocalStore {
 
     /// Takes the result of an operation on the journal, or of a survey of the disk.
     pub fn on_journal_disk(&mut self, cx: &mut Cx, done: DiskDone) {
-        if done.tag == gauge::SURVEY {
+        if done.tag == pulse::PROBE {
+            return self.pulse.on_probed(done);
+        } else if done.tag == gauge::SURVEY {
             self.gauge.on_surveyed(cx, done);
             return self.chunks.store_mut().try_again(cx);
         }
@@ -467,7 +472,11 @@ impl LocalStore {
         self.trust.flush(cx, &self.slots, &self.chunks, &self.replicas.journal);
         self.replicas.journal.flush(cx);
         self.chunks.flush(cx);
-        self.gauge.judge(cx, [self.replicas.journal.failure(), self.chunks.failure()]);
+        let (journal, chunks) = (&self.replicas.journal, &self.chunks);
+        if self.me.is_some() {
+            self.pulse.flush(cx, (journal.durable(), chunks.extent(), chunks.store().slow_reads()));
+        }
+        self.gauge.judge(cx, [journal.failure(), chunks.failure(), self.pulse.failure()]);
     }
 
     /// Does what is due.
@@ -479,7 +488,8 @@ impl LocalStore {
     /// When `tick` is next due.
     pub fn deadline(&self) -> Time {
         let stores = self.replicas.journal.deadline().min(self.chunks.deadline());
-        stores.min(self.gauge.deadline()).min(self.trust.deadline())
+        let pulse = self.me.map_or(Time::NEVER, |_| self.pulse.deadline());
+        stores.min(pulse).min(self.gauge.deadline()).min(self.trust.deadline())
     }
 
     /// Records which slots the next start may trust. Nothing may change them afterwards.

@@ -509,7 +509,10 @@ impl World {
             let to = (A..=Y).find(|&other| self.endpoint(other) == send.to).unwrap();
             self.items.push((Channel::Link(node, to), Item::Frame(send.frame)));
         }
-        for request in out.disk {
+        // A probe only leads to a report of a stall, which no view here would act on.
+        for request in
+            out.disk.into_iter().filter(|it| it.op != selvedge_types::disk::DiskOp::Probe)
+        {
             self.items.push((Channel::Disk(node), Item::Disk(request)));
         }
         self.outside.extend(out.outside.into_iter().map(|(_, effect)| effect));

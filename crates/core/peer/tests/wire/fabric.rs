@@ -314,7 +314,7 @@ impl Fabric {
             if let Some((node, request)) = next.and_then(|at| self.requests.remove(at)) {
                 let own = self.unreadable_at.filter(|(at, _)| *at == node).map(|(_, area)| area);
                 let fails = self.unreadable.or(own) == Some(request.tag.area);
-                self.disks[node].failing_reads = fails.into();
+                self.disks[node].failing_reads = (fails || self.disks[node].is_dead).into();
                 let done = self.disks[node].run(request);
                 self.give(node, Input::Disk(done));
             } else if let Some(event) = self.net.pop(self.net.now()) {

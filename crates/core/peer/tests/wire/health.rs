@@ -220,21 +220,31 @@ fn a_peer_whose_disk_has_stalled_is_not_ready() {
     assert!(status(&fabric, node).ready);
 }
 
-/// Nothing but the scrubber touches an idle disk.
 #[test]
-#[should_panic(expected = "it is still ready")]
-fn known_issue_an_idle_peer_finds_within_seconds_that_its_disk_is_dead() {
-    let mut fabric = healthy_fabric();
-    fabric.tuning = Default::default();
-    let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
-    fabric.submit(Operation::Put { bytes: BODY, fence: None });
-    fabric.wait(1);
-    fabric.start(node);
-    fabric.wait(20);
-    assert!(status(&fabric, node).ready, "it has not caught up");
-    fabric.unreadable_at = Some((node, Area::Chunks));
-    fabric.wait(10);
-    assert!(!status(&fabric, node).ready, "it is still ready");
+fn an_idle_peer_finds_within_five_seconds_that_its_disk_is_dead_or_hung() {
+    for (has_chunk, is_hung, idle) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, 20 + it / 4)) {
+        let mut fabric = healthy_fabric();
+        fabric.tuning = Default::default();
+        let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
+        if has_chunk {
+            fabric.submit(Operation::Put { bytes: BODY, fence: None });
+        }
+        fabric.wait(1);
+        fabric.start(node);
+        fabric.wait(idle);
+        assert!(status(&fabric, node).ready, "it has not caught up");
+        fabric.stalled = is_hung.then_some((node, Area::Roles));
+        fabric.disks[node].is_dead = !is_hung;
+        fabric.wait(5);
+        let because = status(&fabric, node).not_ready_because.expect("it is still ready");
+        assert!(because.contains(if is_hung { "stalled" } else { "failing" }), "{because}");
+        fabric.wait(5);
+        let health = fabric.peers[(node + 1) % 4].as_ref().unwrap().health(fabric.now());
+        assert!(health.troubles.iter().any(|it| it.peer == format!("p{node}")), "{health:?}");
+        (fabric.stalled, fabric.disks[node].is_dead) = (None, false);
+        fabric.wait(30);
+        assert!(status(&fabric, node).ready);
+    }
 }
 
 #[test]

@@ -154,6 +154,7 @@ pub struct Segments<T> {
     freeing: Freeing,
     rechecking: BTreeSet<Hash>,
     unreadable: Unreadable,
+    slow_reads: u64,
     rotten: u64,
     /// Whether a body that the start did not count as held has turned out to be gone.
     has_torn_body: bool,
@@ -188,6 +189,7 @@ impl<T> Segments<T> {
             freeing: Freeing::IDLE,
             rechecking: BTreeSet::new(),
             unreadable: Unreadable::default(),
+            slow_reads: 0,
             rotten: 0,
             has_torn_body: false,
             torn_bodies: Vec::new(),
@@ -229,6 +231,11 @@ impl<T> Segments<T> {
     /// How many bytes this process has written, and how many segments it has removed.
     pub fn traffic(&self) -> (u64, u64) {
         (self.writer.written, self.removed)
+    }
+
+    /// How many reads have had to wait for the disk, and were answered.
+    pub fn slow_reads(&self) -> u64 {
+        self.slow_reads
     }
 
     /// Tries an empty write or a read if those fail, since no other may come to end the failure.

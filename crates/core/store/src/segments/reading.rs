@@ -5,10 +5,13 @@ use super::writing::Waiter;
 use super::{Job, SegmentNotice, Segments};
 use alloc::format;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Bytes, Cx, Hash, Pins};
+use selvedge_types::{Bytes, Cx, Duration, Hash, Pins, Time};
 
 /// The disk counts as failing once this many bodies in a row could not be read.
 const UNREADABLE_BODIES: u32 = 8;
+
+/// A read that takes this long was not answered by the page cache.
+const SLOW_READ: Duration = Duration::from_millis(500);
 
 /// A run of bodies that could not be read.
 #[derive(Clone, Debug, Default)]
@@ -38,6 +41,7 @@ pub(super) struct Read<T> {
     place: Place,
     purpose: Purpose<T>,
     failures: u8,
+    began: Time,
 }
 
 impl<T> Segments<T> {
@@ -61,7 +65,7 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn read_at(&mut self, cx: &mut Cx, name: Hash, place: Place, purpose: Purpose<T>) {
-        self.start_read(cx, Read { name, place, purpose, failures: 0 });
+        self.start_read(cx, Read { name, place, purpose, failures: 0, began: cx.now });
     }
 
     fn start_read(&mut self, cx: &mut Cx, read: Read<T>) {
@@ -83,6 +87,7 @@ impl<T> Segments<T> {
     ) {
         let failures = read.failures + 1;
         if result.is_ok() {
+            self.slow_reads += u64::from(cx.now - read.began >= SLOW_READ);
             self.unreadable = Unreadable::default();
         } else if matches!(result, Err(DiskError::Failed(_)))
             && failures < crate::READ_TRIES
