@@ -48,3 +48,15 @@ A missing holder is still taken back wherever it is, since it may have the only 
 
 With 4,000 peers in 60 sites, one of which has half of all space, a join moves 80 of 196,608 copies, or 170 to 250 where every peer has a ration
 (`cargo test -p selvedge-view --test views one_join -- --nocapture`).
+
+The time for one target, for 4,000 peers in the test build on a busy machine, four runs each, alternated:
+
+| Roster | Before | Now | Same placement |
+|---|---|---|---|
+| 60 even sites, no sizes | 18 to 25 ms | 23 to 28 ms | Yes |
+| The same with sizes | 105 to 113 ms | 116 to 129 ms | Yes |
+| One of them has half of all space | 195 to 290 ms | 248 to 271 ms | No |
+| The same with rations | 190 to 272 ms | 270 to 343 ms | No |
+| Two sites | 245 to 281 ms | 339 to 416 ms | Yes |
+
+Sizes cost most, before and now, since every size is a weight of its own in the walk's heap.

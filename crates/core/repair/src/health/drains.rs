@@ -54,10 +54,12 @@ fn why(view: &View, peer: PeerId, findings: &[Finding]) -> String {
         incoming.extend(config.members().filter(|member| !config.holders.contains(member)));
     }
     let name = |peer| view.member(peer).map_or("", |member| &member.name);
-    // With no move under way, a bad disk anywhere may be where the slots were to go.
+    let takes_slots = |peer| view.member(peer).is_some_and(|member| member.takes_slots());
+    // With no move under way, a bad disk or a peer that is down anywhere may be where the slots were to go.
     let is_obstacle = |finding: &&Finding| match finding.cause {
         _ if finding.peer == peer => finding.cause == Cause::Down,
         Cause::DiskFailing | Cause::DiskFull | Cause::DiskStalled if incoming.is_empty() => true,
+        Cause::Down if incoming.is_empty() && takes_slots(finding.peer) => true,
         cause => cause <= Cause::Refilling && fellows.contains(&finding.peer),
     };
     let obstacles = findings.iter().filter(is_obstacle).take(NAMED);
@@ -81,6 +83,22 @@ mod tests {
     use selvedge_types::operation::Order;
     use selvedge_types::{FabricId, Incarnation, TrustLevel};
     use selvedge_view::{Applicant, Founding, RULES};
+
+    #[test]
+    fn a_drain_names_a_peer_that_is_down_and_shares_no_slot_with_it() {
+        let applicant = |number: usize| Applicant {
+            name: format!("p{number}").into(),
+            site: format!("s{}", number % 3).into(),
+            address: selvedge_testkit::address(number),
+            weight: 1,
+            kinds: Default::default(),
+        };
+        let view = selvedge_testkit::running_view((0..4).map(applicant).collect(), 16);
+        let view = view.prepare(vec![Edit::Order(Order::Drain("p0".into()))]).1;
+        let down = Finding { cause: Cause::Down, peer: PeerId(3), slots: 8 };
+        let text = &drains(&view, &[down])[0].text;
+        assert!(text.ends_with("no move of them is under way; p3 is down"), "{text}");
+    }
 
     #[test]
     fn a_removal_that_would_leave_no_majority_says_so() {

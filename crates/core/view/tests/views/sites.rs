@@ -223,6 +223,8 @@ fn a_refill_keeps_three_sites() {
         let mut fabric = Fabric::new(12, 3 + seed % 2, SLOTS);
         fabric.history = Some(Vec::new());
         fabric.kill([seed, seed + 1]);
+        // Where this one survives, the target has another peer of its site.
+        fabric.order(Order::Drain, seed + 2);
         fabric.run(700);
         assert!(fabric.slots().any(|(_, config)| !config.missing.is_empty()));
         assert_eq!(fabric.least_spread(), (3, 3));
