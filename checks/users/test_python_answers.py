@@ -3,12 +3,15 @@
 import io
 import multiprocessing
 import random
+import ssl
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import combinations_with_replacement
+from pathlib import Path
 
 import pytest
 import urllib3
@@ -288,3 +291,27 @@ def test_only_a_gateway_settles_a_write(status: int) -> None:
         assert raised.value.key == "k"
         with pytest.raises(UnknownOutcomeError):
             client.take_down("0" * 64)
+
+
+def test_a_refusal_over_https_is_read_though_the_upload_was_cut_off(tmp_path: Path) -> None:
+    pem, key = str(tmp_path / "cert.pem"), str(tmp_path / "key.pem")
+    make = (
+        "openssl req -x509 -newkey ed25519 -nodes -subj /CN=a -addext subjectAltName=IP:127.0.0.1"
+    )
+    subprocess.run([*make.split(), "-out", pem, "-keyout", key], check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(pem, key)
+
+    class Refuser(BaseHTTPRequestHandler):
+        disable_nagle_algorithm = True
+
+        def do_POST(self) -> None:
+            body = b'{"error": "gone", "cause": "dropped"}'
+            self.wfile.write(b"HTTP/1.1 410 \r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Refuser) as server:
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.handle_request).start()
+        client = Client([f"https://127.0.0.1:{server.server_port}"], "t", ca_file=pem, patience=0)
+        with pytest.raises(RequestError, match="dropped"):
+            client.put_file(io.BytesIO(bytes(64 << 20)))

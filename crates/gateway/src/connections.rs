@@ -21,9 +21,7 @@ const SILENT: Duration = Duration::from_secs(30);
 /// How long a gateway that is closing waits for a client that makes no progress.
 const CLOSING: Duration = Duration::from_secs(10);
 /// How often the kernel is asked whether a client has taken more of a reply that fills its socket.
-const LOOK: Duration = Duration::from_secs(1);
-/// A reply that is not read for this long is given up, whether or not its room is needed.
-const ABANDONED: Duration = Duration::from_secs(120);
+const LOOK: Duration = Duration::from_millis(250);
 
 /// What a gateway's clients may take.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +40,7 @@ impl Budgets {
         Budgets {
             connections: (file_handles / 4).clamp(8, 4096) as usize,
             reply_bytes: (memory_bytes / 8).clamp(16 << 20, 512 << 20) as usize,
-            upload_bytes: 256 << 20,
+            upload_bytes: (memory_bytes / 4).clamp(16 << 20, 256 << 20) as usize,
         }
     }
 }
@@ -339,14 +337,10 @@ impl Connection {
         (activity.stage, activity.moved, activity.advanced) = (stage, moved, Instant::now());
     }
 
-    /// Ends when the connection must be closed.
+    /// Ends when the connection must be closed to make room. No reply is given up for less, since a
+    /// proxy may pause for minutes while its own client catches up.
     pub async fn displaced(&self) {
-        while tokio::time::timeout(ABANDONED / 4, self.closed.notified()).await.is_err() {
-            let activity = lock(&self.activity);
-            if activity.is_blocked && activity.moved.elapsed() > ABANDONED {
-                return;
-            }
-        }
+        self.closed.notified().await;
     }
 
     fn note_write<T>(&self, polled: Poll<T>) -> Poll<T> {
@@ -382,10 +376,15 @@ impl Watched<'_> {
             looks
         });
         while looks.poll_tick(cx).is_ready() {
-            let bytes = selvedge_live::bytes_acknowledged(&self.socket).unwrap_or(0);
-            let mut activity = lock(&self.connection.activity);
-            if bytes > self.acknowledged && activity.holds_up(Purpose::Reply) {
-                (self.acknowledged, activity.advanced) = (bytes, Instant::now());
+            let (bytes, is_under_way) = selvedge_live::delivery(&self.socket).unwrap_or_default();
+            let (mut activity, now) = (lock(&self.connection.activity), Instant::now());
+            if !activity.holds_up(Purpose::Reply) {
+                continue;
+            } else if bytes > self.acknowledged {
+                (self.acknowledged, activity.moved, activity.advanced) = (bytes, now, now);
+            } else if is_under_way && now - activity.advanced < SILENT {
+                // The client has room, so it is the line that is slow.
+                activity.moved = now;
             }
         }
     }

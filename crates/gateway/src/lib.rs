@@ -1,6 +1,7 @@
 //! The HTTP gateway that every Selvedge peer serves. `openapi.json` describes it.
 
 mod auth;
+mod certificate;
 mod connections;
 mod error;
 mod metrics;
@@ -11,8 +12,9 @@ mod routes;
 mod server;
 mod upload;
 
+pub use certificate::https;
 pub use connections::Budgets;
-pub use server::{Server, https};
+pub use server::Server;
 
 use connections::Connections;
 use metrics::Metrics;

@@ -1,20 +1,19 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
 use crate::connections::{Connection, Connections, Watched};
-use crate::{Gateway, routes};
-use anyhow::{Context, Result};
+use crate::{Gateway, certificate, routes};
+use anyhow::Result;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::ServerConfig;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use socket2::SockRef;
 use std::convert::Infallible;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -28,26 +27,12 @@ const IDLE: Duration = Duration::from_secs(120);
 /// The largest head, which anyone may make each connection hold.
 const HEAD_BYTES: usize = 32 << 10;
 const HANDSHAKE: Duration = Duration::from_secs(10);
-/// How long the rest of a refused body is discarded, so that its sender can read the refusal.
-const LINGER: Duration = Duration::from_secs(2);
+/// The rest of a refused body is discarded for so long, so that its sender can read the refusal.
+const LINGER: Duration = Duration::from_secs(30);
+/// Or until none has come for this long.
+const LINGER_PAUSE: Duration = Duration::from_secs(2);
 /// How often a server that is closing looks for clients that have stalled.
 const SWEEP: Duration = Duration::from_secs(1);
-
-/// Reads a certificate chain and its key, both in PEM.
-pub fn https(certificate: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
-    let chain = CertificateDer::pem_file_iter(certificate)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("can't read certificates from {}", certificate.display()))?;
-    let key = PrivateKeyDer::from_pem_file(key)
-        .with_context(|| format!("can't read a key from {}", key.display()))?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("can't serve HTTPS with this certificate and key")?;
-    Ok(Arc::new(config))
-}
 
 /// A gateway that serves until it is closed or dropped.
 pub struct Server {
@@ -79,9 +64,12 @@ impl Server {
         Server { closing, connections, tls, _parting: parting }
     }
 
-    /// Serves new connections with this certificate. Open ones go on.
-    pub fn renew(&self, tls: Arc<ServerConfig>) {
+    /// Serves new connections with this certificate, unless it is bad or not valid now. Open ones go on.
+    pub fn renew(&self, certificate: &Path, key: &Path) -> Result<()> {
+        let (tls, dates) = certificate::read(certificate, key)?;
+        dates?;
         self.tls.send_replace(Some(tls));
+        Ok(())
     }
 
     /// Takes no more requests, and waits for those under way, unless their clients stall.
@@ -165,6 +153,7 @@ impl Acceptor {
             let mut connection = pin!(
                 http1::Builder::new()
                     .timer(TokioTimer::new())
+                    .half_close(true)
                     .header_read_timeout(IDLE)
                     .max_header_size(HEAD_BYTES)
                     .serve_connection(TokioIo::new(&mut stream), service)
@@ -180,8 +169,9 @@ impl Acceptor {
         }
         drop(self);
         let linger = async {
-            let _ = stream.shutdown().await;
-            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+            let _ = timeout(LINGER_PAUSE, stream.shutdown()).await;
+            let mut rest = vec![0; 16 << 10];
+            while let Ok(Ok(1..)) = timeout(LINGER_PAUSE, stream.read(&mut rest)).await {}
         };
         let _ = timeout(LINGER, linger).await;
     }

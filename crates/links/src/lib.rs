@@ -25,6 +25,6 @@ pub use faults::{Cut, Faults, PeerFaults};
 pub use mailbox::{Command, Handle, Mailbox};
 pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;
-pub use socket::bytes_acknowledged;
+pub use socket::delivery;
 pub use trust::{Authority, ClientCredentials, Credentials, TokenDigests};
 pub use wire::KNOWN_RULES;

@@ -45,9 +45,10 @@ pub fn tcp_info(socket: &impl AsFd) -> io::Result<TcpInfo> {
     Ok(getsockopt(socket, GetTcpInfo)?)
 }
 
-/// How many bytes the other end's kernel has taken.
-pub fn bytes_acknowledged(socket: &impl AsFd) -> io::Result<u64> {
-    Ok(tcp_info(socket)?.tcpi_bytes_acked)
+/// How many bytes the other end's kernel has taken, and whether more are on their way to it. None
+/// are once its reader has let its buffer fill.
+pub fn delivery(socket: &impl AsFd) -> io::Result<(u64, bool)> {
+    tcp_info(socket).map(|info| (info.tcpi_bytes_acked, info.tcpi_unacked > 0))
 }
 
 /// A socket for `address` whose first receive window has room for any chunk.

@@ -25,7 +25,7 @@ pub use records::{Happened, Record, read_records};
 pub use restored::mark_restored;
 pub use selvedge_links::{
     Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults, TokenDigests,
-    Traffic, bytes_acknowledged, listen,
+    Traffic, delivery, listen,
 };
 
 /// What a launcher of many peers adds to their environment. A peer turns huge pages off by

@@ -9,9 +9,10 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
-from typing import Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import urllib3
+from urllib3.connection import HTTPSConnection
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
 from .errors import RefusedError, RequestError, UnknownOutcomeError, WrongAnswerError
@@ -42,6 +43,20 @@ class Blocks(Protocol):
     def __iter__(self) -> Iterator[bytes]: ...
 
 
+class _TlsConnection(HTTPSConnection):
+    """Reads the answer of a gateway that has refused a long body and closed, as plain HTTP does."""
+
+    def request(self, *arguments: Any, **options: Any) -> None:
+        try:
+            super().request(*arguments, **options)
+        except ssl.SSLEOFError as closed:
+            raise BrokenPipeError from closed
+
+
+class _TlsPool(urllib3.HTTPSConnectionPool):
+    ConnectionCls = _TlsConnection
+
+
 class Transport:
     """Connections to some gateways. It keeps to one for as long as that answers."""
 
@@ -67,7 +82,9 @@ class Transport:
         """This process's connections. A fork that used its parent's would read others' answers."""
         process = os.getpid()
         if process not in self._pools:
-            self._pools.setdefault(process, self._new_pool())
+            pool = self._new_pool()
+            pool.pool_classes_by_scheme = {"http": urllib3.HTTPConnectionPool, "https": _TlsPool}
+            self._pools.setdefault(process, pool)
         return self._pools[process]
 
     def close(self) -> None:

@@ -73,10 +73,11 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
 }
 
 /// HTTP lets a server ignore a range, as this does with several at once and with malformed ones.
-/// Only a GET has one.
+/// Only a GET has one. Nor has an empty file, which a slicing cache must be able to fetch.
 fn wanted_range(head: &Parts, hash: Hash, size: u64) -> Result<Option<Range<u64>>, Error> {
     let same_file = head.headers.get(IF_RANGE).is_none_or(|tag| *tag == etag(hash));
-    let header = head.headers.get(RANGE).filter(|_| same_file && head.method == Method::GET);
+    let header =
+        head.headers.get(RANGE).filter(|_| same_file && size > 0 && head.method == Method::GET);
     let Some(Ok(ranges)) = header.and_then(|text| text.to_str().ok()).map(parse_range_header)
     else {
         return Ok(None);

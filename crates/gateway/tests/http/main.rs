@@ -178,3 +178,30 @@ async fn the_page_needs_no_token_but_its_data_and_uploads_do() {
     let get = format!("GET /v1/files/{}", hash.as_str().unwrap());
     assert_eq!(fabric.send(&get, &[&reader], "").await.body, "text");
 }
+
+#[tokio::test]
+async fn a_renewal_that_is_not_valid_now_is_refused_but_does_not_stop_a_start() {
+    let fabric = Fabric::start().await;
+    let [certificate, key] = ["cert.pem", "key.pem"].map(|name| fabric.dir.path().join(name));
+    for (from, to, is_valid) in [(2000, 2001, false), (3000, 3001, false), (2000, 3000, true)] {
+        let mut asked = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+        [asked.not_before, asked.not_after] = [from, to].map(|it| rcgen::date_time_ymd(it, 1, 1));
+        let pair = rcgen::KeyPair::generate().unwrap();
+        std::fs::write(&certificate, asked.self_signed(&pair).unwrap().pem()).unwrap();
+        std::fs::write(&key, pair.serialize_pem()).unwrap();
+        selvedge_gateway::https(&certificate, &key).unwrap();
+        match fabric.servers[0].renew(&certificate, &key) {
+            Ok(()) => assert!(is_valid),
+            Err(error) => assert!(!is_valid && format!("{error:#}").contains("valid only from")),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_range_of_an_empty_file_is_the_whole_of_it() {
+    let fabric = Fabric::start().await;
+    let hash = fabric.ask("POST /v1/files", "").await.json()["hash"].take();
+    let get = format!("GET /v1/files/{}", hash.as_str().unwrap());
+    let answer = fabric.send(&get, &[&fabric.bearer(Access::Read), "range: bytes=0-99"], "").await;
+    assert_eq!((answer.status, answer.body.len()), (200, 0));
+}

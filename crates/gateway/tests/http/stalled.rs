@@ -48,6 +48,47 @@ async fn unread_downloads_stay_within_the_budget_and_give_way() {
 }
 
 #[tokio::test]
+async fn a_slow_download_that_moves_keeps_its_room() {
+    let mut fabric = Fabric::start().await;
+    let budgets = Budgets { reply_bytes: MAX_CHUNK_BYTES, ..Budgets::default() };
+    fabric.http = fabric.serve_within(budgets, None);
+    let line = format!("GET /v1/chunks/{}", fabric.put(vec![7; MAX_CHUNK_BYTES]).await);
+    let mut slow = begin(&fabric, &line, "\r\n").await;
+    assert_eq!(status(&mut slow).await, "200");
+    for _ in 0..35 {
+        slow.read_exact(&mut [0; 2000]).await.unwrap();
+        assert_eq!(fabric.ask(&line, "").await.status, 503);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_call_is_answered_though_its_sender_has_shut_its_side() {
+    let fabric = Fabric::start().await;
+    let body = "content-length: 11\r\n\r\n{\"value\":1}";
+    let mut stream = begin(&fabric, "POST /v1/roles/list/0/append", body).await;
+    stream.shutdown().await.unwrap();
+    assert_eq!(status(&mut stream).await, "200");
+}
+
+#[tokio::test]
+async fn a_refused_body_is_taken_for_as_long_as_it_keeps_coming() {
+    let fabric = Fabric::start().await;
+    let mut stream = begin(&fabric, "POST /v1/chunks", "content-length: 9000000\r\n\r\n").await;
+    for _ in 0..30 {
+        stream.write_all(&[0; 1000]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(status(&mut stream).await, "413");
+}
+
+#[test]
+fn uploads_and_replies_leave_most_of_a_small_memory_to_the_peer() {
+    let Budgets { upload_bytes, reply_bytes, .. } = Budgets::within(1024, 256 << 20);
+    assert!(upload_bytes + reply_bytes < 128 << 20);
+}
+
+#[tokio::test]
 async fn idle_connections_make_room_and_spare_a_client_that_has_work() {
     let mut fabric = Fabric::start().await;
     fabric.http = fabric.serve_within(Budgets { connections: 8, ..Budgets::default() }, None);

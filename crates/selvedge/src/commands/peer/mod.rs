@@ -137,11 +137,8 @@ fn renew_certificate(server: &Server, options: &Options) {
     else {
         return tracing::info!("there is no HTTPS certificate to read again");
     };
-    match selvedge_gateway::https(certificate, key) {
-        Ok(tls) => {
-            server.renew(tls);
-            tracing::info!("read the HTTPS certificate again");
-        }
+    match server.renew(certificate, key) {
+        Ok(()) => tracing::info!("read the HTTPS certificate again"),
         Err(error) => tracing::error!("keeping the old HTTPS certificate: {error:#}"),
     }
 }
