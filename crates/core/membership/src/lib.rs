@@ -60,6 +60,8 @@ pub struct Identity {
     pub weight: u16,
     /// The kinds of role that it runs.
     pub kinds: Vec<SmolStr>,
+    /// Their versions. It may leave out those that are at the first.
+    pub versions: Vec<(SmolStr, u32)>,
     /// Peers to ask for a view when it has none, or when nobody in its own answers.
     pub seeds: Vec<SocketAddr>,
     /// What it may decide as the whole roster.

@@ -145,6 +145,10 @@ impl Presence {
                     predecessor: member.and_then(|member| member.incarnation),
                     trust_level: view_log.trust_level(cx, member),
                     rules: RULES,
+                    versions: (self.identity.versions.iter())
+                        .filter(|(_, version)| *version != selvedge_view::FIRST_VERSION)
+                        .cloned()
+                        .collect(),
                 })
             }
             (Some((peer, member)), Ending::No) if member.address != self.identity.address => {

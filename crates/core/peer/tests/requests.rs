@@ -17,6 +17,7 @@ fn answer_to(message: &impl Message, unsent: usize) -> Response {
         address: ([127, 0, 0, 1], 7000).into(),
         weight: 1,
         kinds: Vec::new(),
+        versions: Vec::new(),
         seeds: Vec::new(),
     };
     let (registry, probe, tuning) = (Default::default(), Probe::default(), Tuning::default());

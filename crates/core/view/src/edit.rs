@@ -1,11 +1,13 @@
 //! The steps from one view to the next, and what peers ask the proposer for.
 
-use crate::{Applicant, Cause, Disk, Recall, Sighting};
+use crate::{Applicant, Cause, Disk, Outgrown, Recall, Sighting};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::dating::OrderId;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Order;
-use selvedge_types::{Bytes, Hash, Holders, Incarnation, PeerId, SlotId, TrustLevel, ViewVersion};
+use selvedge_types::{
+    Bytes, Hash, Holders, Incarnation, PeerId, SlotId, SmolStr, TrustLevel, ViewVersion,
+};
 use serde::{Deserialize, Serialize};
 
 /// One step of a change. Each is checked against the view as the edits before it left it.
@@ -79,6 +81,10 @@ pub enum Edit {
     Ration { peer: PeerId, slots: Option<u32> },
     /// What a member has found of chunks that have no good copy, or had none.
     Sightings { peer: PeerId, sightings: Vec<Sighting> },
+    /// Follows the admission of this process, with its kinds that are not at the first version.
+    Versions { name: SmolStr, incarnation: Incarnation, kinds: Vec<(SmolStr, u32)> },
+    /// The listed incarnation can't run a role that it holds.
+    Outgrown { peer: PeerId, incarnation: Incarnation, outgrown: Outgrown },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -142,6 +148,8 @@ pub enum MemberRequest {
     HandedOver { since: ViewVersion },
     /// Nobody has a good copy of these chunks, or I have one again.
     Sightings(Vec<Sighting>),
+    /// I own a role whose version is too high for me.
+    Outgrown(Outgrown),
 }
 
 /// Why a change makes no view.

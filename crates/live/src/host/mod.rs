@@ -142,6 +142,7 @@ pub fn start(settings: Settings) -> Result<Running> {
             address,
             weight,
             kinds,
+            versions: registry.versions(),
             seeds: settings.seeds,
             sole,
         },

@@ -197,6 +197,7 @@ impl Fleet {
                     address: shared.net.address(id),
                     weight,
                     kinds: registry.kinds(),
+                    versions: registry.versions(),
                     seeds,
                     // As if the founder of a fabric of one got new credentials just as it grows.
                     sole: SoleRights {

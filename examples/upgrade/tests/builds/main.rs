@@ -2,6 +2,7 @@
 
 mod bank;
 mod live;
+mod migrated;
 mod simulated;
 #[path = "../../../../crates/selvedge/tests/support/mod.rs"]
 mod support;

@@ -6,7 +6,7 @@ use upgrade::this_week::{Auditor, Report, Till};
 use upgrade::{last_week, this_week};
 
 /// Peer N stops at 2 + 2N seconds, and starts again with the new build.
-const ROLLING: &str = r#"
+pub const ROLLING: &str = r#"
     name = "rolling-upgrade"
     duration = "24s"
     fabric = { peers = 9, sites = 3, roles = 30, slots = 256, wan_rtt = ["10ms", "120ms"] }

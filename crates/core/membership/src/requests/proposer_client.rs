@@ -350,6 +350,7 @@ mod tests {
             predecessor: (start > 1).then(|| Incarnation(start - 1)),
             trust_level: TrustLevel::Doubted,
             rules: RULES,
+            versions: vec![],
         }
     }
 

@@ -97,6 +97,7 @@ impl World {
             address: address(at),
             weight: 1,
             kinds: vec![],
+            versions: vec![],
             seeds: (0..3).map(address).collect(),
             sole: SoleRights::default(),
         };

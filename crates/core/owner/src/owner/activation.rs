@@ -4,6 +4,7 @@ use super::gate::Gate;
 use super::outbox::Outbox;
 use super::turns::Work;
 use super::{OwnerCx, Report, Shared};
+use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use selvedge_holder::caller::Caller;
@@ -15,7 +16,7 @@ use selvedge_types::{
     Bytes, Cx, Duration, Event, Generation, Incarnation, PeerId, RoleId, SlotConfig, SlotId, Table,
     Time, ViewVersion,
 };
-use selvedge_view::MemberRequest;
+use selvedge_view::{MemberRequest, Outgrown};
 
 const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(60);
 /// How often a member that is sent no records is told where the log ends.
@@ -37,6 +38,8 @@ pub struct Activation {
     pub generation: Generation,
     /// This process, once the role runs.
     pub process: Incarnation,
+    /// The version that the role needs, if this build has a lower one.
+    pub outgrown: Option<Box<Outgrown>>,
     pub phase: Phase,
     pub gate: Gate,
     pub outbox: Outbox,
@@ -85,6 +88,7 @@ impl Activation {
             declared_as_of: ViewVersion(0),
             unload_at: Time::NEVER,
             process: Incarnation(0),
+            outgrown: None,
             short: Vec::new(),
             crowded: Vec::new(),
             resend_at: Time::NEVER,
@@ -138,6 +142,7 @@ impl Activation {
     pub fn on_view(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared, skipped: bool) {
         self.check_seal(cx, ocx, shared);
         self.follow_declarations(cx, ocx.store);
+        self.yield_if_outgrown(ocx);
         let Some(config) = config(ocx.store, self.slot) else { return };
         if self.phase == Phase::Waiting {
             return;

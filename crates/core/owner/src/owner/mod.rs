@@ -4,6 +4,7 @@ mod activation;
 mod gate;
 mod intake;
 mod outbox;
+mod outgrown;
 mod refusals;
 mod residency;
 mod runaways;

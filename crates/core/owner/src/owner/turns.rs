@@ -103,6 +103,7 @@ impl Activation {
         }
         self.turn(cx, ocx.store, shared, Input::Start);
         self.revive_if_declared(cx, ocx.store, shared);
+        self.check_version(ocx, shared);
         for (_, caller, work) in core::mem::take(&mut self.queued) {
             self.serve(cx, ocx, shared, caller, work);
         }
@@ -180,6 +181,8 @@ impl Activation {
             Some(Refusal::Incomplete)
         } else if !config.is_quorum(|_| true) {
             Some(Refusal::NoQuorum)
+        } else if self.awaits_heir(store) {
+            Some(Refusal::CatchingUp)
         } else if writes && store.refuses_records() {
             Some(Refusal::Disk)
         } else if waiting >= store.tuning.waiting_calls

@@ -78,6 +78,7 @@ fn identity(node: usize, sites: usize) -> Identity {
         address: address(node),
         weight: 1,
         kinds: vec!["list".into()],
+        versions: Vec::new(),
         seeds: (0..FOUNDERS).filter(|&other| other != node).map(address).collect(),
     }
 }
@@ -182,6 +183,7 @@ impl Fabric {
             self.client = Some(Client::new(now, config, &mut out));
         } else {
             let (mut identity, registry) = (identity(node, self.sites), self.registry.clone());
+            identity.versions = registry.versions();
             if self.renamed == Some(node) {
                 identity.name = "newcomer".into();
             }

@@ -102,6 +102,12 @@ impl<'a> Draft<'a> {
             Edit::Refill { slot, ref holders } => self.refill(slot, holders),
             Edit::Order(ref order) => self.order(order),
             Edit::Lose(ref loss) => self.lose(loss),
+            Edit::Versions { ref name, incarnation, ref kinds } => {
+                self.list_versions(name, incarnation, kinds)
+            }
+            Edit::Outgrown { peer, incarnation, ref outgrown } => {
+                self.outgrow(peer, incarnation, outgrown)
+            }
             Edit::Rules(rules) => self.raise_rules(rules),
             Edit::Disk { .. }
             | Edit::Evict(_)

@@ -14,6 +14,7 @@ mod roster_edits;
 mod row;
 mod slot_edits;
 mod snapshot;
+mod versions;
 
 pub use deletions::Pin;
 pub use founding::{Founding, FoundingError, Grace};
@@ -21,6 +22,7 @@ pub use lost_chunks::{LossReport, LostChunk, MAX_LOST_CHUNKS, Sighting};
 pub use recall::Recall;
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
+pub use versions::{FIRST_VERSION, Outgrown, Versions};
 
 use crate::{Candidate, Exposure, Member, pages::Pages};
 use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};

@@ -1,6 +1,6 @@
 //! A whole view as bytes, and the digest that both ways of getting a view must agree on.
 
-use super::{Body, Declared, Deletions, Delta, Header, Members, Row, Rows, View};
+use super::{Body, Declared, Deletions, Delta, Header, Members, Row, Rows, Versions, View};
 use crate::{Disk, MAX_SLOTS, Member, RULES};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
@@ -40,6 +40,9 @@ type Disks = Vec<(PeerId, Disk)>;
 /// Follows those from rules 4 on.
 type Rations = Vec<(PeerId, u32)>;
 
+/// Follows the lost chunks, which follow those.
+type Listed = Vec<(PeerId, Arc<Versions>)>;
+
 impl View {
     /// The whole view, for a disk or for a peer that is far behind. It is encoded only once.
     pub fn snapshot(&self) -> Bytes {
@@ -62,6 +65,9 @@ impl View {
                 let rations = all.filter_map(|(peer, member)| Some((peer, member.ration?)));
                 bytes = encode(&rations.collect::<Rations>(), bytes);
                 bytes = encode(&self.body.lost_chunks, bytes);
+                let all = (0..).map(PeerId).zip(members.iter());
+                let versions = all.filter_map(|(peer, it)| Some((peer, it.versions.clone()?)));
+                bytes = encode(&versions.collect::<Listed>(), bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -102,7 +108,13 @@ impl View {
                 members.get_mut(peer.0).ration = Some(slots);
             }
         }
-        let (lost_chunks, _) = take_addition(rest, &header).map_err(damaged)?;
+        let (lost_chunks, rest) = take_addition(rest, &header).map_err(damaged)?;
+        for (peer, versions) in take_addition::<Listed>(rest, &header).map_err(damaged)?.0 {
+            if members.get(peer.0).is_none() {
+                return Err(DecodeError::Damaged("it lists the versions of no member".into()));
+            }
+            members.get_mut(peer.0).versions = Some(versions);
+        }
         if !deletions.is_sound() {
             return Err(DecodeError::Damaged("its pins and takedowns don't fit together".into()));
         }
@@ -147,11 +159,12 @@ pub(super) fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u
 /// A member's term. A disk with nothing to report adds nothing, as under rules 1.
 pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u128 {
     let disk = (member.disk != Disk::default()).then_some(member.disk);
-    match (disk, member.ration) {
+    let own = match (disk, member.ration) {
         (_, Some(ration)) => term(id, &(member, member.disk, ration), scratch),
         (Some(disk), None) => term(id, &(member, disk), scratch),
         (None, None) => term(id, member, scratch),
-    }
+    };
+    own ^ member.versions.as_ref().map_or(0, |it| term(id, it, scratch))
 }
 
 /// Each member's slots. They are counted first, so that no list is grown or copied.

@@ -14,3 +14,4 @@ mod schedules;
 mod site_names;
 mod sites;
 mod sizes;
+mod versions;

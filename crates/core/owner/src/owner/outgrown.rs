@@ -1,0 +1,33 @@
+//! A role that is stored in a higher version than its owner's build has.
+//!
+//! The view prefers the version that two holders run, so this takes a move or a rollback. The owner
+//! then tells the view, which gives the slot's roles of that kind to a holder that can run them.
+
+use super::activation::Activation;
+use super::{OwnerCx, Shared};
+use selvedge_holder::local_store::LocalStore;
+use selvedge_view::{MemberRequest, Outgrown};
+
+impl Activation {
+    /// Call it when the role begins to run.
+    pub fn check_version(&mut self, ocx: &mut OwnerCx, shared: &Shared) {
+        let state = ocx.store.replicas.get(&self.role).map(|replica| replica.log.state());
+        let version = state.and_then(|it| shared.registry.higher_version(&self.role, &it));
+        self.outgrown = version.map(|version| {
+            Outgrown { slot: self.slot, kind: self.role.kind().into(), version }.into()
+        });
+        self.yield_if_outgrown(ocx);
+    }
+
+    /// Call it with each view, since a holder may have been upgraded.
+    pub fn yield_if_outgrown(&self, ocx: &mut OwnerCx) {
+        if let Some(outgrown) = self.outgrown.as_deref().filter(|_| self.awaits_heir(ocx.store)) {
+            ocx.upcalls.member_requests.push(MemberRequest::Outgrown(outgrown.clone()));
+        }
+    }
+
+    /// Whether callers need only wait for the view that names another owner.
+    pub fn awaits_heir(&self, store: &LocalStore) -> bool {
+        self.outgrown.as_ref().is_some_and(|outgrown| store.view.has_heir(outgrown))
+    }
+}
