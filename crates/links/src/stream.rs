@@ -49,6 +49,19 @@ pub fn dial(address: SocketAddr, is_narrow: bool) -> Dial {
     })
 }
 
+/// Makes `second` if this machine has no way to make `first`. Its failure says nothing of the peer,
+/// which may have left that address.
+pub fn or_else(first: Dial, second: Dial) -> Dial {
+    Box::pin(async move {
+        match first.await {
+            Err(error) if error.kind() != ErrorKind::ConnectionRefused => {
+                second.await.or(Err(error))
+            }
+            result => result,
+        }
+    })
+}
+
 pub struct Segments {
     /// The size of a full one.
     pub bytes: u32,

@@ -15,14 +15,15 @@ pub fn available_memory() -> u64 {
 
 fn group_limit(root: &Path, groups: &str) -> Option<u64> {
     let limits = groups.lines().filter_map(|line| {
-        let (root, file, group) = match line.split_once(':')?.1.split_once(":/")? {
-            ("", group) => (root.into(), "memory.max", group),
-            ("memory", group) => (root.join("memory"), "memory.limit_in_bytes", group),
+        let (root, files, group): (_, &[_], _) = match line.split_once(':')?.1.split_once(":/")? {
+            // Past `memory.high` a process is not killed, but hardly runs.
+            ("", group) => (root.into(), &["memory.max", "memory.high"], group),
+            ("memory", group) => (root.join("memory"), &["memory.limit_in_bytes"], group),
             _ => return None,
         };
-        let read =
-            |group| std::fs::read_to_string(root.join(group).join(file)).ok()?.trim().parse().ok();
-        Path::new(group).ancestors().filter_map(read).min()
+        let groups = Path::new(group).ancestors().map(|group| root.join(group));
+        let paths = groups.flat_map(|group| files.iter().map(move |file| group.join(file)));
+        paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok()).min()
     });
     limits.min()
 }
@@ -40,5 +41,7 @@ mod tests {
         }
         assert_eq!(group_limit(root.path(), "1:cpu:/x\n0::/a/b/c\n"), Some(700));
         assert_eq!(group_limit(root.path(), "0::/\n"), None);
+        std::fs::write(root.path().join("a/b/memory.high"), "600\n").unwrap();
+        assert_eq!(group_limit(root.path(), "0::/a/b/c\n"), Some(600));
     }
 }

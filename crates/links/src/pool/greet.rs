@@ -46,6 +46,15 @@ impl Links {
 
     /// Admits the other end of a link, or tells it why not.
     pub(super) fn greet(&mut self, key: Key, tls: &Connection, hello: Hello) {
+        if let Who::Peer { name, address } = &hello.who
+            && let Some(Endpoint::Peer(dialled)) = self.links[key].endpoint
+            && dialled.is_ipv4() != address.is_ipv4()
+            && tls::is_peer(tls, name)
+            && !(self.is_removed)(name)
+        {
+            self.twins.retain(|_, twin| *twin != dialled);
+            self.twins.insert(*address, dialled);
+        }
         let access = match self.check(key, tls, &hello) {
             Ok(access) => access,
             Err(Rejection::Other(cause)) => return self.refuse(key, cause),

@@ -34,7 +34,11 @@ impl Links {
             return None;
         }
         self.traffic.dials += 1;
-        let dial = stream::dial(address, self.quirks.is_narrow(to));
+        let is_narrow = self.quirks.is_narrow(to);
+        let mut dial = stream::dial(address, is_narrow);
+        if let Some(&twin) = self.twins.get(&address) {
+            dial = stream::or_else(dial, stream::dial(twin, is_narrow));
+        }
         let key = self.insert(Socket::Resting(dial), Some(to));
         self.routes.insert(to, key);
         match self.failed.get(&to).map(|failed| failed.at + REST) {

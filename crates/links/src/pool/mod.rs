@@ -168,6 +168,8 @@ pub struct Links {
     /// The link on which frames for each endpoint go.
     routes: Table<Endpoint, Key>,
     failed: Table<Endpoint, Failed>,
+    /// Where peers have answered in the other family than that of the address they advertise.
+    twins: Table<SocketAddr, SocketAddr>,
     quirks: Quirks,
     /// The sum over clients' links.
     unfinished_bytes: usize,
@@ -265,6 +267,7 @@ impl Links {
             links: SlotMap::with_key(),
             routes: Table::default(),
             failed: Table::default(),
+            twins: Table::default(),
             quirks: Quirks::default(),
             unfinished_bytes: 0,
             deadlines: BTreeSet::new(),
@@ -413,6 +416,17 @@ impl Links {
         for key in Vec::from_iter(self.links.keys()) {
             self.break_off(key, LinkEvent::Broken);
         }
+    }
+
+    /// Takes new links from `listener`, in place of the one that it had.
+    pub fn set_listener(&mut self, listener: TcpListener) -> anyhow::Result<()> {
+        let listening = self.listening.as_mut().context("a client does not listen")?;
+        if let Err(error) = self.quic.listen(listener.local_addr()?, listening.config.clone()) {
+            tracing::warn!("distant peers will reach this one by TCP alone: {error:#}");
+        }
+        listening.listener = listener;
+        self.ready.push(Key::null());
+        Ok(())
     }
 
     /// Turns the fault switch on, with these faults.

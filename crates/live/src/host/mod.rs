@@ -100,6 +100,7 @@ pub struct Host {
     boot_record: BootRecord,
     restored: Option<Mark>,
     logbook: Logbook,
+    listen: SocketAddr,
     address: SocketAddr,
     fault_switch: Option<PathBuf>,
 }
@@ -169,6 +170,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         boot_record,
         restored,
         logbook,
+        listen: settings.listen,
         address,
         fault_switch,
     };
@@ -198,6 +200,15 @@ impl Host {
     /// The links' counters.
     pub fn traffic(&self) -> Traffic {
         self.links.traffic()
+    }
+
+    /// Listens for links on `address` from now on, if it can.
+    pub fn listen_on(&mut self, address: SocketAddr) -> Result<()> {
+        if self.listen != address {
+            self.links.set_listener(selvedge_links::listen(address)?)?;
+            self.listen = address;
+        }
+        Ok(())
     }
 
     /// Has others reach this peer at `address` from now on.

@@ -72,7 +72,7 @@ impl EventLoop {
             self.dispatch();
         }
 
-        let Host { peer, clock, links, disk, logbook, .. } = &mut self.host;
+        let Host { peer, clock, links, disk, logbook, boot_record, .. } = &mut self.host;
         let traffic = links.traffic();
         peer.set_wan_bytes(traffic.wan_bytes_sent, traffic.wan_bytes);
         logbook.check(|| peer.status(clock.now()).ready, traffic.wan_bytes);
@@ -87,6 +87,7 @@ impl EventLoop {
             links.reserve(move |at, name| Some(view.as_ref()?.rival_at(at, name)?.1.name.clone()));
         }
         self.last_round = clock.now().time - began;
+        boot_record.keep(self.ending.is_some());
         if let Some(ending) = self.ending.take() {
             return Next::Exit(ending);
         }

@@ -2,13 +2,14 @@
 
 use super::issue::Bundle;
 use crate::Program;
-use crate::cli::{resolve, resolve_peer};
+use crate::cli::{is_name, resolve, resolve_peer};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use selvedge_scenario::Capacity;
 use serde_json::json;
 use std::ffi::OsString;
 use std::io::Write;
+use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitCode, Stdio};
 use tokio::signal::unix::{SignalKind, signal};
@@ -28,7 +29,7 @@ pub struct Args {
     /// Where others reach peer 0. Peer N's port is N higher, here and below.
     #[arg(long, value_name = "HOST:PORT")]
     advertise: String,
-    /// Where peer 0 listens [default: where it is advertised]
+    /// Where peer 0 listens [default: where it is advertised, or all addresses if that is a name]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     /// Where peer 0 serves HTTP.
@@ -107,10 +108,22 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
     Ok(if well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// A name may come to stand for another address of this machine or its router, in either family.
+fn default_listen(advertise: &str) -> Result<String> {
+    let all = resolve_peer(advertise)?;
+    Ok(match all[0].port() {
+        _ if !is_name(advertise) || all.iter().all(|it| it.ip().is_loopback()) => advertise.into(),
+        port if all.iter().any(|it| it.is_ipv6()) && UdpSocket::bind("[::]:0").is_ok() => {
+            format!("[::]:{port}")
+        }
+        port => format!("0.0.0.0:{port}"),
+    })
+}
+
 fn start(args: &Args) -> Result<Peers> {
     let bundle = Bundle(std::path::absolute(&args.dir)?);
     let (advertise, http) = (resolve_peer(&args.advertise)?[0], resolve(&args.http)?);
-    let listen = args.listen.as_ref().unwrap_or(&args.advertise);
+    let listen = &args.listen.clone().map_or_else(|| default_listen(&args.advertise), Ok)?;
     let names = bundle.peers()?;
     ensure!(!names.is_empty(), "{} has no credentials", args.dir.display());
     let (mut peers, mut listing) = (Peers::default(), Vec::new());

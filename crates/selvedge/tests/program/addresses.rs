@@ -143,6 +143,72 @@ fn running_peers_follow_their_names() {
 }
 
 #[test]
+fn hosts_follow_their_names_whether_or_not_they_listen_by_them() {
+    let named = ["home.test:7000", "home.test:7001", "home.test:7002"];
+    let Some(mut lab) = Lab::enter("10.9.0.1 home.test", &named) else { return };
+    for (n, name) in named.iter().enumerate() {
+        let listen = if n == 0 { format!("--listen {name}") } else { String::new() };
+        let line = format!(
+            "host --dir f/hosts/p{n} --site s{n} --advertise {name} {listen} --seed {} \
+             --http 127.0.0.1:800{n} -- --log error",
+            named.join(",")
+        );
+        lab.peers[n] = Some(lab.command(&line).spawn().unwrap());
+    }
+    let served = std::panic::catch_unwind(|| {
+        lab.serves_at(&FIRST);
+        shell("ip addr del 10.9.0.1/24 dev near");
+        lab.set_hosts("10.8.0.1 home.test");
+        for address in SECOND {
+            eventually("a listener", || std::net::TcpStream::connect(address).is_ok());
+        }
+        lab.serves_at(&SECOND);
+    });
+    // A host that is killed leaves its peers running.
+    lab.stop_all(Signal::TERM);
+    served.unwrap();
+}
+
+#[test]
+fn a_machine_without_ipv6_uses_and_joins_peers_that_advertise_it() {
+    let founders = ["[fd00::1]:7000", "[fd00::1]:7001", "[fd00::1]:7002"];
+    let Some(mut lab) = Lab::enter("10.9.0.1 both.test\nfd00::1 both.test", &founders) else {
+        return;
+    };
+    std::fs::write(lab.dir.join("host.conf"), "multi on\n").unwrap();
+    shell(&format!(
+        "cd {}; ! test -e /etc/host.conf || mount --bind host.conf /etc/host.conf
+        ip addr add fd00::1/64 dev near nodad; touch net; unshare --net=net true
+        ip link set far netns ./net; nsenter --net=net sh -ec 'ip link set lo up
+        ip addr add 10.9.0.2/24 dev far; ip link set far up'",
+        lab.dir.display()
+    ));
+    let command = |line: String, is_far: bool| {
+        let mut command = Command::new("nsenter");
+        command.current_dir(&lab.dir).args(is_far.then_some("--net=net"));
+        command.arg(env!("CARGO_BIN_EXE_selvedge")).args(line.split_whitespace());
+        command.stderr(Stdio::null()).stdout(Stdio::null());
+        command
+    };
+    let seeds = "both.test:7000,both.test:7001,both.test:7002";
+    assert!(lab.command("issue --dir f --host p3").status().unwrap().success());
+    let peer = |n: usize| {
+        let (listen, advertise) =
+            founders.get(n).map_or(("0.0.0.0", "10.9.0.2:7003"), |it| ("[::]", it));
+        let line = format!(
+            "peer --credentials f/hosts/p{n}/credentials/p{n}-0.toml --dir f/hosts/p{n}/data/p{n}-0 \
+             --site s{n} --listen {listen}:700{n} --advertise {advertise} --seed {seeds} \
+             --http 127.0.0.1:800{n}"
+        );
+        Some(command(line, n == 3).spawn().unwrap())
+    };
+    let mut call = command(format!("call list/0 read --client f/admin.toml --seed {seeds}"), true);
+    lab.peers = (0..4).map(peer).collect();
+    eventually("a call from afar", || call.status().unwrap().success());
+    lab.serves_at(&[founders[0], founders[1], founders[2], "10.9.0.2:7003"]);
+}
+
+#[test]
 fn a_running_peer_follows_its_machines_address() {
     let addresses = [SECOND[0], SECOND[1], FIRST[2]];
     let Some(mut lab) = Lab::enter("", &addresses) else { return };

@@ -17,6 +17,7 @@ pub struct Addresses {
     pub advertise: SocketAddr,
     pub seeds: Vec<SocketAddr>,
     given: String,
+    given_listen: String,
     given_seeds: Vec<String>,
     /// Whether the given address was one of this machine's at the start, and not a router's.
     was_local: bool,
@@ -30,9 +31,11 @@ impl Addresses {
         let given_seeds = others.map(|seed| parse_seed(seed)).collect::<Result<Vec<_>>>()?;
         let (seeds, failures) = resolve_seeds(&given_seeds);
         failures.iter().for_each(|error| tracing::warn!("a seed is left out for now: {error:#}"));
+        let given_listen = listen.to_owned();
         let (listen, advertise) = (resolve_peer(listen)?[0], resolve_peer(&given)?[0]);
         let was_local = is_local(advertise);
-        let mut addresses = Addresses { listen, advertise, seeds, given, given_seeds, was_local };
+        let mut addresses =
+            Addresses { listen, advertise, seeds, given, given_listen, given_seeds, was_local };
         addresses.advertise = addresses.own().unwrap_or(advertise);
         Ok(addresses)
     }
@@ -57,7 +60,7 @@ impl Addresses {
     pub async fn follow(mut self, peer: PeerHandle) -> Option<()> {
         let is_fixed = !is_name(&self.given) && self.advertise.ip().is_loopback();
         let has_names = self.given_seeds.iter().any(|seed| is_name(seed));
-        if is_fixed && !has_names {
+        if is_fixed && !has_names && !is_name(&self.given_listen) {
             return None;
         }
         loop {
@@ -66,8 +69,11 @@ impl Addresses {
             let is_lost = peer.visit(|host| !host.peer().has_majority(host.now().time)).await?;
             let old_seeds = self.seeds.clone();
             self = tokio::task::spawn_blocking(move || self.renewed(is_lost)).await.ok()?;
-            let (address, seeds) = (self.advertise, self.seeds.clone());
+            let (listen, address, seeds) = (self.listen, self.advertise, self.seeds.clone());
             let update = move |host: &mut Host| {
+                if let Err(error) = host.listen_on(listen) {
+                    tracing::warn!("{error:#}");
+                }
                 host.set_address(address);
                 if seeds != old_seeds {
                     host.set_seeds(seeds);
@@ -80,6 +86,9 @@ impl Addresses {
     fn renewed(mut self, with_seeds: bool) -> Addresses {
         let seeds = with_seeds.then(|| resolve_seeds(&self.given_seeds).0);
         self.seeds = seeds.filter(|seeds| !seeds.is_empty()).unwrap_or(self.seeds);
+        let mut found = resolve_peer(&self.given_listen).unwrap_or_default();
+        found.sort_by_key(|it| (it.is_ipv4() != self.listen.is_ipv4(), *it != self.listen));
+        self.listen = found.into_iter().find(|it| is_local(*it)).unwrap_or(self.listen);
         self.advertise = self.own().unwrap_or(self.advertise);
         self
     }
