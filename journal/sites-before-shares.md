@@ -37,6 +37,7 @@ Asking the proposer was the first idea, but a small third site is just where the
 
 **A wrong guess:** that a peer's own word is enough. One of 8 MiB took a fifth less than it said while empty. It filled, was evicted, and came back for the same ration every 32 s.
 So a disk that fills has its ration cut at once, below what it holds, and waits eight times as long for a rise.
+That count was first kept by the planner, and lost each time: the full peer was the proposer. It is now in the view.
 
 ## On the way
 

@@ -78,7 +78,7 @@ pub enum Edit {
     /// No pin gets an id that a forgotten history may have used. This number moves the count on.
     SkipPins(u32),
     /// Limits the slots that a peer takes past its share to keep copies apart, or ends the limit.
-    Ration { peer: PeerId, slots: Option<u32> },
+    Ration { peer: PeerId, ration: crate::Ration },
     /// What a member has found of chunks that have no good copy, or had none.
     Sightings { peer: PeerId, sightings: Vec<Sighting> },
     /// Follows the admission of this process, with its kinds that are not at the first version.

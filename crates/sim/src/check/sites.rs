@@ -12,7 +12,7 @@ fn sites(view: &View, peers: impl IntoIterator<Item = PeerId>) -> usize {
 /// The sites that every slot must have in the end, if no peer is short of room.
 fn sites_due(view: &View) -> Option<usize> {
     let takers = || view.members().filter(|(_, member)| member.takes_slots());
-    let have_room = takers().all(|(_, member)| member.ration.is_none());
+    let have_room = takers().all(|(_, member)| member.ration.slots.is_none());
     have_room.then(|| sites(view, takers().map(|(peer, _)| peer)).min(3))
 }
 
@@ -20,7 +20,7 @@ fn sites_due(view: &View) -> Option<usize> {
 pub fn on_view(before: &View, view: &View) -> Checked {
     let is_cramped = || before.members().any(|(_, member)| member.disk.space.is_some());
     for &peer in view.changed_members().unwrap_or_default() {
-        let ration = |view: &View| view.member(peer).and_then(|member| member.ration);
+        let ration = |view: &View| view.member(peer).and_then(|member| member.ration.slots);
         if ration(before).is_none() && ration(view).is_some() && !is_cramped() {
             let detail =
                 format!("view {} rations peer {peer}, though all have room", view.version());

@@ -5,8 +5,9 @@
 
 use super::Round;
 use crate::shares::Shares;
-use crate::{Condition, Edit, Member, View};
-use alloc::{collections::BTreeMap, vec, vec::Vec};
+use crate::{Condition, Edit, Member, Ration, View};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{vec, vec::Vec};
 use core::cell::LazyCell;
 use selvedge_types::{Backoff, Cx, Duration, Holders, PeerId, Time};
 
@@ -14,34 +15,24 @@ use selvedge_types::{Backoff, Cx, Duration, Holders, PeerId, Time};
 const MARGIN: u64 = 8;
 
 /// The longest wait for a rise is this many doublings of the probation.
-const MAX_RELAPSES: u32 = 8;
+const MAX_RELAPSES: u8 = 8;
 
 /// A disk that fills although its slots should fit counts as this many relapses.
-const RELAPSES_PER_FILL: u32 = 3;
+const RELAPSES_PER_FILL: u8 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Rations {
     /// The peers whose rations should change: whether to rise, and since when.
     wishes: BTreeMap<PeerId, (bool, Time)>,
-    pasts: BTreeMap<PeerId, Past>,
-}
-
-#[derive(Clone, Debug, Default)]
-struct Past {
-    /// Whether the last change was a rise.
-    has_risen: bool,
-    /// How often a cut has followed one. A peer that sheds one very large slot, or thinks its disk
-    /// larger than it is, would otherwise take too much again and again.
-    relapses: u32,
-    /// Whether the disk has been full since the last cut.
-    is_still_full: bool,
+    /// The peers whose disks have been full since their last cut.
+    still_full: BTreeSet<PeerId>,
 }
 
 impl Rations {
     /// Says whether a peer got its first ration, so that `target` is more than it can hold.
     pub fn plan(&mut self, cx: &mut Cx, round: &mut Round, target: Option<&[Holders]>) -> bool {
         let (view, wishes) = (round.view, core::mem::take(&mut self.wishes));
-        if view.members().all(|(_, it)| it.disk.space.is_none() && it.ration.is_none()) {
+        if view.members().all(|(_, it)| it.disk.space.is_none() && it.ration.slots.is_none()) {
             return false;
         }
         let (slot_bytes, all) = (view.told_slot_bytes(), u64::from(view.slot_count()));
@@ -53,12 +44,14 @@ impl Rations {
         let mut is_first = false;
         for (index, (peer, member)) in view.takers().enumerate() {
             let held = view.slots_of(peer).len() as u64;
-            let ration = member.ration.map_or(all, u64::from);
+            let past = member.ration;
+            let ration = past.slots.map_or(all, u64::from);
             let load = loads.as_ref().map_or(held, |loads| loads[peer.0 as usize]).min(ration);
-            let past = self.pasts.entry(peer).or_default();
             let is_full = member.disk.condition == Condition::Full;
-            past.is_still_full &= is_full;
-            let has_filled = is_full && !past.is_still_full;
+            if !is_full {
+                self.still_full.remove(&peer);
+            }
+            let has_filled = is_full && !self.still_full.contains(&peer);
             let most = if has_filled { load.min(held) * 9 / 10 } else { u64::MAX };
             let fit = slots_that_fit(member, held, slot_bytes).min(most);
             let next = (fit - fit / MARGIN).min(all);
@@ -69,8 +62,8 @@ impl Rations {
             }
             let since = wishes.get(&peer).filter(|it| it.0 == is_rise).map_or(round.now, |it| it.1);
             let wait = if is_rise {
-                Backoff::new(round.tuning.probation, MAX_RELAPSES).wait(past.relapses)
-            } else if has_filled || member.ration.is_none() {
+                Backoff::new(round.tuning.probation, MAX_RELAPSES.into()).wait(past.relapses)
+            } else if has_filled || past.slots.is_none() {
                 Duration::ZERO
             } else {
                 // A peer's figure is too high for a moment after it has shed slots.
@@ -81,17 +74,19 @@ impl Rations {
                 continue;
             }
             cx.mark(if is_rise { "planner-raises-ration" } else { "planner-cuts-ration" });
-            let relapses = match has_filled && member.ration.is_some() {
-                true => RELAPSES_PER_FILL,
-                false => u32::from(past.has_risen && !is_rise),
+            let relapses = match (past.has_risen, is_rise) {
+                _ if has_filled && past.slots.is_some() => {
+                    past.relapses.saturating_add(RELAPSES_PER_FILL)
+                }
+                (true, false) => past.relapses.saturating_add(1),
+                (true, true) => past.relapses.saturating_sub(1),
+                (false, _) => past.relapses,
             };
-            *past = Past {
-                has_risen: is_rise,
-                relapses: past.relapses + relapses,
-                is_still_full: is_full,
-            };
-            is_first |= member.ration.is_none();
-            round.edits.push(Edit::Ration { peer, slots: (next < all).then_some(next as u32) });
+            self.still_full.extend(is_full.then_some(peer));
+            is_first |= past.slots.is_none();
+            let slots = (next < all).then_some(next as u32);
+            let ration = Ration { slots, has_risen: is_rise, relapses: relapses.min(MAX_RELAPSES) };
+            round.edits.push(Edit::Ration { peer, ration });
         }
         is_first
     }

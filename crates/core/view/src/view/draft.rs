@@ -134,7 +134,7 @@ impl<'a> Draft<'a> {
                 self.skip_pins(self.version(), chance.into());
                 Ok(())
             }
-            Edit::Ration { peer, slots } => self.ration(peer, slots),
+            Edit::Ration { peer, ration } => self.ration(peer, ration),
             Edit::Sightings { peer, ref sightings } => self.sight(peer, sightings),
             Edit::Evict(peer) => self.evict(peer),
             Edit::Excuse { slot, placed, ref peers } => self.excuse(slot, placed, peers),
@@ -231,8 +231,9 @@ impl<'a> Draft<'a> {
                 member.map_or(0, |m| member_term(peer.0, m, &mut scratch))
             };
             body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
-            let share =
-                |m: &Member| m.takes_slots().then_some((m.site, m.weight, m.disk.size, m.ration));
+            let share = |m: &Member| {
+                m.takes_slots().then_some((m.site, m.weight, m.disk.size, m.ration.slots))
+            };
             if old.and_then(share) != new.and_then(share) {
                 body.header.retargeted = body.header.version;
             }

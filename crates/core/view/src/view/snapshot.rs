@@ -1,7 +1,7 @@
 //! A whole view as bytes, and the digest that both ways of getting a view must agree on.
 
 use super::{Body, Declared, Deletions, Delta, Header, Members, Row, Rows, Versions, View};
-use crate::{Disk, MAX_SLOTS, Member, RULES};
+use crate::{Disk, MAX_SLOTS, Member, RULES, Ration};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::{Bytes, Hash, PeerId, SlotId, SmolStr};
@@ -38,7 +38,7 @@ struct Snapshot {
 type Disks = Vec<(PeerId, Disk)>;
 
 /// Follows those from rules 4 on.
-type Rations = Vec<(PeerId, u32)>;
+type Rations = Vec<(PeerId, Ration)>;
 
 /// Follows the lost chunks, which follow those.
 type Listed = Vec<(PeerId, Arc<Versions>)>;
@@ -62,7 +62,8 @@ impl View {
             }
             if header.rules >= 4 {
                 let all = (0..).map(PeerId).zip(members.iter());
-                let rations = all.filter_map(|(peer, member)| Some((peer, member.ration?)));
+                let rations =
+                    all.map(|(peer, it)| (peer, it.ration)).filter(|it| it.1 != Ration::default());
                 bytes = encode(&rations.collect::<Rations>(), bytes);
                 bytes = encode(&self.body.lost_chunks, bytes);
                 let all = (0..).map(PeerId).zip(members.iter());
@@ -101,11 +102,11 @@ impl View {
         if header.rules >= 4 {
             let rations: Rations;
             (rations, rest) = take_addition(rest, &header).map_err(damaged)?;
-            for (peer, slots) in rations {
+            for (peer, ration) in rations {
                 if members.get(peer.0).is_none() {
                     return Err(DecodeError::Damaged("it lists the ration of no member".into()));
                 }
-                members.get_mut(peer.0).ration = Some(slots);
+                members.get_mut(peer.0).ration = ration;
             }
         }
         let (lost_chunks, rest) = take_addition(rest, &header).map_err(damaged)?;
@@ -159,7 +160,7 @@ pub(super) fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u
 /// A member's term. A disk with nothing to report adds nothing, as under rules 1.
 pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u128 {
     let disk = (member.disk != Disk::default()).then_some(member.disk);
-    let own = match (disk, member.ration) {
+    let own = match (disk, Some(member.ration).filter(|it| *it != Ration::default())) {
         (_, Some(ration)) => term(id, &(member, member.disk, ration), scratch),
         (Some(disk), None) => term(id, &(member, disk), scratch),
         (None, None) => term(id, member, scratch),
