@@ -21,6 +21,6 @@
 - A restart makes a bad body seem held. So a holder reads and checks a body before it says that it has it again, and a majority must say so.
 - Erasing the bad bytes at once would make one wrong read permanent in a fabric of one. They are erased when the loss leaves the list.
 
-**Cost.** About 40 bytes of each view for a lost chunk, up to 32,768. Past that, only slots are listed, which then deny nothing. A write that reached one disk, was never acknowledged and then rotted is listed too, unless the other holders are sure.
+**Cost.** About 40 bytes of each view for a lost chunk, up to 32,768. Past that, only slots are listed, which then deny nothing. A write that reached one disk, was never acknowledged and then rotted is listed too, unless the other holders are sure. They can't tell it from an acknowledged one whose second holder was rolled back. `unfinished-write-that-nobody-is-sure-of` showed that, and the simulator's operator now accepts such losses, and no others.
 
 **Tests.** `wire/lost_chunks.rs` in `peer`, `lost_chunks.rs` in `view`, and one in the gateway's `deletion.rs`.

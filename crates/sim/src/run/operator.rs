@@ -51,6 +51,17 @@ impl Runner<'_> {
         }
     }
 
+    /// Holders that have rebooted can't tell that a write whose only copy was damaged never ended.
+    /// Its writer can, and accepts that loss. Any other stays, and fails the run.
+    pub(super) fn accept_unfinished_losses(&mut self) {
+        let (view, peers) = (self.checkers.chain.newest(), self.world.shared.net.peers);
+        let has_damage = !self.checkers.chunks.damaged.is_empty()
+            || (0..peers).any(|node| self.world.node(node).disk.rotten);
+        if has_damage && self.checkers.health.has_lost_only_unfinished_writes(view) {
+            self.order(peers, &Order::AcceptLoss { chunk: None, seen: view.version() });
+        }
+    }
+
     pub(super) fn order(&mut self, about: NodeId, order: &Order) {
         let runs = |&peer: &NodeId| peer != about && self.world.node(peer).process.is_some();
         let peers: Vec<_> =
