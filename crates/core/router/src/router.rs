@@ -315,7 +315,7 @@ impl Router {
         let query = self.ops.get_mut(&id).filter(|op| matches!(op.task, Task::Query(_)));
         let Some(op) = query.filter(|op| op.result_bytes < bytes) else { return };
         self.result_bytes += bytes - core::mem::replace(&mut op.result_bytes, bytes);
-        if self.result_bytes > RESULT_BYTES {
+        if self.result_bytes > RESULT_BYTES && op.contacts.nothing_can_have_run() {
             let cause = "the caller has too many large results waiting for their witnesses".into();
             let retry_after = Duration::from_millis(100);
             self.finish(cx, id, Err(Failure::Refused { cause, retry_after }));

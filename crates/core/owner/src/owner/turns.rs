@@ -68,13 +68,13 @@ pub fn refuse_to_create(store: &LocalStore, registry: &Registry, work: &Work) ->
     if !is_message && let Err(why) = registry.check_method(role, method) {
         return Some(Refusal::NoSuchMethod(format!("{why}")));
     }
+    // Until the slot is trusted, the role may well exist.
+    let is_trusted = store.trusted_slot(store.slot_of(role)).is_some();
     // The caller's build may lack the method, so only the owner knows what is a read.
     if !is_message && registry.is_query(role.kind(), method) == Some(true) {
-        return Some(Refusal::AskAsQuery);
+        return Some(if is_trusted { Refusal::AskAsQuery } else { Refusal::CatchingUp });
     }
-    // Until the slot is trusted, the role may well exist.
-    let is_new =
-        store.trusted_slot(store.slot_of(role)).is_some() && Control::named(method).is_none();
+    let is_new = is_trusted && Control::named(method).is_none();
     store.me().filter(|_| is_new && !store.has_memory_for(role)).map(|me| no_memory(store, me))
 }
 

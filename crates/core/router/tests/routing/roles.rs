@@ -1,5 +1,5 @@
 use crate::caller::{Caller, Sent};
-use selvedge_types::operation::{Done, Failure, Invocation, Operation};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, RoleError};
 use selvedge_types::request::{CallId, Refusal, RequestKind, Response, RoundTrips};
 use selvedge_types::*;
 use selvedge_view::Edit;
@@ -38,6 +38,50 @@ fn a_call_goes_to_the_new_owner_with_the_view_that_names_it() {
     let [second] = caller.sent();
     assert_ne!(second.to, first.to);
     assert_eq!(parts(&second).0, parts(&first).0);
+    caller.answer(&second, Response::Reply { generation: Generation(5), result: Ok(Bytes::new()) });
+    assert_eq!(caller.outcome(), replied(5));
+}
+
+/// Has the owner say that the call is a read. Gives the query and its witness's request.
+fn ask_as_query(caller: &mut Caller, call: &Sent) -> [Sent; 2] {
+    caller.answer(call, Response::Refused(Refusal::AskAsQuery));
+    caller.sent()
+}
+
+/// An earlier owner's build may have had the method write, and only the role remembers that.
+#[test]
+fn a_query_stands_for_a_call_only_if_the_role_has_never_run() {
+    let suspended = Err(RoleError::Suspended("so 503, which says that nothing was done".into()));
+    for (generation, result) in [(0, Ok(Bytes::new())), (4, Ok(Bytes::new())), (4, suspended)] {
+        let mut caller = Caller::warm(3, 3, 1);
+        caller.submit(Operation::Call { invocation: invocation("list"), key: Some("k".into()) });
+        let [first] = caller.sent();
+        let [owner, witness] = ask_as_query(&mut caller, &first);
+        caller.answer(&owner, Response::Reading { generation: Generation(generation), result });
+        caller.answer(&witness, Response::Sealed(Generation(generation)));
+        if generation == 0 {
+            assert_eq!(caller.outcome(), replied(0));
+        } else {
+            assert_eq!(caller.outcome(), None);
+            assert_eq!(parts(&caller.sent::<1>()[0]).0, parts(&first).0);
+        }
+    }
+}
+
+#[test]
+fn a_late_answer_to_its_query_does_not_end_a_call() {
+    let (generation, result) = (Generation(0), Err(RoleError::NoSuchMethod("it writes".into())));
+    let answer = Response::Gathered { generation, result, is_hot: false };
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(call());
+    let [first] = caller.sent();
+    let [query, _] = ask_as_query(&mut caller, &first);
+    caller.answer(&query, answer.clone());
+    let [second] = caller.sent();
+    caller.answer(&query, answer);
+    caller.answer(&first, Response::Refused(Refusal::AskAsQuery));
+    assert_eq!(caller.outcome(), None);
+    caller.sent::<0>();
     caller.answer(&second, Response::Reply { generation: Generation(5), result: Ok(Bytes::new()) });
     assert_eq!(caller.outcome(), replied(5));
 }

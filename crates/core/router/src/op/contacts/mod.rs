@@ -70,6 +70,8 @@ struct Contact {
 pub(crate) struct Contacts {
     list: ArrayVec<Contact, 5>,
     attempts: u8,
+    /// So many attempts were made for another task.
+    forgotten: u8,
     /// One bit for each request that may have changed something, and was not refused.
     may_have_run: u128,
     /// The last obstacle, to name if time runs out.
@@ -212,6 +214,13 @@ impl Contacts {
     /// The operation has other questions now, for which nothing that was asked or heard counts.
     pub fn forget_all(&mut self) {
         self.list.clear();
+        // All later attempts share the last number, and can't be told from the earlier.
+        self.forgotten = self.attempts + u8::from(self.attempts == LAST_ATTEMPT);
+    }
+
+    /// Whether `op` was asked before [`forget_all`](Self::forget_all).
+    pub fn is_forgotten(&self, op: OpId) -> bool {
+        attempt_of(op) < self.forgotten
     }
 
     pub fn heard(&self, peer: PeerId) -> Option<Heard> {
