@@ -544,12 +544,13 @@ fn a_fabric_that_was_never_restored_delivers_each_effect_once_with_no_operator()
 }
 
 #[test]
-fn no_restore_applies_an_effect_twice_or_loses_one() {
+fn no_restore_doubles_loses_or_reorders_an_effect() {
     for seed in 0..64 {
         let mut world = World::new();
         let booked = live(&mut world, seed, true);
         let rows = &world.database.rows;
         assert_eq!(BTreeSet::from_iter(rows).len(), rows.len(), "seed {seed}: {rows:?}");
-        assert!(booked.iter().all(|it| rows.contains(it)), "seed {seed}: {booked:?} in {rows:?}");
+        let remembered = rows.iter().filter(|it| booked.contains(it));
+        assert!(remembered.eq(&booked), "seed {seed}: {booked:?} in {rows:?}");
     }
 }
