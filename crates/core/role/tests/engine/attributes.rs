@@ -180,3 +180,106 @@ fn a_foreign_type_keeps_its_json_and_drops_no_field() {
     assert_eq!(rewritten::<Foreign<uuid::Uuid>>(&loud), Ok(format!("{id:?}")));
     assert_eq!(rewritten::<Foreign<Shape>>(r#"{ "hole": null, "shape": "Ring" }"#).unwrap(), ring);
 }
+
+#[stored]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Line {
+    n: u8,
+}
+
+#[test]
+fn a_field_of_one_element_does_not_hide_its_loss_from_another() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Entry {
+        Bill { paid: u8 },
+        Gift {},
+    }
+
+    #[stored]
+    struct Set(#[stored(foreign)] BTreeSet<Line>);
+
+    refuses::<Foreign<Vec<Entry>>>(r#"[{"type":"Bill","paid":1},{"type":"Gift","paid":2}]"#);
+    assert!(rewritten::<Set>(r#"[{"n":1,"paid":1},{"n":1,"paid":2}]"#).is_err());
+}
+
+#[test]
+fn records_in_a_foreign_field_keep_their_rest_from_all_but_outsiders() {
+    #[stored]
+    struct Book {
+        #[stored(foreign)]
+        lines: BTreeMap<uuid::Uuid, Vec<Line>>,
+    }
+
+    let book = |line: &str| format!(r#"{{"lines":{{"{}":[{line}]}}}}"#, uuid::Uuid::nil());
+    for line in [r#"{"n":1,"paid":{"by":[2]},"z":3}"#, r#"{"n":1,"paid":null}"#] {
+        keeps::<Book>(&book(line));
+        let mut read: Book = serde_json::from_str(&book(line)).unwrap();
+        assert!(read.drop_rest());
+        assert_eq!(serde_json::to_string(&read).unwrap(), book(r#"{"n":1}"#));
+        assert!(!read.drop_rest());
+    }
+}
+
+#[test]
+fn a_closed_type_hides_no_rest_in_a_foreign_one() {
+    #[stored(closed)]
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    struct Key(#[stored(foreign)] Line);
+
+    let twins = r#"[{"n":1,"paid":1},{"n":1,"paid":2}]"#;
+    refuses::<BTreeSet<Foreign<Line>>>(twins);
+    refuses::<BTreeSet<Key>>(twins);
+    keeps::<BTreeSet<Key>>(r#"[{"n":1}]"#);
+}
+
+#[test]
+fn raw_json_in_a_foreign_type_is_no_rest() {
+    #[derive(Serialize, Deserialize)]
+    struct Letter {
+        body: Option<selvedge_role::Json>,
+    }
+
+    impl PartialEq for Letter {
+        fn eq(&self, other: &Letter) -> bool {
+            self.body.as_ref().map(|it| it.get()) == other.body.as_ref().map(|it| it.get())
+        }
+    }
+
+    keeps::<Foreign<Letter>>(r#"{"body":{"paid":1}}"#);
+    keeps::<serde_json::Map<String, selvedge_role::Value>>(r#"{"paid":1}"#);
+}
+
+/// Such values are written without a check.
+#[test]
+fn a_plain_map_reads_back_whatever_its_keys() {
+    #[stored(closed)]
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    struct Id<T>(T);
+
+    #[stored(closed)]
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    enum Side {
+        Left,
+        Nested(u8),
+    }
+
+    fn check<K: selvedge_role::Closed + Ord>(key: K) {
+        let map = BTreeMap::from([(key, ())]);
+        assert!(map.is_plain(50));
+        if let Ok(json) = serde_json::to_string(&map) {
+            assert!(serde_json::from_str(&json).is_ok_and(|it| map.is_same(&it)), "{json}");
+        }
+    }
+
+    macro_rules! keys {
+        ($($key:expr),*) => {$(check($key); check(Id($key)); check(Box::new($key));)*};
+    }
+    use selvedge_types::{Bytes, Duration, Generation, Hash, PinId};
+    use std::num::{NonZero, Saturating, Wrapping};
+    keys!(true, '"', (), (1u8,), vec![1u8], i128::MIN, u128::MAX, Side::Left, Side::Nested(1));
+    keys!(None::<u8>, Some(1u8), Some(String::from("null")), Some(Side::Left), Some(false));
+    keys!(Saturating(u128::MAX), Saturating(i128::MIN), Saturating(-1i8), Wrapping(1u8));
+    keys!(NonZero::<u128>::MAX, NonZero::<i8>::MIN, std::cmp::Reverse(1u8), Duration::MAX);
+    keys!(Bytes::from("a"), Hash::of(b""), PinId(u64::MAX), Generation(u64::MAX));
+}

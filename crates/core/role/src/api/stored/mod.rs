@@ -1,5 +1,8 @@
 //! What a role may store. A stored type keeps all that it reads, or fails to read it.
 
+#[cfg(feature = "std")]
+mod bare;
+#[cfg(feature = "std")]
 pub(crate) mod foreign;
 #[cfg(feature = "std")]
 mod hosted;

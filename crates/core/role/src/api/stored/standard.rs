@@ -40,7 +40,8 @@ macro_rules! integers {
 integers!(u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize);
 leaves!(true: bool, char, String, Box<str>, Rc<str>, Arc<str>, Cow<'static, str>, SmolStr);
 leaves!(true: Bytes, Hash, PinId, Generation, Duration);
-leaves!(false: Value, Error, RoleId, Fence, CString);
+leaves!(false: Value, serde_json::Number, serde_json::Map<String, Value>);
+leaves!(false: Error, RoleId, Fence, CString);
 leaves!(false: IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6);
 
 macro_rules! floats {
