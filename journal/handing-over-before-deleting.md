@@ -25,12 +25,13 @@ An ordinary move costs 33 bytes and its pins for each chunk, to each of three ho
 - **Keeping the data is not enough.** The founder came back empty, was declared lost, and denied the chunk before the offer came. A role would have begun again from nothing, in a generation that then outranks the leftover. So a slot that no holder can vouch for asks every peer first. That is a message to each peer, so it is not done where a holder of three remembers.
 - **A trusted incoming holder does not vouch.** It may have only the names. The model check found it giving one up while the leftover's offer was delayed, with seven stalls.
 - **A call that was under way committed on one disk.** A sole holder refused new writes once its move was cancelled, but its owner counted itself as the new epoch's quorum for those that waited. The model check found that with one stall. A sole holder now commits nothing and answers no poll. The price: after a restart its roles can't be read until a move to a second holder begins.
+- **A sole holder's disk was "the truth".** After a reboot it did not wait for its incoming holder, or for peers that were down. One of 800 drawn schedules of growth rolled it back while the joiner restarted, and lost answered calls. It now waits for every peer, as three doubted holders wait for each other.
 - **A name whose body was still being written** was forgotten as one without a body. The body then landed with no pin, and was freed.
 
 ## What stays
 
 - A peer that is removed while it is down is shut out, since removal revokes it. What it acknowledges on waking stays in its folder.
-- A doubted sole holder does not wait for peers that are down, or a power cut would stop a growing fabric for any joiner that stays off. Nor does a refilled slot.
+- A slot that is refilled with no survivor does not wait for peers that are down, since in a large fabric some always are.
 - Only the proposer remembers that a leaving peer's word was overdue. If the proposer changes while that peer is down, it is removed.
 
 ## Checks

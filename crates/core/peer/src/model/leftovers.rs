@@ -50,14 +50,19 @@ fn a_cancelled_move_keeps_the_second_copy_of_what_a_sole_holder_acknowledged() {
 fn nothing_is_denied_while_the_only_copy_is_a_leftover() {
     let is_right = |away: &[Step], loss, bug| {
         let mut world = World::new(bug);
-        world.play(GROWING).play(&[Copy(A), Put(X, 1), Append(X, 1), Cancel, Cut(D)]).play(away);
+        world.play(GROWING).play(&[Copy(A), Put(X, 1), Append(X, 1), Cut(D)]).play(away);
         world.play(&[loss, Lose(A), Add(B), Wait, Wait, Get(Y, 1), Read(Y), Wait, Wait]);
         world.play(&[Up(D)]).play(&[Heal; 8]).play(&[Get(Y, 1), Read(Y), Wait]);
         world.history.ends_well(2) && world.history.check().is_ok()
     };
-    for (away, loss) in [(&[][..], Wipe(A)), (&[Down(D)], Wipe(A)), (&[], RollBack(A))] {
+    let cases = [&[Cancel][..], &[Cancel, Down(D)], &[], &[Down(D)]];
+    for (away, loss) in cases.into_iter().flat_map(|it| [(it, Wipe(A)), (it, RollBack(A))]) {
         assert!(is_right(away, loss, None), "{away:?}, {loss:?}");
-        assert!(!is_right(away, loss, Some("level-ignores-leftovers")), "{away:?}, {loss:?}");
+    }
+    for away in [&[Cancel][..], &[Cancel, Down(D)]] {
+        for loss in [Wipe(A), RollBack(A)] {
+            assert!(!is_right(away, loss, Some("level-ignores-leftovers")), "{away:?}, {loss:?}");
+        }
     }
 }
 

@@ -535,7 +535,7 @@ impl AntiEntropy {
             .iter()
             .copied()
             .filter(|&peer| trust_level(peer) == TrustLevel::Blank)
-            .chain(self.census.awaited(slot))
+            .chain(self.census.awaited(slot).filter(|peer| !held.config.holders.contains(peer)))
             .collect()
     }
 

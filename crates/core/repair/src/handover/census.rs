@@ -35,21 +35,24 @@ impl Census {
         let is_sole = config.holders.len() == 1;
         let of_holders = copies.iter().filter(|(peer, _)| config.holders.contains(peer));
         let best = of_holders.map(|(_, copy)| copy.trust_level).max().unwrap_or(TrustLevel::Blank);
-        let is_forgotten = best == TrustLevel::Blank;
         self.waiting.remove(&slot);
-        if best == TrustLevel::Trusted || !is_sole && !is_forgotten {
+        if best == TrustLevel::Trusted || !is_sole && best == TrustLevel::Doubted {
             return false;
         }
-        // Only an empty sole holder is reason enough to wait for any peer that is away.
+        // Only a sole holder is reason enough to wait for any peer that is away.
         let counts = |member: &Member| {
-            !member.is_out_of_reach()
-                || is_sole && is_forgotten && !member.lost && member.incarnation.is_some()
+            !member.is_out_of_reach() || is_sole && !member.lost && member.incarnation.is_some()
         };
+        let is_clear =
+            |word: &(ViewVersion, BTreeSet<_>)| word.0 >= config.epoch && !word.1.contains(&slot);
         for (peer, _) in view.members().filter(|(_, member)| counts(member)) {
-            let word = self.answers.get(&peer);
-            let is_clear =
-                word.is_some_and(|(at, slots)| *at >= config.epoch && !slots.contains(&slot));
-            if !is_clear && !config.has_member(peer) && !config.missing.contains(&peer) {
+            // The incoming holder says what it has in the slot's own round.
+            if config.has_member(peer) {
+                let is_unheard = is_sole && copies.iter().all(|(from, _)| *from != peer);
+                self.waiting.extend(is_unheard.then_some((slot, peer)));
+            } else if !config.missing.contains(&peer)
+                && !self.answers.get(&peer).is_some_and(is_clear)
+            {
                 self.waiting.insert(slot, peer);
                 self.unasked.extend(view.is_up(peer).then_some(peer));
             }
