@@ -25,6 +25,8 @@ const LARGE_BYTES: usize = 32 << 10;
 pub struct FollowMessage {
     /// `None` only from a process that has yet to learn its fabric.
     fabric: Option<FabricId>,
+    /// Whether the sender's view has one peer.
+    is_alone: bool,
     kind: FollowKind,
 }
 
@@ -48,6 +50,8 @@ enum FollowKind {
     Part { place: Place, total: u64 },
     /// Asks for a further part.
     AskPart(Place),
+    /// The fabric had several peers by the version in which the receiver is alone.
+    Forked,
 }
 
 /// How much is asked for. A quick retry suits small changes, and would send large ones twice.
@@ -229,7 +233,7 @@ impl Follower {
         envelope: Envelope,
         body: Bytes,
     ) -> Result<(), WireError> {
-        let FollowMessage { fabric, kind } = envelope.message()?;
+        let FollowMessage { fabric, is_alone, kind } = envelope.message()?;
         let from_peer = matches!(from, Endpoint::Peer(_));
         if let Some(fabric) = fabric.filter(|&theirs| self.fabric.is_some_and(|f| f != theirs)) {
             match kind {
@@ -239,7 +243,18 @@ impl Follower {
             }
             return Ok(());
         }
+        // No fabric returns to one peer, so these views are those of an old copy of its folder.
+        let has_grown = self.view.as_ref().is_some_and(|view| view.has_grown());
+        if is_alone && has_grown && envelope.sender.view >= self.version() {
+            cx.warn(format!("the process at {from:?} runs on a copy that has acted alone"));
+            self.send(cx, from, FollowKind::Forked);
+            return Ok(());
+        }
         match kind {
+            FollowKind::Forked if from_peer && self.is_alone() => {
+                let why = format!("view {} has several peers", envelope.sender.view);
+                self.notices.push_back(Followed::Diverged(why));
+            }
             FollowKind::Ask(have, size) => self.serve(cx, from, have, size),
             FollowKind::Change(version) if from_peer && version.0 == self.version().0 + 1 => {
                 self.adopt(cx, body);
@@ -292,6 +307,10 @@ impl Follower {
     /// The next notice.
     pub fn poll(&mut self) -> Option<Followed> {
         self.notices.pop_front()
+    }
+
+    fn is_alone(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| view.roster_len() == 1)
     }
 
     fn want(&mut self, cx: &mut Cx, source: Endpoint, wanted: ViewVersion) {
@@ -445,7 +464,8 @@ impl Follower {
         // The parent updates `cx.sender` only once it has polled the view.
         let sender = cx.sender;
         cx.sender.view = self.version();
-        cx.send_with(to, lane, &FollowMessage { fabric: self.fabric, kind }, body);
+        let message = FollowMessage { fabric: self.fabric, is_alone: self.is_alone(), kind };
+        cx.send_with(to, lane, &message, body);
         cx.sender = sender;
     }
 }

@@ -6,7 +6,7 @@ use crate::lead::Lead;
 use crate::tree::Delegate;
 use crate::view_log::Recovered;
 use crate::voter::Voter;
-use alloc::{format, sync::Arc};
+use alloc::{string::String, format, sync::Arc};
 use selvedge_types::net::Sender;
 use selvedge_types::{Bytes, Cx, Event, Time};
 use selvedge_view::{Followed, Planner, View};
@@ -38,10 +38,24 @@ impl Membership {
         }
     }
 
+    fn disagree(&mut self, cx: &mut Cx, mut cause: String) {
+        if self.view.as_ref().is_some_and(|view| view.roster_len() == 1) {
+            cause += ". If the fabric has grown, this folder is an old copy that has acted alone \
+                since, and the fabric has none of that: start the peer on an empty folder";
+        }
+        self.halt(cx, format!("this peer stops serving, as it disagrees with the fabric: {cause}"));
+    }
+
     /// Adopts the follower's new views.
     pub(super) fn follow(&mut self, cx: &mut Cx) {
         while let Some(followed) = self.follower.poll().filter(|_| !self.is_halted) {
             match followed {
+                // Its roles' logs may outrank the fabric's, so it must not join as a stale holder.
+                Followed::View { view, .. }
+                    if self.view.as_ref().is_some_and(|own| own.is_fork_of(&view)) =>
+                {
+                    self.disagree(cx, format!("view {} has another past", view.version()));
+                }
                 Followed::View { view, change } => {
                     let skipped = change.is_none();
                     if !self.presence.is_closing() {
@@ -49,12 +63,7 @@ impl Membership {
                     }
                     self.adopt(cx, view, skipped);
                 }
-                Followed::Diverged(cause) => {
-                    let cause = format!(
-                        "this peer stops serving, as it disagrees with the fabric: {cause}"
-                    );
-                    self.halt(cx, cause);
-                }
+                Followed::Diverged(cause) => self.disagree(cx, cause),
                 Followed::Foreign { from, .. } => {
                     cx.warn(format!("the process at {from:?} belongs to another fabric"));
                 }

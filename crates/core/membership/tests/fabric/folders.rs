@@ -6,7 +6,7 @@ use selvedge_store::Journal;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::ms;
 use selvedge_types::operation::Order;
-use selvedge_types::{Bytes, FabricId, Incarnation, TrustLevel};
+use selvedge_types::{Bytes, FabricId, Incarnation, Rng, TrustLevel};
 use selvedge_view::{ApplyError, Change, DecodeError, Edit, RULES, Unshared, View, Views};
 use std::sync::Arc;
 
@@ -394,6 +394,59 @@ fn the_check_finds_a_copy_that_acts_alone_without_the_right() {
     world.hosts[0].bench.probe.bug = Some("member-acts-alone-unbidden");
     world.restart_from(0, copy);
     world.run(ms(10_000));
+}
+
+/// The copy of [`grown_from_one`], once it has run with its first credentials and decided `views` more.
+fn having_acted_alone(copy: Disk, views: u32) -> Disk {
+    let mut apart = World::founded(1, 1, 3);
+    // Another machine draws other incarnations.
+    apart.hosts[0].bench.rng = Rng::new(77);
+    apart.restart_from(0, copy);
+    apart.converge(ms(3000));
+    for count in 1..=views {
+        let order = Order::DeclareRoles { kind: "k".into(), count };
+        apart.with(0, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
+        apart.run(ms(200));
+    }
+    apart.run(ms(1000));
+    apart.hosts[0].bench.disk.clone()
+}
+
+#[test]
+fn such_a_copy_that_has_acted_alone_neither_leads_the_fabric_nor_joins_it() {
+    // The copy is behind or ahead. Peers that have restarted have no changes to send, only snapshots.
+    for (views, have_restarted) in [(0, false), (0, true), (100, false), (100, true)] {
+        let (mut world, copy) = grown_from_one(true);
+        for at in (1..4).filter(|_| have_restarted) {
+            world.restart_from(at, world.hosts[at].bench.disk.clone());
+            world.run(ms(10_000));
+        }
+        let (copy, before) = (having_acted_alone(copy, views), world.view(1).version());
+        // The copy's start shows its own last view, which is not the fabric's.
+        world.chain.clear();
+        world.restart_from(0, copy);
+        world.run(ms(30_000));
+        let fatal = world.hosts[0].fatal.clone().expect("the copy ends");
+        assert!(fatal.contains("has acted alone"), "{fatal}");
+        for at in 1..4 {
+            assert_eq!((&world.hosts[at].fatal, world.view(at).version()), (&None, before));
+        }
+        world.chain.clear();
+        world.restart_from(0, Disk::new(0));
+        world.converge(ms(10_000));
+    }
+}
+
+#[test]
+fn such_a_copy_that_has_not_acted_rejoins_by_a_snapshot() {
+    let (mut world, copy) = grown_from_one(true);
+    for at in 1..4 {
+        world.restart_from(at, world.hosts[at].bench.disk.clone());
+        world.run(ms(10_000));
+    }
+    world.restart_from(0, copy);
+    world.converge(ms(15_000));
+    assert_eq!((&world.hosts[0].fatal, world.view(0).up_count()), (&None, 4));
 }
 
 #[test]

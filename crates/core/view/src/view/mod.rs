@@ -5,6 +5,7 @@ mod deletions;
 mod draft;
 mod founding;
 mod layout;
+mod lone_starts;
 mod losses;
 mod lost_chunks;
 mod member_requests;
@@ -72,6 +73,8 @@ struct Body {
     rows: Rows,
     sites: Arc<Vec<SmolStr>>,
     declared: Arc<Declared>,
+    /// The last processes that were admitted as the whole roster, from rules 4 on.
+    lone_starts: Arc<Vec<selvedge_types::Incarnation>>,
     deletions: Arc<Deletions>,
     lost_chunks: Arc<lost_chunks::LostChunks>,
     // The rest follows from the fields above.

@@ -37,7 +37,7 @@ struct Snapshot {
 /// From rules 4 on, all three are always there, so that more can follow.
 type Disks = Vec<(PeerId, Disk)>;
 
-/// Follows those from rules 4 on.
+/// Follows those from rules 4 on, after the starts of a peer that was alone.
 type Rations = Vec<(PeerId, Ration)>;
 
 /// Follows the lost chunks, which follow those.
@@ -61,6 +61,7 @@ impl View {
                 bytes = encode(&disks, bytes);
             }
             if header.rules >= 4 {
+                bytes = encode(&self.body.lone_starts, bytes);
                 let all = (0..).map(PeerId).zip(members.iter());
                 let rations =
                     all.map(|(peer, it)| (peer, it.ration)).filter(|it| it.1 != Ration::default());
@@ -99,7 +100,9 @@ impl View {
         if header.rules >= 3 {
             (deletions.lasting, rest) = take_addition(rest, &header).map_err(damaged)?;
         }
+        let mut lone_starts = Arc::default();
         if header.rules >= 4 {
+            (lone_starts, rest) = take_addition(rest, &header).map_err(damaged)?;
             let rations: Rations;
             (rations, rest) = take_addition(rest, &header).map_err(damaged)?;
             for (peer, ration) in rations {
@@ -122,6 +125,7 @@ impl View {
         let body = Declared::new(declared)
             .and_then(|declared| Body::assemble(header, members, rows, sites.into(), declared));
         let body = Body {
+            lone_starts,
             deletions: deletions.into(),
             lost_chunks,
             ..body.map_err(DecodeError::Damaged)?
@@ -237,6 +241,7 @@ impl Body {
             declared: Arc::new(declared),
             deletions: Arc::default(),
             lost_chunks: Arc::default(),
+            lone_starts: Arc::default(),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
@@ -255,6 +260,7 @@ impl Body {
         let mut covered = encode(&covered, Vec::new());
         covered.extend(self.deletions.digest(self.header.rules).iter().flat_map(|digest| digest.0));
         covered.extend(self.lost_chunks.digest().iter().flat_map(|digest| digest.0));
+        covered.extend(self.lone_starts.iter().flat_map(|start| start.0.to_le_bytes()));
         View {
             digest: Hash::of(&covered),
             body: self,
