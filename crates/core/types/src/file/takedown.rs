@@ -90,7 +90,14 @@ impl Survey {
                 let record = read(Operation::GetHeld(record)).await?.flatten();
                 chunk = record.and_then(|record| record::list_in(&record, hash));
             }
-            let list = chunk.as_deref().map(ChunkList::decode).transpose()?;
+            let list = match chunk.as_deref().map(ChunkList::decode).transpose() {
+                // Ranges of such a file can still be read, so its maker must not stop its takedown.
+                Err(_) if hash != name => {
+                    survey.lists.insert(hash, 0);
+                    continue;
+                }
+                list => list?,
+            };
             survey.lists.insert(hash, list.as_ref().map_or(0, |list| list.depth));
             survey.found.extend(chunk.map(|chunk| (hash, chunk)));
             match list {
@@ -125,6 +132,7 @@ impl Survey {
     /// A list goes after all that it names, so the repeat of a takedown that failed goes on from there.
     async fn erase<Ended: Future<Output = Outcome>>(
         &self,
+        name: Hash,
         execute: &impl Fn(Operation) -> Ended,
         listed_from: &impl Fn(Hash) -> Option<Hash>,
     ) -> Result<(), Failure> {
@@ -136,7 +144,10 @@ impl Survey {
             stages.extend(is_whole.then(|| level().map(receipt_of).collect()));
             stages.push(level().collect());
         }
-        stages.extend(is_whole.then(|| self.records.clone()));
+        // Only its record leads to those of the nested lists, so the file's own goes last.
+        let own = record::find(name, listed_from);
+        let (own, nested) = self.records.iter().partition(|&&record| Some(record) == own);
+        stages.extend([nested, own].into_iter().filter(|_| is_whole));
         // The first goes alone, so that its refusal means that nothing was done.
         order_all(Vec::from_iter(stages.iter_mut().find_map(Vec::pop)), execute).await?;
         for stage in stages {
@@ -174,10 +185,10 @@ pub async fn take_down<Ended: Future<Output = Outcome>>(
     let survey = Survey::of(name, &execute, &listed_from).await?;
     let Survey { parts, lists, unknown, is_repeat, .. } = &survey;
     let erases = mode != Some(TakedownMode::NameOnly);
-    if mode.is_none() && !(parts.is_empty() && unknown.is_empty()) {
+    if mode.is_none() && !(parts.is_empty() && unknown.is_empty() && lists.len() == 1) {
         return Err(Failure::Invalid(CHOICE.into()));
     } else if erases {
-        survey.erase(&execute, &listed_from).await?;
+        survey.erase(name, &execute, &listed_from).await?;
     } else {
         survey.ban(name, &execute).await?;
     }
@@ -306,12 +317,38 @@ mod tests {
     #[test]
     fn without_a_mode_only_a_file_with_no_parts_is_taken_down() {
         let fabric = Fabric::default();
-        for name in [fabric.list(0, [part(1)]), Hash::of(b"absent")] {
+        let names_the_empty_file = fabric.list(1, [fabric.list(0, [])]);
+        for name in [fabric.list(0, [part(1)]), Hash::of(b"absent"), names_the_empty_file] {
             let Err(Failure::Invalid(why)) = fabric.attempt(name, None, 99) else { panic!() };
             assert!(why.contains("--name-only") && why.contains("--erase-parts"));
         }
         assert!(fabric.down.borrow().is_empty());
         assert_eq!(fabric.attempt(fabric.list(0, []), None, 99), Ok(1));
+    }
+
+    #[test]
+    fn a_list_that_names_a_plain_chunk_as_a_list_does_not_stop_the_takedown() {
+        let fabric = Fabric::default();
+        let stray = fabric.put(Bytes::from_static(b"no list"));
+        let name = fabric.list(1, [fabric.list(0, [part(1)]), stray]);
+        assert_eq!(fabric.attempt(name, Some(NameOnly), 99), Ok(1));
+        assert!(fabric.is_down(&name) && !fabric.is_down(&stray));
+        assert_eq!(fabric.attempt(name, Some(EraseParts), 99), Ok(4));
+        assert!(fabric.is_down(&part(1)) && fabric.is_down(&stray));
+        assert!(fabric.attempt(name, Some(EraseParts), 99).is_ok());
+    }
+
+    #[test]
+    fn erasing_that_is_cut_after_any_write_leaves_nothing_once_it_is_repeated() {
+        for writes in 0..20 {
+            let fabric = Fabric::default();
+            let name = fabric.list(1, [1, 2].map(|number| fabric.list(0, [part(number)])));
+            fabric.attempt(name, Some(NameOnly), 99).unwrap();
+            let _ = fabric.attempt(name, Some(EraseParts), writes);
+            fabric.attempt(name, Some(EraseParts), 99).unwrap();
+            assert!(fabric.chunks.borrow().is_empty(), "after {writes} writes");
+            assert!(fabric.is_down(&part(1)) && fabric.is_down(&part(2)));
+        }
     }
 
     #[test]
