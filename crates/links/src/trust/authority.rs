@@ -21,6 +21,9 @@ pub struct Authority {
     key: String,
     retiring: Option<Retiring>,
     sole: Option<Sole>,
+    /// Whether it has ever let a fabric of one grow.
+    #[serde(default)]
+    has_grown: bool,
 }
 
 /// The peer of a fabric of one, until the rotation that its growth began is finished.
@@ -83,7 +86,8 @@ impl Authority {
             admin_token: token("admin"),
             certificate: own_params(fabric).self_signed(&key)?.pem(),
         };
-        Ok(Authority { fabric, current, key: key.serialize_pem(), retiring: None, sole: None })
+        let key = key.serialize_pem();
+        Ok(Authority { fabric, current, key, retiring: None, sole: None, has_grown: false })
     }
 
     /// Declares that `name` is the fabric's only peer, so that its credentials let it act alone.
@@ -94,6 +98,18 @@ impl Authority {
     /// The peer that may act alone, if any does.
     pub fn sole_peer(&self) -> Option<&SmolStr> {
         self.sole.as_ref().filter(|sole| sole.first_joiner.is_none()).map(|sole| &sole.name)
+    }
+
+    /// Whether it has ever let a fabric of one grow.
+    pub fn has_grown(&self) -> bool {
+        self.has_grown
+    }
+
+    /// The founder and its first joiner, until the growth is finished or another rotation begins.
+    pub fn growth(&self) -> Option<(&SmolStr, &SmolStr)> {
+        let is_growing = self.retiring.as_ref().is_some_and(|it| it.was_alone);
+        let Sole { name, first_joiner } = self.sole.as_ref().filter(|_| is_growing)?;
+        Some((name, first_joiner.as_ref()?))
     }
 
     /// Lets a fabric of one admit `joiner`. The right to act alone ends with the key and the tokens
@@ -108,6 +124,7 @@ impl Authority {
         self.begin_rotation()?;
         self.retiring.iter_mut().for_each(|it| it.was_alone = true);
         self.sole = Some(Sole { name, first_joiner: Some(joiner.into()) });
+        self.has_grown = true;
         Ok(())
     }
 
@@ -120,7 +137,8 @@ impl Authority {
             let bridge = own_params(self.fabric).signed_by(&key, &self.issuer()?)?.pem();
             let (passes, earlier) = (self.current.clone(), self.retiring.take().map(Box::new));
             let retiring = Some(Retiring { passes, bridge, was_alone: false, earlier });
-            *self = Authority { retiring, sole: self.sole.take(), ..next };
+            *self =
+                Authority { retiring, sole: self.sole.take(), has_grown: self.has_grown, ..next };
         }
         Ok(())
     }

@@ -90,7 +90,10 @@ impl Folder {
             };
             let mut authority = Authority::load_from(&content)?;
             // An earlier release's credentials don't say that a peer may act alone.
-            if scenario.fabric.peers == 1 && authority.sole_peer().is_none() {
+            if scenario.fabric.peers == 1
+                && authority.sole_peer().is_none()
+                && !authority.has_grown()
+            {
                 let name = peer_name(0);
                 authority.let_act_alone(&name);
                 authority
@@ -221,4 +224,24 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
     fs::rename(draft.keep(), content)?;
     File::open(parent)?.sync_all()?;
     Ok(ports)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fabric_of_one_that_has_grown_is_not_given_the_right_to_act_alone_again() {
+        let scratch = tempfile::tempdir().unwrap();
+        let text =
+            "name = 'x'\nduration = '1s'\nfabric = { peers = 1, sites = 1, slots = 1, roles = 0 }";
+        let open = || Folder::open(scratch.path(), &[], |_| Ok(Scenario::parse(text)?)).unwrap();
+        let Folder { mut authority, content, .. } = { open() };
+        authority.grow("b-0").unwrap();
+        for _ in 0..2 {
+            authority.save_in(&content).unwrap();
+            assert_eq!(open().authority.sole_peer(), None);
+            let _ = authority.finish_rotation();
+        }
+    }
 }

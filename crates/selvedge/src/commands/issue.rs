@@ -35,11 +35,12 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
     if args.alone {
         authority.let_act_alone(&names[0]);
     }
-    let sole = authority.sole_peer().cloned();
-    let growth = sole.and_then(|sole| Some((names.iter().find(|it| **it != sole)?, sole)));
-    if let Some((joiner, _)) = growth {
+    let sole = authority.sole_peer();
+    if let Some(joiner) = sole.and_then(|sole| names.iter().find(|it| *it != sole)) {
         authority.grow(joiner)?;
     }
+    // A repeat writes everything again, since the first try may have been cut short.
+    let growth = authority.growth().filter(|(_, joiner)| names.iter().any(|it| it == *joiner));
     // Everything is checked before anything is written.
     let issued: Vec<_> = names.iter().map(|name| authority.issue(name)).collect::<Result<_>>()?;
     if args.alone || growth.is_some() {
@@ -49,10 +50,10 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
         credentials.save(bundle.credentials(&credentials.name))?;
     }
     writeln!(stdout(), "Copy {} to the host, and start or restart its peers.", bundle.0.display())?;
-    if let Some((joiner, sole)) = growth {
-        let host = sole.rsplit_once('-').map_or(&*sole, |(host, _)| host);
-        let file = Bundle::of_host(&args.dir, host).credentials(&sole);
-        authority.issue(&sole)?.save(&file)?;
+    if let Some((sole, joiner)) = growth {
+        let host = sole.rsplit_once('-').map_or(&**sole, |(host, _)| host);
+        let file = Bundle::of_host(&args.dir, host).credentials(sole);
+        authority.issue(sole)?.save(&file)?;
         writeln!(
             stdout(),
             "The fabric had one peer, so it gets a new key and new tokens:\n  \
@@ -63,6 +64,8 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
             file.display(),
             Authority::RETIRING,
         )?;
+    } else if let Some((_, joiner)) = authority.growth() {
+        writeln!(stdout(), "No other peer can join before {joiner} has.")?;
     }
     Ok(ExitCode::SUCCESS)
 }

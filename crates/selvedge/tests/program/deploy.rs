@@ -112,6 +112,22 @@ fn a_running_fabric_of_one_grows_and_an_old_copy_of_it_serves_no_current_client(
 }
 
 #[test]
+fn an_issue_that_was_cut_short_as_the_fabric_grew_is_completed_by_its_repeat() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let read = |file: &str| std::fs::read_to_string(dir.join(file)).unwrap();
+    succeed(dir, "init --dir f --slots 4 --host a,s,127.0.0.1:1");
+    let first = ["f/admin.toml", "f/hosts/a/credentials/a-0.toml"].map(|it| (it, read(it)));
+    succeed(dir, "issue --dir f --host b");
+    let admin = read(first[0].0);
+    // The authority's own file is written first.
+    first.iter().for_each(|(file, text)| std::fs::write(dir.join(file), text).unwrap());
+    succeed(dir, "issue --dir f --host b");
+    assert_eq!(read(first[0].0), admin);
+    assert!(read(first[1].0).contains(r#"first_joiner = "b-0""#));
+}
+
+#[test]
 fn a_fabric_of_one_from_an_earlier_release_starts_once_its_credentials_say_so() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, a) = (folder.path(), free_address(44));

@@ -6,7 +6,7 @@ use crate::lead::Lead;
 use crate::tree::Delegate;
 use crate::view_log::Recovered;
 use crate::voter::Voter;
-use alloc::{string::String, format, sync::Arc};
+use alloc::{format, string::String, sync::Arc};
 use selvedge_types::net::Sender;
 use selvedge_types::{Bytes, Cx, Event, Time};
 use selvedge_view::{Followed, Planner, View};
