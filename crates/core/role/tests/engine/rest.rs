@@ -190,6 +190,19 @@ fn nor_does_it_through_an_async_method_or_read_one_there_or_in_a_query() {
 }
 
 #[test]
+fn nor_through_an_async_call_that_the_next_build_resumes() {
+    for args in [r#"{"order":{"paid":"junk"}}"#, r#"{"order":{"paid":9}}"#] {
+        let mut world = shop(7);
+        let (call, args) = (world.fresh_id(), args.into());
+        world.turn(&id("shop/a"), Input::Call { id: &call, method: "put_and_get", args: &args });
+        world.deploy(new::registry());
+        world.run(10_000);
+        assert!(matches!(world.result::<Value>(&call), Some(Ok(_))), "{:?}", world.warnings);
+        assert_eq!(paid(&mut world, "a"), 0);
+    }
+}
+
+#[test]
 fn a_resource_neither_gets_nor_plants_one() {
     let (mut world, role) = (shop(7), id("shop/a"));
     world.call(Shop::at("a").export()).unwrap();
