@@ -283,3 +283,13 @@ fn a_plain_map_reads_back_whatever_its_keys() {
     keys!(NonZero::<u128>::MAX, NonZero::<i8>::MIN, std::cmp::Reverse(1u8), Duration::MAX);
     keys!(Bytes::from("a"), Hash::of(b""), PinId(u64::MAX), Generation(u64::MAX));
 }
+
+#[test]
+fn parameters_may_have_defaults_and_a_files_list_needs_no_attribute() {
+    #[stored]
+    struct Upload<T = selvedge_types::file::ChunkList, const N: usize = 1> {
+        list: T,
+    }
+
+    keeps::<Upload>(r#"{"list":{"depth":0,"parts":[]},"paid":1}"#);
+}

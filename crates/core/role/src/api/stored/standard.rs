@@ -10,7 +10,7 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddr
 use core::num::{NonZero, Saturating, Wrapping};
 use core::ops::{Bound, Range, RangeFrom, RangeInclusive, RangeTo};
 use core::{cmp::Reverse, mem};
-use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, PinId, RoleId, SmolStr};
+use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, PinId, RoleId, SmolStr, file};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Types without parts that could be a user's. The flag says that every value reads back, and none is null.
@@ -41,7 +41,7 @@ integers!(u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize);
 leaves!(true: bool, char, String, Box<str>, Rc<str>, Arc<str>, Cow<'static, str>, SmolStr);
 leaves!(true: Bytes, Hash, PinId, Generation, Duration);
 leaves!(false: Value, serde_json::Number, serde_json::Map<String, Value>);
-leaves!(false: Error, RoleId, Fence, CString);
+leaves!(false: file::Part, file::ChunkList, Error, RoleId, Fence, CString);
 leaves!(false: IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6);
 
 macro_rules! floats {
