@@ -4,7 +4,7 @@
 
 **Cause.** "Everyone else lacks it" was taken as proof that no quorum had acknowledged a chunk. Whether a holder could be sure was read from the view's trust level, which any restart resets and rot never lowers.
 
-**Fix.** The [one test for giving a name up](../docs/safety.md#giving-a-name-up). A holder says itself whether it is sure, and sureness proves nothing in an incomplete slot.
+**Fix.** The [one test for giving a name up](../crates/core/README.md#giving-a-name-up). A holder says itself whether it is sure, and sureness proves nothing in an incomplete slot.
 
 **Test.** `refill-passes-over-the-last-copy`, `refill-believes-a-rotten-holder`, `lost-holder-beside-a-failing-survivor`, `rot-beside-a-failing-disk-in-a-refill` and both `*-counts-as-sure` in `scenarios/regressions`; the model's loss scripts.
 

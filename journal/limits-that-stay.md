@@ -10,7 +10,7 @@ The manual has each of these. Most were written after a failing run, so each was
 | A frozen peer gives its old verdict on health | The same. A round of the roster for each question would end it, but any verdict is old by the time it is read. |
 | A peer that is cut off serves a chunk that was taken down | A minority must serve what it holds, and can't hear of the takedown. |
 | Roles on a saturated machine wait over 30 s for an owner | [No bound holds](lateness-feeds-itself.md#what-is-left) on an arbitrarily slow host. How slow it must be is a matter of speed. |
-| A move waits for a disk that can't be read | Beside a holder in doubt, a chunk that was never acknowledged and one whose only copy is there [look alike](../docs/safety.md#giving-a-name-up). |
+| A move waits for a disk that can't be read | Beside a holder in doubt, a chunk that was never acknowledged and one whose only copy is there [look alike](../crates/core/README.md#giving-a-name-up). |
 | A start waits for a file that can't be read, while another holder is down | The file may have the only copy of something. |
 | Views wait while half of the disks are dead | A vote that is not on disk can be given twice. |
 | Views wait for more votes after reboots | Counting every vote [forks the views](view-agreement.md) of three members. |

@@ -22,7 +22,7 @@ def _xxh3(fields: bytes, seed: int) -> bytes:
 
 
 def _raise_format(file: Path, *, last_only: bool) -> bool:
-    """Gives a file's blocks format 2, as docs/formats.md lays them out. Says if it had any."""
+    """Gives a file's blocks format 2, as the store's README lays them out. Says if it had any."""
     data, number = bytearray(file.read_bytes()), int(file.stem.rpartition("-")[2])
 
     def check(at: int) -> bytes:

@@ -43,6 +43,10 @@ pub use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, Ou
 pub use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, PinId, Rng, RoleId, file};
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../README.md")]
+struct Readme;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/roles.md")]
 struct RolesManual;
 

@@ -1,4 +1,4 @@
-//! The checksummed block that every file is made of. `docs/formats.md` has the layout.
+//! The checksummed block that every file is made of. The crate's README has the layout.
 
 use alloc::{format, vec::Vec};
 use selvedge_types::{Bytes, Cx, Event};

@@ -38,7 +38,7 @@ impl Table {
 }
 
 impl Scenario {
-    /// Checks the limits that `docs/scenarios.md` states.
+    /// Checks the limits that the crate's README states.
     pub fn validate(&self) -> Checked {
         let top = Table(String::new());
         top.within("duration", self.duration, Duration::from_millis(1)..=DAY)?;

@@ -1,4 +1,4 @@
-//! The report of a run. `docs/scenarios.md` defines each figure.
+//! The report of a run. The crate's README defines each figure.
 
 mod latency;
 mod overload;

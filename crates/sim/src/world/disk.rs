@@ -158,7 +158,7 @@ impl Disk {
         self.is_cramped || self.has_reached_size()
     }
 
-    /// Whether its peer's size has no more left than the reserve that `docs/formats.md` states. It is
+    /// Whether its peer's size has no more left than the reserve in the store's README. It is
     /// worked out from the files alone, so that a peer's own sums are checked.
     pub fn has_reached_size(&self) -> bool {
         const MIB: u64 = 1 << 20;
