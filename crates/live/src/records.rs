@@ -40,6 +40,8 @@ pub enum Happened {
     Stopped,
     /// See [`Event::Fatal`].
     Fatal(String),
+    /// The frames received since the last such record. Written about once a second.
+    Frames(u64),
 }
 
 impl Happened {

@@ -13,6 +13,7 @@ const READY_CHECK: Duration = Duration::from_millis(100);
 const WAN_BYTES_CHECK: Duration = Duration::from_secs(1);
 /// Less than this is not worth a record, so that an idle peer seldom writes one.
 const WAN_BYTES_STEP: u64 = 4096;
+const FRAMES_STEP: u64 = 64;
 
 pub struct Logbook {
     recorder: Option<Recorder>,
@@ -20,14 +21,21 @@ pub struct Logbook {
     next_check: Instant,
     was_ready: bool,
     wan_bytes: u64,
+    frames: u64,
 }
 
 impl Logbook {
     pub fn open(record: Option<&Path>) -> Result<Logbook> {
         let recorder = record.map(Recorder::open).transpose()?;
         let opened = Instant::now();
-        let mut logbook =
-            Logbook { recorder, opened, next_check: opened, was_ready: false, wan_bytes: 0 };
+        let mut logbook = Logbook {
+            recorder,
+            opened,
+            next_check: opened,
+            was_ready: false,
+            wan_bytes: 0,
+            frames: 0,
+        };
         logbook.record(Happened::Started);
         Ok(logbook)
     }
@@ -89,7 +97,7 @@ impl Logbook {
     }
 
     /// Records what no event announces, if it is time to look.
-    pub fn check(&mut self, is_ready: impl FnOnce() -> bool, wan_bytes: u64) {
+    pub fn check(&mut self, is_ready: impl FnOnce() -> bool, wan_bytes: u64, frames: u64) {
         if self.recorder.is_none() || Instant::now() < self.next_check {
             return;
         }
@@ -99,6 +107,10 @@ impl Logbook {
         }
         if wan_bytes >= self.wan_bytes + WAN_BYTES_STEP {
             self.record_wan_bytes(wan_bytes);
+        }
+        if frames >= self.frames + FRAMES_STEP {
+            let before = std::mem::replace(&mut self.frames, frames);
+            self.record(Happened::Frames(frames - before));
         }
         self.next_check =
             Instant::now() + if self.was_ready { WAN_BYTES_CHECK } else { READY_CHECK };

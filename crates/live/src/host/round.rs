@@ -75,7 +75,11 @@ impl EventLoop {
         let Host { peer, clock, links, disk, logbook, boot_record, .. } = &mut self.host;
         let traffic = links.traffic();
         peer.set_wan_bytes(traffic.wan_bytes_sent, traffic.wan_bytes);
-        logbook.check(|| peer.status(clock.now()).ready, traffic.wan_bytes);
+        logbook.check(
+            || peer.status(clock.now()).ready,
+            traffic.wan_bytes,
+            traffic.frames_received,
+        );
         // A checker must find an activation on record before it can see any of its effects.
         logbook.flush();
         links.flush();

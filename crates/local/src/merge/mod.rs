@@ -43,6 +43,7 @@ pub(crate) struct Chronicle {
     counters: BTreeMap<usize, u64>,
     /// When each report came, and by how much it raised the total.
     traffic: Vec<(Time, u64)>,
+    frames: Vec<(Time, u64)>,
     /// When each start of a peer first had all its copies.
     ready: Vec<(Time, usize)>,
 }
@@ -56,6 +57,7 @@ impl Chronicle {
         let at = time_of(record);
         match record.what {
             Happened::Started => drop(self.counters.remove(&peer)),
+            Happened::Frames(count) => self.frames.push((at, count)),
             Happened::Ready => self.ready.push((at, peer)),
             Happened::WanBytes(total) => {
                 let before = self.counters.insert(peer, total).unwrap_or(0);
@@ -85,6 +87,13 @@ impl Chronicle {
                 timeline.insert(past.len(), (at, Action::Repaired(peer)));
             }
         }
+    }
+
+    /// The frames that peers reported during a load. Reports lag by half a second on average.
+    pub fn frames(&self, start: Time, duration: Duration) -> u64 {
+        let start = start + Duration::from_millis(500);
+        let during = self.frames.iter().filter(|(at, _)| (start..start + duration).contains(at));
+        during.map(|(_, count)| count).sum()
     }
 
     /// The bytes that peers reported from other sites during a load, and the second after it.

@@ -1,6 +1,7 @@
 //! A scenario on live peers on this machine.
 
 mod capacity;
+mod counts;
 mod disks;
 mod leavers;
 mod stage;
@@ -166,7 +167,7 @@ impl Run {
         }
         let mut director = Director::new(&self.workload, start);
         // The peers' CPU time and the relay's counts, at the start of the load and at its end.
-        let (mut cpu, mut relayed) = (Vec::new(), Vec::new());
+        let (mut cpu, mut relayed, mut counts) = (Vec::new(), Vec::new(), Vec::new());
         while !workers.have_finished(2)?
             || !users.have_finished()?
             || cpu.len() < 2
@@ -177,9 +178,9 @@ impl Run {
             if now() >= sample_at {
                 let fleet = &self.stage.fleet;
                 relayed.extend(fleet.network.as_ref().map(Emulator::counts));
-                cpu.push(capacity::cpu_seconds(
-                    fleet.running().filter_map(|peer| fleet.pid(peer)),
-                )?);
+                let pids = || fleet.running().filter_map(|peer| fleet.pid(peer));
+                cpu.push(capacity::cpu_seconds(pids())?);
+                counts.push(counts::Counts::read(pids())?);
             }
             self.direct(&mut director, &mut workers, &users)?;
         }
@@ -222,6 +223,8 @@ impl Run {
         self.stage.chronicle.note_repairs(&mut self.evidence.timeline);
         self.evidence.end = now();
         let mut report = Report { wan_bytes, peer_cpu_s: Some(cpu[1] - cpu[0]), ..self.report() };
+        let frames = self.stage.chronicle.frames(start, duration);
+        report.set_cost(counts[1].since(&counts[0], frames, !relayed.is_empty()));
         if let Some(detail) = lingering {
             report.add_violation(Violation { promise: Promise::Liveness, detail });
         }

@@ -1,9 +1,11 @@
 //! The report of a run. The crate's README defines each figure.
 
+mod cost;
 mod latency;
 mod overload;
 mod table;
 
+pub use cost::Cost;
 pub use latency::KindReport;
 pub use overload::OverloadFigures;
 
@@ -100,6 +102,8 @@ pub struct Report {
     pub peak_rss_mb: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub peer_cpu_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub per_request: Option<Cost>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace_hash: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -88,6 +88,10 @@ impl fmt::Display for Report {
         if let Some(cpu_s) = self.peer_cpu_s {
             row("peer CPU", format!("{cpu_s:.1} s"))?;
         }
+        if let Some(super::Cost { frames, packets, wakeups }) = self.per_request {
+            let packets = packets.map(|it| format!("{it:.1} packets, ")).unwrap_or_default();
+            row("each request", format!("{frames:.1} frames, {packets}{wakeups:.1} wake-ups"))?;
+        }
         if self.longest_send_lag_ms >= 1.0 {
             row("longest send lag", ms(Some(self.longest_send_lag_ms)))?;
         }

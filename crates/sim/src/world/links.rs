@@ -10,7 +10,7 @@
 use super::clock::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use super::conditions::{Conditions, Life, NodeId};
 use super::mailer::{Happening, Mailer, Packet};
-use super::wan::{Flow, Receipt, Wan, WanCx};
+use super::wan::{Flow, PAYLOAD_BYTES, Receipt, Wan, WanCx};
 use crate::HostSettings;
 use selvedge_net::congestion::Congestion;
 use selvedge_net::transport::Usage;
@@ -363,6 +363,8 @@ impl Link {
     fn transmit(&mut self, wire: &mut Wire, to: NodeId, lane: Lane, frame: Frame) {
         let (net, me, lane) = (wire.net, wire.me, lane as usize);
         let (size, is_new) = (wire_size(&frame), self.is_new);
+        let more = if net.is_far(me, to) { size / PAYLOAD_BYTES } else { 0 };
+        wire.mailer.packets += u64::from(self.batch != wire.batch) + more;
         let (toll, latency) = (self.toll(wire, size), net.latency(me, to));
         wire.now += u64::from(toll) * MICROSECOND * wire.slowness / 100;
         // The core chose the lane by a stand-in's own length.

@@ -85,6 +85,8 @@ pub struct Mailer {
     pub outbox: Vec<MailIndex>,
     pub bag: Vec<Packet>,
     pub wan_bytes: u64,
+    /// Those that carry frames. Acknowledgements, parity and resending are left out.
+    pub packets: u64,
     pub client_dials: u64,
     pub jitter_percent: u32,
 }
@@ -102,6 +104,7 @@ impl Mailer {
             outbox,
             bag,
             wan_bytes: 0,
+            packets: 0,
             client_dials: 0,
             jitter_percent,
         }

@@ -163,6 +163,16 @@ impl World {
         self.sites.iter().map(|site| site.local.mailer.wan_bytes).sum()
     }
 
+    /// What has been counted since the world began.
+    pub fn cost(&self) -> selvedge_scenario::Cost {
+        let peers = || (0..self.shared.net.peers).map(|peer| self.node(peer));
+        selvedge_scenario::Cost {
+            frames: peers().map(|node| node.messages as f64).sum(),
+            packets: Some(self.sites.iter().map(|it| it.local.mailer.packets as f64).sum()),
+            wakeups: peers().map(|node| node.wakeups as f64).sum(),
+        }
+    }
+
     pub fn node(&self, node: NodeId) -> &Node {
         let host = self.shared.net.host(node);
         &self.sites[host.shard as usize].nodes[host.place as usize]

@@ -51,6 +51,8 @@ pub struct Node {
     pub cpu: Nanos,
     /// The frames that they have received.
     pub messages: u64,
+    /// The batches that they have run.
+    pub wakeups: u64,
     /// The process and its disk stand still until then, while a fault is aimed at them.
     frozen_until: Nanos,
 }
@@ -77,6 +79,7 @@ impl Node {
             process,
             cpu: 0,
             messages: 0,
+            wakeups: 0,
             frozen_until: 0,
         }
     }
@@ -335,6 +338,7 @@ impl Node {
         let Some(process) = &mut self.process else { return };
         let (id, now) = (self.id, self.clock.read(local.now));
         let count = process.inbox.len().min(BATCH);
+        self.wakeups += 1;
         let mut cost = WAKE_COST + count as u64 * INPUT_COST;
         // Under a backlog, a batch pays its share of what has come in.
         let tolls = process.tolls * count as u64 / process.inbox.len().max(1) as u64;

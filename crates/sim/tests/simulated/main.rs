@@ -2,6 +2,7 @@
 
 mod addresses;
 mod cache;
+mod costs;
 mod drawn;
 mod failovers;
 mod floods;

@@ -13,7 +13,7 @@ mod parity;
 mod quic;
 mod transport;
 
-pub use flight::{Flight, Receipt};
+pub use flight::{Flight, PAYLOAD_BYTES, Receipt};
 pub use flow::Flow;
 
 use super::clock::{MILLISECOND, Nanos};
