@@ -46,12 +46,10 @@ impl Chunks {
 }
 
 impl Shared {
-    /// The peers in reach that have offered a body which the slot wants.
+    /// The peers that have offered a body which the slot wants, and are up. A disk that fails to
+    /// write may still read.
     pub fn givers(&self, slot: SlotId) -> impl Iterator<Item = PeerId> {
-        let is_in_reach = |&peer: &PeerId| {
-            let member = self.seat.as_ref().and_then(|(view, _)| view.member(peer));
-            member.is_some_and(|it| !it.is_out_of_reach())
-        };
-        self.givers.get(&slot).into_iter().flatten().copied().filter(is_in_reach)
+        let is_up = |&peer: &PeerId| self.seat.as_ref().is_some_and(|(view, _)| view.is_up(peer));
+        self.givers.get(&slot).into_iter().flatten().copied().filter(is_up)
     }
 }

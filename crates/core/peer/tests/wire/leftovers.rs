@@ -5,7 +5,7 @@ use super::health::verdicts;
 use selvedge_peer::{Cause, Input, Verdict};
 use selvedge_types::disk::Area;
 use selvedge_types::operation::{Done, Operation, Order, Outcome};
-use selvedge_types::{Bytes, Hash, OpId, SmolStr};
+use selvedge_types::{Bytes, Hash, OpId, PeerId, SmolStr};
 
 const CHUNK: Bytes = Bytes::from_static(b"written long after the cut");
 
@@ -68,6 +68,23 @@ fn a_full_holder_does_not_hold_them_up() {
     fabric.wait(10);
     let holds = |node: usize| fabric.peers[node].as_ref().unwrap().holds(&Hash::of(&CHUNK));
     assert!((0..PEERS).all(|node| holds(node) == (node != full && !side.contains(&node))));
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_still_hands_it_over() {
+    let (mut fabric, side) = written(&[Order::DeclareLost]);
+    fabric.peers[side[1]] = None;
+    fabric.disks[side[0]].failing_syncs = u32::MAX;
+    fabric.unreadable_at = Some((side[0], Area::Chunks));
+    fabric.net.heal();
+    fabric.wait(20);
+    let view = fabric.peers[side[0]].as_ref().unwrap().view().unwrap();
+    let giver = view.member(PeerId(side[0] as u32)).unwrap();
+    assert!(giver.is_up() && giver.is_out_of_reach());
+    fabric.unreadable_at = None;
+    fabric.wait(30);
+    assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));
+    assert!(!fabric.peers[side[0]].as_ref().unwrap().holds(&Hash::of(&CHUNK)));
 }
 
 #[test]
