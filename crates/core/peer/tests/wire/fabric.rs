@@ -45,6 +45,8 @@ pub struct Fabric {
     pub unreadable_at: Option<(usize, Area)>,
     /// The machine and area whose file operations wait.
     pub stalled: Option<(usize, Area)>,
+    /// The operations that wait on every machine.
+    pub waits: fn(&DiskRequest) -> bool,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
@@ -128,6 +130,7 @@ impl Fabric {
             unreadable: None,
             unreadable_at: None,
             stalled: None,
+            waits: |_| false,
             deadlines: [Time::NEVER; PEERS + 1],
             frozen_for: [Duration::ZERO; PEERS + 1],
             requests: VecDeque::new(),
@@ -310,8 +313,9 @@ impl Fabric {
             }
         }
         while self.deliveries < self.most_deliveries {
-            let may_run =
-                |(node, it): &(_, DiskRequest)| self.stalled != Some((*node, it.tag.area));
+            let may_run = |(node, it): &(_, DiskRequest)| {
+                self.stalled != Some((*node, it.tag.area)) && !(self.waits)(it)
+            };
             let next = self.requests.iter().position(may_run);
             if let Some((node, request)) = next.and_then(|at| self.requests.remove(at)) {
                 let own = self.unreadable_at.filter(|(at, _)| *at == node).map(|(_, area)| area);

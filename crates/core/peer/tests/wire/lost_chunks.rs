@@ -2,9 +2,9 @@
 
 use super::fabric::{Fabric, PEERS, list};
 use selvedge_peer::{Condition, Input, Peer};
-use selvedge_types::disk::DiskDone;
+use selvedge_types::disk::{DiskDone, DiskOp};
 use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
-use selvedge_types::{Bytes, Hash, PinId};
+use selvedge_types::{Bytes, Hash, PinId, Rng};
 
 const CHUNK: Bytes = Bytes::from_static(&[7; 3000]);
 const NEIGHBOUR: Bytes = Bytes::from_static(b"its neighbour");
@@ -214,4 +214,91 @@ fn holders_remember_a_bad_body_through_compaction_and_a_restart() {
     fabric.start(away);
     fabric.wait(30);
     assert_lost(&mut fabric);
+}
+
+/// Gives each holder a later batch than the chunk's, so that no start takes its rot for a torn write.
+fn write_more(fabric: &mut Fabric, nth: usize) {
+    let slot = |bytes: &[u8]| Hash::of(bytes).slot(4);
+    let mut fillers = (0..=255).map(|byte| vec![byte; 9]).filter(|it| slot(it) == slot(&CHUNK));
+    run(fabric, Operation::Put { bytes: fillers.nth(nth).unwrap().into(), fence: None }).unwrap();
+    fabric.wait(5);
+}
+
+/// After a restart a bad body seems to be held, until it has been read.
+#[test]
+fn a_departed_peer_keeps_the_last_good_copy_while_the_holders_only_seem_to_have_it() {
+    let (mut fabric, [departed, ..]) = stocked();
+    write_more(&mut fabric, 0);
+    fabric.peers[departed] = None;
+    order(&mut fabric, Order::Drain(format!("p{departed}").into()));
+    fabric.wait(60);
+    write_more(&mut fabric, 1);
+    let others = Vec::from_iter((0..PEERS).filter(|&node| node != departed));
+    let holders = Vec::from_iter(others.iter().copied().filter(|&it| find(&fabric, it).is_some()));
+    holders.iter().for_each(|&node| rot(&mut fabric, node));
+    while peer(&fabric, others[0]).view().unwrap().lost_chunks().len() == 0 {
+        assert!(read(&mut fabric).is_err());
+    }
+    fabric.wait(1);
+    fabric.waits = |it| {
+        matches!(it.op, DiskOp::Read { len, .. } | DiskOp::ReadUncached { len, .. }
+            if len as usize == CHUNK.len())
+    };
+    holders.iter().for_each(|&node| fabric.start(node));
+    fabric.wait(10);
+    assert!(holders.iter().all(|&node| peer(&fabric, node).holds(&Hash::of(&CHUNK))));
+    fabric.start(departed);
+    fabric.wait(5);
+    fabric.waits = |_| false;
+    fabric.wait(60);
+    assert!(read(&mut fabric) == Ok(Done::Chunk(CHUNK)));
+    assert!(!peer(&fabric, departed).holds(&Hash::of(&CHUNK)));
+}
+
+/// The rot is found at any point among restarts, power cuts, moves, cuts and one emptied disk.
+fn storm(seed: u64) {
+    let (mut fabric, holders) = stocked();
+    write_more(&mut fabric, 0);
+    holders.into_iter().for_each(|node| rot(&mut fabric, node));
+    let (mut rng, mut wiped) = (Rng::new(seed), None);
+    for _ in 0..12 {
+        let node = rng.below(PEERS as u64) as usize;
+        let name = format!("p{node}").into();
+        match rng.below(10) {
+            0 => fabric.start(node),
+            1 => restart_all(&mut fabric),
+            2 => _ = fabric.submit(Operation::Order(Order::Drain(name))),
+            3 => _ = fabric.submit(Operation::Order(Order::Undrain(name))),
+            4 => fabric.net.partition(&[node]),
+            5 => fabric.net.heal(),
+            6 => fabric.peers[node] = None,
+            7 if wiped.is_none() => {
+                wiped = Some(name);
+                fabric.disks[node] = selvedge_store::testing::Disk::new(seed);
+                fabric.start(node);
+            }
+            8 => fabric.disks[node].full ^= true,
+            _ => _ = fabric.submit(Operation::GetHeld(Hash::of(&CHUNK))),
+        }
+        let steps = rng.pick(&[1, 5, 50, 400]);
+        (0..rng.below(steps)).for_each(|_| fabric.step(&mut |_, _| {}));
+    }
+    fabric.net.heal();
+    for node in 0..PEERS {
+        fabric.disks[node].full = false;
+        if fabric.peers[node].is_none() {
+            fabric.start(node);
+        }
+    }
+    fabric.wait(30);
+    // Beside rebooted holders, an emptied one waits for this. It is running, so nothing is given up.
+    wiped.into_iter().for_each(|name| order(&mut fabric, Order::DeclareLost(name)));
+    fabric.wait(60);
+    assert_lost(&mut fabric);
+    assert!(fabric.outcomes.iter().all(|(_, it)| *it != Ok(Done::Absent)));
+}
+
+#[test]
+fn no_storm_makes_a_lost_chunk_absent() {
+    (0..16).for_each(storm);
 }

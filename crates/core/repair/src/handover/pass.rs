@@ -76,7 +76,10 @@ impl Pass {
         let mut has_roles = false;
         for (at, item) in items.iter().enumerate() {
             has_roles |= !matches!(item, Item::Chunk(..));
-            if !page.is_safe(cx, &config, at) {
+            // After a restart a bad body seems to be held, so this may be the last good one.
+            let is_in_doubt =
+                matches!(item, Item::Chunk(hash, _) if store.view.may_have_lost(hash));
+            if is_in_doubt || !page.is_safe(cx, &config, at) {
                 self.kept = self.kept.saturating_add(1);
                 self.served.retain(|&peer| page.has(peer, at));
             } else if let Item::Chunk(hash, pins) = item
