@@ -11,6 +11,7 @@ const VIEW_BYTES_PER_SLOT: u64 = 8;
 /// The journal of views grows to twice a view before it is written again, so these count twice.
 const VIEW_BYTES_PER_TAKEDOWN: u64 = 2 * 36;
 const VIEW_BYTES_PER_PIN: u64 = 2 * 100;
+const VIEW_BYTES_PER_LOST_CHUNK: u64 = 2 * 48;
 
 impl LocalStore {
     /// The space that the site's cache takes on the same disk.
@@ -100,7 +101,8 @@ impl LocalStore {
         budget.is_copying = self.chunks.store().is_compacting(cx.now);
         budget.views = u64::from(self.view.slot_count()) * VIEW_BYTES_PER_SLOT
             + self.view.takedowns() * VIEW_BYTES_PER_TAKEDOWN
-            + self.view.pins().len() as u64 * VIEW_BYTES_PER_PIN;
+            + self.view.pins().len() as u64 * VIEW_BYTES_PER_PIN
+            + self.view.lost_chunks().len() as u64 * VIEW_BYTES_PER_LOST_CHUNK;
         let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
         let (chunk_bytes, removed_segments) =
             (chunk_bytes + self.cache.written, removed_segments + self.cache.removed);

@@ -8,11 +8,14 @@ use super::snapshot::encode;
 use super::{Body, View};
 use alloc::{collections::BTreeMap, sync::Arc, vec::Vec};
 use once_cell::race::OnceBox;
+use selvedge_types::operation::Order;
 use selvedge_types::{Hash, PeerId, Pins, SlotId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// The most that views name. Of later ones they keep only the slot, which then denies no chunk.
 pub const MAX_LOST_CHUNKS: usize = 1 << 15;
+/// They also name no more once those have so many pins in all.
+const MAX_LOST_PINS: usize = 4 * MAX_LOST_CHUNKS;
 
 /// What a member of a chunk's slot has found.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub struct LostChunk {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct LostChunks {
     named: BTreeMap<Hash, LostChunk>,
+    /// How many pins those list.
+    pins: usize,
     /// The slots that have lost more, each since this view.
     unnamed: BTreeMap<SlotId, ViewVersion>,
     #[serde(skip)]
@@ -49,6 +54,19 @@ pub(super) struct LostChunks {
 }
 
 impl LostChunks {
+    fn has_room(&self) -> bool {
+        self.named.len() < MAX_LOST_CHUNKS && self.pins < MAX_LOST_PINS
+    }
+
+    fn remove(&mut self, name: &Hash) {
+        self.pins -= self.named.remove(name).map_or(0, |lost| lost.pins.listed().len());
+    }
+
+    fn retain(&mut self, keeps: impl FnMut(&Hash, &mut LostChunk) -> bool) {
+        self.named.retain(keeps);
+        self.pins = self.named.values().map(|lost| lost.pins.listed().len()).sum();
+    }
+
     /// `None` while nothing is lost.
     pub fn digest(&self) -> Option<Hash> {
         (!self.named.is_empty() || !self.unnamed.is_empty())
@@ -125,9 +143,8 @@ impl Body {
             (Some(lost), false) => !lost.pins.covers(&live) || !lost.held_by.is_empty(),
             (None, true) => false,
             (None, false) => {
-                let has_room = named.len() < MAX_LOST_CHUNKS;
-                !live.is_none()
-                    && (has_room || !unnamed.contains_key(&name.slot(self.rows.len() as u32)))
+                let is_covered = unnamed.contains_key(&name.slot(self.rows.len() as u32));
+                !live.is_none() && (self.lost_chunks.has_room() || !is_covered)
             }
         }
     }
@@ -150,22 +167,27 @@ impl Draft<'_> {
             has_news = true;
             let (slot, pins) =
                 (name.slot(base.slot_count()), self.body.deletions.keeping(name, pins));
-            let LostChunks { named, unnamed, .. } = self.lost_chunks();
-            let has_room = named.len() < MAX_LOST_CHUNKS;
-            match named.get_mut(name) {
+            let list = self.lost_chunks();
+            let has_room = list.has_room();
+            match list.named.get_mut(name) {
                 Some(lost) if *is_held => {
                     let holders = base.slot(slot).holders;
                     lost.held_by.push(peer);
                     lost.held_by.retain(|it| holders.contains(it));
                     if lost.held_by.len() * 2 > holders.len() {
-                        named.remove(name);
+                        list.remove(name);
                     }
                 }
-                Some(lost) => (lost.pins, lost.held_by) = (lost.pins.join(&pins), Vec::new()),
-                None if has_room => {
-                    named.insert(*name, LostChunk { pins, since, held_by: Vec::new() });
+                Some(lost) => {
+                    let pins = lost.pins.join(&pins);
+                    list.pins = list.pins + pins.listed().len() - lost.pins.listed().len();
+                    (lost.pins, lost.held_by) = (pins, Vec::new());
                 }
-                None => _ = unnamed.insert(slot, since),
+                None if has_room => {
+                    list.pins += pins.listed().len();
+                    list.named.insert(*name, LostChunk { pins, since, held_by: Vec::new() });
+                }
+                None => _ = list.unnamed.insert(slot, since),
             }
         }
         require(has_news, "it adds nothing")
@@ -173,19 +195,25 @@ impl Draft<'_> {
 
     /// Forgets `chunk`, or all, as far as view `seen` listed them.
     pub fn accept_loss(&mut self, chunk: Option<Hash>, seen: ViewVersion) {
-        let LostChunks { named, unnamed, .. } = self.lost_chunks();
-        named.retain(|name, lost| lost.since > seen || chunk.is_some_and(|it| it != *name));
-        unnamed.retain(|_, since| *since > seen || chunk.is_some());
+        let list = self.lost_chunks();
+        list.retain(|name, lost| lost.since > seen || chunk.is_some_and(|it| it != *name));
+        list.unnamed.retain(|_, since| *since > seen || chunk.is_some());
     }
 
-    /// Forgets those that have been dropped or taken down.
-    pub fn forget_deleted_losses(&mut self) {
-        if !self.body.lost_chunks.named.is_empty() {
-            let deletions = self.body.deletions.clone();
-            self.lost_chunks().named.retain(|name, lost| {
-                lost.pins = deletions.keeping(name, &lost.pins);
-                !lost.pins.is_none()
-            });
+    /// Forgets those that `order` has dropped or taken down.
+    pub fn forget_deleted_losses(&mut self, order: &Order) {
+        let LostChunks { named, pins, .. } = &*self.body.lost_chunks;
+        match order {
+            // One view may take thousands down, so these must not each walk the list.
+            Order::TakeDown(name) if named.contains_key(name) => self.lost_chunks().remove(name),
+            Order::DropPin { .. } if *pins > 0 => {
+                let deletions = self.body.deletions.clone();
+                self.lost_chunks().retain(|name, lost| {
+                    lost.pins = deletions.keeping(name, &lost.pins);
+                    !lost.pins.is_none()
+                });
+            }
+            _ => {}
         }
     }
 }

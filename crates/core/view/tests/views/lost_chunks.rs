@@ -2,7 +2,7 @@
 
 use super::fabric::Fabric;
 use selvedge_types::operation::Order;
-use selvedge_types::{Hash, PeerId, Pins, SlotId};
+use selvedge_types::{Hash, PeerId, PinId, Pins, SlotId};
 use selvedge_view::{Edit, MAX_LOST_CHUNKS, Sighting, View};
 use std::ops::Range;
 
@@ -49,4 +49,26 @@ fn a_slot_that_has_lost_more_than_views_name_denies_nothing_until_that_is_accept
         let view = View::decode(fabric.view.snapshot()).unwrap();
         assert_eq!((view.lost_chunks().len(), view.may_have_lost(&other)), (0, stays));
     }
+}
+
+#[test]
+fn chunks_with_many_pins_do_not_make_the_list_any_larger() {
+    let mut fabric = running();
+    let create = |number| Order::CreatePin { name: format!("p{number}").into(), fence: None };
+    fabric.decide((0..1000).map(create).map(Edit::Order).collect());
+    let (epoch, pins) = (fabric.view.slot(SlotId(0)).epoch, (1..=1000).map(PinId).collect());
+    let pins = Pins::Listed(pins);
+    let lose = |fabric: &mut Fabric| {
+        let lost =
+            |number| Sighting { name: name(number), pins: pins.clone(), epoch, is_held: false };
+        let sightings = (0..2000).map(lost).collect();
+        fabric.decide(vec![Edit::Sightings { peer: PeerId(0), sightings }]);
+        assert!((0..2000).all(|number| fabric.view.may_have_lost(&name(number))));
+        assert!(fabric.view.snapshot().len() < MAX_LOST_CHUNKS * 40);
+        fabric.view.lost_chunks().len()
+    };
+    let named = lose(&mut fabric);
+    fabric
+        .decide(vec![Edit::Order(Order::AcceptLoss { chunk: None, seen: fabric.view.version() })]);
+    assert_eq!(lose(&mut fabric), named, "what is accepted leaves room");
 }
