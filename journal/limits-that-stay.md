@@ -1,6 +1,6 @@
 # Limits that stay
 
-The manual has each of these. Most were written after a failing run, so each was looked at again for a fix.
+The manual has each of these. Most were written after a failing run, so each was looked at again for a fix. One has since gone: [effects are named by origin](effects-are-named-by-origin.md), so no new one counts as a repeat.
 
 ## No protocol removes these
 
