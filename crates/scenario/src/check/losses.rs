@@ -74,7 +74,9 @@ impl Case<'_> {
         let began_alone = history().next().is_some_and(|(.., holders)| holders.len() == 1);
         let seconds = placements.seconds(slot).filter(|_| began_alone);
         let readable = self.conditions.connected_unless(|it| it.impairment.stops_reads());
-        let lost = self.lost(history().flat_map(|(.., holders)| holders).chain(seconds), &readable);
+        let lost = self.lost(history().flat_map(|(.., holders)| holders), &readable);
+        // However many moves were tried, a write waited for one of them.
+        let is_second_lost = !self.lost(seconds, &readable).is_subset(&lost);
 
         // Once the roster has two members, even a slot's only holder waits for a second copy.
         let had_one_copy = |period: &(Time, Time, Vec<usize>)| {
@@ -84,7 +86,7 @@ impl Case<'_> {
                 && self.met(&lost, period)
         };
         let is_incomplete = placements.incomplete.binary_search(&slot).is_ok();
-        lost.len() >= 2
+        lost.len() + usize::from(is_second_lost) >= 2
             || history().any(|period| had_one_copy(&period))
             || (is_incomplete && !self.connected.contains(&true))
     }
