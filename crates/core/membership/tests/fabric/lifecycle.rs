@@ -111,6 +111,10 @@ fn a_peer_leaves_for_good() {
                 world.with(peer.0 as usize, |machine, cx| machine.request_edit(cx, member_request));
             }
         }
+        if world.hosts[4].machine.is_some() && view.slots_of(selvedge_types::PeerId(4)).len() == 0 {
+            let member_request = MemberRequest::HandedOver { since: view.version() };
+            world.with(4, |machine, cx| machine.request_edit(cx, member_request));
+        }
         world.run(ms(100));
     }
     assert!(world.hosts[4].machine.is_none() && world.hosts[4].fatal.is_none());
