@@ -66,7 +66,7 @@ def _aim(args: argparse.Namespace) -> Founding:
     # The first release has no couriers.
     args.couriers &= aimed.needs != "first-release"
     older = given.resolve(strict=True) if isinstance(given, Path) else None
-    return Founding(aimed.slots, aimed.grace_s, older, aimed.alone)
+    return Founding(aimed.slots, aimed.grace_s, older, aimed.joiners)
 
 
 def _plan(args: argparse.Namespace) -> Plan:

@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -11,7 +12,7 @@ import time
 import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .disks import Disk
@@ -46,8 +47,8 @@ class Founding:
     grace_s: int = GRACE_S
     # An older program that founds the fabric, and that every peer runs at first.
     program: Path | None = None
-    # Whether only the first host has a peer at first.
-    alone: bool = False
+    # How many of the hosts, besides the spare one, have no peer at first.
+    joiners: int = 0
 
 
 def _sync(folder: Path) -> None:
@@ -74,7 +75,7 @@ class Fabric:
     ) -> None:
         self.hosts, self._disks = hosts, disks
         # Other threads read this list, so it is replaced and never changed.
-        self.peers = list(range(1 if founding.alone else len(hosts) - 1))
+        self.peers = list(range(len(hosts) - 1 - founding.joiners))
         count = len(self.peers)
         self.roles = [f"list/{n}" for n in range(_LISTS)]
         self.couriers = [f"courier/{n}" for n in range(_COURIERS * couriers)]
@@ -185,6 +186,16 @@ class Fabric:
         host = f"j{self._joiners}"
         self.authority("issue", f"--host={host}")
         return self._start_spare(self._identity(host, self.spare()))
+
+    def join_machine(self, count: int, option: str) -> list[int]:
+        """Starts peers that were issued for one machine, in one new site."""
+        self.authority("issue", "--host=machine", f"--peers={count}")
+        site, joiners = self.spare(), []
+        for n in range(count):
+            self.options[self.spare()] = option
+            identity = replace(self._identity("machine", self.spare(), n), site=site)
+            joiners.append(self._start_spare(identity))
+        return joiners
 
     def start_twin(self, peer: int, *, empty: bool) -> int:
         """Starts a paused peer again on the spare host, with an empty folder or a copy."""
@@ -369,7 +380,7 @@ class Fabric:
         process.send_signal(signal.SIGCONT)
         return used
 
-    def roll_back(self, peer: int, source: int | None = None) -> None:
+    def roll_back(self, peer: int, source: int | None = None, *, sync: bool = True) -> None:
         """Puts its last copy, or that of `source`, in place of an ended peer's folder."""
         self.note(f"roll back {peer}")
         # The folder itself stays, so that its boot record is found.
@@ -377,7 +388,8 @@ class Fabric:
             file.unlink()
         old = self._old(peer if source is None else source)
         shutil.copytree(old, self._data(peer), dirs_exist_ok=True)
-        _sync(self._data(peer))
+        if sync:
+            _sync(self._data(peer))
 
     def mark_restored(self, peer: int) -> None:
         """Takes the step of docs/backup.md that comes before a restored peer starts."""
@@ -406,6 +418,18 @@ class Fabric:
                     disk.write(bytes([byte]))
                 if flips:
                     self.note(f"rot {flips} bits of {peer}'s {file.name}, the last at {at}/{size}")
+
+    def spoil(self, peer: int, body: bytes) -> bool:
+        """Changes four bytes of each copy of this body that a peer holds. Says if there was one."""
+        found = False
+        for file in self.files(peer, "chunks-*.seg"):
+            with suppress(FileNotFoundError), file.open("r+b", buffering=0) as disk:
+                for copy in re.finditer(re.escape(body[:64]), disk.read()):
+                    self.note(f"spoil {peer}'s {file.name} at {copy.end()}")
+                    os.pwrite(disk.fileno(), bytes(~it & 255 for it in body[64:68]), copy.end())
+                    os.fsync(disk.fileno())
+                    found = True
+        return found
 
     def damage_cache(self, peer: int, rng: random.Random) -> None:
         """Deletes each of a peer's cache files, cuts it short, or scribbles on it."""
@@ -453,8 +477,8 @@ class Fabric:
                 process.wait()
             del self._running[peer]
 
-    def _identity(self, host: str, peer: int) -> _Identity:
-        name = f"{host}-0"
+    def _identity(self, host: str, peer: int, number: int = 0) -> _Identity:
+        name = f"{host}-{number}"
         credentials = self._folder / f"fabric/hosts/{host}/credentials/{name}.toml"
         return _Identity(name, peer % self.sites, credentials, self._home(peer) / name)
 

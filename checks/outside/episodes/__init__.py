@@ -14,12 +14,14 @@ from . import (
     builds,
     clocks,
     combinations,
+    copies,
     cuts,
     deletion,
     fields,
     forks,
     formats,
     fullness,
+    handover,
     interface,
     lookalikes,
     losses,
@@ -49,6 +51,8 @@ WITH_COURIERS: dict[str, Episode] = budgets.WITH_COURIERS
 EPISODES = ANYWHERE | WITH_CUTS | WITH_DISKS | WITH_COURIERS
 AIMED: dict[str, Aimed] = (
     losses.AIMED
+    | handover.AIMED
+    | copies.AIMED
     | repair.AIMED
     | builds.AIMED
     | forks.AIMED

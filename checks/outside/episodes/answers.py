@@ -65,6 +65,37 @@ def _file_takedowns(on: Stage) -> None:
         on.expect(status == 410, f"a file's takedown succeeded, and its part reads {status}")
 
 
+def _shared_part(on: Stage) -> None:
+    """Two files share a MiB of zeros. Only `erase-parts` may cost the one that stays."""
+    ask = on.probes.client.ask
+    bad, good, later = (on.rng.randbytes(n * _MIB) + bytes(_MIB) + b"end" for n in (1, 3, 2))
+    banned, spared = (on.ask("POST", "/v1/files", it)["hash"] for it in (bad, good))
+    takedown = f"/v1/takedowns/files/{banned}"
+
+    def reads(name: str) -> set[tuple[int, bytes]]:
+        return {ask(peer, "GET", f"/v1/files/{name}") for peer in on.peers}
+
+    def is_banned() -> bool:
+        return {status for status, _ in reads(banned)} == {410}
+
+    status, answer = ask(on.peers[0], "PUT", takedown)
+    is_explained = status == 400 and b"name-only" in answer and b"erase-parts" in answer
+    on.expect(is_explained, f"a takedown without a mode got {status} {answer!r}")
+    on.expect(reads(banned) == {(200, bad)}, "a takedown without a mode took the file")
+    [away] = on.some(1)
+    with on.away(away):
+        on.ask("PUT", f"{takedown}?mode=name-only", away=away)
+    on.probes.recover()
+    on.return_wiped(away)
+    on.probes.recover()
+    on.expect_within(30, "every peer refused the file's name", is_banned)
+    on.expect(reads(spared) == {(200, good)}, "a file went with another that shared a part")
+    status = ask(on.peers[0], "POST", "/v1/files", later)[0]
+    on.expect(status == 201, f"a new file with the shared part got {status}")
+    on.ask("PUT", f"{takedown}?mode=erase-parts")
+    _expect_erased(on, "a file that was first taken down by name", bad)
+
+
 def _small_file(on: Stage, bodies: list[bytes]) -> list[str]:
     """Stores a file of 128 to 16,383 parts, each under 128 bytes. Returns its list and parts."""
     parts = [on.ask("POST", "/v1/chunks", body)["hash"] for body in bodies]
@@ -230,6 +261,7 @@ def _uncommitted_suspension(on: Stage) -> None:
 AIMED: dict[str, Aimed] = {
     "large-reply": Aimed(_large_reply, peers=3, slots=64, needs="couriers"),
     "file-takedowns": Aimed(_file_takedowns, peers=8, slots=256),
+    "shared-part": Aimed(_shared_part, peers=5, slots=256),
     "halted-takedown": Aimed(_halted_takedown, peers=5, slots=256, grace_s=600),
     "read-by-a-role": Aimed(_read_by_a_role, peers=3, slots=64, needs="couriers"),
     "lent-chunk": Aimed(_lent_chunk, peers=5, slots=64, needs="couriers"),

@@ -95,7 +95,7 @@ def _copy_of_one(on: Stage) -> None:
 
 
 AIMED: dict[str, Aimed] = {
-    "copy-of-one": Aimed(_copy_of_one, peers=4, slots=64, grace_s=600, alone=True, prelude=_grow),
+    "copy-of-one": Aimed(_copy_of_one, peers=4, slots=64, grace_s=600, joiners=3, prelude=_grow),
     "forgetful-voters": Aimed(_forgetful_voters, peers=9, slots=256, grace_s=600),
     "named-voter": Aimed(_named_voter, peers=3, slots=16, grace_s=600),
     "empty-folders": Aimed(_empty_folders, peers=3, slots=16, grace_s=600),

@@ -330,7 +330,7 @@ class Aimed:
     wan: bool = False
     # The option that it needs: "couriers", or an older program that founds the fabric.
     needs: str = ""
-    # Whether one peer founds the fabric. The prelude then adds the others.
-    alone: bool = False
+    # How many of the peers are no founders. The episode or its prelude adds them.
+    joiners: int = 0
     # Runs before the load begins.
     prelude: Episode | None = None
