@@ -3,12 +3,14 @@
 import os
 import signal
 import socket
+import subprocess
+import time
 from typing import Any
 
 from playwright.sync_api import Page, expect
 from selvedge_client import Client
 
-from .conftest import Fabric
+from .conftest import LIMIT_S, Fabric
 
 MARKUP = "<img src=x><b>bold</b>"
 
@@ -149,6 +151,87 @@ def test_it_shows_missing_copies_and_does_not_guess_without_a_majority(
     expect(page.get_by_role("status")).to_contain_text("No majority")
     expect(page.locator("#figures")).to_contain_text("Peers upunknown")
     expect(page.locator("#sites i.up")).to_have_count(0)
+    expect(page.get_by_role("status")).to_contain_text("Missing: peer-2, peer-3, peer-4")
+    expect(page.locator("#troubles")).to_contain_text("peer-2 does not answer")
+
+
+def test_a_refresh_takes_neither_the_focus_nor_a_click(fabric: Fabric, page: Page) -> None:
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    fabric.send_signal(3, signal.SIGKILL)
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    for turn, part in enumerate(["#troubles", "#sites", "#lines", "#peers", "#roles"]):
+        expect(page.locator("#troubles")).to_contain_text("peer-3 is down")
+        page.get_by_label("Filter").fill("")
+        link = page.locator(f"{part} .link").first
+        name = link.inner_text()
+        link.hover()
+        page.mouse.down()
+        assert page.request.put(f"{page.url}v1/pins/view-{turn}", headers=headers).ok
+        view = page.request.get(f"{page.url}v1/status", headers=headers).json()["view"]
+        expect(page.locator("#figures")).to_contain_text(f"View{view}")
+        expect(link).to_be_focused(timeout=1)
+        # Other parts may have grown meanwhile.
+        box = link.bounding_box()
+        assert box
+        page.mouse.move(box["x"] + 2, box["y"] + box["height"] / 2)
+        page.mouse.up()
+        expect(page.get_by_label("Filter")).to_have_value(name)
+
+
+def test_it_shows_a_restart_between_two_refreshes(fabric: Fabric, page: Page) -> None:
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    overview = page.request.get(f"{fabric.url(0)}/v1/overview", headers=headers).json()
+    page.route("**/v1/overview", lambda route: route.fulfill(json=overview))
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    expect(page.locator("#figures")).to_contain_text("Peers up5 of 5")
+    fabric.send_signal(3, signal.SIGKILL)
+    with subprocess.Popen(fabric.peers[3]["command"]) as peer:
+        try:
+            was = overview["peers"][3]
+            deadline = time.monotonic() + LIMIT_S
+            now = was
+            while now["since_view"] == was["since_view"] or not now["up"]:
+                assert time.monotonic() < deadline
+                now = page.request.get(f"{page.url}v1/overview", headers=headers).json()["peers"][3]
+            page.unroute("**/v1/overview")
+            changes = page.locator("#changes")
+            expect(changes).to_contain_text("1 peer restarted or briefly down at site-3")
+            expect(changes).to_contain_text("(peer-3 was briefly away)")
+        finally:
+            peer.kill()
+
+
+def test_it_finds_roles_that_are_not_declared(fabric: Fabric, page: Page) -> None:
+    client = Client([fabric.url(0)], fabric.token)
+    client.call("list/groceries", "append", {"value": 1})
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    page.get_by_label("Filter").fill("grocer")
+    page.get_by_role("button", name="list/groceries").click()
+    owner = page.locator("#roles tbody td").nth(1)
+    expect(owner).to_have_text(str(client.placement("list/groceries")["owner"]))
+    page.get_by_label("Filter").fill("list/unused")
+    expect(page.locator("#roles tbody")).to_contain_text("nothing stored")
+    expect(owner).to_have_text(str(client.placement("list/unused")["owner"]))
+
+
+def test_it_shows_risks_leftovers_and_lost_chunks(fabric: Fabric, page: Page) -> None:
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    expect(page.locator("#copies")).to_contain_text("Lost chunks0Slots in one site or host0")
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    health = page.request.get(f"{page.url}v1/health", headers=headers).json()
+    risk = {"name": MARKUP, "slots_lost": 9, "slots_stopped": 0, "text": f"the loss of {MARKUP}"}
+    leftovers = {"peer": "peer-1", "cause": "leftovers", "slots": 2, "text": "peer-1 keeps data"}
+    health.update(lost_chunks=3, troubles=[leftovers], exposure={"site": None, "host": risk})
+    page.route("**/v1/health", lambda route: route.fulfill(json=health))
+    expect(page.locator("#copies")).to_contain_text("Lost chunks3")
+    expect(page.locator("#copies")).to_contain_text("Slots in one site or host9")
+    expect(page.locator("#troubles li")).to_have_text(
+        ["peer-1 keeps data", f"the loss of {MARKUP}"]
+    )
 
 
 def large_overview(peer: dict[str, Any], *, site_is_down: bool) -> dict[str, Any]:

@@ -43,6 +43,15 @@ function peerGroup(className, what, peers) {
   return group(className, `${counted(peers.length, "peer")} ${what} at ${where}`, peers, (peer) => peer.notes.join("; "));
 }
 
+/** Why a role has left its owner, as far as two views show. `from` and `to` are each a peer in both. */
+function cause([was, from], [toWas, to], keepsSlot) {
+  if (was && !from) return `${was.id} was removed`;
+  if (was?.up && from.up && was.since_view !== from.since_view) return `${from.id} was briefly away`;
+  if (from?.notes.length) return `${from.id}: ${from.notes[0]}`;
+  if (was && !keepsSlot) return "its slot moved";
+  return to && toWas?.notes.length && !to.notes.length ? `${to.id} is well again` : "";
+}
+
 /** There is no `before` after a reload. With `wasAway`, the page has had no news for a while. */
 export function showChanges(before, after, wasAway) {
   const [last = after.view] = seen;
@@ -56,11 +65,22 @@ export function showChanges(before, after, wasAway) {
   const changed = after.peers.filter((peer) => peer.since_view !== oldPeers.get(peer.id)?.since_view);
   const owner = (role) => role.owner?.id ?? "nobody";
   const moved = after.roles.filter((role) => oldRoles.has(role.id) && oldRoles.get(role.id).owner?.id !== role.owner?.id);
+  const inBoth = ({ owner }) => [oldPeers.get(owner?.id), newPeers.get(owner?.id)];
+  const handoff = (role) => {
+    const old = oldRoles.get(role.id);
+    const why = cause(inBoth(old), inBoth(role), role.holders.some((place) => after.peers[place].id === old.owner?.id));
+    return `${owner(old)} → ${owner(role)}${why && ` (${why})`}`;
+  };
+  const wasUp = (peer) => oldPeers.get(peer.id)?.up;
+  const disk = (peer) => (peer.disk === "sound" && peer.stalled ? "stalled" : peer.disk);
+  const disks = after.peers.filter((peer) => oldPeers.has(peer.id) && disk(peer) !== disk(oldPeers.get(peer.id)));
   const groups = [
     peerGroup("down", "down", changed.filter((peer) => !peer.up)),
-    peerGroup("up", "up", changed.filter((peer) => peer.up)),
+    peerGroup("up", "up", changed.filter((peer) => peer.up && !wasUp(peer))),
+    peerGroup("unsettled", "restarted or briefly down", changed.filter((peer) => peer.up && wasUp(peer))),
+    ...[...Map.groupBy(disks, disk)].map(([state, peers]) => peerGroup(state === "sound" ? "up" : "down", `with a ${state} disk`, peers)),
     peerGroup("out", "removed", before.peers.filter((peer) => !newPeers.has(peer.id))),
-    group("", counted(moved.length, "handoff"), moved, (role) => `${owner(oldRoles.get(role.id))} → ${owner(role)}`),
+    group("", counted(moved.length, "handoff"), moved, handoff),
   ].filter(({ count }) => count);
   if (groups.length) add(views, groups);
 }

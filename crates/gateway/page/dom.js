@@ -21,9 +21,52 @@ export function shape(tag, attributes, ...children) {
   return node;
 }
 
+/** Nodes that are about the same thing have the same key. */
+const key = (node) => `${node.nodeName} ${node.subject ?? node.querySelector?.(".link")?.subject ?? ""}`;
+
+function copyAttributes(node, model) {
+  for (const name of node.getAttributeNames()) if (!model.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of model.attributes) {
+    if (node.getAttribute(name) === value) continue;
+    // The page's policy forbids setting a style as an attribute.
+    if (name === "style") node.style.cssText = value;
+    else node.setAttribute(name, value);
+  }
+}
+
+function morph(parent, models) {
+  const unused = Map.groupBy(parent.childNodes, key);
+  const nodes = models.map((model) => {
+    const node = unused.get(key(model))?.shift();
+    if (!node) return model;
+    if (node instanceof Element) {
+      copyAttributes(node, model);
+      morph(node, [...model.childNodes]);
+    } else if (node.data !== model.data) {
+      node.data = model.data;
+    }
+    return node;
+  });
+  for (const node of [...unused.values()].flat()) node.remove();
+  let next = parent.firstChild;
+  for (const node of nodes) {
+    if (node === next) next = next.nextSibling;
+    else parent.insertBefore(node, next);
+  }
+}
+
+/** As `replaceChildren`, but keeps the nodes that stay, and with them the focus, a selection and a click under way. */
+export function update(parent, ...children) {
+  const focused = document.activeElement;
+  morph(parent, children.filter(Boolean).map((child) => (child instanceof Node ? child : new Text(child))));
+  // A node that moves loses the focus.
+  if (document.activeElement !== focused) focused.focus({ preventScroll: true });
+}
+
 export function fillTable(table, header, rows, caption) {
   const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
-  table.replaceChildren(
+  update(
+    table,
     element("caption", {}, caption),
     element("thead", {}, row("th", header)),
     element("tbody", {}, ...rows.map((cells) => row("td", cells))),

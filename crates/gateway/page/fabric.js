@@ -1,6 +1,6 @@
 // One view of the fabric: its figures, the map of its sites, and the tables.
 
-import { $, counted, element, figure, fillTable, naturally, number, size } from "./dom.js";
+import { $, counted, element, figure, fillTable, naturally, number, size, update } from "./dom.js";
 
 const MOST_ROWS = 100;
 const MOST_LARGE_CELLS = 300;
@@ -8,15 +8,40 @@ const MOST_LARGE_CELLS = 300;
 /** What the peers of the last survey said of themselves, by name. */
 let surveyed = new Map();
 
-export function addSurvey({ peers }) {
-  surveyed = new Map(Object.entries(peers));
+/** Those that it asked in vain. */
+let unheard = new Set();
+
+export function addSurvey({ peers, silent }) {
+  [surveyed, unheard] = [new Map(Object.entries(peers)), new Set(silent)];
 }
+
+/** The names of the peers that did not answer, or are down and were not heard. */
+export const missing = ({ peers }) => peers.filter(({ id, up }) => unheard.has(id) || (!up && !surveyed.has(id))).map(({ id }) => id);
 
 /** The stored roles of the last survey by name, and whether those are all. */
 let stored = { roles: new Map(), isWhole: false };
 
 export function addStoredRoles(roles, isWhole) {
   stored = { roles: new Map(roles.map((role) => [role.role, role])), isWhole };
+}
+
+/** The peer's word on the role that was last searched for by its whole name. */
+let found;
+
+export function addPlacement(placement) {
+  found = placement;
+}
+
+/** The roles that the overview leaves out, as far as they are known. Only the one that was found has holders. */
+function otherRoles({ peers, roles }) {
+  const followed = new Set(roles.map(({ id }) => id));
+  const others = new Map([...stored.roles.keys()].map((id) => [id, { id, holders: [], isUnplaced: true }]));
+  if (found) {
+    const place = (name) => peers.findIndex(({ id }) => id === name);
+    const holders = found.holders.map(place).filter((at) => at >= 0);
+    others.set(found.role, { id: found.role, owner: peers[place(found.owner)], holders });
+  }
+  return [...others.values()].filter(({ id }) => !followed.has(id)).map((role) => ({ ...role, isOther: true }));
 }
 
 /** What keeps a role from serving although it has an owner, or "" if nothing does. */
@@ -28,6 +53,7 @@ function restraint({ id }) {
 
 function roleState(role) {
   if (restraint(role)) return element("span", { className: "down" }, restraint(role));
+  if (role.isOther && stored.isWhole && !stored.roles.has(role.id)) return element("span", { className: "muted" }, "nothing stored");
   return stored.isWhole || stored.roles.has(role.id) ? "" : element("span", { className: "muted" }, "unknown");
 }
 
@@ -100,7 +126,8 @@ function site([name, peers]) {
 
 export function showFabric(fabric) {
   const { peers, roles, sites, hasMajority } = fabric;
-  $("#figures").replaceChildren(
+  update(
+    $("#figures"),
     figure("View", number(fabric.view)),
     share("Sites up", sites.filter(([, members]) => countUp(members)).length, sites.length, hasMajority),
     share("Peers up", countUp(peers), peers.length, hasMajority),
@@ -108,7 +135,7 @@ export function showFabric(fabric) {
     figure("Slots in flux", number(fabric.slots_in_flux), fabric.slots_in_flux ? "unsettled" : ""),
   );
   $("#sites").classList.toggle("many", peers.length > MOST_LARGE_CELLS);
-  $("#sites").replaceChildren(...sites.map(site));
+  update($("#sites"), ...sites.map(site));
   showTables(fabric);
 }
 
@@ -116,16 +143,19 @@ function caption(found, noun) {
   return `${found.length > MOST_ROWS ? `The first ${MOST_ROWS} of ` : ""}${counted(found.length, noun)}`;
 }
 
-export function showTables({ peers, roles, declared }) {
+export function showTables(fabric) {
+  const { peers, declared } = fabric;
   const wanted = $("#search").value.trim();
+  // The others are listed only when they are searched for or need attention.
+  const roles = [...fabric.roles, ...otherRoles(fabric).filter((role) => wanted || restraint(role))];
   // A whole name means that one thing, so that site-1 does not bring site-10 with it.
-  const isWhole = peers.some(({ id, site }) => id === wanted || site === wanted) || roles.some(({ id }) => id === wanted);
+  const isWhole = peers.some(({ id, site }) => id === wanted || site === wanted) || roles.some(({ id, isOther }) => id === wanted && (!isOther || stored.roles.has(id)));
   const fits = (name) => (isWhole ? name === wanted : name.includes(wanted));
   const fitsPeer = (peer) => peer && (fits(peer.id) || fits(peer.site));
 
   // Whatever needs attention comes first.
   const foundRoles = roles.filter((role) => fits(role.id) || role.holders.some((place) => fitsPeer(peers[place])));
-  const need = (role) => 4 * !role.owner + 2 * Boolean(restraint(role)) + Boolean(fitsPeer(role.owner));
+  const need = (role) => 4 * !(role.owner || role.isUnplaced) + 2 * Boolean(restraint(role)) + Boolean(fitsPeer(role.owner));
   foundRoles.sort((a, b) => need(b) - need(a));
   const owners = new Set(foundRoles.filter((role) => fits(role.id)).map((role) => role.owner));
   const foundPeers = peers.filter((peer) => fitsPeer(peer) || owners.has(peer));
@@ -144,14 +174,15 @@ export function showTables({ peers, roles, declared }) {
   const header = ["Peer", "Site", "State", "Since view", "Roles", "Slots", "Disk free", "Build", "Notes"];
   fillTable($("#peers"), header, peerRows, caption(foundPeers, "peer"));
 
-  const nobody = () => [element("span", { className: "down" }, "none"), ""];
+  const nobody = ({ isUnplaced }) => [isUnplaced ? "click the role" : element("span", { className: "down" }, "none"), ""];
   const holder = (place) => element("span", { className: condition(peers[place]) }, `${peers[place].id} `);
-  const roleRows = foundRoles.slice(0, MOST_ROWS).map(({ id, owner, holders }) => [
-    link(id),
-    ...(owner ? [link(owner.id), link(owner.site)] : nobody()),
-    element("span", {}, ...holders.map(holder)),
-    roleState({ id }),
+  const roleRows = foundRoles.slice(0, MOST_ROWS).map((role) => [
+    link(role.id),
+    ...(role.owner ? [link(role.owner.id), link(role.owner.site)] : nobody(role)),
+    element("span", {}, ...role.holders.map(holder)),
+    roleState(role),
   ]);
-  const unfollowed = declared > roles.length ? `. This page follows ${number(roles.length)} of ${number(declared)}.` : "";
-  fillTable($("#roles"), ["Role", "Owner", "Site", "Holders", "Notes"], roleRows, caption(foundRoles, "declared role") + unfollowed);
+  const followed = fabric.roles.length;
+  const unfollowed = declared > followed ? `. This page follows ${number(followed)} of ${number(declared)}.` : "";
+  fillTable($("#roles"), ["Role", "Owner", "Site", "Holders", "Notes"], roleRows, caption(foundRoles, "role") + unfollowed);
 }

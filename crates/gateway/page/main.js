@@ -1,8 +1,8 @@
 // Signing in, and the loop that asks the peer for news.
 
-import { $ } from "./dom.js";
+import { $, update } from "./dom.js";
 import { showChanges } from "./changes.js";
-import { addStoredRoles, addSurvey, addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
+import { addPlacement, addStoredRoles, addSurvey, addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
 import { showHealth, showNoHealth } from "./health.js";
 import { showLatency } from "./latency.js";
 import { showSites } from "./sites.js";
@@ -31,30 +31,49 @@ async function get(path) {
   throw new (response.status === 401 ? Unauthorized : Error)((await response.json()).cause);
 }
 
+const ask = (path) => get(path).then((response) => response.json());
+
 /** This waits for other peers, so it runs beside the loop, and a silent one holds nothing up. */
 async function survey() {
   surveyAt = Infinity;
-  const ask = (path) => get(path).then((response) => response.json());
   const listing = fabric.peers.length <= MOST_PEERS_ASKED ? ask("v1/stored-roles").catch(() => ({})) : {};
-  const [answer, { roles }] = await Promise.all([ask("v1/sites").catch(() => ({ sites: {}, peers: {} })), listing]);
-  addStoredRoles(roles ?? [], roles?.length < MOST_STORED_ROLES);
-  surveyAt = performance.now() + SURVEY_MS;
+  const answer = await ask("v1/sites").catch(() => ({ sites: {}, peers: {} }));
   addSurvey(answer);
   showSites(answer, fabric.sites.map(([name]) => name));
+  const { roles } = await listing;
+  addStoredRoles(roles ?? [], roles?.length < MOST_STORED_ROLES);
+  surveyAt = performance.now() + SURVEY_MS;
+  showTables(fabric);
+}
+
+/** Any role has a place, whether or not it is declared. */
+async function search() {
+  showTables(fabric);
+  const wanted = $("#search").value.trim();
+  const [, kind, name] = wanted.match(/^([^/]+)\/(.+)$/s) ?? [];
+  // A role that this page can't spell in a path is not asked for.
+  const isAsked = kind && wanted.isWellFormed() && ![kind, name].some((part) => /^\.\.?$/.test(part));
+  const path = isAsked && `v1/placement/roles/${encodeURIComponent(kind)}/${encodeURIComponent(name)}`;
+  const placement = path ? await ask(path).catch(() => undefined) : undefined;
+  if (wanted !== $("#search").value.trim()) return;
+  addPlacement(placement);
   showTables(fabric);
 }
 
 async function refresh() {
   const [status, health] = await Promise.all(["v1/status", "v1/health"].map(async (path) => (await get(path)).json()));
-  $("#viewpoint").textContent = `as seen by ${status.id} at ${status.site}`;
+  update($("#viewpoint"), `as seen by ${status.id} at ${status.site}`);
 
   if (status.view !== fabric?.view) {
     const before = fabric;
     fabric = readFabric(await (await get("v1/overview")).json());
     showChanges(before, fabric, Date.now() - refreshedAt > PATIENCE_MS);
+    search();
   }
   refreshedAt = Date.now();
-  showHealth(health, status, fabric.slots_full);
+  // The survey finds out who is missing.
+  if (fabric.hasMajority && !status.majority && surveyAt < Infinity) surveyAt = 0;
+  showHealth(health, status, fabric);
   if (addTroubles(fabric, health.troubles, status.majority)) showFabric(fabric);
   if (performance.now() >= surveyAt) survey();
   showLatency(await (await get("metrics")).text());
@@ -98,12 +117,12 @@ $("#sign-in").onsubmit = (event) => {
 
 $("#sign-out").onclick = () => signOut("");
 
-$("#search").oninput = () => fabric && showTables(fabric);
+$("#search").oninput = () => fabric && search();
 
 $("main").onclick = ({ target }) => {
   if (!target.subject) return;
   $("#search").value = target.subject;
-  showTables(fabric);
+  search();
   $("#roles").parentElement.scrollIntoView({ block: "nearest" });
 };
 

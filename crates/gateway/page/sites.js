@@ -1,6 +1,6 @@
 // Each site's line, cache and builds, from a sample of the peers.
 
-import { $, element, fillTable, naturally, number, size } from "./dom.js";
+import { $, element, fillTable, naturally, number, size, update } from "./dom.js";
 import { link } from "./fabric.js";
 
 /** The last survey's sites, and when it came. */
@@ -38,5 +38,6 @@ export function showSites({ sites }, names) {
   const note = "Sums over the peers that answered, of up to 64 asked. Totals run from each peer's start.";
   fillTable($("#lines"), ["Site", "Peers counted", "Sent", "Received", "Cache", "Hits", "Builds"], rows, note);
   const running = builds(Object.values(sites));
-  Object.assign($("#builds"), { className: running.length > 1 ? "unsettled" : "muted", textContent: `Builds: ${running.join(", ") || "unknown"}` });
+  $("#builds").className = running.length > 1 ? "unsettled" : "muted";
+  update($("#builds"), `Builds: ${running.join(", ") || "unknown"}`);
 }

@@ -45,14 +45,18 @@ pub async fn sites(gateway: &Gateway) -> Answer {
         };
         Some((peer, serde_json::from_slice::<Value>(&json).ok()?))
     };
-    let asking: Vec<_> = survey::candidates(&view).iter().take(survey::SAMPLE).map(kind).collect();
+    let asked = || survey::candidates(&view).iter().take(survey::SAMPLE);
+    let asking: Vec<_> = asked().map(kind).collect();
     let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
     let sites = survey::by_site(&view, answers.iter().map(|(peer, status)| (*peer, status)));
     let peers = answers.iter().filter_map(|(peer, status)| {
         let own = json!({ "build": status["build"], "disk": status["disk"] });
         Some((view.member(*peer)?.name.to_string(), own))
     });
-    Ok(reply::json(&json!({ "sites": sites, "peers": peers.collect::<Map<_, _>>() })))
+    let peers: Map<_, _> = peers.collect();
+    let names = asked().filter_map(|&peer| Some(view.member(peer)?.name.as_str()));
+    let silent: Vec<_> = names.filter(|name| !peers.contains_key(*name)).collect();
+    Ok(reply::json(&json!({ "sites": sites, "peers": peers, "silent": silent })))
 }
 
 pub async fn metrics(gateway: &Gateway) -> Answer {
