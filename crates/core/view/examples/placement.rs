@@ -20,6 +20,7 @@ fn roster(peers: u32) -> Vec<Candidate> {
             weight: 1,
             size: None,
             ration: None,
+            is_firm: false,
         })
         .collect()
 }

@@ -106,6 +106,11 @@ impl View {
     /// and came back for a share too large would fill up and lose it again.
     pub fn may_settle(&self, member: &Member) -> bool {
         let Some(mut space) = member.disk.space.filter(|_| member.out) else { return true };
+        if member.ration.is_firm
+            && member.ration.slots.is_some_and(|it| member.disk.fits(it.into()))
+        {
+            return true;
+        }
         // Its own figure dates from when it went out, and much may have been deleted since.
         space.slot_bytes = space.slot_bytes.min(self.slot_bytes_by_size().unwrap_or(u64::MAX));
         let own = member.candidate(PeerId(0), PeerId(0));

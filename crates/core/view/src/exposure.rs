@@ -4,6 +4,7 @@ use crate::shares::Shares;
 use crate::{Candidate, Member, View};
 use alloc::collections::BTreeMap;
 use alloc::{format, string::String, vec::Vec};
+use core::cell::LazyCell;
 use selvedge_types::{PeerId, SmolStr};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,8 @@ pub struct Exposure {
     pub site: Option<Risk>,
     /// `None` if every slot would serve without any one host.
     pub host: Option<Risk>,
+    /// The slots that one site or host has to itself, although a peer elsewhere has room.
+    pub slots_avoidable: u32,
 }
 
 /// The space that fills only once copies have to share sites or hosts more than they need to.
@@ -43,9 +46,18 @@ impl Exposure {
     pub(crate) fn of(view: &View) -> Exposure {
         let member = |peer| view.member(peer).expect("holders are members");
         let site = |peer| member(peer).site;
+        let host = |peer| view.host_of(peer);
+        let (sites, hosts) = (costs(view, site), costs(view, host));
+        let slots_avoidable = avoidable(view, &sites, site).max(avoidable(view, &hosts, host));
+        let host_name = |first| {
+            let has_others = view.members().any(|(peer, _)| peer != first && host(peer) == first);
+            let is_scenario = !has_others && member(first).host() == "peer";
+            if is_scenario { &*member(first).name } else { member(first).host() }
+        };
         Exposure {
-            site: worst(view, "site", site, |site| view.site_name(site)),
-            host: worst(view, "host", |peer| view.host_of(peer), |first| member(first).host()),
+            site: worst(view, "site", sites, |site| view.site_name(site)),
+            host: worst(view, "host", hosts, host_name),
+            slots_avoidable,
         }
     }
 
@@ -56,13 +68,11 @@ impl Exposure {
     }
 }
 
-fn worst<'a, Domain: Copy + Ord>(
-    view: &View,
-    what: &str,
-    domain_of: impl Fn(PeerId) -> Domain,
-    name_of: impl Fn(Domain) -> &'a str,
-) -> Option<Risk> {
-    let mut costs = BTreeMap::<Domain, (u32, u32)>::new();
+/// For each site or host, the slots that its loss would lose, and those that it would stop.
+type Costs<Domain> = BTreeMap<Domain, (u32, u32)>;
+
+fn costs<Domain: Copy + Ord>(view: &View, domain_of: impl Fn(PeerId) -> Domain) -> Costs<Domain> {
+    let mut costs = Costs::new();
     for holders in view.rows().map(|(_, row)| row.holders()) {
         for (index, domain) in holders.iter().map(|&peer| domain_of(peer)).enumerate() {
             // Only the count from the domain's first holder on can be so high.
@@ -75,6 +85,34 @@ fn worst<'a, Domain: Copy + Ord>(
             }
         }
     }
+    costs
+}
+
+/// A small site that is as full as it may be does not count, or it would raise an alarm for good.
+fn avoidable<Domain: Copy + Ord>(
+    view: &View,
+    costs: &Costs<Domain>,
+    domain_of: impl Fn(PeerId) -> Domain,
+) -> u32 {
+    let admits = LazyCell::new(|| view.admitter());
+    let has_room = |&(peer, member): &(PeerId, &Member)| {
+        let held = view.slots_of(peer).len() as u64;
+        let is_taking_on = || view.slots_of(peer).any(|it| !view.slot(it).holders.contains(&peer));
+        let is_rationed = member.ration.slots.is_some_and(|most| held >= most.into());
+        !is_rationed && admits(peer) || is_taking_on()
+    };
+    let has_room_beside =
+        |domain| view.takers().filter(|it| domain_of(it.0) != domain).any(|it| has_room(&it));
+    let lost = costs.iter().filter(|&(&domain, cost)| cost.0 > 0 && has_room_beside(domain));
+    lost.map(|(_, cost)| cost.0).sum()
+}
+
+fn worst<'a, Domain: Copy + Ord>(
+    view: &View,
+    what: &str,
+    costs: Costs<Domain>,
+    name_of: impl Fn(Domain) -> &'a str,
+) -> Option<Risk> {
     let (domain, (lost, stopped)) = costs.into_iter().max_by_key(|&(_, cost)| cost)?;
     let (name, all) = (name_of(domain), view.slot_count());
     let cost = match (lost, stopped) {
@@ -112,6 +150,8 @@ impl View {
         let is_small = |(_, member): (PeerId, &Member)| {
             member.disk.slots_of_size(slot_bytes).is_some_and(|fit| fit < self.slot_count().into())
         };
+        // A ration would otherwise be lifted whenever the peer holds little.
+        self.member(peer).is_some_and(|member| member.ration.slots.is_some()) ||
         // Any few peers will do, and those of one slot are likely to hold many.
         self.rows().next().is_some_and(|(_, row)| row.holders().contains(&peer))
             && self.members().any(is_small)

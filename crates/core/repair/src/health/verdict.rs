@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 pub enum Condition {
     /// Every peer that is up has reported, and everything has three durable copies.
     Healthy,
-    /// Something has fewer, or is on a disk that can't take the next write.
+    /// Something has fewer, is on a disk that can't take the next write, or is all in one site or
+    /// on one host while another has room.
     Degraded,
     /// Some slots have no quorum, are incomplete, or wait for an operator, or some chunks are lost.
     Unavailable,
@@ -187,6 +188,10 @@ impl Verdict {
         } else if short > 0 {
             let text = format!("up to {short} of {slots} slots are short of three durable copies");
             (Condition::Degraded, text)
+        } else if let Some(risk) = self.exposure.worst()
+            && self.exposure.slots_avoidable > 0
+        {
+            (Condition::Degraded, format!("{}, until they are copied elsewhere", risk.text))
         } else if self.age_ms.is_none() {
             (Condition::Unknown, "there is no recent report from the fabric".into())
         } else if self.unlisted > 0 || self.troubles.iter().any(|it| it.cause >= Cause::Unreported)
@@ -265,5 +270,22 @@ impl Trouble {
             _ => text += &format!(" ({slots} slots)"),
         }
         Some(Trouble { peer: peer.id, cause, slots, text })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_view::Risk;
+
+    #[test]
+    fn copies_that_need_not_share_a_host_are_not_healthy() {
+        for (slots_avoidable, condition) in [(0, Condition::Healthy), (7, Condition::Degraded)] {
+            let text = String::from("the loss of host big would lose 7 of 8 slots");
+            let risk = Risk { name: "big".into(), slots_lost: 7, slots_stopped: 0, text };
+            let exposure = Exposure { site: None, host: Some(risk.clone()), slots_avoidable };
+            let judged = Verdict { age_ms: Some(0), exposure, ..Verdict::default() }.judge();
+            assert!(judged.0 == condition && judged.1.contains(&risk.text), "{judged:?}");
+        }
     }
 }

@@ -221,9 +221,9 @@ impl Moves {
         if is_due {
             self.target.get_or_insert_with(|| view.target());
         }
-        let is_overdrawn = self.rations.plan(cx, round, self.target.as_deref());
-        if is_due && !is_overdrawn {
-            self.start_moves(cx, round, load, &finished);
+        let overdrawn = self.rations.plan(cx, round, self.target.as_deref());
+        if is_due {
+            self.start_moves(cx, round, load, &finished, &overdrawn);
         }
     }
 
@@ -236,12 +236,15 @@ impl Moves {
         self.unrest.is_none()
     }
 
+    /// The target is about to change if it gives some peers more than fits. Only repairs go on
+    /// meanwhile, and not to those `overdrawn` ones.
     fn start_moves(
         &mut self,
         cx: &mut Cx,
         round: &mut Round,
         mut load: Load,
         finished: &BTreeMap<SlotId, &Holders>,
+        overdrawn: &[PeerId],
     ) {
         let view = round.view;
         let target = self.target.get_or_insert_with(|| view.target());
@@ -255,6 +258,7 @@ impl Moves {
         }
         let (mut repairs, mut others) = (Vec::new(), Vec::new());
         let (mut balanced, mut room) = (true, Room::new(view));
+        overdrawn.iter().for_each(|&peer| room.close(peer));
         for ((slot, row), goal) in view.rows().zip(target.iter()) {
             let complete = row.missing().is_empty();
             let holders = match row.next() {
@@ -279,7 +283,8 @@ impl Moves {
                 }
             } else if let Some(next) = step(view, &room, slot, row, holders, goal) {
                 let repair = is_repair(view, holders) || !complete || is_short;
-                if !repair && self.unrest.is_some() && holders.iter().all(|&p| stays(view, p)) {
+                let is_early = self.unrest.is_some() && holders.iter().all(|&p| stays(view, p));
+                if !repair && (is_early || !overdrawn.is_empty()) {
                     continue;
                 }
                 let list = if repair { &mut repairs } else { &mut others };

@@ -29,11 +29,16 @@ pub(super) struct Rations {
 }
 
 impl Rations {
-    /// Says whether a peer got its first ration, so that `target` is more than it can hold.
-    pub fn plan(&mut self, cx: &mut Cx, round: &mut Round, target: Option<&[Holders]>) -> bool {
+    /// Returns the peers that got their first ration, so that `target` is more than they can hold.
+    pub fn plan(
+        &mut self,
+        cx: &mut Cx,
+        round: &mut Round,
+        target: Option<&[Holders]>,
+    ) -> Vec<PeerId> {
         let (view, wishes) = (round.view, core::mem::take(&mut self.wishes));
         if view.members().all(|(_, it)| it.disk.space.is_none() && it.ration.slots.is_none()) {
-            return false;
+            return Vec::new();
         }
         let (slot_bytes, all) = (view.told_slot_bytes(), u64::from(view.slot_count()));
         let loads = target.map(|target| loads(view, target));
@@ -41,12 +46,21 @@ impl Rations {
             let all = view.candidates(view.takers());
             Shares::among(&all).dues(&all, view.slot_count())
         });
-        let mut is_first = false;
+        let needed = LazyCell::new(|| needed(view, &dues, slot_bytes));
+        for (peer, member) in view.members().filter(|(_, it)| is_too_small(view, it)) {
+            if let Some(&slots) = needed.get(&peer).filter(|&&slots| slots > 0) {
+                let (slots, has_risen) = (Some(slots as u32), false);
+                let ration = Ration { slots, is_firm: true, has_risen, ..member.ration };
+                round.edits.push(Edit::Ration { peer, ration });
+            }
+        }
+        let mut firsts = Vec::new();
         for (index, (peer, member)) in view.takers().enumerate() {
             let held = view.slots_of(peer).len() as u64;
             let past = member.ration;
             let ration = past.slots.map_or(all, u64::from);
-            let load = loads.as_ref().map_or(held, |loads| loads[peer.0 as usize]).min(ration);
+            let given = loads.as_ref().map_or(held, |loads| loads[peer.0 as usize]);
+            let load = given.min(ration);
             let is_full = member.disk.condition == Condition::Full;
             if !is_full {
                 self.still_full.remove(&peer);
@@ -54,10 +68,13 @@ impl Rations {
             let has_filled = is_full && !self.still_full.contains(&peer);
             let most = if has_filled { load.min(held) * 9 / 10 } else { u64::MAX };
             let fit = slots_that_fit(member, held, slot_bytes).min(most);
-            let next = (fit - fit / MARGIN).min(all);
-            let is_rise =
-                !is_full && (next > ration + ration / MARGIN || next == all && ration < all);
-            if !is_rise && (fit >= load || load <= dues[index]) {
+            let next = with_margin(view, fit);
+            let turns_firm = !past.is_firm && fit < given && needed.contains_key(&peer);
+            let is_rise = !is_full
+                && !turns_firm
+                && (next > ration + ration / MARGIN || next == all && ration < all);
+            let is_cut = turns_firm || fit < load && (past.is_firm || load > dues[index]);
+            if !is_rise && !is_cut {
                 continue;
             }
             let since = wishes.get(&peer).filter(|it| it.0 == is_rise).map_or(round.now, |it| it.1);
@@ -83,13 +100,64 @@ impl Rations {
                 (false, _) => past.relapses,
             };
             self.still_full.extend(is_full.then_some(peer));
-            is_first |= past.slots.is_none();
+            firsts.extend(past.slots.is_none().then_some(peer));
             let slots = (next < all).then_some(next as u32);
-            let ration = Ration { slots, has_risen: is_rise, relapses: relapses.min(MAX_RELAPSES) };
+            let is_firm = slots.is_some() && (past.is_firm || turns_firm);
+            let relapses = relapses.min(MAX_RELAPSES);
+            let ration = Ration { slots, is_firm, has_risen: is_rise, relapses };
             round.edits.push(Edit::Ration { peer, ration });
         }
-        is_first
+        firsts
     }
+}
+
+fn with_margin(view: &View, fit: u64) -> u64 {
+    (fit - fit / MARGIN).min(view.slot_count().into())
+}
+
+/// Whether the peer stays out only because its share would not fit.
+fn is_too_small(view: &View, member: &Member) -> bool {
+    let is_willing = member.is_returning() && !member.draining && !member.lacks_memory();
+    is_willing && member.out && !view.may_settle(member)
+}
+
+/// The peers that are too small for their shares, but that copies need to be apart, each with its
+/// ration. A weight says nothing of a disk, so small sites with no sizes would all fill and go out.
+///
+/// There are none if the fabric could not hold what they give up.
+fn needed(view: &View, dues: &[u64], slot_bytes: Option<u64>) -> BTreeMap<PeerId, u64> {
+    let all = u64::from(view.slot_count());
+    let (mut small, mut total) = (BTreeMap::new(), 0);
+    // What the other peers have room for, in each site and on each host.
+    let mut room = [BTreeMap::<u32, u64>::new(), BTreeMap::new()];
+    let domains = |peer| [view.member(peer).map_or(0, |it| it.site.0.into()), view.host_of(peer).0];
+    for ((peer, member), &due) in view.takers().zip(dues) {
+        let fit = slots_that_fit(member, view.slots_of(peer).len() as u64, slot_bytes);
+        let slots = with_margin(view, fit);
+        total += slots;
+        if fit < due.min(all) {
+            small.insert(peer, slots);
+        } else {
+            for (room, domain) in room.iter_mut().zip(domains(peer)) {
+                *room.entry(domain).or_default() += slots;
+            }
+        }
+    }
+    for (peer, member) in view.members().filter(|(_, it)| is_too_small(view, it)) {
+        // Slots may have grown since it went out.
+        let by_others = slot_bytes.and_then(|bytes| member.disk.slots_of_size(bytes));
+        let fit = slots_that_fit(member, 0, slot_bytes).min(by_others.unwrap_or(u64::MAX));
+        small.insert(peer, with_margin(view, fit));
+        total += with_margin(view, fit);
+    }
+    let are_short =
+        room.each_ref().map(|it| it.values().map(|&n| n.min(all)).sum::<u64>() < 3 * all);
+    small.retain(|&peer, _| {
+        let has_gap =
+            |level: usize| room[level].get(&domains(peer)[level]).is_none_or(|&it| it < all);
+        total >= 3 * all && (0..2).any(|level| are_short[level] && has_gap(level))
+    });
+    small
 }
 
 /// By the peer's own word, or else by its size and the others' word on what a slot takes.

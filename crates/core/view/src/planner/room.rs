@@ -39,6 +39,12 @@ pub(super) struct Room<'a> {
 }
 
 impl View {
+    /// Says of any peer whether it is offered another slot.
+    pub(crate) fn admitter(&self) -> impl Fn(PeerId) -> bool {
+        let room = Room::new(self);
+        move |peer| room.admits(peer)
+    }
+
     /// Whether `peer` has slots, and no other peer has room for any of them.
     pub fn has_no_room_for_slots_of(&self, peer: PeerId) -> bool {
         let room = Room::new(self);
@@ -76,6 +82,11 @@ impl<'a> Room<'a> {
             .member(peer)
             .is_some_and(|member| member.can_write() && member.disk.fits_without_memory(slots))
             && self.limits.get(&peer).is_none_or(|&most| slots <= most)
+    }
+
+    /// Lets no more moves to `peer` start.
+    pub fn close(&mut self, peer: PeerId) {
+        self.limits.insert(peer, 0);
     }
 
     /// Counts a move to `peer`.

@@ -27,6 +27,8 @@ pub struct Candidate {
     pub size: Option<u64>,
     /// The most slots that it takes, if that is more than its share.
     pub ration: Option<u32>,
+    /// Whether its ration holds below its share too.
+    pub is_firm: bool,
 }
 
 /// From the best to the worst. A slot gets a copy under one only if it can't under those before.
@@ -47,7 +49,9 @@ const SPREADS: [Spread; 6] = [
 pub fn target(candidates: &[Candidate], slots: u32) -> Vec<Holders> {
     let shares = Shares::among(candidates);
     let mut table = Table::new(candidates, shares, slots);
-    let room = |(it, due): (&Candidate, u64)| u64::from(it.ration.unwrap_or(slots)).max(due);
+    let room = |(it, due): (&Candidate, u64)| {
+        u64::from(it.ration.unwrap_or(slots)).max(if it.is_firm { 0 } else { due })
+    };
     let room: Vec<u64> = candidates.iter().zip(shares.dues(candidates, slots)).map(room).collect();
     let caps = |percent| -> Vec<u64> {
         let caps = shares.caps(candidates, slots, percent);
@@ -67,5 +71,6 @@ pub fn target(candidates: &[Candidate], slots: u32) -> Vec<Holders> {
     }
     // What is left can go only to peers that have no room for it.
     table.walk(SPREADS[5], &alloc::vec![u64::MAX; candidates.len()]);
+    table.break_monopolies(&room);
     table.into_holders()
 }

@@ -124,10 +124,46 @@ impl<'a> Table<'a> {
             return;
         }
         let poor = self.open(2, spread);
-        if self.release(poor.count as usize, &poor, |_, _| true) {
+        if self.release(poor.count as usize, &poor, caps, |_, _| true) {
             self.walk_to(2, spread, caps);
             self.walk(spread, caps);
         }
+    }
+
+    /// Leaves no slot to one host or site while a peer elsewhere is below its cap. Health counts
+    /// on that, and the walks miss a few where hosts claim several sites.
+    pub fn break_monopolies(&mut self, caps: &[u64]) {
+        // Each exchange makes a slot less crowded, and may leave room for another.
+        while self.copies > 1 && (self.break_up(1, caps) || self.break_up(0, caps)) {}
+    }
+
+    /// Does so once for the sites, at level 0, or the hosts. Says whether a slot changed.
+    fn break_up(&mut self, level: usize, caps: &[u64]) -> bool {
+        let sole_domain = |table: &Table, slot: usize| {
+            let mut all = table.picks.get(slot)?.iter().map(|peer| table.domains[peer][level]);
+            all.next().filter(|&first| all.all(|it| it == first))
+        };
+        let mut owned = vec![0; self.domain_count];
+        (0..self.picks.len()).filter_map(|it| sole_domain(self, it)).for_each(|it| owned[it] += 1);
+        let before: usize = owned.iter().sum();
+        let mut left = before;
+        self.walkers.clone().walk(self.picks.len(), |peer, slot| {
+            let own = self.domains[peer][level];
+            if self.taken[peer] >= caps[peer] || owned[own] == left {
+                return ControlFlow::Break(());
+            }
+            if let Some(domain) = sole_domain(self, slot).filter(|&it| it != own) {
+                let shared =
+                    |&it: &usize| [1, 0].map(|at| self.domains[it][at] == self.domains[peer][at]);
+                let crowd = |&it: &usize| (shared(&it), self.copies_in(slot, self.domains[it]));
+                let outgoing = self.picks[slot].iter().max_by_key(crowd).expect("it has holders");
+                self.remove(slot, outgoing);
+                self.add(slot, peer);
+                (owned[domain], left) = (owned[domain] - 1, left - 1);
+            }
+            ControlFlow::Continue(())
+        });
+        left < before
     }
 
     /// A large site is in every open slot and has room left, while full slots do without it. It
@@ -146,19 +182,20 @@ impl<'a> Table<'a> {
         }
         let has_taker =
             |table: &Table, slot| blocked.iter().any(|&peer| table.admits(slot, peer, spread));
-        let has_released = self.release(self.lacking.min(spare), &open, has_taker);
+        let has_released = self.release(self.lacking.min(spare), &open, caps, has_taker);
         if has_released {
             self.walk(spread, &spare_caps);
         }
         has_released
     }
 
-    /// Takes one copy out of each of the first `count` full slots that `may_give`, of a peer that
-    /// one of the `needy` slots could use. Says whether there was any.
+    /// Takes one copy out of each of the first `count` full slots that `may_give` once it is
+    /// gone, of a peer that one of the `needy` slots could use within its cap. Says whether there was any.
     fn release(
         &mut self,
         count: usize,
         needy: &Open,
+        caps: &[u64],
         may_give: impl Fn(&Table, usize) -> bool,
     ) -> bool {
         let before = self.lacking;
@@ -167,11 +204,15 @@ impl<'a> Table<'a> {
             if self.lacking == before + count {
                 break;
             } else if picks.len() == self.copies
-                && let Some(peer) =
-                    picks.iter().rfind(|&it| needy.barrier(self.domains[it]).is_none())
-                && may_give(self, slot)
+                && let Some(peer) = picks.iter().rfind(|&it| {
+                    self.taken[it] <= caps[it] && needy.barrier(self.domains[it]).is_none()
+                })
             {
                 self.remove(slot, peer);
+                if !may_give(self, slot) {
+                    self.add(slot, peer);
+                    self.picks[slot] = picks;
+                }
             }
         }
         self.lacking > before

@@ -232,7 +232,13 @@ impl<'a> Draft<'a> {
             };
             body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
             let share = |m: &Member| {
-                m.takes_slots().then_some((m.site, m.weight, m.disk.size, m.ration.slots))
+                m.takes_slots().then_some((
+                    m.site,
+                    m.weight,
+                    m.disk.size,
+                    m.ration.slots,
+                    m.ration.is_firm,
+                ))
             };
             if old.and_then(share) != new.and_then(share) {
                 body.header.retargeted = body.header.version;

@@ -13,5 +13,6 @@ mod safety;
 mod schedules;
 mod site_names;
 mod sites;
+mod sites_drawn;
 mod sizes;
 mod versions;

@@ -14,6 +14,7 @@ fn roster(site_sizes: &[u32]) -> Vec<Candidate> {
             weight: 1,
             size: None,
             ration: None,
+            is_firm: false,
         })
         .collect()
 }

@@ -107,6 +107,17 @@ fn a_large_host_gets_one_copy_of_a_slot_whatever_sites_it_claims() {
 }
 
 #[test]
+fn a_host_may_be_called_as_a_scenarios_peers_are() {
+    let large = [("peer-0", "x", 8000), ("peer-1", "y", 8000), ("peer-2", "z", 8000)];
+    for peers in [[SMALL, large], [large, SMALL]] {
+        let mut fabric = fabric(&peers.concat(), 3);
+        fabric.run(120);
+        fabric.least_spread();
+        assert_eq!(fabric.least_spread(), (3, 3));
+    }
+}
+
+#[test]
 fn a_host_that_claims_the_sites_of_two_others_and_a_third_is_used_in_the_third() {
     let peers =
         [SMALL[0], SMALL[1], ("big-0", "a", 8000), ("big-1", "b", 8000), ("big-2", "c", 500)];
@@ -120,7 +131,9 @@ fn with_fewer_than_three_sites_copies_keep_to_different_hosts() {
         fabric.run(120);
         assert_eq!(fabric.least_spread().1, 3);
         assert_eq!(fabric.least_spread(), (sites, 3));
-        let Exposure { site: Some(risk), host: None } = fabric.view.exposure() else { panic!() };
+        let Exposure { site: Some(risk), host: None, .. } = fabric.view.exposure() else {
+            panic!()
+        };
         let cost = if sites == 1 { "lose" } else { "stop" };
         assert_eq!(risk.text, format!("the loss of site {site} would {cost} 1000 of 1000 slots"));
     }
@@ -261,6 +274,7 @@ fn slots_that_older_rules_put_on_one_host_are_mended() {
     let old = View::decode(fabric.view.snapshot()).unwrap().under_rules(3);
     let risk = old.exposure().worst().unwrap();
     assert_eq!(risk.text, "the loss of host big would lose 1000 of 1000 slots");
+    assert_eq!(old.exposure().slots_avoidable, SLOTS);
     let mut fabric = Fabric::of(old);
     fabric.decide(vec![Edit::Rules(RULES)]);
     fabric.run(120);
@@ -269,7 +283,7 @@ fn slots_that_older_rules_put_on_one_host_are_mended() {
 
 fn candidate(id: u32, site: u64, size: u64) -> Candidate {
     let (peer, site) = (PeerId(id), SiteId(site as u16));
-    Candidate { peer, site, host: peer, weight: 1, size: Some(size), ration: None }
+    Candidate { peer, site, host: peer, weight: 1, size: Some(size), ration: None, is_firm: false }
 }
 
 fn sites_of(holders: &Holders, roster: &[Candidate]) -> usize {

@@ -18,6 +18,7 @@ fn roster(peers: u32, sites: u32, mut size: impl FnMut(u32) -> u64) -> Vec<Candi
         weight: 1,
         size: Some(size(id)),
         ration: None,
+        is_firm: false,
     };
     (0..peers).map(peer).collect()
 }

@@ -1,0 +1,227 @@
+//! Drawn fabrics of uneven sites and hosts, whose disks fill and empty while peers come and go.
+
+use crate::fabric::{Fabric, applicant};
+use selvedge_types::operation::Order;
+use selvedge_types::{FabricId, PeerId, Rng, SlotConfig};
+use selvedge_view::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+const GB: u64 = 1_000_000_000;
+
+struct Disks {
+    fabric: Fabric,
+    capacities: Vec<u64>,
+    slot_bytes: u64,
+}
+
+impl Disks {
+    /// `peers` are each a host, a site and a capacity.
+    fn new(peers: &[(u64, u64, u64)], slots: u32, have_sizes: bool) -> Disks {
+        let cast = (0..).zip(peers).map(|(number, &(host, site, _))| Applicant {
+            name: format!("h{host}-{number}").into(),
+            ..applicant(number, site as u32)
+        });
+        let (cast, (declared, grace)) = (Vec::from_iter(cast), Default::default());
+        let founding =
+            Founding { fabric: FabricId(7), slots, members: cast.clone(), declared, grace };
+        let view = View::found_with_sizes(founding, |it| have_sizes.then_some(peers[it].2));
+        let mut fabric = Fabric { cast, ..Fabric::of(view.unwrap()) };
+        let mut started = 0;
+        while started < peers.len() {
+            started += fabric.start(started as u32..peers.len() as u32);
+        }
+        Disks { fabric, capacities: peers.iter().map(|it| it.2).collect(), slot_bytes: 0 }
+    }
+
+    /// What the peer says of its disk, with a peer's lag and hysteresis.
+    fn word(&self, peer: PeerId, member: &Member) -> Disk {
+        let (view, slot_bytes) = (&self.fabric.view, self.slot_bytes);
+        let capacity = self.capacities[peer.0 as usize];
+        let held = view.slots_of(peer).len() as u64 * slot_bytes;
+        let times = 2 + u64::from(member.disk.space.is_some());
+        let says = times * held > capacity || view.asks_for_slot_bytes(peer, times * slot_bytes);
+        let is_near = |it: &Space| it.slot_bytes.abs_diff(slot_bytes) <= it.slot_bytes / 16;
+        let kept = member.disk.space.filter(|it| member.out || says && is_near(it));
+        let space = kept.or((says && held > 0).then_some(Space { capacity, slot_bytes }));
+        let condition = if held > capacity { Condition::Full } else { Condition::Sound };
+        Disk { condition, space, ..member.disk }
+    }
+
+    fn run(&mut self, steps: u64, seconds: u64) {
+        for _ in 0..steps {
+            let edit = |(peer, member): (PeerId, &Member)| {
+                let (disk, incarnation) = (self.word(peer, member), member.incarnation?);
+                (member.is_up() && disk != member.disk).then_some(Edit::Disk {
+                    peer,
+                    incarnation,
+                    disk,
+                })
+            };
+            let words = Vec::from_iter(self.fabric.view.members().filter_map(edit));
+            if !words.is_empty() {
+                self.fabric.decide(words);
+            }
+            self.fabric.run(seconds);
+        }
+    }
+
+    /// How many sites or hosts every slot could have, if no disk were over two thirds full.
+    fn due(&self, domain: impl Fn(&Member) -> String) -> usize {
+        let (view, mut room) = (&self.fabric.view, BTreeMap::<_, u64>::new());
+        for (peer, member) in view.members().filter(|(_, it)| it.is_up() && !it.draining) {
+            let fit = self.capacities[peer.0 as usize] * 2 / 3 / self.slot_bytes;
+            *room.entry(domain(member)).or_default() += fit;
+        }
+        let slots = u64::from(view.slot_count());
+        (room.values().map(|&it| it.min(slots)).sum::<u64>() / slots).min(3) as usize
+    }
+
+    fn fewest(&self, domain: impl Fn(&Member) -> String) -> usize {
+        let of = |peer| domain(self.fabric.view.member(peer).unwrap());
+        let count = |it: SlotConfig| BTreeSet::from_iter(it.holders.into_iter().map(of)).len();
+        self.fabric.slots().map(|(_, config)| count(config)).min().unwrap()
+    }
+}
+
+fn host(member: &Member) -> String {
+    member.name.split('-').next().unwrap().into()
+}
+
+fn site(member: &Member) -> String {
+    member.site.0.to_string()
+}
+
+/// Lets everything come to rest, and checks where the copies are.
+fn check_at_rest(disks: &mut Disks, do_hosts_roam: bool, seed: u64) {
+    disks.run(60, 1);
+    disks.run(400, 30);
+    let moves = disks.fabric.moves;
+    disks.run(100, 30);
+    let fits = disks.due(|member| member.name.to_string()) == 3;
+    assert!(!fits || disks.fabric.moves == moves, "seed {seed}: slots keep moving");
+    if disks.fabric.slots().all(|(_, config)| config.missing.is_empty()) {
+        assert!(disks.fewest(host) >= disks.due(host), "seed {seed}: too few hosts");
+        assert!(
+            do_hosts_roam || disks.fewest(site) >= disks.due(site),
+            "seed {seed}: too few sites"
+        );
+        assert_eq!(disks.fabric.view.exposure().slots_avoidable, 0, "seed {seed}");
+    }
+}
+
+fn check(seed: u64) {
+    const SLOTS: u32 = 256;
+    let rng = &mut Rng::new(seed);
+    let (sites, have_sizes, do_roam) = (1 + rng.below(5), rng.below(4) > 0, rng.below(4) == 0);
+    let mut peers = Vec::new();
+    for host in 0..rng.pick(&[3, 4, 5, 8]) {
+        let (home, capacity) = (rng.below(sites), rng.pick(&[100, 500, 500, 8000]) * GB);
+        for _ in 0..rng.pick(&[1, 1, 2, 3]) {
+            peers.push((host, if do_roam { rng.below(sites) } else { home }, capacity));
+        }
+    }
+    let mut disks = Disks::new(&peers, SLOTS, have_sizes);
+    let mut sorted = disks.capacities.clone();
+    sorted.sort_unstable();
+    // What fits without the two largest peers.
+    let most = sorted.iter().rev().skip(2).sum::<u64>() / 3 / u64::from(SLOTS);
+    for _ in 0..4 {
+        let goal = most * rng.pick(&[2, 20, 40, 70]) / 100;
+        let (trouble, who) = (rng.below(4), rng.below(peers.len() as u64) as usize);
+        let is_struck = |it: &usize| match trouble {
+            1 => peers[*it].0 == peers[who].0,
+            2 => peers[*it].1 == peers[who].1,
+            _ => false,
+        };
+        let mut struck = Vec::from_iter((0..peers.len()).filter(is_struck).map(|it| it as u32));
+        struck.truncate(peers.len() / 3);
+        let name = disks.fabric.cast[who].name.clone();
+        if trouble == 3 {
+            disks.fabric.decide(vec![Edit::Order(Order::Drain(name.clone()))]);
+        }
+        disks.fabric.kill(struck.clone());
+        let (from, steps) = (disks.slot_bytes, rng.pick(&[1, 10, 100]));
+        for step in 1..=steps {
+            disks.slot_bytes = (from * (steps - step) + goal * step) / steps;
+            disks.run(2, 1);
+        }
+        check_at_rest(&mut disks, do_roam, seed);
+        disks.fabric.start(struck);
+        disks.fabric.decide(vec![Edit::Order(Order::Undrain(name))]);
+        check_at_rest(&mut disks, do_roam, seed);
+    }
+}
+
+#[test]
+fn copies_come_to_rest_as_far_apart_as_there_is_room_for() {
+    // Each of the later seeds has a shape that few others have.
+    (0..150).chain([207, 490, 1189, 1190, 2228, 2941]).for_each(check);
+}
+
+#[test]
+fn small_sites_with_no_sizes_keep_a_copy_of_what_fits() {
+    let small = [0, 1, 2].map(|it| (it, it, 500 * GB));
+    let peers = [small, [(3, 3, 8000 * GB); 3]].concat();
+    // They fill slowly and are never put out, or at a stroke and come back.
+    for first in [100, 1100] {
+        let mut disks = Disks::new(&peers, 1000, false);
+        for gb in (first..=1100).step_by(20) {
+            disks.slot_bytes = gb * GB / 1000;
+            disks.run(30, 1);
+            assert!(first == 1100 || disks.fewest(host) >= 2, "{gb} GB");
+        }
+        disks.run(120, 1);
+        assert_eq!(disks.fewest(host), 2);
+    }
+}
+
+#[test]
+fn a_small_site_that_was_out_before_it_was_needed_comes_back() {
+    let peers = [0, 1, 2, 3].map(|it| (it, it, if it == 0 { 500 } else { 8000 } * GB));
+    let mut disks = Disks::new(&[&peers[..], &peers[3..]].concat(), 1000, false);
+    disks.slot_bytes = GB;
+    disks.run(120, 1);
+    assert!(disks.fabric.view.member(PeerId(0)).unwrap().out);
+    disks.fabric.decide(vec![Edit::Order(Order::Drain("h1-1".into()))]);
+    disks.run(120, 1);
+    assert!((350..450).contains(&disks.fabric.view.slots_of(PeerId(0)).len()));
+}
+
+#[test]
+fn a_repair_does_not_wait_while_peers_get_their_first_rations() {
+    let small = [0, 1, 2].map(|it| (it, it, 500 * GB));
+    let mut disks = Disks::new(&[small, [(3, 3, 8000 * GB); 3]].concat(), 1000, true);
+    disks.run(60, 1);
+    disks.slot_bytes = 700 * GB / 1000;
+    disks.fabric.decide(vec![disks.fabric.failure(5), Edit::Out(PeerId(5))]);
+    disks.fabric.history = Some(Vec::new());
+    disks.run(1, 1);
+    let views = disks.fabric.history.unwrap();
+    let is_rationed = |view: &&Arc<View>| view.members().any(|it| it.1.ration.slots.is_some());
+    assert!(views.iter().find(is_rationed).unwrap().unusual_slots().len() > 0);
+}
+
+#[test]
+fn thousands_of_small_peers_fill_without_a_storm() {
+    let rng = &mut Rng::new(1);
+    let peer = |id: u64| {
+        let size = (10 + rng.below(190)) * GB * if id % 60 == 1 { 120 } else { 1 };
+        (id, id % 60, size)
+    };
+    let peers = Vec::from_iter((0..4000).map(peer));
+    let mut disks = Disks::new(&peers, DEFAULT_SLOTS, true);
+    let small: u64 = peers.iter().filter(|it| it.1 != 1).map(|it| it.2).sum();
+    for percent in [78, 86, 94, 102] {
+        disks.slot_bytes = small / 2 / u64::from(DEFAULT_SLOTS) * percent / 100;
+        disks.run(12, 10);
+    }
+    disks.run(60, 10);
+    let (version, moves) = (disks.fabric.view.version(), disks.fabric.moves);
+    disks.run(30, 10);
+    println!("{moves} moves in {version} views");
+    assert_eq!(disks.fabric.view.version(), version);
+    // The small sites had two copies of every slot, and must give up a quarter of those.
+    assert!(moves < 2 * DEFAULT_SLOTS as usize / 3, "{moves}");
+    assert!(disks.fabric.view.members().all(|(_, member)| !member.out));
+}
