@@ -59,7 +59,8 @@ impl LostChunks {
     }
 
     fn remove(&mut self, name: &Hash) {
-        self.pins -= self.named.remove(name).map_or(0, |lost| lost.pins.listed().len());
+        let pins = self.named.remove(name).map_or(0, |lost| lost.pins.listed().len());
+        self.pins = self.pins.saturating_sub(pins);
     }
 
     fn retain(&mut self, keeps: impl FnMut(&Hash, &mut LostChunk) -> bool) {
@@ -69,7 +70,7 @@ impl LostChunks {
 
     /// `None` while nothing is lost.
     pub fn digest(&self) -> Option<Hash> {
-        (!self.named.is_empty() || !self.unnamed.is_empty())
+        (!self.named.is_empty() || !self.unnamed.is_empty() || self.pins > 0)
             .then(|| *self.digest.get_or_init(|| Hash::of(&encode(self, Vec::new())).into()))
     }
 
@@ -180,7 +181,8 @@ impl Draft<'_> {
                 }
                 Some(lost) => {
                     let pins = lost.pins.join(&pins);
-                    list.pins = list.pins + pins.listed().len() - lost.pins.listed().len();
+                    let all = list.pins.saturating_add(pins.listed().len());
+                    list.pins = all.saturating_sub(lost.pins.listed().len());
                     (lost.pins, lost.held_by) = (pins, Vec::new());
                 }
                 None if has_room => {
