@@ -67,6 +67,23 @@ fn nothing_is_denied_while_the_only_copy_is_a_leftover() {
 }
 
 #[test]
+fn the_refill_of_a_sole_holder_waits_for_a_joiner_that_is_away() {
+    let (away, refill) = (&[Cut(D), Down(D)][..], &[RefillWith(&[B, C])][..]);
+    for (first, then) in [(away, refill), (refill, away)] {
+        let mut world = World::new(None);
+        world.play(GROWING).play(&[Put(X, 1), Append(X, 1), Cancel, Kill(A), Down(A), Lose(A)]);
+        world.play(&[Hold(Link(D, B)), Hold(Link(D, C))]).play(first).play(then);
+        world.play(&[Wait, Wait, Get(Y, 1), Append(Y, 2), Wait, Wait]).history.check().unwrap();
+        world.play(&[Up(D)]).play(&[Heal; 8]);
+        if first == away {
+            world.play(&[Add(D)]).play(&[Wait; 8]);
+        }
+        world.play(&[Get(Y, 1), Read(Y), Wait, Wait]).history.check().unwrap();
+        assert!(world.history.ends_well(2));
+    }
+}
+
+#[test]
 fn a_fence_whose_only_copy_is_a_leftover_is_handed_over() {
     let mut world = World::new(None);
     world.play(GROWING).play(&[FencedPut(X, 1, 9), Cancel, Wipe(A), Lose(A), Add(B), Wait, Wait]);

@@ -39,9 +39,13 @@ impl Census {
         if best == TrustLevel::Trusted || !is_sole && best == TrustLevel::Doubted {
             return false;
         }
-        // Only a sole holder is reason enough to wait for any peer that is away.
+        // Only a sole holder is reason enough to wait for any peer that is away. Its refill has
+        // listed those as missing that were away by then.
+        let refilled = view.refilled_in(slot);
         let counts = |member: &Member| {
-            !member.is_out_of_reach() || is_sole && !member.lost && member.incarnation.is_some()
+            let has_just_gone = !member.is_up() && refilled.is_some_and(|it| member.since >= it);
+            !member.is_out_of_reach()
+                || (is_sole || has_just_gone) && !member.lost && member.incarnation.is_some()
         };
         let is_clear =
             |word: &(ViewVersion, BTreeSet<_>)| word.0 >= config.epoch && !word.1.contains(&slot);

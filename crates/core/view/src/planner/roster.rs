@@ -21,7 +21,7 @@ pub(super) struct Roster {
     parting: BTreeMap<PeerId, Time>,
     /// Those that have said that they have no leftovers, each with the view of that word.
     handed_over: BTreeMap<PeerId, ViewVersion>,
-    /// The others that are leaving and hold no slot, and since when that word has been awaited.
+    /// The others that are leaving and hold no slot, and when that word is overdue.
     awaited: BTreeMap<PeerId, Time>,
     pub clocks: Clocks,
 }
@@ -43,6 +43,11 @@ impl Roster {
         match view.changed_members().filter(|_| view.version().0 == self.seen.0 + 1) {
             Some(changed) => changed.iter().for_each(|&peer| self.observe(now, view, peer)),
             None => (0..view.id_limit() as u32).for_each(|id| self.observe(now, view, PeerId(id))),
+        }
+        if self.seen == ViewVersion(0) {
+            // The last planner may have been waiting for any of these.
+            let down = self.watched.keys().filter(|&&peer| !view.is_up(peer));
+            self.awaited = down.map(|&peer| (peer, now)).collect();
         }
         let holds = |peer, since| !view.reflects(peer, &MemberRequest::HandedOver { since });
         let is_next = view.version().0 == self.seen.0 + 1;
@@ -144,12 +149,11 @@ impl Roster {
             // A removed peer is shut out, so a running one must have handed everything over. One
             // that went down while that was overdue may only be restarting, and gets the grace time.
             let is_idle = member.leaving && view.slots_of(peer).len() == 0;
-            let since = awaited.get(&peer).copied().or(member.is_up().then_some(round.now));
-            let since = since.filter(|_| is_idle && !self.handed_over.contains_key(&peer));
-            self.awaited.extend(since.map(|since| (peer, since)));
-            let is_overdue = |since| !member.out && started >= since + HANDOVER;
-            let may_have_leftovers = since.is_some_and(|since| member.is_up() || is_overdue(since))
-                && !view.is_given_up(peer);
+            let due = awaited.get(&peer).copied().or(member.is_up().then(|| round.now + HANDOVER));
+            let due = due.filter(|_| is_idle && !self.handed_over.contains_key(&peer));
+            self.awaited.extend(due.map(|due| (peer, due)));
+            let may_have_leftovers = !view.is_given_up(peer)
+                && due.is_some_and(|due| member.is_up() || !member.out && started >= due);
             if (member.leaving || away_too_long)
                 && !may_have_leftovers
                 && view.slots_of(peer).len() == 0

@@ -460,3 +460,38 @@ fn a_third_copy_does_not_wait_for_the_grace_time_of_a_joiner_that_has_died() {
     let is_short = fabric.slots().any(|(_, config)| config.holders.len() < 3);
     assert!(!is_short, "a slot has two holders");
 }
+
+#[test]
+fn a_new_proposer_gives_a_leaver_that_went_down_with_leftovers_its_grace_time() {
+    let mut fabric = Fabric::new(5, 5, 8);
+    fabric.order(Order::Drain, 4);
+    fabric.run(60);
+    fabric.slow.push(PeerId(4));
+    fabric.order(Order::Remove, 4);
+    fabric.run(10);
+    fabric.kill([4]);
+    fabric.planner = Planner::new(Tuning::default());
+    fabric.planner.on_view(fabric.now, &fabric.view);
+    let is_listed = |fabric: &Fabric| fabric.view.roster_len() == 5;
+    fabric.run(10);
+    assert!(is_listed(&fabric));
+    fabric.run(3600);
+    assert!(!is_listed(&fabric));
+}
+
+#[test]
+fn a_sole_holder_is_refilled_only_with_every_absent_peer_listed_as_missing() {
+    let mut fabric = Fabric::new(1, 9, 1);
+    fabric.slow = (1..20).map(PeerId).collect();
+    for number in 1..20 {
+        fabric.start([number]);
+        fabric.decide(vec![Edit::Settle(PeerId(number))]);
+    }
+    fabric.kill(0..5);
+    fabric.order(Order::DeclareLost, 0);
+    fabric.run(fabric.view.grace().peer.as_secs() + 10);
+    assert_eq!(fabric.view.slot(SlotId(0)).holders[..], [PeerId(0)], "three is the most");
+    fabric.order(Order::DeclareLost, 1);
+    fabric.run(10);
+    assert_eq!(fabric.view.slot(SlotId(0)).missing[..], [2, 3, 4].map(PeerId));
+}
