@@ -146,6 +146,11 @@ impl Director {
         those(self.conditions.stopping())
     }
 
+    /// Whether the peer was declared lost while it was dead, and has not started since.
+    pub fn has_given_up(&self, peer: usize) -> bool {
+        self.conditions.peers.get(peer).is_some_and(|machine| machine.given_up)
+    }
+
     /// The peers that were told to leave, if no fault stands in their way.
     pub fn unhindered_leavers(&self) -> Vec<usize> {
         those(self.conditions.free_to_leave())
