@@ -17,6 +17,7 @@ mod memory;
 mod partial;
 mod pinned;
 mod pulse;
+mod quiet;
 mod record;
 mod recovery;
 mod replicas;
@@ -89,6 +90,7 @@ pub struct LocalStore {
     pub is_restored: bool,
     gauge: Gauge,
     pulse: pulse::Pulse,
+    quiet: quiet::Quiet,
     /// What the site's cache takes of the same disk.
     cache: selvedge_cache::Usage,
     trust: Trust,
@@ -137,6 +139,7 @@ impl LocalStore {
             is_restored: false,
             gauge: Gauge::default(),
             pulse: Default::default(),
+            quiet: Default::default(),
             cache: Default::default(),
             trust: Trust::default(),
             recovery: Recovery::default(),
@@ -236,7 +239,9 @@ impl LocalStore {
         // names.
         let mut is_void = self.chunks.was_torn_within(self.replicas.caught_up_chunks);
         let recorded = admitted.remembered.as_ref().map(|it| it.ends.last_segment);
-        let left = self.recovery.ends.iter().flatten().copied().chain(recorded).max();
+        let noted = Some(self.replicas.caught_up_chunks);
+        let noted = noted.filter(|it| self.chunks.store().found_all(&[it.segment()]));
+        let left = self.recovery.ends.iter().flatten().copied().chain(recorded).chain(noted).max();
         self.chunks.store_mut().was_left_at(cx, left.unwrap_or_default());
         let mut remembered =
             admitted.remembered.filter(|_| admitted.trust_level == TrustLevel::Trusted);
@@ -468,6 +473,7 @@ impl LocalStore {
             self.checkpoint.step(cx, &mut self.replicas, &self.gauge.budget);
         }
         self.gauge.budget.refused = None;
+        self.note_last_batch(cx.now);
         self.record_stop();
         self.trust.flush(cx, &self.slots, &self.chunks, &self.replicas.journal);
         self.replicas.journal.flush(cx);

@@ -51,6 +51,8 @@ fn is_removed(fabric: &Fabric, side: [usize; 2], node: usize) -> bool {
 #[test]
 fn they_hand_it_over_when_they_return() {
     let (mut fabric, _) = written(&[Order::DeclareLost]);
+    // The others can't know of it, which is why the guarantees assume that the two stay off.
+    assert_eq!(get(&mut fabric), Ok(Done::Absent));
     fabric.net.heal();
     fabric.wait(5);
     assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));

@@ -179,6 +179,42 @@ fn rot_while_the_holders_are_off_is_not_taken_for_a_torn_write() {
 }
 
 #[test]
+fn rot_in_a_last_write_that_is_seconds_old_is_a_loss_even_after_a_power_cut() {
+    let (mut fabric, holders) = stocked();
+    fabric.wait(7);
+    holders.into_iter().for_each(|node| rot(&mut fabric, node));
+    restart_all(&mut fabric);
+    assert_lost(&mut fabric);
+}
+
+/// Each start warns that files are missing, but no view hears of it.
+#[test]
+#[should_panic(expected = "is called absent")]
+fn known_issue_segments_that_are_deleted_while_every_holder_is_off_are_a_loss() {
+    let (mut fabric, holders) = stocked();
+    for node in holders {
+        let (file, _) = find(&fabric, node).unwrap();
+        fabric.disks[node].remove(&file);
+        fabric.start(node);
+    }
+    fabric.wait(30);
+    assert!(read(&mut fabric).is_err(), "the chunk is called absent");
+}
+
+#[test]
+fn a_holder_that_forgets_a_loss_is_caught() {
+    let (mut fabric, holders) = stocked();
+    fabric.bug = Some("mending-forgets-loss");
+    write_more(&mut fabric, 0);
+    holders.into_iter().for_each(|node| rot(&mut fabric, node));
+    restart_all(&mut fabric);
+    assert!((0..30).any(|_| {
+        fabric.wait(1);
+        read(&mut fabric) == Ok(Done::Absent)
+    }));
+}
+
+#[test]
 fn segments_that_are_deleted_on_every_holder_are_a_loss() {
     let (mut fabric, holders) = stocked();
     order(&mut fabric, Order::TakeDown(Hash::of(&NEIGHBOUR)));
