@@ -30,6 +30,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [How holders level their chunks](levelling-chunks.md)
 - [Health that counts durable copies](health.md)
 - [A chunk with no good copy was forgotten](lost-chunks.md)
+- [Breaking the handover and the list of lost chunks](breaking-handovers-and-losses.md)
 - [Five rules in place of the special cases](five-rules.md)
 
 ### Chunks and disks

@@ -31,8 +31,7 @@ An ordinary move costs 33 bytes and its pins for each chunk, to each of three ho
 ## What stays
 
 - A peer that is removed while it is down is shut out, since removal revokes it. What it acknowledges on waking stays in its folder.
-- A slot that is refilled with no survivor does not wait for peers that are down, since in a large fabric some always are.
-- Only the proposer remembers that a leaving peer's word was overdue. If the proposer changes while that peer is down, it is removed.
+- Two more gaps were [closed later](breaking-handovers-and-losses.md): a refill's wait for peers that are down, and a change of proposer.
 
 ## Checks
 

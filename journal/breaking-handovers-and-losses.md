@@ -1,0 +1,52 @@
+# Breaking the handover and the list of lost chunks
+
+An independent check of [handing over](handing-over-before-deleting.md), [lost chunks](lost-chunks.md) and the idle disk's probe. Each rule was read for what it assumes, and a schedule was built against that.
+
+## What broke
+
+| Assumption | Schedule | Mend |
+|---|---|---|
+| A holder that seems to have a body has it | Every holder's copy rots and the loss is listed. The holders restart, so the bad bodies seem held. A replaced peer returns with a good copy, gets receipts and deletes it | A leftover stays while views list its chunk as lost |
+| Only a sound disk is worth fetching from | A peer with the only copy fails its syncs, but reads. The chunk read as absent, and the leftover stayed for good | Holders fetch from any giver that is up. They still wait only for sound ones |
+| A slot with no survivor need not wait for peers that are down | A sole holder is lost while the joiner with the second copy is down | The refill lists the peers that are away as missing. The new holders wait for any that go down after it |
+| The proposer stays | It changes while a leaver with leftovers is down | A new planner gives such a leaver the grace time |
+| 32,768 names bound the list | 2,000 chunks under 1,000 pins each. The bound was in truth 32,768 times 4,096 pins | Pins count too. A takedown no longer walks the list, and the disk's reserve covers it |
+| A last batch may be torn | An idle store's last write rots on every holder, and the power is cut days later | After 10 quiet seconds the role journal notes how far the segment is durable |
+
+Options that were argued and not built:
+
+- Reading each body before its receipt would cover rot that nobody has found. It would read a returning peer's whole disk three times over.
+- A flag in the view for the joiner whose move was cancelled would be exact, but nothing says when to clear it.
+- An empty batch after the last one would prove it. It counts as dead space, so a small segment would be compacted and sealed for ever.
+
+## What held
+
+- 1,000 drawn storms of restarts, power cuts, drains, cuts, full disks and one wiped disk, around a chunk that had rotted everywhere. None called it absent. The test keeps 16.
+- 40,000 chunks lost at once: 32,768 named, three slots flagged, a view of 1.2 MB, no 404. After `accept-loss --all` and a power cut the fabric stayed healthy.
+- `lost-chunks`, `accept-loss` and storing again, on one live peer and on three, across restarts.
+- The probe, on three live peers: eight pauses of 0.3 to 6 s, and 3 GB of synced writes beside them. None logged a stalled or failing disk.
+- By reading only: a handover can't undo a drop, a takedown, a deleted role or a fence, and a stopping peer can't answer that it has no leftovers.
+
+## Sweeps
+
+Before these mends, 6,000 harsh seeds and 3,000 of orders lost nothing and gave no wrong answer. Eight failed otherwise.
+
+- Five harsh seeds listed losses of writes that were never acknowledged: one disk rotted or lost files, and another holder rebooted. That can't be told from an acknowledged write whose second holder was rolled back, so the alarm stays. The simulated operator accepts only such losses.
+- Three seeds of orders waited for a peer whose `declare-lost` no view had carried, since a holder restarted meanwhile. That is the rule. The simulated operator now repeats such an order.
+
+## What stays
+
+- Segments that are deleted on every holder while all are off take the names with them. Each start knows, but so does a start from a backup, and flagging the slot would make every restore a loss.
+- A bad sector on every holder gives 503 and `missing_bodies`, and is not listed.
+- If the joiner goes down between a sole holder's refill and its handover, and a new holder then restarts, the slot stops waiting for it.
+- A leaver that goes down within 3 s of losing its last slot, or before, is removed at once.
+
+## The changed tests
+
+| Test | Verdict |
+|---|---|
+| Late writes are leftovers; a want is dropped once a view lists it | Stricter |
+| The model check leaves out probes, and decides sightings | As strict: it makes no view of a stall |
+| The simulated operator accepts losses | As strict: one acknowledged chunk on the list still fails the run |
+| An idle peer finds its disk dead | Stricter in time, and covers a hung disk. It no longer covers a disk that fails only the reads of chunks, which one probed file can't show |
+| Two of 40 harsh families are new | No check is weaker; their seeds draw other faults |
