@@ -17,5 +17,5 @@ Another tester saw a disk within half a MiB of that level go full and sound agai
 
 **A wrong guess.** The first and third changes alone sufficed for chunks of 30 kB, but left out 449 of 56,781 chunks of 1 kB. Four segments held names, each just under the sixteenth of garbage that compaction asked for.
 
-**Still open.** With chunks of a few hundred bytes, a disk that was full to its last byte stays about 0.5% short: 790 of 159,693 chunks of 300 bytes live, where it was 10,003. The store counts each name at its largest cost, and with such chunks that error hides the garbage, so the earlier compaction misses it. Counting exactly would change what every compaction decides, and compacting with no known gain could go on for ever. `known_issue_a_replaced_disk_gets_back_all_of_a_full_fabrics_tiny_chunks` shows it.
+**Still open.** With chunks of a few hundred bytes, a disk that was full to its last byte stays about 0.5% short: 790 of 159,693 chunks of 300 bytes live, where it was 10,003. The store counts each name at its largest cost, and with such chunks that error hides the garbage, so the earlier compaction misses it. Counting exactly would change what every compaction decides, and compacting with no known gain could go on for ever. Its test has passed since compaction [copies in long runs](large-stores.md).
 That tester also left a replaced disk 7 to 15 chunks short, where it was 54, by growing roles to their limit after the fabric had filled. That raises the reserve by more than repair may take of it. Dropping a pin ends either case.

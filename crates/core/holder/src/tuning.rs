@@ -33,6 +33,8 @@ pub struct DataPlaneTuning {
     pub unload_after: Duration,
     /// The memory that the peer's copies of roles may take.
     pub memory_bytes: u64,
+    /// The memory of the whole process, in which roles and the index of chunks both lie.
+    pub total_memory_bytes: u64,
     /// The journal is not compacted below this size.
     pub checkpoint_bytes: u64,
     /// The most of its disk that the peer gives to its site's cache.
@@ -57,6 +59,7 @@ impl Default for DataPlaneTuning {
             waiting_calls: 32_768,
             unload_after: Duration::from_secs(300),
             memory_bytes: u64::MAX / 16,
+            total_memory_bytes: u64::MAX / 4,
             checkpoint_bytes: 32 << 20,
             cache_bytes: 4 << 30,
             size: None,

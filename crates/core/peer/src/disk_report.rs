@@ -129,7 +129,8 @@ fn space(
     let held = chunks.bytes + roles;
     // The cache gives its space up as data needs it.
     let capacity = (chunks.disk_bytes + roles + store.cache_bytes())
-        .saturating_add(store.disk_health().room());
+        .saturating_add(store.disk_health().room())
+        .min(held.saturating_add(store.chunks.store().room_in_index()));
     let is_asked = |times: u64| {
         let slot_bytes = (held * times).checked_div(store.view.slots_of(me).len() as u64);
         slot_bytes.is_some_and(|bytes| store.view.asks_for_slot_bytes(me, bytes))

@@ -170,6 +170,10 @@ pub struct Status {
     pub role_memory_bytes: u64,
     /// The most that they may take.
     pub role_memory_budget: u64,
+    /// About what its index of chunks takes of the memory.
+    pub index_memory_bytes: u64,
+    /// At this much the peer is full, and refuses new chunks.
+    pub index_memory_budget: u64,
     /// Its chunks.
     pub chunks: selvedge_chunks::Stats,
     /// Its share of its site's cache.
@@ -345,7 +349,9 @@ impl PeerState {
             (data_plane.home.status(), data_plane.home.counters);
         (status.role_replicas, status.chunks) = (store.replicas.count(), store.chunks.stats());
         status.role_memory_bytes = store.role_memory();
-        status.role_memory_budget = store.tuning.memory_bytes;
+        status.role_memory_budget = store.role_budget();
+        status.index_memory_bytes = store.chunks.store().index_memory();
+        status.index_memory_budget = store.index_budget().for_new;
         let (counts, mut waiting) = (&mut status.slots, Vec::new());
         for (id, slot) in store.slots.iter() {
             match slot.trust_level {

@@ -19,7 +19,11 @@ mod tuning;
 
 pub use bandwidth::Bandwidth;
 pub use journal::{Journal, JournalEnd, JournalNotice, Lsn};
-pub use segments::{Extent, Presence, SegmentNotice, Segments, Span, Stats, Summary, has_segment};
+#[cfg(feature = "testing")]
+pub use segments::segment_files;
+pub use segments::{
+    Extent, IndexBudget, Presence, SegmentNotice, Segments, Span, Stats, Summary, has_segment,
+};
 pub use space::Space;
 pub use tuning::Tuning;
 

@@ -46,9 +46,9 @@ impl LocalStore {
             && !self.chunks.store().is_removing()
     }
 
-    /// Whether chunks have come up to the reserve.
+    /// Whether chunks have come up to the reserve, or their index to its budget.
     pub fn is_short_of_space(&self) -> bool {
-        self.gauge.is_short
+        self.gauge.is_short || self.gauge.lacks_memory
     }
 
     /// Whether there is a body to serve. One that a full disk has yet to write again is not
@@ -93,6 +93,9 @@ impl LocalStore {
     }
 
     pub(super) fn share_space(&mut self, cx: &mut Cx) {
+        let index_budget = self.index_budget();
+        self.chunks.store_mut().set_index_budget(index_budget);
+        self.gauge.lacks_memory = self.chunks.store().lacks_memory();
         let (journal, budget) = (&self.replicas.journal, &mut self.gauge.budget);
         let progress = self.checkpoint.progress(&self.replicas);
         budget.checkpoint = self.checkpoint.size(&self.replicas);

@@ -47,6 +47,8 @@ pub struct Gauge {
     pub exhausted_since: Option<Time>,
     /// Whether chunks have come up to the reserve.
     pub is_short: bool,
+    /// Whether their index has come up to its budget.
+    pub lacks_memory: bool,
     /// Since when there has been room for the largest chunk.
     roomy_since: Option<Time>,
     survey_failure: Option<DiskError>,
@@ -126,7 +128,7 @@ impl Gauge {
         let own = [self.views_failure.as_ref(), self.survey_failure.as_ref()];
         let failures = failures.into_iter().chain(own).flatten();
         let state = match failures.max_by_key(|it| **it != DiskError::Full) {
-            None if !self.is_short => DiskState::Sound,
+            None if !self.is_short && !self.lacks_memory => DiskState::Sound,
             None | Some(DiskError::Full) => DiskState::Full,
             Some(error) => DiskState::Failing(error.to_string()),
         };
@@ -136,6 +138,8 @@ impl Gauge {
                 cx.mark("disk-down-to-reserve");
                 let free = self.health.free >> 20;
                 cx.warn(format!("the disk is full but for {free} MiB, and takes no more chunks"));
+            } else if self.lacks_memory {
+                cx.warn("the index of chunks fills its memory, so the peer is full; delete some chunks, add peers, or raise its --memory-mib".into());
             }
         }
         self.health.state = state;

@@ -1,8 +1,10 @@
-//! The memory budget for the peer's copies of roles.
+//! The memory that the peer's copies of roles share with its index of chunks.
 //!
+//! Each may take what the other leaves, and the index leaves roles some room to grow.
 //! Large and new roles are refused first, so one that grows without end does not stop the others.
 
 use super::LocalStore;
+use selvedge_store::IndexBudget;
 use selvedge_types::{MAX_CHUNK_BYTES, RoleId};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,9 @@ const LARGE_PART: u64 = 1024;
 /// Copies that come with a slot may take this many budgets, which is four fifths of the memory.
 const COPIED_BUDGETS: u64 = 2;
 
+/// Threads, links and requests take this much and an eighth of the memory, but at most half of it.
+const WORKING_BYTES: u64 = 128 << 20;
+
 /// A peer's budget, and what its roles take of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoleMemory {
@@ -30,6 +35,32 @@ pub struct RoleMemory {
 }
 
 impl LocalStore {
+    /// What roles and the index may take together.
+    fn shared_memory(&self) -> u64 {
+        let total = self.tuning.total_memory_bytes;
+        total - (WORKING_BYTES + total / 8).min(total / 2)
+    }
+
+    /// The room to grow that the index leaves to roles.
+    fn kept_for_roles(&self) -> u64 {
+        self.tuning.memory_bytes.min(self.shared_memory()) / 16
+    }
+
+    /// The memory that the peer's copies of roles may take.
+    pub fn role_budget(&self) -> u64 {
+        let left = self.shared_memory().saturating_sub(self.chunks.store().index_memory());
+        left.max(self.kept_for_roles()).min(self.tuning.memory_bytes)
+    }
+
+    /// The memory that the index of chunks may take.
+    pub fn index_budget(&self) -> IndexBudget {
+        let (shared, total) = (self.shared_memory(), self.tuning.total_memory_bytes);
+        // Roles are refused from seven eighths of their budget.
+        let roles = self.role_memory().min(self.tuning.memory_bytes) / 7 * 8;
+        let for_known = shared.saturating_sub(roles + self.kept_for_roles());
+        IndexBudget { for_new: for_known - for_known / 16, for_known, at_most: total / 8 * 7 }
+    }
+
     /// About what the peer's copies of roles take of the budget.
     pub fn role_memory(&self) -> u64 {
         let replicas = &self.replicas;
@@ -44,12 +75,12 @@ impl LocalStore {
     /// A role that it has is always kept up to date, or it could not be shrunk or deleted.
     pub fn has_memory_to_copy(&self, role: &RoleId, pending: impl FnOnce() -> u64) -> bool {
         self.replicas.last_of(role).index > 0
-            || self.role_memory() + pending() < self.tuning.memory_bytes * COPIED_BUDGETS
+            || self.role_memory() + pending() < self.role_budget() * COPIED_BUDGETS
     }
 
     /// Whether this peer's copy of `role` may grow, or be made.
     pub fn has_memory_for(&self, role: &RoleId) -> bool {
-        let beside = self.tuning.memory_bytes / HELD_PART + 2 * MAX_CHUNK_BYTES as u64;
+        let beside = self.role_budget() / HELD_PART + 2 * MAX_CHUNK_BYTES as u64;
         self.has_room(role, self.role_memory().saturating_sub(self.replicas.held_bytes.min(beside)))
     }
 
@@ -60,7 +91,7 @@ impl LocalStore {
 
     /// What other owners go by, when their roles read chunks.
     pub fn memory_for_results(&self) -> RoleMemory {
-        RoleMemory { budget: self.tuning.memory_bytes, used: self.role_memory() }
+        RoleMemory { budget: self.role_budget(), used: self.role_memory() }
     }
 
     /// How many more bytes `role` may take on a holder with this `memory`.
@@ -72,6 +103,6 @@ impl LocalStore {
     }
 
     fn has_room(&self, role: &RoleId, used: u64) -> bool {
-        self.room_in(RoleMemory { budget: self.tuning.memory_bytes, used }, role) > 0
+        self.room_in(RoleMemory { budget: self.role_budget(), used }, role) > 0
     }
 }

@@ -99,6 +99,35 @@ fn put(bytes: Bytes, pin: PinId) -> Operation {
 }
 
 #[test]
+fn peers_whose_index_fills_their_memory_are_full_until_a_pin_is_dropped() {
+    let mut full = Full::with_disks_of(1 << 30);
+    full.0.tuning.data_plane.total_memory_bytes = 512 << 10;
+    full.0.tuning.data_plane.memory_bytes = 200 << 10;
+    full.restart();
+    let pin = full.pin("many");
+    for round in 0..200 {
+        let numbers = round * 64..(round + 1) * 64;
+        if full.run_all(numbers.map(|it| put(chunk(it, 32), pin))).iter().all(Result::is_err) {
+            break;
+        }
+    }
+    for _ in 0..2 {
+        let peers = Vec::from_iter(full.0.peers.iter().flatten());
+        let is_full =
+            |peer: &&&selvedge_peer::Peer| peer.disk_health().unwrap().state == DiskState::Full;
+        assert!(peers.iter().filter(is_full).count() >= 2);
+        for status in peers.iter().map(|peer| peer.status(full.0.now())) {
+            assert!(status.index_memory_bytes + status.role_memory_bytes < 256 << 10);
+        }
+        full.assert_reads(chunk(0, 32));
+        full.append("more").unwrap();
+        full.restart();
+    }
+    full.drop_pin(pin);
+    full.assert_sound();
+}
+
+#[test]
 fn further_pins_leave_the_reserve_alone() {
     let mut full = Full::with_disks_of(SIZE / 2);
     let first = full.pin("first");
@@ -142,14 +171,23 @@ fn a_replaced_disk_in_a_full_fabric_gets_back_all_that_it_held() {
     [2000, 20_000].into_iter().for_each(|size| replace_a_disk_full_of_chunks_of(size, SIZE));
 }
 
-/// The store counts each name at its largest cost, which hides the garbage that a refill leaves.
 #[test]
-#[should_panic(expected = "chunks of 128 bytes")]
-fn known_issue_a_replaced_disk_gets_back_all_of_a_full_fabrics_tiny_chunks() {
+fn a_replaced_disk_gets_back_all_of_a_full_fabrics_tiny_chunks() {
     replace_a_disk_full_of_chunks_of(128, 4 * SIZE);
 }
 
+/// The roles are copied first, into room that the last chunks had.
+#[test]
+#[should_panic(expected = "chunks of 2000 bytes")]
+fn known_issue_a_replaced_disk_gets_back_all_chunks_after_roles_have_grown() {
+    replace_a_full_disk(2000, 4 * SIZE, 20);
+}
+
 fn replace_a_disk_full_of_chunks_of(size: usize, disk: usize) {
+    replace_a_full_disk(size, disk, 0);
+}
+
+fn replace_a_full_disk(size: usize, disk: usize, later_appends: usize) {
     let mut full = Full::with_disks_of(disk);
     // Clients' writes go on until the reserve, which is a little over 1 MiB.
     for number in 0.. {
@@ -158,6 +196,7 @@ fn replace_a_disk_full_of_chunks_of(size: usize, disk: usize) {
             break;
         }
     }
+    (0..later_appends).for_each(|_| drop(full.append(&"x".repeat(10_000))));
     full.0.wait(30);
     let stats =
         |full: &Full, node: usize| full.0.peers[node].as_ref().unwrap().status(full.0.now()).chunks;

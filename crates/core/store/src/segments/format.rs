@@ -41,6 +41,11 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    /// Where its body lies. Empty if it has none.
+    pub fn range(self) -> core::ops::Range<u32> {
+        self.body.map_or(0..0, |body| body.offset..body.offset + body.len)
+    }
+
     /// The space that it takes.
     pub fn cost(self) -> u64 {
         OVERHEAD + self.body.map_or(0, |body| u64::from(body.len))
@@ -194,6 +199,15 @@ pub(super) fn index_file(segment: u32, listed: &[Listed], has_unlisted_bytes: bo
     ]
 }
 
+/// The names and contents of the two files of a finished segment with these permanent chunks.
+#[cfg(feature = "testing")]
+pub fn segment_files(segment: u32, bodies: &[Bytes]) -> [(SmolStr, Vec<Bytes>); 2] {
+    let record = |body| Record { body: Some(body), name: Hash::of(body), pins: Pins::Permanent };
+    let Batch { parts, listed, .. } = Batch::new(segment, 0, bodies.iter().map(record).collect());
+    let index = index_file(segment, &listed, false);
+    [(File::Data.name(segment), parts), (File::Index.name(segment), index)]
+}
+
 /// The largest segment that has nothing after these names. The first release's indexes do not say
 /// whether a failed write follows them.
 pub(super) fn most_explained_by(listed: &[Listed]) -> u64 {
@@ -202,6 +216,11 @@ pub(super) fn most_explained_by(listed: &[Listed]) -> u64 {
     let later = listed.iter().rev().take_while(|it| it.body.is_none());
     // An empty batch may end it.
     bodies + later.map(|it| OVERHEAD + cost_of_pins(&it.pins)).sum::<u64>() + HEADER as u64 + 8
+}
+
+/// The names in a segment's index file, if that is whole.
+pub(super) fn decode_index_file(segment: u32, file: &[u8]) -> Option<Vec<Listed>> {
+    decode_index(Header::decode(file, File::Index.location(segment, 0))?.payload(file)?)
 }
 
 /// The names in an index file's list.

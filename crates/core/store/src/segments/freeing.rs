@@ -36,7 +36,7 @@ impl<T> Segments<T> {
         self.holdings.dropped.count()
     }
 
-    fn has_dropped_pins(&self) -> bool {
+    pub(super) fn has_dropped_pins(&self) -> bool {
         let mut labels = self.holdings.index().labels().iter();
         labels.any(|it| self.holdings.dropped.touches(&it.label.pins))
     }

@@ -4,7 +4,7 @@
 //! needs at most two segments: the one with its body, and the one with its newest record.
 
 use super::format::{Listed, OVERHEAD, Place, cost_of_pins};
-use super::index::{Index, Label, LabelId};
+use super::index::{Index, Label};
 use super::span::{Span, word};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
@@ -42,6 +42,10 @@ pub(super) struct Segment {
     pub finalising: Finalising,
     /// The names that may have left bytes here which nothing points at.
     pub dead: Vec<Fingerprint>,
+    /// How many of those no other record has replaced, so that a start would bring them back.
+    pub forgotten: u64,
+    /// The size of its index file, once it has one.
+    pub index_size: u32,
     /// Whether a torn or failed write may have left bytes of any name at all.
     pub has_unlisted_bytes: bool,
     /// Whether one of those has been taken down, so that the segment must go.
@@ -56,12 +60,15 @@ pub(super) struct Counts {
     pub wanted: BTreeMap<SlotId, u64>,
     pub names: u64,
     pub live: u64,
+    /// The sums of the segments' figures.
+    pub dead: u64,
+    pub forgotten: u64,
     /// Slots whose last want has ended.
     pub filled: VecDeque<SlotId>,
 }
 
 /// The space that a name takes in each of its segments.
-fn costs(place: Place, label: &Label) -> impl Iterator<Item = (u32, u64)> + use<> {
+pub(super) fn costs(place: Place, label: &Label) -> impl Iterator<Item = (u32, u64)> + use<> {
     let pins = cost_of_pins(&label.pins);
     let apart = label.segment.map(|segment| (segment, OVERHEAD + pins));
     let own = (place.segment, place.cost() + if apart.is_none() { pins } else { 0 });
@@ -73,6 +80,10 @@ fn is_wanted(place: Place, label: &Label) -> bool {
 }
 
 impl Counts {
+    pub fn new(slots: u32) -> Counts {
+        Counts { slots, ..Counts::default() }
+    }
+
     fn add(&mut self, name: &Hash, place: Place, label: &Label) {
         for (number, cost) in costs(place, label) {
             let segment = self.segments.entry(number).or_default();
@@ -80,6 +91,11 @@ impl Counts {
             segment.live += cost;
             self.live += cost;
         }
+        self.add_name(name, place, label);
+    }
+
+    /// Counts a name, but not the space that it takes.
+    pub fn add_name(&mut self, name: &Hash, place: Place, label: &Label) {
         self.names += 1;
         if is_wanted(place, label) {
             *self.wanted.entry(name.slot(self.slots)).or_default() += 1;
@@ -104,13 +120,20 @@ impl Counts {
         }
     }
 
-    fn bury(&mut self, name: &Hash, segment: u32) {
+    pub fn bury(&mut self, name: &Hash, segment: u32) {
         self.segments.entry(segment).or_default().dead.push(fingerprint(name));
+        self.dead += 1;
+    }
+
+    pub fn bury_forgotten(&mut self, name: &Hash, segment: u32) {
+        self.bury(name, segment);
+        self.segments.entry(segment).or_default().forgotten += 1;
+        self.forgotten += 1;
     }
 
     fn forget(&mut self, name: &Hash, place: Place, label: &Label) {
         self.subtract(name, place, label);
-        self.bury(name, place.segment);
+        self.bury_forgotten(name, place.segment);
     }
 }
 
@@ -132,21 +155,9 @@ pub(super) struct Holdings {
 }
 
 impl Holdings {
-    pub fn new(
-        slots: u32,
-        index: Index,
-        segments: BTreeMap<u32, Segment>,
-        dropped: Dropped,
-    ) -> Holdings {
-        let mut counts = Counts { slots, segments, ..Counts::default() };
-        let mut erasing = BTreeSet::new();
-        for entry in index.after(None) {
-            counts.add(&entry.name, entry.place(), index.label_of(entry));
-            if entry.label() == LabelId::TAKEN_DOWN {
-                erasing.insert(fingerprint(&entry.name));
-            }
-        }
-        Holdings { index, counts, dropped, erasing, ..Holdings::default() }
+    /// Completes those of a start, which has counted all that is in `index`.
+    pub fn with_index(self, index: Index, dropped: Dropped) -> Holdings {
+        Holdings { index, dropped, ..self }
     }
 
     pub fn index(&self) -> &Index {

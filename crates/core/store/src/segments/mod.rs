@@ -9,15 +9,21 @@ mod freeing;
 mod holdings;
 mod index;
 mod leftovers;
+mod loading;
+mod memory;
 mod reading;
 mod recovery;
 mod room;
 mod scrub;
 mod span;
+mod tour;
 mod upkeep;
 mod vanishing;
 mod writing;
 
+#[cfg(feature = "testing")]
+pub use format::segment_files;
+pub use memory::IndexBudget;
 pub use span::{Span, Summary};
 pub use vanishing::has_segment;
 
@@ -33,6 +39,7 @@ use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskTag};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Cx, Hash, MAX_CHUNK_BYTES, PinId, Pins, SlotId, Table, Time};
 use serde::{Deserialize, Serialize};
+use tour::Visitor;
 use upkeep::Upkeep;
 use writing::{Waiter, Write, Writer};
 
@@ -106,6 +113,9 @@ enum Job<T> {
     Scan(Box<Scan>),
     Commit,
     Read(Read<T>),
+    /// One read of several bodies, which begins at this offset.
+    Run(u32, Vec<Read<T>>),
+    Tour(Visitor),
     Finalising(u32),
     /// The removal of a segment's index, and then of the segment.
     Remove(u32),
@@ -133,6 +143,8 @@ pub struct Segments<T> {
     tuning: Tuning,
     slots: u32,
     space: Space,
+    budget: IndexBudget,
+    lacks_memory: bool,
     /// The size of the last wanted body, if it did not fit.
     unfit: u64,
     jobs: Jobs<T>,
@@ -169,11 +181,13 @@ impl<T> Segments<T> {
     /// Starts to recover the store of a fabric with `slots` slots.
     pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Segments<T> {
         let mut jobs = Jobs { running: Table::default(), started: 0 };
-        let recovery = Some(Recovery::start(cx, &mut jobs, &tuning));
+        let recovery = Some(Recovery::start(cx, &mut jobs, slots, &tuning));
         Segments {
             tuning,
             slots,
             space: Space::AMPLE,
+            budget: IndexBudget::AMPLE,
+            lacks_memory: false,
             unfit: 0,
             jobs,
             recovery,
@@ -396,9 +410,10 @@ impl<T> Segments<T> {
                 self.writer.unsynced += body.len() + 1;
                 self.read_at(cx, name, place, Purpose::Compare(waiter, body));
             }
-            _ => {
+            known => {
                 self.admit(cx.now)?;
                 if !self.is_writing(&name) {
+                    self.check_memory(cx, usize::from(known.is_none()), self.budget.for_new)?;
                     let bytes = body.len() as u64 + self.cost_of_record(&name, &waiter.pins);
                     self.check_fit(cx, bytes, room)?;
                 }
@@ -421,6 +436,8 @@ impl<T> Segments<T> {
         let room = if deletes { self.space.for_deletion } else { self.space.for_names };
         let bytes = names.iter().map(|(name, pins)| self.cost_of_record(name, pins)).sum();
         self.check_fit(cx, bytes, room)?;
+        let is_new = |(name, pins): &&_| *pins != Pins::TakenDown && self.pins(name).is_none();
+        self.check_memory(cx, names.iter().filter(is_new).count(), self.budget.for_known)?;
         self.writer.push(Write::Want(names, ticket));
         Ok(())
     }
@@ -564,7 +581,7 @@ impl<T> Segments<T> {
         }
     }
 
-    /// The memory that the index takes. This visits each of its pages.
+    /// The memory that the index's pages and labels take.
     pub fn index_bytes(&self) -> usize {
         self.holdings.index().memory()
     }
@@ -580,6 +597,8 @@ impl<T> Segments<T> {
         let Some(job) = self.jobs.running.remove(&done.tag.id) else { return };
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
+            (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
+            (Job::Tour(visitor), result) => self.upkeep.on_toured(visitor, result),
             (Job::Commit, result) => self.on_committed(cx, result.err()),
             (Job::Finalising(segment), result) => self.on_finalised(cx, segment, result.is_ok()),
             (Job::Remove(segment), Ok(_)) => {
@@ -603,7 +622,16 @@ impl<T> Segments<T> {
                 recovery.on_read(cx, &mut self.jobs, *scan, result);
             }
         }
-        if let Some(recovery) = self.recovery.take_if(|recovery| recovery.is_done()) {
+        self.recover(cx);
+    }
+
+    fn recover(&mut self, cx: &mut Cx) {
+        let Some(recovery) = &mut self.recovery else { return };
+        if let Some(holdings) =
+            recovery.step(cx, &mut self.jobs, self.budget, &self.holdings.dropped)
+        {
+            self.holdings = holdings;
+            let recovery = self.recovery.take().expect("it has just taken a step");
             self.on_recovered(cx, recovery);
         }
     }
@@ -619,7 +647,10 @@ impl<T> Segments<T> {
         self.keeps_evidence = self.was_torn() || recovery.damaged;
         self.writer.segment = self.writer.segment.max(recovery.highest + 1);
         let vanished = core::mem::take(&mut recovery.vanished);
-        self.holdings = recovery.finish(self.slots, core::mem::take(&mut self.holdings.dropped));
+        // The first steps knew nothing of a pin that was dropped since.
+        if self.has_dropped_pins() {
+            self.freeing.due = cx.now;
+        }
         self.found = self.ends().collect();
         let mut segments = self.holdings.counts.segments.values();
         self.has_torn_body = segments.any(|it| (it.size == 0 || it.sound == 0) && it.names > 0);
@@ -632,7 +663,8 @@ impl<T> Segments<T> {
     /// Runs what is due, and starts a group commit if there is anything to write.
     pub fn flush(&mut self, cx: &mut Cx) {
         if let Some(recovery) = &mut self.recovery {
-            return recovery.retry(cx, &mut self.jobs);
+            recovery.retry(cx, &mut self.jobs);
+            return self.recover(cx);
         } else if self.awaits_numbers {
             return;
         }

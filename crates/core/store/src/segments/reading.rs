@@ -3,7 +3,8 @@
 use super::format::{File, Place};
 use super::writing::Waiter;
 use super::{Job, SegmentNotice, Segments};
-use alloc::format;
+use alloc::{format, vec::Vec};
+use core::ops::Range;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Cx, Duration, Hash, Pins, Time};
 
@@ -33,6 +34,17 @@ pub(super) enum Purpose<T> {
     Copy,
     /// These bytes were read for a copy, which is needless if the disk itself has them.
     Regain(Bytes),
+}
+
+impl<T> Purpose<T> {
+    fn op(&self, segment: u32, range: Range<u32>) -> DiskOp {
+        let (file, offset, len) =
+            (File::Data.name(segment), range.start.into(), range.len() as u32);
+        match self {
+            Purpose::Scrub | Purpose::Regain(_) => DiskOp::ReadUncached { file, offset, len },
+            _ => DiskOp::Read { file, offset, len },
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -68,14 +80,43 @@ impl<T> Segments<T> {
         self.start_read(cx, Read { name, place, purpose, failures: 0, began: cx.now });
     }
 
-    fn start_read(&mut self, cx: &mut Cx, read: Read<T>) {
-        let place = read.place;
-        let (offset, len) = place.body.map_or((0, 0), |body| (body.offset.into(), body.len));
-        let file = File::Data.name(place.segment);
-        let op = match read.purpose {
-            Purpose::Scrub | Purpose::Regain(_) => DiskOp::ReadUncached { file, offset, len },
-            _ => DiskOp::Read { file, offset, len },
+    /// Reads bodies that lie in one segment, in order, with one operation.
+    pub(super) fn read_run(
+        &mut self,
+        cx: &mut Cx,
+        run: &[(Hash, Place)],
+        purpose: fn() -> Purpose<T>,
+    ) {
+        let ([(_, first), .., (_, last)], began) = (run, cx.now) else {
+            return run.iter().for_each(|&(name, place)| self.read_at(cx, name, place, purpose()));
         };
+        let (start, end) = (first.range().start, last.range().end);
+        let read = |&(name, place)| Read { name, place, purpose: purpose(), failures: 0, began };
+        let job = Job::Run(start, run.iter().map(read).collect());
+        self.jobs.start(cx, job, purpose().op(first.segment, start..end));
+    }
+
+    pub(super) fn on_run(
+        &mut self,
+        cx: &mut Cx,
+        start: u32,
+        reads: Vec<Read<T>>,
+        result: Result<DiskReply, DiskError>,
+    ) {
+        let bytes = if let Ok(DiskReply::Data(bytes)) = &result { Some(bytes) } else { None };
+        for read in reads {
+            let Range { start: from, end: to } = read.place.range();
+            match bytes.and_then(|it| it.get((from - start) as usize..(to - start) as usize)) {
+                // A slice would keep the dead bytes around it in memory.
+                Some(body) => self.on_read(cx, read, Ok(DiskReply::Data(body.to_vec().into()))),
+                // One bad sector must not cost its neighbours.
+                None => self.start_read(cx, read),
+            }
+        }
+    }
+
+    fn start_read(&mut self, cx: &mut Cx, read: Read<T>) {
+        let op = read.purpose.op(read.place.segment, read.place.range());
         self.jobs.start(cx, Job::Read(read), op);
     }
 
@@ -169,7 +210,7 @@ impl<T> Segments<T> {
                 let (file, count) = (File::Data.name(place.segment), self.rotten);
                 cx.warn(format!("chunk {name} in {file} is bad ({count} so far): {why}"));
             }
-            self.upkeep.scrub.found_rot(cx.now, self.holdings.counts.names);
+            self.upkeep.scrub.found_rot(cx.now, self.holdings.counts.segments.len());
             self.notices.push_back(SegmentNotice::Rotten(name));
         }
     }

@@ -1,13 +1,15 @@
 //! Finding every name again at a start: from index files, or else from the segments themselves.
 
 use super::format::{self, Batch, BodyRange, File, Listed, Place};
-use super::holdings::{Finalising, Holdings, Segment, fingerprint};
-use super::index::{Builder, Label, Surplus};
+use super::holdings::{Finalising, Holdings, Segment};
+use super::index::Label;
+use super::loading::Loading;
+use super::memory::IndexBudget;
 use super::{Extent, Job, Jobs};
 use crate::Tuning;
 use crate::block::{HEADER, Header};
 use crate::failures::Failures;
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::{format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::pin::Dropped;
@@ -15,6 +17,12 @@ use selvedge_types::{Cx, Duration, Event, Hash, Pins, SmolStr, Time};
 
 /// How many segments are read at once.
 const AT_ONCE: usize = 8;
+
+/// The pause between two steps, in which the process does its other work.
+const PAUSE: Duration = Duration::from_micros(1);
+
+/// How many records one step takes in, give or take a segment.
+const STEP: usize = 32_768;
 
 /// The reading of one segment.
 #[derive(Clone, Debug, Default)]
@@ -53,20 +61,26 @@ pub(super) struct Recovery {
     pub vanished: Vec<SmolStr>,
     waiting: BTreeMap<u32, Scan>,
     running: usize,
-    entries: Builder,
+    /// The segments that have been read, and wait for a step. They count as running.
+    read: VecDeque<(Scan, Finalising)>,
+    /// How many records the step at this time has taken in.
+    step: (Time, usize),
+    /// When the next step is due, if there is work for one.
+    step_at: Option<Time>,
+    loading: Loading,
     unproven: Vec<(Hash, Place, Pins)>,
     /// The names of which some record shows a durable body that is gone.
     spoiled: Vec<Hash>,
-    segments: BTreeMap<u32, Segment>,
     pub highest: u32,
     pub damaged: bool,
     pub torn: Vec<Extent>,
 }
 
 impl Recovery {
-    pub fn start<T>(cx: &mut Cx, jobs: &mut Jobs<T>, tuning: &Tuning) -> Recovery {
+    pub fn start<T>(cx: &mut Cx, jobs: &mut Jobs<T>, slots: u32, tuning: &Tuning) -> Recovery {
         jobs.start(cx, Job::List, DiskOp::List { prefix: format::PREFIX.into() });
-        Recovery { scan_bytes: tuning.scan_bytes, retry: tuning.retry, ..Recovery::default() }
+        let (scan_bytes, retry, loading) = (tuning.scan_bytes, tuning.retry, Loading::new(slots));
+        Recovery { scan_bytes, retry, loading, ..Recovery::default() }
     }
 
     pub fn on_listed<T>(
@@ -95,8 +109,36 @@ impl Recovery {
         self.start_more(cx, jobs);
     }
 
-    pub fn is_done(&self) -> bool {
-        self.is_listed && self.running == 0
+    /// Takes in what has been read, and then builds the index, as far as one step goes. The last
+    /// step gives the holdings.
+    pub fn step<T>(
+        &mut self,
+        cx: &mut Cx,
+        jobs: &mut Jobs<T>,
+        budget: IndexBudget,
+        dropped: &Dropped,
+    ) -> Option<Holdings> {
+        if self.step_at.is_some_and(|due| cx.now < due) {
+            return None;
+        } else if self.step.0 != cx.now {
+            self.step = (cx.now, 0);
+        }
+        self.step_at = Some(cx.now + PAUSE);
+        loop {
+            if !self.loading.make_room(cx, budget) {
+                return None;
+            }
+            let is_due = self.step.1 < STEP;
+            let Some((scan, finalising)) = self.read.pop_front_if(|_| is_due) else { break };
+            self.step.1 += scan.proven.len();
+            self.keep(cx, jobs, scan, finalising);
+        }
+        if self.is_listed && self.running == 0 {
+            let holdings = self.loading.finish(dropped)?;
+            return Some(self.add_unproven(holdings));
+        }
+        self.step_at.take_if(|_| self.read.is_empty());
+        None
     }
 
     fn wait(&mut self, cx: &mut Cx, what: &str, error: &DiskError) {
@@ -109,12 +151,13 @@ impl Recovery {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.retries { self.backoff.until } else { Time::NEVER }
+        let retry_at = if self.retries { self.backoff.until } else { Time::NEVER };
+        retry_at.min(self.step_at.unwrap_or(Time::NEVER))
     }
 
     /// Makes the failed reads again, if that is due.
     pub fn retry<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>) {
-        if cx.now >= self.deadline() {
+        if self.retries && cx.now >= self.backoff.until {
             self.retries = false;
             self.stuck.drain(..).for_each(|scan| scan.read(cx, jobs));
             if !self.is_listed {
@@ -123,16 +166,7 @@ impl Recovery {
         }
     }
 
-    pub fn finish(mut self, slots: u32, dropped: Dropped) -> Holdings {
-        let mut needed = BTreeSet::new();
-        let index = self.entries.finish(&dropped, |name, segment, surplus| match surplus {
-            Surplus::Dead => {
-                self.segments.entry(segment).or_default().dead.push(fingerprint(&name))
-            }
-            Surplus::Needed => drop(needed.insert((name, Place { segment, body: None }))),
-        });
-        let mut holdings = Holdings::new(slots, index, self.segments, dropped);
-        holdings.salvage = needed;
+    fn add_unproven(&mut self, mut holdings: Holdings) -> Holdings {
         // Any of these records may be the only durable one, so each that differs from what is
         // proven stays, with the proven ones, until the name has been written again.
         for (name, place, pins) in &self.unproven {
@@ -156,14 +190,14 @@ impl Recovery {
             holdings.bury(name, place.segment);
         }
         // A body whose own pin is dropped may have another, in any segment's last batch.
-        for (name, place, _) in self.unproven.into_iter().filter(|it| it.1.body.is_some()) {
+        for (name, place, _) in self.unproven.drain(..).filter(|it| it.1.body.is_some()) {
             if holdings.pins(&name).is_some_and(|pins| *pins != Pins::TakenDown) {
                 holdings.salvage.insert((name, place));
                 holdings.unproven.insert(place);
             }
         }
         self.spoiled.retain(|name| holdings.wanted_at(name).is_some());
-        holdings.spoiled.extend(self.spoiled);
+        holdings.spoiled.extend(self.spoiled.drain(..));
         holdings
     }
 
@@ -236,7 +270,7 @@ impl Recovery {
                 Finalising::Unreadable
             }
         };
-        self.keep(cx, jobs, scan, finalising);
+        self.read.push_back((scan, finalising));
     }
 
     fn without_index<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan) {
@@ -245,7 +279,7 @@ impl Recovery {
             Scan { index_size: None, len: self.scan_bytes, failures: 0, ..scan }.read(cx, jobs);
         } else {
             // A power cut leaves this of a segment that was never synced.
-            self.keep(cx, jobs, Scan { gap: true, ..scan }, Finalising::Done);
+            self.read.push_back((Scan { gap: true, ..scan }, Finalising::Done));
         }
     }
 
@@ -261,7 +295,7 @@ impl Recovery {
             let is_past = |size, it: &BodyRange| u64::from(it.offset) + u64::from(it.len) > size;
             is_cut |= body.take_if(|it| data_size.is_some_and(|size| is_past(size, it))).is_some();
             self.spoiled.extend((had_body && place(body).body.is_none()).then_some(name));
-            self.entries.push(name, place(body), pins);
+            self.loading.push(name, place(body), pins);
         }
         self.spoiled.extend(last.iter().filter(|it| it.is_spoiled()).map(|it| it.name));
         self.unproven.extend(last.into_iter().map(|it| (it.name, place(it.real_body()), it.pins)));
@@ -272,9 +306,17 @@ impl Recovery {
         let size = data_size.unwrap_or(0);
         let is_indexed = index_size.is_some() && matches!(finalising, Finalising::Done) && !gap;
         let sound = if is_indexed && !is_cut { u32::MAX } else { sound.min(size) as u32 };
-        self.segments.insert(
+        let index_size = index_size.unwrap_or(0).min(1 << 28) as u32;
+        self.loading.add_segment(
             segment,
-            Segment { size, sound, finalising, has_unlisted_bytes, ..Segment::default() },
+            Segment {
+                size,
+                sound,
+                finalising,
+                has_unlisted_bytes,
+                index_size,
+                ..Segment::default()
+            },
         );
         self.running -= 1;
         self.start_more(cx, jobs);

@@ -55,6 +55,7 @@ impl<T> Segments<T> {
         if self.covers(name, pins) {
             return Ok(());
         }
+        self.check_memory(cx, 1, self.budget.for_new)?;
         self.check_fit(cx, self.cost_of_record(name, pins), self.space.for_bodies)
     }
 

@@ -1,95 +1,114 @@
-//! Which body is checked next, so that rot is found before a reader meets it.
+//! Which bodies are checked next, so that rot is found before a reader meets it.
 
+use super::Jobs;
 use super::format::Place;
 use super::holdings::Holdings;
+use super::span::word;
+use super::tour::{Tour, Visitor};
 use crate::Tuning;
+use alloc::{collections::BTreeSet, vec::Vec};
 use selvedge_types::{Cx, Duration, Hash, Time};
 
-/// What a read costs besides its bytes.
-const SEEK: u64 = 4096;
+/// What a name costs besides its bytes.
+const PER_NAME: u64 = 4096;
 
-/// The least that one wake checks.
-const LEAST_BYTES: u64 = 4 << 20;
+/// The least that one wake checks, and the most that one read does.
+const RUN_BYTES: u64 = 4 << 20;
 
 /// How often the scrubber wakes after finding rot.
 const HURRY: Duration = Duration::from_millis(100);
 
-/// A walk round all names, one body at a time.
+/// A walk round all segments, in the order of the disk, with one read at a time.
 #[derive(Clone, Debug)]
 pub(super) struct Scrub {
     wake_at: Time,
-    cursor: Option<Hash>,
-    reading: bool,
-    /// What is left of this wake's bytes and names.
+    pub tour: Tour,
+    /// How many bodies are being read.
+    reading: usize,
+    /// What is left of this wake's bytes, and how many more segments it may begin.
     bytes: u64,
-    names: u64,
-    /// How many more names are checked in a hurry. Rot seldom comes alone.
-    hurry: u64,
+    segments: usize,
+    /// How many more segments are checked in a hurry. Rot seldom comes alone.
+    hurry: usize,
 }
 
 impl Scrub {
     pub fn new() -> Scrub {
-        Scrub { wake_at: Time::NEVER, cursor: None, reading: false, bytes: 0, names: 0, hurry: 0 }
+        let tour = Tour::default();
+        Scrub { wake_at: Time::NEVER, tour, reading: 0, bytes: 0, segments: 0, hurry: 0 }
     }
 
     pub fn deadline(&self) -> Time {
-        self.wake_at
+        let goes_on = self.bytes > 0 && self.reading == 0;
+        self.wake_at.min(if goes_on { self.tour.deadline() } else { Time::NEVER })
     }
 
     /// Sets the first wake, once there is anything to check.
     pub fn begin(&mut self, cx: &mut Cx, holdings: &Holdings, tuning: &Tuning) {
         if self.wake_at == Time::NEVER && holdings.counts.names > 0 {
             // A random start means that frequent restarts starve no part of the store.
-            let mut start = Hash::default();
+            let (mut start, segments) = (Hash::default(), &holdings.counts.segments);
             cx.rng.fill(&mut start.0);
-            self.cursor = Some(start);
+            let start = segments.keys().nth((word(&start, 0) % segments.len() as u64) as usize);
+            if self.tour.is_over() {
+                self.tour.segment = start.copied().unwrap_or(0);
+            }
             self.wake_at = cx.now + cx.rng.between(tuning.scrub_every / 2, tuning.scrub_every);
         }
     }
 
     pub fn on_checked(&mut self) {
-        self.reading = false;
+        self.reading -= 1;
     }
 
-    pub fn found_rot(&mut self, now: Time, names: u64) {
-        self.hurry = names;
+    pub fn found_rot(&mut self, now: Time, segments: usize) {
+        // The rest of this segment, and then all of them.
+        self.hurry = segments + 1;
         self.wake_at = self.wake_at.min(now + HURRY);
     }
 
-    /// The body to read now, while this wake's allowance lasts.
-    pub fn next(
+    /// The bodies to read now, while this wake's allowance lasts.
+    pub fn next<T>(
         &mut self,
-        now: Time,
+        cx: &mut Cx,
+        jobs: &mut Jobs<T>,
         holdings: &Holdings,
         tuning: &Tuning,
-    ) -> Option<(Hash, Place)> {
-        if now >= self.wake_at {
-            self.wake(now, holdings, tuning);
+    ) -> Vec<(Hash, Place)> {
+        if cx.now >= self.wake_at {
+            self.wake(cx.now, holdings, tuning);
         }
-        let index = holdings.index();
-        while !self.reading && self.bytes > 0 && self.names > 0 {
-            let entry = index.after(self.cursor).next().or_else(|| index.after(None).next())?;
-            let place = entry.place();
-            self.cursor = Some(entry.name);
-            self.bytes = self.bytes.saturating_sub(place.cost() + SEEK);
-            self.hurry = self.hurry.saturating_sub(1);
-            self.names -= 1;
-            if place.body.is_some() {
-                self.reading = true;
-                return Some((entry.name, place));
+        while self.reading == 0 && self.bytes > 0 {
+            if self.tour.is_over() {
+                let segments = &holdings.counts.segments;
+                let next = segments.range(self.tour.segment + 1..).chain(segments).next();
+                let Some((&next, _)) = next.filter(|_| self.segments > 0) else { break };
+                (self.segments, self.hurry) = (self.segments - 1, self.hurry.saturating_sub(1));
+                self.tour.begin(cx, jobs, holdings, next, Visitor::Scrub);
+            }
+            if !self.tour.prepare(cx, holdings, &BTreeSet::from([self.tour.segment])) {
+                break;
+            }
+            let mut run = self.tour.next_run(holdings, self.bytes.min(RUN_BYTES));
+            let cost = run.iter().map(|(_, place)| place.cost() + PER_NAME).sum();
+            self.bytes = self.bytes.saturating_sub(cost);
+            run.retain(|(_, place)| place.body.is_some());
+            if !run.is_empty() {
+                self.reading = run.len();
+                return run;
             }
         }
-        None
+        Vec::new()
     }
 
     fn wake(&mut self, now: Time, Holdings { counts, .. }: &Holdings, tuning: &Tuning) {
         let (bytes, per, every) = match self.hurry {
-            0 => (counts.live + counts.names * SEEK, tuning.scrub_period, tuning.scrub_every),
+            0 => (counts.live + counts.names * PER_NAME, tuning.scrub_period, tuning.scrub_every),
             _ => (tuning.upkeep_bytes_per_s, Duration::from_secs(1), HURRY),
         };
         let share = (u128::from(bytes) * every.as_nanos() / per.as_nanos().max(1)) as u64;
-        self.bytes = if self.hurry > 0 { share } else { share.max(LEAST_BYTES) };
-        self.names = counts.names;
+        self.bytes = if self.hurry > 0 { share } else { share.max(RUN_BYTES) };
+        self.segments = counts.segments.len();
         self.wake_at = if counts.names > 0 { now + every } else { Time::NEVER };
     }
 }

@@ -4,12 +4,13 @@ use super::format::{self, File, Place};
 use super::holdings::Finalising;
 use super::reading::Purpose;
 use super::scrub::Scrub;
+use super::tour::{Tour, Visitor};
 use super::writing::Write;
 use super::{Job, SegmentNotice, Segments};
 use crate::Bandwidth;
 use alloc::{collections::BTreeSet, vec::Vec};
 use core::ops::Bound;
-use selvedge_types::disk::DiskOp;
+use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
 
 /// Copies keep few reads in the disk's queue, so that requests never wait long behind them.
@@ -18,7 +19,10 @@ const COPY_READS: usize = 4;
 /// The most that copies hold in memory.
 const COPY_BYTES: u64 = 4 << 20;
 
-/// How many names one step of compaction looks at.
+/// The most that one read for compaction takes. The next begins while that is being written.
+const RUN_BYTES: u64 = COPY_BYTES / 2;
+
+/// How many names one step of a walk looks at.
 pub(super) const STRIDE: usize = 16_384;
 
 /// A pass frees nothing until it ends, so it takes no more segments once it has this much to copy.
@@ -27,7 +31,7 @@ const PASS_BYTES: u64 = 256 << 20;
 /// Each start leaves a small segment. They are merged once there are more than this.
 const SMALL_SEGMENTS: usize = 16;
 
-/// How long compaction rests between strides.
+/// How long a walk rests between strides.
 pub(super) const BREATH: Duration = Duration::from_millis(2);
 
 /// The least wait before a busy store looks whether it has become quiet.
@@ -45,7 +49,8 @@ enum Pass {
     #[default]
     Idle,
     Salvage(Option<(Hash, Place)>),
-    Compact(Option<Hash>, BTreeSet<u32>),
+    /// The segment that was begun last, and all that are to be emptied.
+    Compact(Option<u32>, BTreeSet<u32>),
     /// Waiting for the last copies.
     Ending,
 }
@@ -60,6 +65,7 @@ pub(super) struct Upkeep {
     /// Whether the disk has no request to serve, so that compaction may take more of its time.
     pub is_quiet: bool,
     pass: Pass,
+    tour: Tour,
     bandwidth: Bandwidth,
     copy_reads: usize,
     copy_bytes: u64,
@@ -79,6 +85,7 @@ impl Upkeep {
             stirred: false,
             is_quiet: false,
             pass: Pass::Idle,
+            tour: Tour::default(),
             bandwidth: Bandwidth::default(),
             copy_reads: 0,
             copy_bytes: 0,
@@ -112,6 +119,14 @@ impl Upkeep {
         self.stirred = true;
     }
 
+    pub fn on_toured(&mut self, visitor: Visitor, result: Result<DiskReply, DiskError>) {
+        match visitor {
+            Visitor::Scrub => self.scrub.tour.on_read(result),
+            Visitor::Compaction => self.tour.on_read(result),
+        }
+        self.stirred = true;
+    }
+
     pub fn scrubbed(&mut self) {
         self.scrub.on_checked();
         self.stirred = true;
@@ -135,9 +150,8 @@ impl<T> Segments<T> {
             self.review(cx);
         }
         self.copy(cx);
-        if let Some((name, place)) = self.upkeep.scrub.next(cx.now, &self.holdings, &self.tuning) {
-            self.read_at(cx, name, place, Purpose::Scrub);
-        }
+        let run = self.upkeep.scrub.next(cx, &mut self.jobs, &self.holdings, &self.tuning);
+        self.read_run(cx, &run, || Purpose::Scrub);
     }
 
     /// Whether compaction is using the [room](Segments::room_to_compact) that is kept for it.
@@ -163,13 +177,15 @@ impl<T> Segments<T> {
         let (space, lacks_room) = (self.space, self.space.for_copies < self.upkeep.largest);
         // A refill leaves records of names among the bodies, in room that the last bodies need.
         let is_starved = self.unfit > 0 && self.is_short();
-        self.holdings.counts.segments.retain(|&number, segment| {
+        let counts = &mut self.holdings.counts;
+        counts.segments.retain(|&number, segment| {
             let is_below = |sixteenths| segment.live * 16 < segment.size * sixteenths;
             let busy = if self.space.is_short { 14 } else { 8 };
             // One that was written when the disk was larger is split, while there is room for that.
             let is_sparse = segment.is_condemned
                 || is_below(if self.upkeep.is_quiet { 15 } else { busy })
                 || is_starved && segment.live + LEAST_GAIN.max(segment.size / 64) < segment.size
+                || self.lacks_memory && segment.forgotten * 16 > segment.names
                 || lacks_room && segment.live + LEAST_GAIN < segment.size
                 || segment.copy_bytes(&space).min(segment.size) / 2 > space.segment_bytes;
             if !is_sparse && is_below(15) {
@@ -197,6 +213,8 @@ impl<T> Segments<T> {
                 // alone would look like damage.
                 let file = File::Index.name(number);
                 self.jobs.start(cx, Job::Remove(number), DiskOp::Remove { file });
+                counts.dead -= segment.dead.len() as u64;
+                counts.forgotten -= segment.forgotten;
                 return false;
             }
             if segment.index_bytes() > space.for_deletion {
@@ -206,6 +224,7 @@ impl<T> Segments<T> {
                     File::Index.name(number),
                     format::index_file(number, listed, segment.has_unlisted_bytes),
                 );
+                segment.index_size = parts.iter().map(Bytes::len).sum::<usize>() as u32;
                 self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file: file.clone() });
                 self.jobs.start(
                     cx,
@@ -271,15 +290,14 @@ impl<T> Segments<T> {
         self.upkeep.resume_at = Time::NEVER;
         while self.upkeep.copy_reads < COPY_READS
             && self.upkeep.copy_bytes < COPY_BYTES
-            && let Some((name, place)) = self.next_copy(cx.now)
+            && let Some(mut run) = self.next_copies(cx)
         {
-            self.upkeep.copy_bytes += place.cost();
-            if place.body.is_some() {
-                self.upkeep.copy_reads += 1;
-                self.read_at(cx, name, place, Purpose::Copy);
-            } else {
+            self.upkeep.copy_bytes += run.iter().map(|(_, place)| place.cost()).sum::<u64>();
+            for (name, place) in run.extract_if(.., |(_, place)| place.body.is_none()) {
                 self.write_copy(cx, name, place, None);
             }
+            self.upkeep.copy_reads += run.len();
+            self.read_run(cx, &run, || Purpose::Copy);
         }
         if matches!(self.upkeep.pass, Pass::Ending) && self.upkeep.copy_bytes == 0 {
             self.upkeep.pass = Pass::Idle;
@@ -321,41 +339,49 @@ impl<T> Segments<T> {
         }
     }
 
-    fn next_copy(&mut self, now: Time) -> Option<(Hash, Place)> {
-        let upkeep = &mut self.upkeep;
+    /// Places in one segment, in order.
+    fn next_copies(&mut self, cx: &mut Cx) -> Option<Vec<(Hash, Place)>> {
+        let (upkeep, now) = (&mut self.upkeep, cx.now);
         let next = match &mut upkeep.pass {
             Pass::Idle | Pass::Ending => return None,
+            Pass::Compact(_, victims) if !upkeep.tour.prepare(cx, &self.holdings, victims) => {
+                upkeep.resume_at = upkeep.tour.deadline();
+                return None;
+            }
             _ if now < self.writer.backoff.until => None,
             Pass::Salvage(cursor) => {
                 let from = cursor.map_or(Bound::Unbounded, Bound::Excluded);
                 *cursor = self.holdings.salvage.range((from, Bound::Unbounded)).next().copied();
-                *cursor
+                cursor.map(|it| alloc::vec![it])
             }
             Pass::Compact(..) if !upkeep.bandwidth.allows(now) => {
                 upkeep.resume_at = upkeep.bandwidth.rested_at();
                 return None;
             }
-            Pass::Compact(cursor, victims) => {
-                let index = self.holdings.index();
-                let mut entries = index.after(*cursor);
-                let mut stride = entries.by_ref().take(STRIDE).inspect(|e| *cursor = Some(e.name));
-                let found = stride.find_map(|it| Some((it.name, index.place_in(it, victims)?)));
-                if let Some((_, place)) = found {
-                    let haste = if upkeep.is_quiet { self.tuning.quiet_haste } else { 1 };
-                    upkeep.bandwidth.charge(
-                        now,
-                        place.cost(),
-                        self.tuning.upkeep_bytes_per_s * haste,
+            Pass::Compact(last, victims) if upkeep.tour.is_over() => {
+                let from = last.map_or(Bound::Unbounded, Bound::Excluded);
+                *last = victims.range((from, Bound::Unbounded)).next().copied();
+                last.map(|next| {
+                    upkeep.tour.begin(
+                        cx,
+                        &mut self.jobs,
+                        &self.holdings,
+                        next,
+                        Visitor::Compaction,
                     );
-                } else if entries.next().is_some() {
-                    upkeep.resume_at = now + BREATH;
-                    return None;
-                }
-                found
+                    Vec::new()
+                })
+            }
+            Pass::Compact(..) => {
+                let run = upkeep.tour.next_run(&self.holdings, RUN_BYTES);
+                let haste = if upkeep.is_quiet { self.tuning.quiet_haste } else { 1 };
+                let cost = run.iter().map(|(_, place)| place.cost()).sum();
+                upkeep.bandwidth.charge(now, cost, self.tuning.upkeep_bytes_per_s * haste);
+                Some(run)
             }
         };
         if next.is_none() {
-            upkeep.pass = Pass::Ending;
+            (upkeep.pass, upkeep.tour) = (Pass::Ending, Tour::default());
         }
         next
     }

@@ -49,6 +49,15 @@ impl<T> Write<T> {
         one.into_iter().chain(many)
     }
 
+    /// How many names it may add to the index.
+    fn new_names(&self) -> usize {
+        match self {
+            Write::Put(..) => 1,
+            Write::Want(names, _) => names.len(),
+            Write::Pin(..) | Write::Copy(..) | Write::Trial => 0,
+        }
+    }
+
     fn cost(&self) -> usize {
         self.records().map(|it| OVERHEAD as usize + it.body.map_or(0, Bytes::len)).sum()
     }
@@ -66,6 +75,8 @@ pub(super) struct Writer<T> {
     pub waiting: Table<Hash, Vec<Waiter<T>>>,
     /// The cost of everything that is queued, in flight or being compared.
     pub unsynced: usize,
+    /// How many names those may add to the index.
+    pub names: usize,
     /// The segment that takes the next batch, and its size.
     pub segment: u32,
     pub size: u32,
@@ -86,6 +97,7 @@ impl<T> Writer<T> {
             since: None,
             waiting: Table::default(),
             unsynced: 0,
+            names: 0,
             segment: 0,
             size: 0,
             is_void: false,
@@ -96,6 +108,7 @@ impl<T> Writer<T> {
 
     pub fn push(&mut self, write: Write<T>) {
         self.unsynced += write.cost();
+        self.names += write.new_names();
         self.queue.push_back(write);
     }
 
@@ -215,6 +228,7 @@ impl<T> Segments<T> {
         let mut batch = core::mem::take(&mut self.writer.batch);
         for write in batch.drain(..) {
             self.writer.unsynced -= write.cost();
+            self.writer.names -= write.new_names();
             let body = bodies.by_ref().take(write.records().count()).last().flatten();
             self.on_written(cx, write, Place { segment: number, body }, ok);
         }

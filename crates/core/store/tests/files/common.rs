@@ -52,7 +52,15 @@ impl Rig {
         self.store = Segments::open(&mut self.bench.cx(), SLOTS, self.tuning.clone());
         self.store.set_dropped(self.bench.now, self.dropped.clone());
         while !self.store.is_open() {
-            assert!(self.step(), "the store never opened");
+            if !self.step() && !self.store.is_open() {
+                // A large start pauses between its steps.
+                let next = self.store.deadline();
+                assert!(
+                    next <= self.bench.now + Duration::from_micros(1),
+                    "the store never opened"
+                );
+                self.bench.now = next;
+            }
         }
         self.notices.contains(&SegmentNotice::Opened { damaged: true })
     }

@@ -4,5 +4,6 @@ mod bad_disks;
 mod common;
 mod formats;
 mod journal;
+mod large;
 mod pins;
 mod segments;

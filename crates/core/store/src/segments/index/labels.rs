@@ -45,11 +45,18 @@ pub(crate) struct Labels {
     uses: Vec<Use>,
     ids: BTreeMap<Label, LabelId>,
     spare: Vec<LabelId>,
+    /// The memory that their lists of pins take.
+    pin_bytes: usize,
+}
+
+fn pin_bytes(label: &Label) -> usize {
+    16 + size_of_val(label.pins.listed())
 }
 
 impl Default for Labels {
     fn default() -> Labels {
-        let mut labels = Labels { uses: Vec::new(), ids: BTreeMap::new(), spare: Vec::new() };
+        let mut labels =
+            Labels { uses: Vec::new(), ids: BTreeMap::new(), spare: Vec::new(), pin_bytes: 0 };
         for pins in [Pins::Permanent, Pins::TakenDown, Pins::none()] {
             labels.intern(pins.into());
         }
@@ -85,6 +92,7 @@ impl Labels {
             Some(spare) => *spare = fresh,
             None => self.uses.push(fresh),
         }
+        self.pin_bytes += pin_bytes(&label);
         self.ids.insert(label, id);
         id
     }
@@ -103,6 +111,7 @@ impl Labels {
         it.chunks -= u64::from(size.is_some());
         it.bytes -= u64::from(size.unwrap_or(0));
         if it.names == 0 && id.0 > LabelId::UNPINNED.0 {
+            self.pin_bytes -= pin_bytes(&it.label);
             self.ids.remove(&core::mem::replace(&mut it.label, Pins::none().into()));
             self.spare.push(id);
         }
@@ -110,8 +119,8 @@ impl Labels {
 
     /// The memory in use, taking the tree's nodes to be half full.
     pub fn memory(&self) -> usize {
-        let pins: usize = self.iter().map(|it| 16 + size_of_val(it.label.pins.listed())).sum();
-        pins + self.uses.capacity() * size_of::<Use>()
+        self.pin_bytes
+            + self.uses.capacity() * size_of::<Use>()
             + self.ids.len() * 2 * size_of::<(Label, LabelId)>()
     }
 }

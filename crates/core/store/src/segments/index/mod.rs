@@ -8,7 +8,7 @@ mod build;
 mod entry;
 mod labels;
 
-pub(super) use build::{Builder, Surplus};
+pub(super) use build::{Builder, Finding};
 pub(super) use entry::Entry;
 pub(super) use labels::{Label, LabelId, Labels};
 
@@ -18,8 +18,10 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_types::Hash;
 
+const PAGE_BYTES: usize = 8192;
+
 /// How many entries a page has room for.
-const PAGE: usize = 8192 / size_of::<Entry>();
+const PAGE: usize = PAGE_BYTES / size_of::<Entry>();
 
 /// How many it is given at most, so that the next few inserts find room.
 const FILL: usize = PAGE - 5;
@@ -99,7 +101,7 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    fn entry(&self, name: &Hash) -> Option<&Entry> {
+    pub fn entry(&self, name: &Hash) -> Option<&Entry> {
         let (_, page) = self.pages.range(..=key(name)).next_back()?;
         Some(&page.entries[page.find(name).ok()?])
     }
@@ -232,9 +234,6 @@ impl Index {
 
     /// The memory in use, taking the tree's nodes to be half full.
     pub fn memory(&self) -> usize {
-        let entries: usize = self.pages.values().map(|page| page.entries.capacity()).sum();
-        entries * size_of::<Entry>()
-            + self.pages.len() * 2 * size_of::<(Key, Page)>()
-            + self.labels.memory()
+        self.pages.len() * (PAGE_BYTES + 2 * size_of::<(Key, Page)>()) + self.labels.memory()
     }
 }

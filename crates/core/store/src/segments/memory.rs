@@ -1,0 +1,85 @@
+//! Whether more names fit in the memory that the index is allowed.
+
+use super::Segments;
+use selvedge_types::request::Refusal;
+use selvedge_types::{Cx, Time};
+
+/// About what a name takes in the index.
+const NAME_BYTES: u64 = 50;
+
+/// The same for the fingerprint of a dead record, in a list that grows by doubling.
+const DEAD_BYTES: u64 = 8;
+
+/// The same for a member of the sets of names to salvage and of lost bodies.
+const LISTED_BYTES: u64 = 96;
+
+/// How much memory a store's index may take. Takedowns, and the bodies of names that it has, are
+/// never refused for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexBudget {
+    /// Past this it refuses new chunks and pins.
+    pub for_new: u64,
+    /// Past this it also refuses the names that other holders have accepted.
+    pub for_known: u64,
+    /// A start that needs more than this ends the process, and says why.
+    pub at_most: u64,
+}
+
+impl IndexBudget {
+    /// No limit.
+    pub const AMPLE: IndexBudget =
+        IndexBudget { for_new: u64::MAX, for_known: u64::MAX, at_most: u64::MAX };
+}
+
+impl<T> Segments<T> {
+    /// Limits the index from now on.
+    pub fn set_index_budget(&mut self, budget: IndexBudget) {
+        self.budget = budget;
+        let (used, limit) = (self.index_memory(), budget.for_new);
+        // It stays short until there is room for more than a few names.
+        let is_short = used >= if self.lacks_memory { limit - limit / 32 } else { limit };
+        if is_short && !self.lacks_memory && self.is_open() {
+            self.upkeep.review_by(Time(0));
+        }
+        self.lacks_memory = is_short;
+    }
+
+    /// Whether the index had come up to its budget, when that was last set.
+    pub fn lacks_memory(&self) -> bool {
+        self.lacks_memory
+    }
+
+    /// The memory that the index takes, with the names that are on their way into it. A name that
+    /// was forgotten counts until its segment is gone, since a start would read it again.
+    pub fn index_memory(&self) -> u64 {
+        let (holdings, counts) = (&self.holdings, &self.holdings.counts);
+        self.index_bytes() as u64
+            + (counts.forgotten + self.writer.names as u64) * NAME_BYTES
+            + counts.dead * DEAD_BYTES
+            + (holdings.salvage.len() + holdings.spoiled.len()) as u64 * LISTED_BYTES
+    }
+
+    /// How many more bytes of chunks the index has room for, if they are as large as those so far.
+    pub fn room_in_index(&self) -> u64 {
+        let names = self.budget.for_new.saturating_sub(self.index_memory()) / NAME_BYTES;
+        let (stats, is_telling) = (self.stats(), self.index_memory() > self.budget.for_new / 8);
+        // A few small chunks say little of those to come.
+        let average = stats.bytes.checked_div(stats.chunks).filter(|_| is_telling);
+        average.map_or(u64::MAX, |average| names.saturating_mul(average))
+    }
+
+    /// Refuses more `names` unless the index stays within `limit`.
+    pub(super) fn check_memory(
+        &self,
+        cx: &mut Cx,
+        names: usize,
+        limit: u64,
+    ) -> Result<(), Refusal> {
+        // The last name that is let in passes the limit, so a store that refuses says it is short.
+        if names > 0 && self.index_memory() + (names as u64 - 1) * NAME_BYTES >= limit {
+            cx.mark("segment-index-full");
+            return Err(Refusal::Disk);
+        }
+        Ok(())
+    }
+}
