@@ -37,6 +37,11 @@ impl Lags {
         }
     }
 
+    /// How many copies are noted.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Forgets the copies that have caught up or moved away, unless they are still being pulled.
     pub fn prune(&mut self, store: &LocalStore, is_pulled: impl Fn(&RoleId) -> bool) {
         self.0.retain(|role, lag| is_pulled(role) || lag.holds(store, role));

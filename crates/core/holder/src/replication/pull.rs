@@ -18,6 +18,8 @@ use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Time, ViewVersion};
 
 /// Anti-entropy starts no pull while this many are being answered.
 const BUSY: usize = 64;
+/// A queue of this many is not gone through again, by a retry or for the health of its roles.
+const LONG_QUEUE: usize = 4096;
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
 struct Pull {
@@ -232,6 +234,11 @@ impl Pulls {
         self.newly_queued.push((role.clone(), source, goal));
     }
 
+    /// Whether so many roles wait their turn that queuing any again would only cost time.
+    pub fn has_long_queue(&self) -> bool {
+        self.queued.len() + self.newly_queued.len() >= LONG_QUEUE
+    }
+
     /// Begins a new stream.
     fn open(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId, mut pull: Pull) {
         let Source { window, .. } = self.sources.entry(pull.source).or_insert_with(|| Source {
@@ -343,7 +350,10 @@ impl Pulls {
     /// Takes up the pulls that a batch of inputs has queued.
     pub fn flush(&mut self, cx: &mut Cx, store: &LocalStore) {
         for (role, source, goal) in self.newly_queued.drain(..) {
-            self.lags.note(cx.now, store, &role, source, goal);
+            // The others are noted when their turn comes.
+            if self.lags.count() < LONG_QUEUE {
+                self.lags.note(cx.now, store, &role, source, goal);
+            }
             self.queued.insert(role, (source, goal));
         }
         if store.is_backlogged() {

@@ -253,8 +253,11 @@ impl AntiEntropy {
         for (peer, progress) in &mut round.sources {
             self.flow.probe(cx.now, *peer, probes);
             match progress {
+                Progress::Taking { .. } if pulls.has_long_queue() => {}
                 Progress::Taking { logs, .. } => {
-                    logs.iter().for_each(|(role, last)| pulls.queue(role, *peer, *last));
+                    let logs =
+                        logs.iter().filter(|(role, last)| store.replicas.last_of(role) < *last);
+                    logs.for_each(|(role, last)| pulls.queue(role, *peer, *last));
                 }
                 Progress::Taken(_) if !stuck => {}
                 Progress::Asked(number) if self.flow.is_awaited(*peer, *number) => {}
