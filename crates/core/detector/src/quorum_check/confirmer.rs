@@ -87,7 +87,7 @@ impl Confirmer {
         self.next_ask = now + if has_majority { timeout + dcx.spacing() } else { dcx.hedge() };
         if self.wanted.is_some() && has_majority {
             self.asked = Some(now);
-            self.fresh_limit.started(now, dcx);
+            self.fresh_limit.started(now, dcx, grade);
             for delegate in choose_provers(cx, dcx, &self.delegates, true, timeout) {
                 self.delegates.asked(cx, delegate);
                 let ask = match grade {

@@ -1,7 +1,7 @@
 //! A delegate's count of its own group.
 
 use super::fresh_limit::FreshLimit;
-use super::{MAX_WAITING, PROOF_LIFE, Question, Vote};
+use super::{Grade, MAX_WAITING, PROOF_LIFE, Question, Vote};
 use crate::DetectorMessage;
 use crate::context::{DetectorCx, group};
 use alloc::{collections::VecDeque, vec::Vec};
@@ -135,7 +135,7 @@ impl Poller {
 
     fn begin(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
         if self.waiting.iter().any(|question| question.max_lead < dcx.tuning.hedge) {
-            self.fresh_limit.started(cx.now, dcx);
+            self.fresh_limit.started(cx.now, dcx, Grade::Proof);
         }
         let view = dcx.view.clone();
         let group = group(&view, dcx.me);

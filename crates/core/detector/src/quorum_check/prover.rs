@@ -1,7 +1,7 @@
 //! A delegate's rounds, which ask the groups for counts until those make a majority.
 
 use super::delegates::{DelegateTimeouts, Delegates, WINDOW};
-use super::fresh_limit::FreshLimit;
+use super::fresh_limit::{FreshLimit, soonest};
 use super::renewer::prover_of;
 use super::tally::Tally;
 use super::{Grade, PROOF_LIFE, ProofCache, Question, Timing, Vote, evidence};
@@ -184,8 +184,9 @@ impl Prover {
             self.round.filter(|round| proof_cache.since() >= Some(round.need.floor))
             && self.retry_at.take().is_some()
         {
-            self.not_before =
-                self.not_before.min(cx.now + (cx.now - round.began).max(dcx.spacing()));
+            self.not_before = self
+                .not_before
+                .min(soonest(cx.now, dcx, proof_cache.grade).max(cx.now + (cx.now - round.began)));
         }
     }
 
@@ -223,11 +224,11 @@ impl Prover {
                 self.tally.recount(&dcx.view);
             }
             if fresh {
-                self.fresh_limit.started(cx.now, dcx);
+                self.fresh_limit.started(cx.now, dcx, proof_cache.grade);
             }
             let need = Need { floor: floor.max(cx.now.before(dcx.tuning.poll_reuse)), fresh };
             self.round = Some(Round { began: cx.now, need, retries: 0 });
-            self.not_before = cx.now + dcx.spacing();
+            self.not_before = soonest(cx.now, dcx, proof_cache.grade);
             self.ask(cx, dcx, proof_cache.grade, lenience);
         }
     }

@@ -3,7 +3,7 @@
 use super::delegates::{DelegateTimeouts, Delegates};
 use super::fresh_limit::FreshLimit;
 use super::lenders::Lenders;
-use super::{PROOF_LIFE, ProofCache, Timing, evidence};
+use super::{Grade, PROOF_LIFE, ProofCache, Timing, evidence};
 use crate::context::{DetectorCx, delegates, golden_stride, group};
 use crate::{DetectorMessage, RosterId};
 use alloc::vec::Vec;
@@ -106,7 +106,7 @@ impl Renewer {
         self.next_ask = now + hedge + dcx.tuning.hedge / 8;
         let wanted = self.wanted.filter(|_| !self.is_stranded(dcx, now));
         if wanted.is_some() {
-            self.fresh_limit.started(now, dcx);
+            self.fresh_limit.started(now, dcx, Grade::Proof);
         }
         let waited = now - *self.trying.get_or_insert(now);
         // A renewal gives the delegate time to get round a late group, as lenders bridge the wait.
