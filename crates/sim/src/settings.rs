@@ -130,6 +130,8 @@ pub struct HostSettings {
     pub disk_mb_s: u32,
     /// For how long a sync keeps the disk from other work.
     pub sync_busy_us: u32,
+    /// The same for a seek, which a sync and a read out of order each take.
+    pub seek_us: u32,
     /// How many such cores the clients of a site of mean size have. Without it they need no CPU.
     pub client_cores: Option<u32>,
     /// Clients open a link to every peer in this time before the load, as `selvedge load` does.
@@ -152,6 +154,7 @@ impl Default for HostSettings {
             card_mbit_s: 10_000,
             disk_mb_s: 1000,
             sync_busy_us: 0,
+            seek_us: 0,
             client_cores: None,
             keep_links_s: None,
         }
@@ -226,6 +229,7 @@ impl Settings {
             ("host.first_window_kb", host.first_window_kb.unwrap_or(1), 1..=1_000_000),
             ("host.card_mbit_s", host.card_mbit_s, 1..=1_000_000),
             ("host.disk_mb_s", host.disk_mb_s, 1..=1_000_000),
+            ("host.seek_us", host.seek_us, 0..=1_000_000),
             ("host.sync_busy_us", host.sync_busy_us, 0..=1_000_000),
             ("host.client_cores", host.client_cores.unwrap_or(1), 1..=1024),
             ("host.keep_links_s", host.keep_links_s.unwrap_or(1), 1..=600),

@@ -5,7 +5,8 @@
 //! until a sync has completed after it.
 //!
 //! Someone else may delete files. Every area is then told, by [`DiskDone::vanished`], before any
-//! later append or survey completes. An append to such a file may still seem to succeed.
+//! later append or survey completes if one is a journal's or among the newest, and else soon after
+//! the next survey. An append to such a file may still seem to succeed.
 
 use crate::Time;
 use alloc::{string::String, vec::Vec};

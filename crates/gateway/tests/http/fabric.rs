@@ -65,6 +65,7 @@ impl Fabric {
             record: None,
             site_repair_bytes_per_s: None,
             fault_switch: None,
+            spinning_disk: false,
         }));
         let (declared, grace) = (vec![("list".into(), 4)], Grace::default());
         let founding = Founding { fabric: authority.fabric(), slots: 64, members, declared, grace };

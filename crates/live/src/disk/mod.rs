@@ -10,6 +10,7 @@ mod inventory;
 mod probe;
 mod readers;
 mod reading;
+mod spinning;
 mod stage;
 #[cfg(test)]
 mod tests;
@@ -21,10 +22,12 @@ use ballast::Ballast;
 use cached::CachedReads;
 use files::{Files, Switch, disk_error};
 use handles::Handles;
-use inventory::Inventory;
+use inventory::{Inventory, Listing};
 use readers::Readers;
 use selvedge_links::{PeerFaults, random};
+use selvedge_types::SmolStr;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
+use spinning::Spinning;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -44,6 +47,7 @@ type Queued = (DiskRequest, Option<Arc<DataFolder>>);
 struct Shared {
     folder: Weak<DataFolder>,
     handles: Handles,
+    readers: Readers,
     inventory: Mutex<Inventory>,
     finished: UnboundedSender<Finished>,
 }
@@ -54,10 +58,10 @@ impl Shared {
     }
 
     /// Tells the core of deleted files, ahead of whatever any thread finishes next.
-    fn take_stock(&self) -> Result<(), DiskError> {
+    fn take_stock(&self, suspects: &[SmolStr]) -> Result<(), DiskError> {
         let Some(folder) = self.folder.upgrade() else { return Ok(()) };
         let mut inventory = self.inventory();
-        let gone = inventory.check(&folder).map_err(|error| {
+        let gone = inventory.check(&folder, suspects).map_err(|error| {
             DiskError::Failed(format!("can't use {}: {error}", folder.path().display()))
         })?;
         gone.iter().for_each(|file| self.handles.close(file));
@@ -65,21 +69,51 @@ impl Shared {
         Ok(())
     }
 
+    /// Has another thread look for the files that no write watches.
+    fn list_folder(self: &Arc<Self>) {
+        let mut inventory = self.inventory();
+        if let Some(folder) = self.folder.upgrade()
+            && inventory.is_listing_due(folder.path())
+            && let Ok(turn) = self.readers.reserve()
+        {
+            inventory.is_listing = true;
+            let (shared, path) = (self.clone(), folder.path().to_path_buf());
+            turn.run(move || {
+                let listing = Listing::of(&path).ok();
+                let suspects = shared.inventory().on_listed(listing.as_ref());
+                // The next write or survey meets the same error.
+                let _failed = shared.take_stock(&suspects);
+            });
+        }
+    }
+
     fn read(&self, op: &DiskOp) -> Result<DiskReply, DiskError> {
         let result = reading::run(&self.handles, op).map_err(disk_error);
-        if result == Err(DiskError::NotFound) {
-            self.take_stock()?;
+        if let (
+            Err(DiskError::NotFound),
+            DiskOp::Read { file, .. } | DiskOp::ReadUncached { file, .. },
+        ) = (&result, op)
+        {
+            self.take_stock(std::slice::from_ref(file))?;
         }
         result
     }
 
-    fn run(&self, files: &mut Files, area: Area, op: &DiskOp) -> Result<DiskReply, DiskError> {
+    fn run(
+        self: &Arc<Self>,
+        files: &mut Files,
+        area: Area,
+        op: &DiskOp,
+    ) -> Result<DiskReply, DiskError> {
         if *op == DiskOp::Probe {
             return files.run(area, op);
         }
-        self.take_stock()?;
+        self.take_stock(&[])?;
         if let DiskOp::Remove { file } = op {
             self.inventory().forget(file);
+        }
+        if *op == DiskOp::Survey {
+            self.list_folder();
         }
         let result = files.run(area, op);
         if let DiskOp::Remove { file } = op {
@@ -87,8 +121,8 @@ impl Shared {
         }
         match &result {
             Ok(DiskReply::Data(_)) => {}
-            Ok(reply) => self.inventory().note(op, reply),
-            Err(DiskError::NotFound) => self.take_stock()?,
+            Ok(reply) => self.inventory().note(area, op, reply),
+            Err(DiskError::NotFound) => self.take_stock(&[])?,
             Err(_) => {}
         }
         result
@@ -132,13 +166,13 @@ pub struct Disk {
     cache: Worker,
     /// A probe shows whether the disk answers, and not how long a queue is.
     probes: Worker,
-    readers: Readers,
     shared: Arc<Shared>,
     finished: UnboundedReceiver<Finished>,
     cached: CachedReads,
     switch: Arc<Switch>,
     /// What the fault switch adds to each operation, and the results that wait for it.
     delay: Duration,
+    spinning: Option<Spinning>,
     delayed: VecDeque<(Instant, DiskDone)>,
 }
 
@@ -151,6 +185,7 @@ impl Disk {
         let shared = Arc::new(Shared {
             folder: weak,
             handles: Handles::new(path),
+            readers: Readers::default(),
             inventory,
             finished: sender,
         });
@@ -162,12 +197,12 @@ impl Disk {
             chunks: worker("chunks")?,
             cache: worker("cache")?,
             probes: worker("probes")?,
-            readers: Readers::default(),
             shared,
             finished,
             cached: CachedReads::default(),
             switch,
             delay: Duration::ZERO,
+            spinning: None,
             delayed: VecDeque::new(),
             folder,
         })
@@ -177,6 +212,7 @@ impl Disk {
     pub fn submit(&mut self, request: DiskRequest) -> Option<DiskDone> {
         if let DiskOp::Read { file, offset, len } = &request.op
             && self.delay.is_zero()
+            && self.spinning.is_none()
             && let Some(bytes) =
                 self.cached.read(&self.shared.handles, file, *offset, *len as usize)
         {
@@ -190,7 +226,7 @@ impl Disk {
     pub fn start_on_thread(&mut self, request: DiskRequest) {
         // A read covers only finished appends, so it needn't wait behind any.
         if let DiskOp::Read { .. } | DiskOp::ReadUncached { .. } = request.op
-            && let Ok(turn) = self.readers.reserve()
+            && let Ok(turn) = self.shared.readers.reserve()
         {
             let (DiskRequest { tag, op }, shared) = (request, self.shared.clone());
             return turn.run(move || {
@@ -213,11 +249,12 @@ impl Disk {
 
     /// The next result, or `None` with the task's waker registered.
     pub fn poll(&mut self, cx: &mut Context) -> Option<DiskDone> {
-        while let Poll::Ready(Some((_, done))) = self.finished.poll_recv(cx) {
-            if self.delay.is_zero() && self.delayed.is_empty() {
+        while let Poll::Ready(Some((op, done))) = self.finished.poll_recv(cx) {
+            let spun = self.spinning.as_mut().zip(op).map(|(disk, op)| disk.end_of(&op, &done));
+            if self.delay.is_zero() && self.delayed.is_empty() && spun.is_none() {
                 return Some(done);
             }
-            self.delayed.push_back((Instant::now() + self.delay, done));
+            self.delayed.push_back((spun.unwrap_or_else(Instant::now) + self.delay, done));
         }
         self.cached.buffers.expire();
         self.delayed.pop_front_if(|(due, _)| *due <= Instant::now()).map(|(_, done)| done)
@@ -226,6 +263,11 @@ impl Disk {
     /// When a delayed result is due.
     pub fn deadline(&self) -> Option<Instant> {
         self.delayed.front().map(|&(due, _)| due)
+    }
+
+    /// Makes it as slow as a spinning disk with no cache.
+    pub fn spin(&mut self) {
+        self.spinning = Some(Spinning::new());
     }
 
     pub fn set_faults(&mut self, faults: &PeerFaults) {

@@ -191,6 +191,41 @@ async fn deleted_files_are_reported_before_anything_else_succeeds() {
     }
 }
 
+#[tokio::test]
+async fn among_many_files_a_write_waits_for_no_listing_and_a_survey_finds_the_lost() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = &mut start(&folder);
+    for number in 0..100 {
+        run(disk, append(&format!("f{number}"), "x", false)).await.unwrap();
+    }
+    std::fs::remove_file(folder.path().join("f0")).unwrap();
+    assert_eq!(run(disk, append("new", "x", true)).await, Ok(DiskReply::Done));
+    let (first, is_lost) =
+        (run(disk, DiskOp::Survey).await, Err(DiskError::Vanished(vec!["f0".into()])));
+    if first != is_lost {
+        let next = std::future::poll_fn(|cx| disk.poll(cx).map_or(Poll::Pending, Poll::Ready));
+        assert_eq!(next.await.result, is_lost);
+    }
+}
+
+#[tokio::test]
+async fn the_model_of_a_spinning_disk_takes_a_seek_for_each_scattered_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = &mut start(&folder);
+    run(disk, append("a", "old", true)).await.unwrap();
+    disk.spin();
+    let (began, tag) = (Instant::now(), DiskTag { area: Area::Chunks, id: 0 });
+    (0..5).for_each(|_| assert!(disk.submit(DiskRequest { tag, op: read("a", 0, 3) }).is_none()));
+    let cx = &mut Context::from_waker(std::task::Waker::noop());
+    assert!(
+        std::iter::repeat_with(|| disk.poll(cx))
+            .flatten()
+            .take(5)
+            .all(|it| it.result == data("old"))
+    );
+    assert!(began.elapsed() >= Duration::from_millis(40));
+}
+
 #[test]
 fn a_sync_fails_if_the_file_was_deleted_or_cut_short() {
     let folder = tempfile::tempdir().unwrap();

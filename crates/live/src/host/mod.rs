@@ -71,6 +71,8 @@ pub struct Settings {
     pub record: Option<PathBuf>,
     /// The file of [`Faults`](crate::Faults) to make. A production peer has none.
     pub fault_switch: Option<PathBuf>,
+    /// Whether the disk is made as slow as a spinning one.
+    pub spinning_disk: bool,
 }
 
 /// Submits operations to a running peer, and visits its [`Host`].
@@ -125,13 +127,17 @@ pub fn start(settings: Settings) -> Result<Running> {
     let peer = selvedge_types::Hash::of(format!("{fabric}/{name}").as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
     let restored = Mark::find(folder.path())?;
-    let disk = Disk::start(folder).context("can't start the disk threads")?;
+    let mut disk = Disk::start(folder).context("can't start the disk threads")?;
+    if settings.spinning_disk {
+        disk.spin();
+    }
     let logbook = Logbook::open(settings.record.as_deref())?;
     let mut tuning = Tuning::default();
     tuning.data_plane.cache_bytes = settings.cache_bytes.unwrap_or(tuning.data_plane.cache_bytes);
     tuning.membership.view.parting = Duration::from_secs(2);
     tuning.data_plane.size = settings.size;
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
+    tuning.data_plane.total_memory_bytes = settings.memory_bytes;
     tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
     let Credentials { may_act_alone, first_joiner, .. } = credentials;
     let sole = SoleRights { may_act_alone, first_joiner };

@@ -5,6 +5,7 @@ use super::files::{File, Files};
 use crate::Settings;
 use selvedge_scenario::nominal_len;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
+use selvedge_types::spindle::Spindle;
 use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::BTreeSet;
 
@@ -52,6 +53,7 @@ pub struct Disk {
     started: u64,
     /// When the bytes queued so far will have been moved.
     free_at: Nanos,
+    spindle: Spindle,
 }
 
 fn must_follow(op: &DiskOp, earlier: &DiskOp) -> bool {
@@ -92,7 +94,9 @@ impl Disk {
         };
         let flush = u64::from(syncs) * u64::from(settings.host.sync_busy_us) * MICROSECOND;
         let transfer = bytes as u64 * 1000 / u64::from(settings.host.disk_mb_s);
-        self.free_at = now.max(*device_free_at) + transfer + flush;
+        let seeks = settings.host.seek_us > 0 && self.spindle.seeks(&request.op);
+        let seek = u64::from(seeks) * u64::from(settings.host.seek_us) * MICROSECOND;
+        self.free_at = now.max(*device_free_at) + seek + transfer + flush;
         *device_free_at = self.free_at;
         let usual = if syncs { u64::from(settings.sync_us) * MICROSECOND } else { ACCESS };
         let earlier =

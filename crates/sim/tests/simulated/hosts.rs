@@ -39,6 +39,12 @@ fn peers_queue_for_the_cores_of_their_host() {
 }
 
 #[test]
+fn requests_wait_for_a_disk_that_seeks() {
+    let on = |host| run(&scenario("peers = 24, sites = 3", host), 1).report.calm_p99_ms;
+    assert!(on("seek_us = 8000, disk_mb_s = 150") > on("disk_mb_s = 150"));
+}
+
+#[test]
 fn sites_queue_for_the_cores_of_one_machine() {
     let on = |cores, threads| {
         let host = format!("machine_cores = {cores}, packet_us = 600");

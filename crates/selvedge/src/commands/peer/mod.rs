@@ -55,6 +55,11 @@ pub struct Args {
     // it on only in a fabric made for a test. The gain is not measured. See journal/links.md.
     #[arg(long, value_name = "FILE", help_heading = "Testing")]
     fault_switch: Option<PathBuf>,
+    /// Makes the disk as slow as a spinning one: 8 ms a seek, 150 MB/s, and no cache.
+    // Gains figures for spinning disks on a machine that has none. Off, since it only slows the
+    // peer. Turn it on in a benchmark. See journal/large-stores.md.
+    #[arg(long, help_heading = "Testing")]
+    spinning_disk: bool,
 }
 
 pub fn run(mut args: Args, program: &Program) -> Result<ExitCode> {
@@ -128,6 +133,7 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         site_repair_bytes_per_s: options.site_repair_bytes_per_s(),
         record: args.record.clone(),
         fault_switch: args.fault_switch.clone(),
+        spinning_disk: args.spinning_disk,
     })
 }
 
