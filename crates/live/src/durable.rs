@@ -38,7 +38,7 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     std::thread::scope(|scope| {
         let shares = files.chunks(files.len().div_ceil(AT_ONCE).max(FILES_PER_THREAD));
         let spawn =
-            |it| (it, std::thread::Builder::new().spawn_scoped(scope, move || sync_each(it)));
+            |it| (it, crate::disk::thread("syncs").spawn_scoped(scope, move || sync_each(it)));
         Vec::from_iter(shares.map(spawn)).into_iter().try_for_each(|(share, thread)| match thread {
             Ok(thread) => thread.join().expect("a sync does not panic"),
             Err(_) => sync_each(share),

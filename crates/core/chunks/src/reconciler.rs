@@ -122,6 +122,9 @@ impl Reconciler {
         }
         if cx.now < self.send_at {
             return;
+        } else if shared.store.has_many_names_queued() {
+            // Names come faster than they are written, and take more memory until they are.
+            return self.send_at = cx.now + shared.tuning.pause;
         }
         self.send_at = Time::NEVER;
         for (&to, source) in &mut self.sources {

@@ -43,6 +43,12 @@ type Finished = (Option<DiskOp>, DiskDone);
 /// A change keeps the folder locked until it has ended, even if its peer has ended first.
 type Queued = (DiskRequest, Option<Arc<DataFolder>>);
 
+/// A thread for file operations. There can be dozens, and a limit on the process's data counts the
+/// whole of each stack.
+pub(crate) fn thread(name: &str) -> std::thread::Builder {
+    std::thread::Builder::new().name(name.into()).stack_size(256 << 10)
+}
+
 /// What the disk threads share.
 struct Shared {
     folder: Weak<DataFolder>,
@@ -141,7 +147,7 @@ impl Worker {
         let (requests, queue) = mpsc::channel::<Queued>();
         let files = Arc::new(Mutex::new(files));
         let own = files.clone();
-        std::thread::Builder::new().name(name.into()).spawn(move || {
+        thread(name).spawn(move || {
             for (DiskRequest { tag, op }, lock) in queue {
                 let result = shared.run(
                     &mut own.lock().unwrap_or_else(PoisonError::into_inner),

@@ -41,7 +41,7 @@ impl Readers {
         let mut queue = self.queue();
         if queue.jobs.len() >= queue.idle && queue.threads < MOST_THREADS {
             let readers = self.clone();
-            match std::thread::Builder::new().name("reads".into()).spawn(move || readers.work()) {
+            match super::thread("reads").spawn(move || readers.work()) {
                 Ok(_) => queue.threads += 1,
                 Err(error) if queue.threads == 0 => return Err(error),
                 Err(_) => {}

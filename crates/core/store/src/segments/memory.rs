@@ -13,6 +13,9 @@ const DEAD_BYTES: u64 = 8;
 /// The same for a member of the sets of names to salvage and of lost bodies.
 const LISTED_BYTES: u64 = 96;
 
+/// Enough names for several group commits.
+const QUEUED_NAMES: usize = 32_768;
+
 /// How much memory a store's index may take. Takedowns, and the bodies of names that it has, are
 /// never refused for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +60,11 @@ impl<T> Segments<T> {
             + (counts.forgotten + self.writer.names as u64) * NAME_BYTES
             + counts.dead * DEAD_BYTES
             + (holdings.salvage.len() + holdings.spoiled.len()) as u64 * LISTED_BYTES
+    }
+
+    /// Whether so many names wait for the disk that no more should be asked for.
+    pub fn has_many_names_queued(&self) -> bool {
+        self.writer.names >= QUEUED_NAMES
     }
 
     /// How many more bytes of chunks the index has room for, if they are as large as those so far.
