@@ -24,7 +24,8 @@ const LARGE_PART: u64 = 1024;
 /// Copies that come with a slot may take this many budgets, which is four fifths of the memory.
 const COPIED_BUDGETS: u64 = 2;
 
-/// Threads, links and requests take this much and an eighth of the memory, but at most half of it.
+/// Threads, links, requests and the allocator take this much and an eighth of the memory, but at
+/// most five eighths of it.
 const WORKING_BYTES: u64 = 128 << 20;
 
 /// A peer's budget, and what its roles take of it.
@@ -38,7 +39,7 @@ impl LocalStore {
     /// What roles and the index may take together.
     fn shared_memory(&self) -> u64 {
         let total = self.tuning.total_memory_bytes;
-        total - (WORKING_BYTES + total / 8).min(total / 2)
+        total - (WORKING_BYTES + total / 8).min(total / 8 * 5)
     }
 
     /// The room to grow that the index leaves to roles.
