@@ -30,7 +30,6 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [How holders level their chunks](levelling-chunks.md)
 - [Health that counts durable copies](health.md)
 - [A chunk with no good copy was forgotten](lost-chunks.md)
-- [Breaking the handover and the list of lost chunks](breaking-handovers-and-losses.md)
 - [Five rules in place of the special cases](five-rules.md)
 
 ### Chunks and disks
@@ -45,6 +44,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Unreadable files, deleted files and the reserve](bad-disks.md)
 - [Three wrong assumptions about real disks](real-disks.md)
 - [Telling an unmounted volume from a wiped disk](unmounted-volume.md)
+- [Large stores](large-stores.md)
+- [The index goes on the disk, in sorted runs](index-on-disk.md)
 
 ### Roles
 
@@ -125,6 +126,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The sweeps of `cf93f655`](sweeps-of-cf93f655.md)
 - [What was late in the check of cefdae6a](late-in-the-check-of-cefdae6a.md)
 - [Stored types, origins, reads and versions were checked](stored-types-and-reads-were-checked.md)
+- [Breaking the handover and the list of lost chunks](breaking-handovers-and-losses.md)
+- [Trying to break "sites before shares"](checking-sites-and-hosts.md)
+- [The upgrade, growth, takedowns and clients were checked](upgrades-and-edges-were-checked.md)
 
 ## Bugs
 
