@@ -32,3 +32,12 @@ Takedowns that rules 2 forgot are still recalled: the frozen sample tests that, 
 | `mixed_builds_never_healthy.py` | Its case can't occur. It needs an upgraded holder to misread an older holder's word on a rotten chunk, and the two get no link. With all three upgraded it is an ordinary case, and still runs |
 | `old_program_erases_views.py` | It stops all peers between releases, and passes unchanged |
 | `takedown-misses-old-failed-write.py` | It upgrades a fabric of one without [`issue --alone`](copy-from-a-fabric-of-one.md), so its peer now waits. With that one line added it passes. The store's test `a_takedown_erases_a_failed_write_that_an_index_does_not_mention` has its case |
+
+## Planted bugs that the sweep lost
+
+The full run of `sweep --planted` missed three bugs after these changes.
+
+- `old-view-serves-takedowns` and `mending-skips-takedowns` matter only where views have forgotten takedowns, and no simulated fabric begins under rules 2 any more.
+  Each now has a direct test that fails with the bug: `a_holder_whose_view_lacks_takedowns_that_the_reader_knows_of_serves_nothing` and `a_holder_learns_a_forgotten_takedown_from_the_others`.
+- `any-survivor-excuses` was hidden by the handover: the missing holders gave the chunks back before the last read. It still denies them meanwhile, so its scenario now reads
+  during the absence, with the same faults. That caught it on 10 seeds of 10, and all 10 pass without it.

@@ -67,7 +67,6 @@ pub fn planted() -> Vec<&'static str> {
         "put-ignores-fence",
         "cache-ignores-takedown",
         "takedown-skips-role-logs",
-        "old-view-serves-takedowns",
         "absent-on-old-proof",
         "cache-says-absent",
         "write-without-majority",

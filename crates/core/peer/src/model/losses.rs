@@ -262,6 +262,18 @@ fn a_holder_that_missed_a_forgotten_takedown_does_not_serve_the_chunk_however_of
 }
 
 #[test]
+fn a_holder_learns_a_forgotten_takedown_from_the_others() {
+    let keeps_the_body = |bug| {
+        let (mut world, views) = (World::under_rules(2, bug), super::Channel::Views(C));
+        world.play(&[Put(X, 1), Hold(views), Down(C), TakeDown(1), Wait, ForgetAndUpgrade]);
+        assert!(world.holds(C, 1));
+        world.play(&[Crash(C), Heal]).play(&[Wait; 20]).holds(C, 1)
+    };
+    assert!(!keeps_the_body(None));
+    assert!(keeps_the_body(Some("mending-skips-takedowns")));
+}
+
+#[test]
 fn a_holder_that_has_caught_up_makes_good_an_earlier_loss_of_another() {
     let mut world = World::new(None);
     // `A` catches up after the start of `C`, which has yet to hear from anyone when `B` is wiped.

@@ -1,8 +1,10 @@
 //! A takedown beside an async call that has read the chunk, and needs it to resume.
 
-use crate::fabric::{Fabric, PEERS};
+use crate::fabric::{CLIENT, Fabric, PEERS, endpoint};
 use selvedge_role::{Call, Control, Flow, Registry, Result, reject, role, stored};
+use selvedge_types::net::{Access, Frame, Protocol, Sender};
 use selvedge_types::operation::{Failure, Operation};
+use selvedge_types::request::{Answer, Refusal, Request, RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Hash, OpId, RoleId, file};
 use std::task::{Context, Poll, Waker};
 use std::{cell::RefCell, future::ready, pin::pin};
@@ -104,4 +106,34 @@ fn deleting_the_role_erases_the_chunk_that_its_call_has() {
     fabric.wait(8);
     assert_eq!(copies(&fabric), [""; 0]);
     assert_eq!(take_down(&mut fabric), Ok(()));
+}
+
+/// A reader counts the takedowns that its view no longer lists, as after an upgrade from rules 2.
+#[test]
+fn a_holder_whose_view_lacks_takedowns_that_the_reader_knows_of_serves_nothing() {
+    let is_refused = |bug, takedowns| {
+        let (mut fabric, hash) = (Fabric::new(1), Hash::of(SECRET));
+        fabric.bug = bug;
+        restart(&mut fabric);
+        run(&mut fabric, Operation::Put { bytes: SECRET.into(), fence: None });
+        let holds = |&node: &usize| fabric.peers[node].as_ref().is_some_and(|it| it.holds(&hash));
+        let (holder, get) = ((0..PEERS - 1).find(holds).unwrap(), RequestKind::Get(hash));
+        let request = Request { priority: u16::MAX, takedowns, ..Request::new(OpId(1000), get) };
+        let frame = Frame::new(Sender::default(), &request, Bytes::new());
+        fabric.receive(holder, endpoint(CLIENT), Access::Read, frame);
+        let mut responses = Vec::new();
+        for _ in 0..1000 {
+            fabric.step(&mut |_, packet| {
+                let envelope = packet.frame.open().unwrap();
+                if packet.to == CLIENT && envelope.protocol == Protocol::Answer {
+                    let Answer { op, response, .. } = envelope.message().unwrap();
+                    responses.extend((op == OpId(1000)).then_some(response));
+                }
+            });
+        }
+        let [response] = &responses[..] else { panic!("{responses:?}") };
+        *response == Response::Refused(Refusal::CatchingUp)
+    };
+    assert!(is_refused(None, 1) && !is_refused(None, 0));
+    assert!(!is_refused(Some("old-view-serves-takedowns"), 1));
 }
