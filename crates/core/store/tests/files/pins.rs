@@ -203,6 +203,26 @@ fn a_takedown_erases_the_bytes_even_of_a_chunk_that_was_freed_before() {
     }
 }
 
+/// Each batch takes 100 ms, and the next begins as it ends.
+#[test]
+#[should_panic(expected = "the bytes are still there after a minute")]
+fn known_issue_a_takedown_waits_for_the_open_segment_to_fill_while_writes_go_on() {
+    let mut rig = Rig::new(1, Tuning::default());
+    store(&mut rig, 1, 0);
+    rig.store.want(&mut rig.bench.cx(), vec![(chunk(1).0, Pins::TakenDown)], 0).unwrap();
+    rig.settle();
+    for number in 2..602 {
+        assert!(rig.put(number));
+        rig.store.flush(&mut rig.bench.cx());
+        rig.bench.now = rig.bench.now + Duration::from_millis(100);
+        rig.settle();
+    }
+    let was_late = is_on_disk(&rig, 1);
+    rig.wait(MINUTE);
+    assert!(!is_on_disk(&rig, 1), "a quiet store has not erased them either");
+    assert!(!was_late, "the bytes are still there after a minute");
+}
+
 #[test]
 fn a_takedown_erases_a_failed_write_that_an_index_does_not_mention() {
     let mut rig = Rig::new(1, Tuning::default());
