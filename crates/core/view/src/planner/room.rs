@@ -1,8 +1,9 @@
 //! Which peers can take another slot.
 
 use super::steps::lacks_memory;
-use crate::View;
-use alloc::{collections::BTreeMap, vec::Vec};
+use crate::{Member, View};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 use selvedge_types::{Holders, PeerId, SiteId, SlotId};
 
 /// The search for a spare looks at so many that have room, before it goes through the sites.
@@ -36,6 +37,8 @@ pub(super) struct Room<'a> {
     spares: [Spares; 2],
     /// The same for those that have had no memory for some role.
     last_resorts: [Spares; 2],
+    /// Those that are out, and will take slots again once their probation is over.
+    returning: BTreeSet<PeerId>,
 }
 
 impl View {
@@ -56,7 +59,11 @@ impl View {
 impl<'a> Room<'a> {
     pub fn new(view: &'a View) -> Room<'a> {
         let (taken, spares, last_resorts) = Default::default();
-        let mut room = Room { view, taken, limits: view.slot_limits(), spares, last_resorts };
+        let is_back =
+            |it: &Member| it.out && !it.draining && it.is_returning() && view.may_settle(it);
+        let returning = view.members().filter(|it| is_back(it.1)).map(|it| it.0).collect();
+        let mut room =
+            Room { view, taken, limits: view.slot_limits(), spares, last_resorts, returning };
         for (peer, member) in view.members() {
             if !member.draining && room.has_disk(peer) {
                 let lists =
@@ -82,6 +89,11 @@ impl<'a> Room<'a> {
             .member(peer)
             .is_some_and(|member| member.can_write() && member.disk.fits_without_memory(slots))
             && self.limits.get(&peer).is_none_or(|&most| slots <= most)
+    }
+
+    /// Whether `peer` is out, but only until its probation is over.
+    pub fn is_returning(&self, peer: PeerId) -> bool {
+        self.returning.contains(&peer)
     }
 
     /// Lets no more moves to `peer` start.

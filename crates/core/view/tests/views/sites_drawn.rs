@@ -225,3 +225,25 @@ fn thousands_of_small_peers_fill_without_a_storm() {
     assert!(moves < 2 * DEFAULT_SLOTS as usize / 3, "{moves}");
     assert!(disks.fabric.view.members().all(|(_, member)| !member.out));
 }
+
+#[test]
+fn a_peer_that_is_about_to_settle_keeps_the_slots_that_need_its_site() {
+    let small = [0, 1, 2].map(|it| (it, it, 500 * GB));
+    let mut disks = Disks::new(&[small, [(3, 3, 8000 * GB); 3]].concat(), 1000, true);
+    disks.run(60, 1);
+    let fabric = &mut disks.fabric;
+    // They were full for the grace time, and have freed some space since.
+    for condition in [Condition::Full, Condition::Sound] {
+        for peer in [0, 1].map(PeerId) {
+            let disk = Disk { condition, ..fabric.view.member(peer).unwrap().disk };
+            let incarnation = fabric.incarnation(peer.0);
+            fabric.decide(vec![Edit::Disk { peer, incarnation, disk }, Edit::Evict(peer)]);
+            assert!(fabric.view.member(peer).unwrap().out);
+        }
+    }
+    for _ in 0..60 {
+        disks.run(1, 1);
+        assert_eq!(disks.fewest(site), 3);
+    }
+    disks.fabric.assert_at_target();
+}
