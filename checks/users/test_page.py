@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 from typing import Any
 
 from playwright.sync_api import Page, expect
@@ -187,10 +188,14 @@ def test_it_shows_a_restart_between_two_refreshes(fabric: Fabric, page: Page) ->
     sign_in(page, fabric.token)
     expect(page.locator("#figures")).to_contain_text("Peers up5 of 5")
     fabric.send_signal(3, signal.SIGKILL)
+    # The folder is locked until the old process has gone.
+    deadline = time.monotonic() + LIMIT_S
+    while Path(f"/proc/{fabric.peers[3]['pid']}").exists():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
     with subprocess.Popen(fabric.peers[3]["command"]) as peer:
         try:
             was = overview["peers"][3]
-            deadline = time.monotonic() + LIMIT_S
             now = was
             while now["since_view"] == was["since_view"] or not now["up"]:
                 assert time.monotonic() < deadline
