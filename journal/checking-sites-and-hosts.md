@@ -2,7 +2,7 @@
 
 An independent check of [the rule](sites-before-shares.md). The main tool is `sites_drawn` among the view's tests. It draws 3 to 8 hosts of very different disks in 1 to 5 sites, with or without sizes, and some hosts claim several sites.
 Data grows and shrinks, slowly or at a stroke, while a host or a site is down past its grace time or a peer drains. At rest, every slot must have as many hosts and sites as disks that are two thirds full allow, and nothing may move.
-The real planner runs against modelled disks. At first 48 of 600 seeds failed. Now none of 4,000 does.
+The real planner runs against modelled disks. At first 48 of 600 seeds failed. After the mends down to `--host peer`, none of 4,000 did.
 
 ## What broke
 
@@ -15,8 +15,8 @@ The real planner runs against modelled disks. At first 48 of 600 seeds failed. N
 | The target's peer is sound, but nine tenths full | A crowded slot waited for it for good, though its neighbours had room | A spare takes the copy |
 | A peer with a ration and no size holds little | It stopped telling its space, so its ration was lifted, and cut, and lifted | A peer with a ration always tells |
 | Some peer gets its first ration in a round | No move started in that round, not even a repair. In a large fabric that fills, that could be many rounds running | Repairs go on, to other peers |
-| Live: three disks of 300 MiB with no size fill in 20 s beside a large host | Two went out. Their slots went on leaving while they were sound again, and a quarter ended on one host until they had settled | A holder that is about to settle keeps the slots that need it |
 | `issue --host peer` | Each of its peers counted as a host | They do only if all peers are named so, as a scenario's are |
+| Live: three disks of 300 MiB with no size fill in 20 s beside a large host | Two went out. A quarter of the slots, and in another run half, were on one host until they had settled, at times under `healthy` | A holder that is about to settle keeps the slots that need it, and counts as room elsewhere. That shortens the window and does not close it |
 
 ## Firm rations
 
@@ -39,7 +39,7 @@ Any exposure could not count: one machine would never be healthy, nor would one 
 
 ## What is left
 
-- Writes that outrun the moves still fill small sites. In that live run 11 of 1,000 were refused or ended as unknown. A peer that stays full for 15 s goes out, and until it is sound again its slots may gather on one host. Health is then `degraded`.
+- Writes that outrun the moves still fill small sites. In that live run 11 or 12 of 1,000 were refused or ended as unknown, and all others read back. Shedding did not free space within 15 s, so peers went out, and slots were on one host for about 40 s.
 - Peers that all cross nine tenths together are all cut to 79%. So at 86%, 15% of the slots had only two sites.
 - With two large peers and no third that holds everything, and too little room in the small ones together, stand-ins with no size kept changing in the model.
 - The simulator's peers are each a host, so only the view's tests check hosts.

@@ -119,6 +119,11 @@ impl View {
         self.share_among(&all)(&own) <= space.slots()
     }
 
+    /// Whether the member is out, but only until its probation is over.
+    pub(crate) fn is_about_to_return(&self, member: &Member) -> bool {
+        member.out && !member.draining && member.is_returning() && self.may_settle(member)
+    }
+
     /// About the most slots that the target for `all` gives one of them.
     fn share_among(&self, all: &[Candidate]) -> impl Fn(&Candidate) -> u64 + use<> {
         let (shares, slots) = (Shares::among(all), u128::from(self.slot_count()));

@@ -99,10 +99,11 @@ fn avoidable<Domain: Copy + Ord>(
         let held = view.slots_of(peer).len() as u64;
         let is_taking_on = || view.slots_of(peer).any(|it| !view.slot(it).holders.contains(&peer));
         let is_rationed = member.ration.slots.is_some_and(|most| held >= most.into());
-        !is_rationed && admits(peer) || is_taking_on()
+        view.is_about_to_return(member)
+            || member.takes_slots() && (!is_rationed && admits(peer) || is_taking_on())
     };
     let has_room_beside =
-        |domain| view.takers().filter(|it| domain_of(it.0) != domain).any(|it| has_room(&it));
+        |domain| view.members().filter(|it| domain_of(it.0) != domain).any(|it| has_room(&it));
     let lost = costs.iter().filter(|&(&domain, cost)| cost.0 > 0 && has_room_beside(domain));
     lost.map(|(_, cost)| cost.0).sum()
 }

@@ -1,7 +1,7 @@
 //! Which peers can take another slot.
 
 use super::steps::lacks_memory;
-use crate::{Member, View};
+use crate::View;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_types::{Holders, PeerId, SiteId, SlotId};
@@ -59,9 +59,8 @@ impl View {
 impl<'a> Room<'a> {
     pub fn new(view: &'a View) -> Room<'a> {
         let (taken, spares, last_resorts) = Default::default();
-        let is_back =
-            |it: &Member| it.out && !it.draining && it.is_returning() && view.may_settle(it);
-        let returning = view.members().filter(|it| is_back(it.1)).map(|it| it.0).collect();
+        let returning =
+            view.members().filter(|it| view.is_about_to_return(it.1)).map(|it| it.0).collect();
         let mut room =
             Room { view, taken, limits: view.slot_limits(), spares, last_resorts, returning };
         for (peer, member) in view.members() {

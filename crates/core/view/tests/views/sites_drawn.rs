@@ -247,3 +247,34 @@ fn a_peer_that_is_about_to_settle_keeps_the_slots_that_need_its_site() {
     }
     disks.fabric.assert_at_target();
 }
+
+/// The small sites are full for longer than the grace time, though what they hold should fit.
+fn after_a_long_fill() -> Fabric {
+    let small = [0, 1, 2].map(|it| (it, it, 500 * GB));
+    let mut fabric = Disks::new(&[small, [(3, 3, 8000 * GB); 3]].concat(), 1000, true).fabric;
+    fabric.run(60);
+    for (condition, seconds) in [(Condition::Full, 60), (Condition::Sound, 1)] {
+        for peer in [0, 1, 2].map(PeerId) {
+            let disk = Disk { condition, ..fabric.view.member(peer).unwrap().disk };
+            fabric.decide(vec![Edit::Disk { peer, incarnation: fabric.incarnation(peer.0), disk }]);
+        }
+        fabric.run(seconds);
+    }
+    fabric
+}
+
+#[test]
+fn peers_that_are_about_to_settle_count_as_room_elsewhere() {
+    let mut fabric = after_a_long_fill();
+    assert!(fabric.view.exposure().slots_avoidable > 0);
+    fabric.run(600);
+    assert_eq!(*fabric.view.exposure(), Exposure::default());
+}
+
+#[test]
+#[should_panic(expected = "one host has every copy")]
+fn known_issue_small_sites_that_stay_full_give_up_all_their_copies_for_a_while() {
+    let fabric = after_a_long_fill();
+    let lost = fabric.view.exposure().host.as_ref().map_or(0, |risk| risk.slots_lost);
+    assert_eq!(lost, 0, "one host has every copy");
+}
