@@ -29,10 +29,12 @@ Options that were argued and not built:
 
 ## Sweeps
 
-Before these mends, 6,000 harsh seeds and 3,000 of orders lost nothing and gave no wrong answer. Eight failed otherwise.
+Before these mends, 6,000 harsh seeds and 3,000 of orders lost nothing and gave no wrong answer. Eight failed otherwise. After them, 4,000 harsh seeds, 3,000 of orders and 1,500 of `sweep` had one such failure.
 
-- Five harsh seeds listed losses of writes that were never acknowledged: one disk rotted or lost files, and another holder rebooted. That can't be told from an acknowledged write whose second holder was rolled back, so the alarm stays. The simulated operator accepts only such losses.
+- Six harsh seeds listed losses of writes that were never acknowledged: one disk rotted or lost files, and another holder rebooted. That can't be told from an acknowledged write whose second holder was rolled back, so the alarm stays. The simulated operator accepts only such losses, now also when the damaged disk has been repaired since.
 - Three seeds of orders waited for a peer whose `declare-lost` no view had carried, since a holder restarted meanwhile. That is the rule. The simulated operator now repeats such an order.
+
+Of 300 drawn scenarios in which a growing fabric's founder is declared lost while a joiner is away, 34 lost acknowledged data before the mend, and none after.
 
 ## What stays
 

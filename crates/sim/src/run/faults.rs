@@ -29,6 +29,8 @@ pub struct Aftermath {
     /// Peers that started on a replaced disk and still count as damaged, with since when each has
     /// had everything again.
     pub replaced: BTreeMap<NodeId, Option<Nanos>>,
+    /// Whether some damaged disk has ceased to count as such.
+    pub has_repaired: bool,
     pub next_glance: Nanos,
     /// Peers whose small disks have had room so far.
     roomy: BTreeSet<NodeId>,
@@ -88,6 +90,7 @@ impl Runner<'_> {
                 });
             }
             Action::Repaired(peer) => {
+                self.aftermath.has_repaired = true;
                 self.checkers.chunks.damaged.retain(|&node| node != peer as NodeId);
             }
             Action::Cramped(_) => {}

@@ -71,6 +71,7 @@ impl Runner<'_> {
     pub(super) fn accept_unfinished_losses(&mut self) {
         let (view, peers) = (self.checkers.chain.newest(), self.world.shared.net.peers);
         let has_damage = !self.checkers.chunks.damaged.is_empty()
+            || self.aftermath.has_repaired
             || (0..peers).any(|node| self.world.node(node).disk.rotten);
         if has_damage && self.checkers.health.has_lost_only_unfinished_writes(view) {
             self.order(peers, &Order::AcceptLoss { chunk: None, seen: view.version() });
