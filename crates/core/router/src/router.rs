@@ -337,6 +337,8 @@ impl Router {
         }
         let Some(peer) = self.view.as_ref().and_then(|view| view.peer_at(to)) else { return };
         if self.health.broke(cx.now, peer) {
+            self.flows.down.on_broken(peer);
+            self.flows.up.on_broken(peer);
             self.ask_again(cx, peer);
         }
     }

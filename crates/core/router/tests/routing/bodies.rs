@@ -512,3 +512,51 @@ fn a_chunk_that_was_announced_and_dropped_is_not_waited_for_behind_later_ones() 
         }
     }
 }
+
+/// How many milliseconds a read of a live holder waits for its turn behind an older read whose
+/// holders are dead. Their links are refused if `is_refused`, and otherwise nothing comes back.
+fn wait_behind_a_stuck_read(is_refused: bool) -> u32 {
+    let (mut caller, chunk) = (Caller::warm(12, 1, 64), chunk());
+    caller.submit(Operation::Get(Hash::of(&chunk)));
+    let mut asked = VecDeque::from(caller.drain());
+    while let Some(sent) = asked.pop_front() {
+        serve(&mut caller, &sent, &chunk);
+        asked.extend(caller.drain());
+    }
+    assert!(matches!(caller.outcome(), Some(Ok(_))));
+
+    let view = caller.view.clone();
+    let holders = |hash: &Hash| view.slot(hash.slot(64)).holders;
+    let stuck = Hash::of(b"stuck");
+    let is_dead = |peer: &PeerId| holders(&stuck).contains(peer);
+    let mut others = (0..=u8::MAX).map(|number| Hash::of(&[number, 0]));
+    let other = others.find(|hash| !holders(hash).iter().any(is_dead)).unwrap();
+    caller.submit(Operation::Get(stuck));
+    for ms in 0..9000 {
+        if ms == 2000 {
+            caller.submit(Operation::Get(other));
+        }
+        for sent in caller.all_sent() {
+            if sent.request.kind == RequestKind::Get(other) {
+                return ms - 2000;
+            } else if is_refused && is_dead(&sent.to) {
+                let to = view.endpoint(sent.to).unwrap();
+                caller.act(|router, cx| router.on_link(cx, to, net::LinkEvent::Broken));
+            }
+        }
+        caller.wait(1);
+    }
+    u32::MAX
+}
+
+#[test]
+fn a_read_whose_holders_refuse_their_links_holds_up_no_other() {
+    let waited = wait_behind_a_stuck_read(true);
+    assert!(waited < 50, "{waited} ms");
+}
+
+#[test]
+fn a_read_whose_holders_are_silent_holds_up_another_for_one_request_at_most() {
+    let waited = wait_behind_a_stuck_read(false);
+    assert!(waited < 1000, "{waited} ms");
+}

@@ -4,6 +4,7 @@ use super::{Arrival, Flight, Flow, PartId, Path, Stage};
 use crate::flow::cross_traffic::CrossTraffic;
 use crate::flow::destination::{Destination, FAR};
 use crate::flow::window::{Class, Sample, Window};
+use alloc::vec::Vec;
 use selvedge_types::{Duration, PeerId, Time};
 
 /// A part is given up for lost after this, and four times what parts have lately taken.
@@ -179,6 +180,20 @@ impl Flow {
         let parts = (request, peer, 0)..=(request, peer, u32::MAX);
         while let Some(id) = self.flights.range(parts.clone()).next().map(|(&id, _)| id) {
             self.forget(id);
+        }
+    }
+
+    /// The link to `peer` was refused or has broken, so its parts take no more room from others.
+    pub fn on_broken(&mut self, peer: PeerId) {
+        self.write_off(|at, _| at == peer);
+    }
+
+    /// Stops counting the parts that are lost. They stay listed, since an upload resumes from them.
+    pub(super) fn write_off(&mut self, is_lost: impl Fn(PeerId, Destination) -> bool) {
+        let lost = self.flights.iter().filter(|&(&(_, peer, _), it)| is_lost(peer, it.to));
+        for id in lost.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let flight = self.forget(id).expect("it was just listed");
+            self.flights.insert(id, Flight { charged: [None; 2], held: None, ..flight });
         }
     }
 

@@ -1,10 +1,10 @@
 //! Which waiting transfer goes next, and which is refused.
 
-use super::{DELAY_COUNTS_FOR, Flight, Flow, Path, Stage};
+use super::{DELAY_COUNTS_FOR, Flow, Path, Stage};
 use crate::flow::backlog::Waiter;
 use crate::flow::destination::{Destination, FAR};
 use crate::flow::window::Class;
-use alloc::{collections::BTreeMap, vec::Vec};
+use alloc::collections::BTreeMap;
 use selvedge_types::{Duration, Time};
 
 impl Flow {
@@ -119,12 +119,7 @@ impl Flow {
     pub fn on_heard(&mut self, now: Time, from: Destination) -> bool {
         let ends_outage = self.has_queue(from.line()) && self.backlog.on_heard(now, from.line());
         if ends_outage {
-            let is_lost = |it: &Flight| it.to.line() == from.line();
-            let lost = self.flights.iter().filter(|(_, it)| is_lost(it)).map(|(&id, _)| id);
-            for id in lost.collect::<Vec<_>>() {
-                let flight = self.forget(id).expect("it was just listed");
-                self.flights.insert(id, Flight { charged: [None; 2], held: None, ..flight });
-            }
+            self.write_off(|_, to| to.line() == from.line());
         }
         ends_outage
     }
