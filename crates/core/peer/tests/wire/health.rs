@@ -86,6 +86,24 @@ fn a_third_copy_that_never_came_is_reported_and_so_is_a_name_with_no_body() {
 }
 
 #[test]
+fn a_third_copy_that_missed_its_write_is_fetched_once_its_receipt_is_asked_for() {
+    let mut fabric = healthy_fabric();
+    for number in 0..4 {
+        let bytes = Bytes::from(vec![number; 200]);
+        let node = replica(&fabric, |slots| Hash::of(&bytes).slot(slots));
+        fabric.net.loses = Box::new(move |it| is_for(it, node, &[Protocol::Request]));
+        fabric.submit(Operation::Put { bytes, fence: None });
+        let mut is_fetched = false;
+        for _ in 0..4 * 50 {
+            fabric.step(&mut |_, packet| is_fetched |= is_body(packet, node));
+        }
+        assert!(is_fetched, "chunk {number} has two copies after 4 s");
+        fabric.wait(4);
+        assert_healthy(&fabric);
+    }
+}
+
+#[test]
 fn a_third_copy_is_made_though_old_answers_came_in_place_of_lost_questions() {
     let mut fabric = Fabric::new(1);
     let mut answers = Vec::new();
@@ -129,6 +147,21 @@ fn a_roles_copy_that_is_behind_is_reported() {
     fabric.wait(8);
     assert_names(&fabric, node, Cause::RoleBehind);
     mend(&mut fabric);
+}
+
+#[test]
+fn a_roles_copy_that_missed_a_write_soon_has_it() {
+    let mut fabric = healthy_fabric();
+    for _ in 0..4 {
+        let invocation = list("append", r#"{"value":1}"#);
+        let node = replica(&fabric, |slots| invocation.role.slot(slots));
+        fabric.net.loses = Box::new(move |packet| is_for(packet, node, &[Protocol::Replication]));
+        fabric.submit(Operation::Call { invocation, key: None });
+        fabric.wait(2);
+        fabric.net.loses = Box::new(|_| false);
+        fabric.wait(7);
+        assert_healthy(&fabric);
+    }
 }
 
 #[test]

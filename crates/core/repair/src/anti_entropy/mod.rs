@@ -188,6 +188,18 @@ impl AntiEntropy {
         self.plan_audit(cx, store);
     }
 
+    /// A fellow has a chunk of the slot that this peer missed. It says so again each second, so a
+    /// round that is under way can be left to end.
+    pub fn on_missed(&mut self, cx: &Cx, slot: SlotId) {
+        if !self.rounds.contains_key(&slot) {
+            self.unbegun.insert(slot);
+            // A wait that is planned lets roles fail over first.
+            if self.begin_at == Time::NEVER {
+                self.begin_at = cx.now;
+            }
+        }
+    }
+
     /// The slot was sent a chunk, which another member may have missed.
     pub fn on_stored(&mut self, cx: &mut Cx, store: &LocalStore, chunk: Pinned) {
         let slot = chunk.slot(store);

@@ -80,6 +80,18 @@ impl HealthMessage {
         });
         missed.collect()
     }
+
+    /// The slots of the chunks that it asks for, and that this peer could store but knows nothing of.
+    /// The asker has waited for seconds, so their writes are not on their way any more.
+    pub fn missed_chunks(&self, store: &LocalStore) -> Vec<SlotId> {
+        let HealthMessage::Check(writes) = self else { return Vec::new() };
+        let me = store.me().and_then(|me| store.view.member(me));
+        let missed = writes.iter().filter_map(|write| match write {
+            Write::Chunk(chunk) if receipts::is_missed(store, chunk) => Some(chunk.slot(store)),
+            _ => None,
+        });
+        missed.filter(|_| me.is_some_and(|it| it.can_write())).collect()
+    }
 }
 
 impl Message for HealthMessage {

@@ -292,6 +292,13 @@ fn is_owed(store: &LocalStore, Pinned { hash, pin }: &Pinned) -> bool {
         && store.view.check_not_deleted(hash, *pin).is_ok()
 }
 
+/// Whether the peer lacks even the chunk's name, or its pin.
+pub(super) fn is_missed(store: &LocalStore, chunk: &Pinned) -> bool {
+    store.slots.get(chunk.slot(store)).is_some()
+        && store.view.check_not_deleted(&chunk.hash, chunk.pin).is_ok()
+        && !is_owed(store, chunk)
+}
+
 /// Says which of the writes this peer has, once that is on disk.
 pub fn answer(cx: &mut Cx, store: &mut LocalStore, from: PeerId, mut writes: Vec<Write>) {
     let mut lsn = Default::default();
