@@ -96,8 +96,8 @@ fn a_stalled_disk_is_shown_and_withdrawn_even_when_the_requests_cross() {
     world.until(ms(1000), |world| !is_stalled(world));
 }
 
-#[test]
-fn a_peer_leaves_for_good() {
+/// Has `p4` leave a fabric of five, up to when it says that it has handed everything over.
+fn about_to_be_removed() -> World {
     let mut world = World::running(8, 5, 1);
     let order = selvedge_types::operation::Order::Remove("p4".into());
     world.with(4, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
@@ -111,12 +111,42 @@ fn a_peer_leaves_for_good() {
                 world.with(peer.0 as usize, |machine, cx| machine.request_edit(cx, member_request));
             }
         }
-        if world.hosts[4].machine.is_some() && view.slots_of(selvedge_types::PeerId(4)).len() == 0 {
-            let member_request = MemberRequest::HandedOver { since: view.version() };
-            world.with(4, |machine, cx| machine.request_edit(cx, member_request));
-        }
         world.run(ms(100));
     }
+    let member_request = MemberRequest::HandedOver { since: world.view(0).version() };
+    world.with(4, |machine, cx| machine.request_edit(cx, member_request));
+    world
+}
+
+/// The others' disks are slow, so the leaver is back in time to be asked for its vote.
+#[test]
+fn a_restarted_leaver_that_voted_for_its_removal_stays_until_another_has_that_on_disk() {
+    for disk_delay in [300, 600, 1000, 2000].map(ms) {
+        let mut world = about_to_be_removed();
+        (0..4).for_each(|at| world.hosts[at].disk_delay = disk_delay);
+        world.kill(4);
+        world.start(4);
+        world.until(ms(10_000), |world| world.hosts[4].machine.is_none());
+        assert_eq!(world.hosts[4].trust_level, None, "it was admitted first");
+        assert_eq!(world.hosts[4].fatal, None);
+
+        // Each starts alone, so it has only what its own disk kept.
+        (0..4).for_each(|at| world.cut_power(at));
+        assert!((0..4).any(|at| {
+            world.hosts[at].disk_delay = ms(1);
+            world.start(at);
+            world.run(ms(200));
+            let roster = world.view(at).roster_len();
+            world.kill(at);
+            roster == 4
+        }));
+    }
+}
+
+#[test]
+fn a_peer_leaves_for_good() {
+    let mut world = about_to_be_removed();
+    world.run(ms(2000));
     assert!(world.hosts[4].machine.is_none() && world.hosts[4].fatal.is_none());
     assert_eq!(world.view(0).roster_len(), 4);
     world.start(4);
