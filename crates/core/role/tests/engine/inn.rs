@@ -228,6 +228,31 @@ fn an_old_build_takes_each_turn_as_the_new_one_would() {
 }
 
 #[test]
+fn it_does_so_at_every_place_and_length() {
+    let inn = Inn::at(0);
+    for (one, other) in (0..6).flat_map(|one| (0..6).map(move |other| (one, other))) {
+        [false, true]
+            .into_iter()
+            .for_each(|it| check(&turns([1; 6]), inn.exchange(one, other, it)));
+    }
+    (0..20).for_each(|by| check(&turns(0..20), inn.shift(by)));
+    for count in (2..20).chain([200]) {
+        check(&turns(0..count), inn.trade_turns());
+        check(&turns(0..count), inn.reverse());
+        // The second bed comes to look like the first, which leaves.
+        check(&turns([2, 1].into_iter().chain(10..).take(count.into())), inn.promote());
+    }
+    for beds in [[1, 1], [1, 2]].map(turns) {
+        (0..3).for_each(|place| check(&beds, inn.add(place, 1)));
+        check(&beds, inn.add(0, 7));
+    }
+    check(
+        &[2, 1].map(|turn| json!({ "turn": turn, "room": "attic", "guest": "ann" })),
+        inn.follow(),
+    );
+}
+
+#[test]
 fn a_record_with_one_possible_value_has_none_of_the_fields_of_one_that_it_replaces() {
     #[stored]
     #[derive(Default)]

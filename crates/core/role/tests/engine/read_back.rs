@@ -189,6 +189,12 @@ fn a_value_that_never_equals_itself_is_stored() {
     by_every_way!(true, Reading, Reading(f64::NAN));
 }
 
+#[test]
+#[allow(clippy::unit_arg)]
+fn a_set_that_reads_back_in_another_order_is_stored() {
+    by_every_way!(true, HashSet<u64>, (0..20).collect::<HashSet<u64>>());
+}
+
 /// Runs `$check` on each standard holder of `$part`.
 macro_rules! in_each_holder {
     ($check:ident, $part:expr) => {
