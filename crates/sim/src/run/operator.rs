@@ -51,14 +51,14 @@ impl Runner<'_> {
         }
     }
 
-    /// No view carries a `declare-lost` if a holder restarts while it waits. The command then fails,
-    /// so the operator gives it again.
+    /// No view carries a `declare-lost` if a holder restarts, or the proposer sleeps, while it waits.
+    /// The command then fails, so the operator gives it again.
     pub(super) fn repeat_refused_orders(&mut self) {
         let view = self.checkers.chain.newest();
         let is_refused = |&node: &NodeId| {
             let member = view.find(self.world.shared.names.of(node)).and_then(|it| view.member(it));
             self.world.shared.settings.operator
-                && self.director.iter().any(|it| it.has_given_up(node as usize))
+                && self.director.iter().any(|it| it.may_have_refused_loss_of(node as usize))
                 && member.is_some_and(|it| !it.lost)
         };
         for node in Vec::from_iter((0..self.world.shared.net.peers).filter(is_refused)) {
