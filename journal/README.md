@@ -130,6 +130,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Breaking the handover and the list of lost chunks](breaking-handovers-and-losses.md)
 - [Trying to break "sites before shares"](checking-sites-and-hosts.md)
 - [The upgrade, growth, takedowns and clients were checked](upgrades-and-edges-were-checked.md)
+- [Two stalls, and the tests that changed since ef8cb30d](two-stalls-and-changed-tests.md)
 
 ## Bugs
 

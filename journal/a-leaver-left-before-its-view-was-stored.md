@@ -4,4 +4,4 @@
 
 **Cause.** A leaver stays until a member has the view on disk. One that had restarted, and was not admitted yet, did so only if it had been the proposer, and not if it had merely voted.
 
-**Fix.** It stays in both cases. **Test:** the regression `unadmitted-leaver-exits-at-once`. **Cost:** none.
+**Fix.** It stays in both cases. **Test:** `a_restarted_leaver_that_voted_for_its_removal_stays_until_another_has_that_on_disk`, since [its regression no longer shows it](two-stalls-and-changed-tests.md#the-changed-tests). **Cost:** none.
