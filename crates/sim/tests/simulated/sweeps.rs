@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use selvedge_role::{Context, Registry, Result, role, stored};
+use selvedge_scenario::FaultKind;
 use selvedge_sim::{Report, Run, Scenario, Settings, Simulator, User, Verdict, Workload};
 use std::time::Duration;
 
@@ -31,8 +32,11 @@ fn every_regression_passes() {
             let Report { violations, mut idle_faults, .. } = report;
             assert!(violations.is_empty(), "{}, seed {seed}: {violations:?}", path.display());
             // An order is given even if its mark never comes.
-            let aims = scenario.faults.iter().map(|fault| fault.on_mark.as_deref()).enumerate();
-            let missed = aims.filter(|(_, aim)| aim.is_some_and(|it| !marks.contains_key(it)));
+            let missed = scenario.faults.iter().enumerate().filter(|(_, fault)| {
+                let is_missed = |mark| !marks.contains_key(mark);
+                fault.kind == FaultKind::DeclareLost
+                    && fault.on_mark.as_deref().is_some_and(is_missed)
+            });
             idle_faults.extend(missed.map(|(fault, _)| fault));
             idle_faults
         };
