@@ -15,6 +15,7 @@ All runs used release builds on eight cores.
 | `everything --couriers`, parts 0 and 2 of 4: the saturated half again | `bd5e265f` | 4301 | 10 of 11 | 72 to 97% busy |
 | The seven, `copy-of-one`, and upgrades from `ef8cb30d` and `19a02d8` | `bd5e265f` | 4302 | 11 of 11 | |
 | 23 other aimed episodes: `losses`, `forks`, and six more | `bd5e265f` | 4302 | 23 of 23 | Under 90% busy |
+| 30 more: all the rest but `fullness` and `clocks` | `bd5e265f` | 4302 | 29 of 30, and the last once it was mended | |
 
 **A wrong guess.** Half of `everything` does not fit eight cores, though the whole is said to fit 16. A quarter at a time does, with nothing beside it.
 
@@ -27,6 +28,7 @@ All runs used release builds on eight cores.
 | 430114, `answers` | Three paused gateways did not answer in 30 s | Starvation of the checker, which kept them paused for 40 s where it meant at most 15 |
 | 430104 again, `delays` | `put` behind 600 kbit/s said that no peer answered | **A bug.** A client gives its first view 10 s, even while it arrives. After those moves the journal of views had 1 MB, which takes 13 s on that line; the view itself was not measured. A test with a slow relay shows the limit. Both this build and `ef8cb30d` also fail a `get` on that line while the slots move |
 | The same, `deadline` | A small read behind a cut got 503 after 12.6 s | Undecided. A file of 4.6 MB came through that gateway meanwhile, and P41 does not count time in a queue that moves. The record does not show the queue, and the check stays as strict |
+| `lent-chunk` | A file's takedown got 400 | The episode gave no mode. It now gives `erase-parts`, which is what a takedown did before |
 | `refilled-long-ago` | Health said `degraded` for over 20 s after a blackout | One third copy waited 15 s for its audit, which is a known issue. It failed so at `ef8cb30d` |
 | `full-fabric` | One list of 160 refused appends until a pin was dropped | It fits [the reserve's limit](roles-refused-in-a-full-fabric.md), as at `ef8cb30d`: only appends were refused, and each named a full disk. The reserve is not in the record |
 | `file-takedown-misses-parts.py`, ported | One holder had the bytes 5 s after a takedown | **A bug,** in code that `ef8cb30d` has too. If a batch is being written to the condemned segment, its review is put off by 10 s, and again each time. One of 275 further takedowns took 10.0 s, and the rest at most 0.4 s. With syncs of 300 ms one took 10.6 s. That batch should be the segment's last |
@@ -64,8 +66,10 @@ All runs used release builds on eight cores.
 | P32, P35, P46, P48, P58, P59, P70, P71 | Known | `rot`, `dead-bytes`, `leave`, `holes`, `full-disk`, `memory`, `wipe`, `snapshot` |
 | P67 | Held | Folders of `ef8cb30d` after a stop and a crash, and of `19a02d8`. Those of `020da4d` only in one reproduction |
 | P69, P80, P88, P90 | Held lightly | One episode or two each: `nested-fields`, `new-build`, `options`, `restores` |
-| P18, P25, P72 to P75, P77, P87, P91 | Held lightly | Only what the couriers, the load and the reproductions do in passing. Their own aimed episodes were not run |
-| P9, P24, P62 to P64, P76, P78, P79, P81, P85, P86, P89, P92, P93, P98 | Not checked | P98 has no episode, and `examples/upgrade` tests it |
+| P18, P24, P25, P62 to P64, P73, P75, P77, P78, P87 | Held | The episodes of `interface`, `turns`, `sites` and `operation` |
+| P74, P79, P81, P86 | Known | `site-restart`, `cycles`, `large-turns`, `listings`, `lines`. Not full roles or outboxes |
+| P9, P76, P85, P91 to P93 | Held in part | `tools`, `site-restart`. Not `sweep`, the planted bugs, the timeline, or the removal after 7 days |
+| P72, P89, P98 | Not checked | They have no episode. `checks/users` and `examples/upgrade` test them |
 
 Nothing that landed after `bd5e265f` was checked.
 

@@ -157,9 +157,12 @@ def _lent_chunk(on: Stage) -> None:
     """A call has a chunk that is taken down. Each takedown says so, until the call has ended."""
     ask = on.probes.client.ask
 
+    def takedown(kind: str, name: str) -> str:
+        return f"/v1/takedowns/{kind}/{name}" + "?mode=erase-parts" * (kind == "files")
+
     def expect_named(role: str, kind: str, name: str, away: int = -1) -> None:
         for peer in on.others(away):
-            status, answer = ask(peer, "PUT", f"/v1/takedowns/{kind}/{name}")
+            status, answer = ask(peer, "PUT", takedown(kind, name))
             is_named = status == 410 and role.encode() in answer
             on.expect(is_named, f"{role} has a chunk, whose takedown got {status} {answer!r}")
 
@@ -187,7 +190,7 @@ def _lent_chunk(on: Stage) -> None:
         expect_named(role, kind, name)
         on.expect(ask(owner, "GET", f"/v1/chunks/{part}")[0] == 410, "a lent chunk is served")
         on.ask("POST", f"/v1/roles/{role}/$delete" if n == 2 else "/v1/roles/list/gate/$resume")
-        on.ask("PUT", f"/v1/takedowns/{kind}/{name}")
+        on.ask("PUT", takedown(kind, name))
         _expect_erased(on, "a chunk whose call had ended", body)
 
 
