@@ -105,7 +105,6 @@ def main() -> None:
                 empty = own_bytes(pid)
             shape = [f"--count={args.count}", f"--names-per-segment={args.names_per_segment}"]
             subprocess.run([args.maker, peer.data, *shape], check=True)
-            subprocess.run(["sync", "--file-system", folder], check=True)
             peer.command += ["--spinning-disk"] * args.spinning_disk
             figures = measure(peer, name, empty, args.count, args.writes)
         print(json.dumps({"program": program} | figures), flush=True)

@@ -19,7 +19,7 @@ With 1 GiB, the index may take about 700 MB, which is 7 bytes a chunk. A spinnin
 
 ## The prototypes
 
-`bench/index_prototypes.rs` had both, with 100 million names. These are single runs on a busy machine, with the files in the page cache, so they show the processor's cost and count the reads.
+`bench/index_prototypes.rs` at `9dd24b91` has both, with 100 million names. These are single runs on a busy machine, with the files in the page cache, so they show the processor's cost and count the reads.
 
 | | Fingerprints, with 4 bytes of place | One sorted run |
 |---|---|---|
