@@ -16,6 +16,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Telling a crash from a rollback](crash-or-rollback.md)
 - [What an operator's orders give up](declaring-losses.md)
 - [Releases no longer work together](ending-mixed-operation.md)
+- [Small frames go direct, as authenticated datagrams](direct-datagrams.md)
 - [Rotating credentials](rotating-credentials.md)
 - [Fabrics on machines that are far too slow](slow-fabrics.md)
 

@@ -104,7 +104,7 @@ impl State {
                     self.handle(ClientInput::Frame { from, frame, unsent, first_window })
                 }
                 Arrival::Link { to, event } => self.handle(ClientInput::Link { to, event }),
-                Arrival::Removed | Arrival::AddressTaken(_) => {}
+                Arrival::Removed | Arrival::AddressTaken(_) | Arrival::Datagram(_) => {}
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     self.connecting

@@ -25,6 +25,7 @@ pub(crate) struct Presence {
     pub identity: Identity,
     pub incarnation: Incarnation,
     pub token: Token,
+    pub card: Option<selvedge_types::net::Card>,
     /// The member with this peer's name, whichever process the view lists for it.
     pub id: Option<PeerId>,
     /// Whether the view lists this very process.
@@ -49,6 +50,7 @@ impl Presence {
             identity,
             incarnation: Incarnation(cx.rng.u64()),
             token,
+            card: None,
             id: None,
             is_listed: false,
             was_admitted: false,
@@ -145,6 +147,7 @@ impl Presence {
                     predecessor: member.and_then(|member| member.incarnation),
                     trust_level: view_log.trust_level(cx, member),
                     rules: RULES,
+                    card: self.card.clone().map(Into::into),
                     versions: (self.identity.versions.iter())
                         .filter(|(_, version)| *version != selvedge_view::FIRST_VERSION)
                         .cloned()

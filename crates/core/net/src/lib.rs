@@ -4,6 +4,7 @@
 extern crate alloc;
 
 pub mod congestion;
+pub mod datagram;
 pub mod fec;
 pub mod throttle;
 pub mod transport;

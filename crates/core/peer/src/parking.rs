@@ -11,8 +11,8 @@ const OVERHEAD: usize = 256;
 /// A frame, and how long it may still wait.
 pub struct Arrival {
     pub from: Endpoint,
-    /// The link that it came by, which is another's if it was forwarded.
-    pub link: Endpoint,
+    /// The link that it came by, which is another's if it was forwarded. A datagram has none.
+    pub link: Option<Endpoint>,
     pub access: Access,
     pub frame: Frame,
     pub until: Time,

@@ -1,7 +1,9 @@
 //! What a handler is given, and where its outputs go.
 
 use crate::disk::{DiskOp, DiskRequest, DiskTag};
-use crate::net::{Endpoint, Frame, KernelProbe, Lane, Message, Outgoing, Sender, SocketAddr};
+use crate::net::{
+    Datagram, Endpoint, Frame, KernelProbe, Lane, Message, Outgoing, Sender, SocketAddr,
+};
 use crate::operation::{Outcome, OutsideEffect};
 use crate::{Duration, Event, OpId, Probe, Rng, Severity, Time};
 use alloc::{string::String, vec::Vec};
@@ -16,6 +18,10 @@ pub struct Outputs {
     pub boot_record: Vec<Bytes>,
     /// Frames to send.
     pub sends: Vec<Outgoing>,
+    /// Datagrams to send from the peer's own port. They may be dropped.
+    pub datagrams: Vec<Datagram>,
+    /// In a simulation, the frames that have been taken from datagrams, with their senders.
+    pub opened: Vec<(Endpoint, Frame)>,
     /// Addresses to open a bare connection to and close again, whatever links there are, to see
     /// whether they can be dialled. Each has its own timeout.
     pub dials: Vec<(SocketAddr, Duration)>,
@@ -33,6 +39,13 @@ pub struct Outputs {
     pub events: Vec<Event>,
     /// In a simulation, the handler that has done the most work in vain since this was last taken.
     pub work: Option<Work>,
+}
+
+impl Outputs {
+    /// Every frame that is to leave, on a link or in a datagram.
+    pub fn frames(&self) -> impl Iterator<Item = &Outgoing> {
+        self.sends.iter().chain(self.datagrams.iter().flat_map(|datagram| &datagram.frames))
+    }
 }
 
 /// Asks which peer answers a new connection to an address.

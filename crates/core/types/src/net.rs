@@ -5,6 +5,7 @@
 //! lasts. Any frame may be lost, with or without a [`LinkEvent`]. One that other peers forward may
 //! pass those sent before it, and may arrive twice unless it is a request to write.
 //! A frame may also pass others at the moment when its link changes from TCP to QUIC.
+//! One whose [`Manner`] allows it may go in a [`Datagram`], which arrives at most once, in any order.
 
 use crate::{ClientId, Duration, MAX_CHUNK_BYTES, PeerId, ViewVersion};
 use alloc::vec::Vec;
@@ -115,6 +116,39 @@ pub struct Outgoing {
     pub frame: Frame,
 }
 
+/// Sealed frames for a member, which need no link.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Datagram {
+    /// The member's address, for UDP.
+    pub to: SocketAddr,
+    /// The payload.
+    pub bytes: Bytes,
+    /// How often to send it, back to back.
+    pub copies: u8,
+    /// What is sealed in it, for counters and checkers.
+    pub frames: Vec<Outgoing>,
+}
+
+/// What others need in order to seal datagrams for one process.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Card {
+    /// Its public X25519 key.
+    pub key: [u8; 32],
+    /// Names the issues of credentials whose secrets it has. Each rotation begins another.
+    pub eras: arrayvec::ArrayVec<u32, 3>,
+}
+
+/// What a message needs of its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Manner {
+    /// A link, which keeps order and mends losses.
+    Ordered,
+    /// It is answered, and its sender asks again if it is not.
+    Asks,
+    /// Whoever misses it asks for it, by a message that [`Manner::Asks`].
+    Tells,
+}
+
 /// Which state machine a message is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Protocol {
@@ -144,6 +178,11 @@ pub enum Protocol {
 pub trait Message: Serialize + DeserializeOwned {
     /// Whose they are.
     const PROTOCOL: Protocol;
+
+    /// What this one needs of its path.
+    fn manner(&self) -> Manner {
+        Manner::Ordered
+    }
 }
 
 /// Who sent a frame.
@@ -188,13 +227,15 @@ pub struct Envelope<'a> {
     pub protocol: Protocol,
     /// Who sent it.
     pub sender: Sender,
+    /// What it needs of its path.
+    pub manner: Manner,
     message: &'a [u8],
 }
 
 impl Frame {
     /// Encodes `message`.
     pub fn new<M: Message>(sender: Sender, message: &M, body: Bytes) -> Frame {
-        let envelope = (WIRE_VERSION, M::PROTOCOL, sender, message);
+        let envelope = (WIRE_VERSION, M::PROTOCOL, sender, message.manner(), message);
         // A buffer of the exact size takes one allocation, and one with room to spare takes two.
         let head = match postcard::to_slice(&envelope, &mut [0; 512]) {
             Ok(short) => Ok(Bytes::copy_from_slice(short)),
@@ -210,9 +251,9 @@ impl Frame {
         if version != WIRE_VERSION {
             return Err(WireError::Version(version));
         }
-        let ((protocol, sender), message) =
+        let ((protocol, sender, manner), message) =
             postcard::take_from_bytes(rest).map_err(WireError::Malformed)?;
-        Ok(Envelope { protocol, sender, message })
+        Ok(Envelope { protocol, sender, manner, message })
     }
 
     /// The bytes in the head and body.

@@ -3,7 +3,7 @@
 use crate::{Applicant, Cause, Disk, Outgrown, Recall, Sighting};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::dating::OrderId;
-use selvedge_types::net::SocketAddr;
+use selvedge_types::net::{Card, SocketAddr};
 use selvedge_types::operation::Order;
 use selvedge_types::{
     Bytes, Hash, Holders, Incarnation, PeerId, SlotId, SmolStr, TrustLevel, ViewVersion,
@@ -85,6 +85,8 @@ pub enum Edit {
     Versions { name: SmolStr, incarnation: Incarnation, kinds: Vec<(SmolStr, u32)> },
     /// The listed incarnation can't run a role that it holds.
     Outgrown { peer: PeerId, incarnation: Incarnation, outgrown: Outgrown },
+    /// Follows the admission of this process, with its key for datagrams.
+    Card { name: SmolStr, incarnation: Incarnation, card: Card },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.

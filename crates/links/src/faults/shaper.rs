@@ -103,6 +103,11 @@ impl Shaper {
         Fate::Reset
     }
 
+    /// Whether one packet that nothing sends again is lost.
+    pub fn loses_packet(&mut self, path: Path) -> bool {
+        path.cut || self.rng.below(1_000_000) < path.loss_ppm.into()
+    }
+
     /// Holds `arrival` back until `due`.
     pub fn hold(&mut self, due: Instant, arrival: Arrival) {
         self.count += 1;

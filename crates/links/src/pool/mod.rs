@@ -1,6 +1,7 @@
 //! All the links of one peer or client.
 
 mod clients;
+mod datagrams;
 mod greet;
 mod lifecycle;
 mod link;
@@ -20,7 +21,7 @@ use link::Link;
 use quirks::Quirks;
 use rustls::{ClientConfig, ServerConfig};
 use selvedge_types::net::{
-    Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr,
+    Access, Datagram, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr,
 };
 use selvedge_types::{AddressCheck, ClientId, SmolStr, Table};
 use slotmap::{Key as _, SlotMap};
@@ -37,6 +38,8 @@ use tokio::net::TcpListener;
 pub enum Arrival {
     /// A frame, for the core.
     Frame { from: Endpoint, access: Access, frame: Frame },
+    /// What may be a member's datagram, for the core.
+    Datagram(selvedge_types::Bytes),
     /// What became of a link, for the core.
     Link { to: Endpoint, event: LinkEvent },
     /// One end of a dial would not accept the other, for people. A `Link` event comes too.
@@ -164,6 +167,9 @@ pub struct Links {
     limits: Limits,
     is_removed: IsRemoved,
     rival: Rival,
+    whereabouts: datagrams::Whereabouts,
+    /// Those that leave at the next flush.
+    datagrams: Vec<Datagram>,
     links: SlotMap<Key, Box<Link>>,
     /// The link on which frames for each endpoint go.
     routes: Table<Endpoint, Key>,
@@ -264,6 +270,8 @@ impl Links {
             limits,
             is_removed: Box::new(|_| false),
             rival: Box::new(|_, _| None),
+            whereabouts: Box::new(|_| None),
+            datagrams: Vec::new(),
             links: SlotMap::with_key(),
             routes: Table::default(),
             failed: Table::default(),
@@ -350,6 +358,7 @@ impl Links {
 
     /// Writes to each link that has something to send.
     pub fn flush(&mut self) {
+        self.datagrams.drain(..).for_each(|datagram| self.quic.send_datagram(&datagram));
         while let Some(due) = self.shaper.as_mut().and_then(|s| s.release_unsent(Instant::now())) {
             self.enqueue(due);
         }

@@ -71,8 +71,9 @@ impl Links {
     }
 
     pub(super) fn poll_quic(&mut self, cx: &mut Context) {
-        let mut stirred = Vec::new();
-        self.quic.poll(cx, &mut self.links, &mut stirred);
+        let (mut stirred, mut datagrams) = (Vec::new(), Vec::new());
+        self.quic.poll(cx, &mut self.links, &mut stirred, &mut datagrams);
+        datagrams.into_iter().for_each(|(header, bytes)| self.deliver_datagram(header, bytes));
         stirred.sort_unstable();
         stirred.dedup();
         stirred.into_iter().for_each(|key| self.read_quic(key));

@@ -26,7 +26,10 @@ use quinn_proto::{
 };
 use quinn_udp::RecvMeta;
 use selvedge_net::congestion::Congestion;
+use selvedge_net::datagram::Header;
 use selvedge_net::fec;
+use selvedge_types::Bytes;
+use selvedge_types::net::Datagram;
 use selvedge_types::{SmolStr, Table, Time};
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -145,11 +148,22 @@ impl Quic {
     }
 
     /// Reads the sockets, and adds the links that got a packet or have a timer due to `stirred`.
-    pub fn poll(&mut self, cx: &mut Context, owners: &mut impl Owners, stirred: &mut Vec<Key>) {
+    /// The core's own `datagrams` are only collected.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        owners: &mut impl Owners,
+        stirred: &mut Vec<Key>,
+        datagrams: &mut Vec<(Header, Bytes)>,
+    ) {
         let (mut buffer, mut sockets) = (take(&mut self.read_buffer), take(&mut self.sockets));
         for (socket, udp) in sockets.iter_mut().enumerate() {
             let Some(udp) = udp else { continue };
             udp.poll(cx, &mut buffer, |now, meta, datagram| {
+                if let Some(header) = Header::read(datagram).filter(|_| socket == LISTENER) {
+                    datagrams.push((header, Bytes::copy_from_slice(datagram)));
+                    return None;
+                }
                 let key = self.receive(&Arrived { now, socket, meta }, datagram, owners)?;
                 stirred.extend((stirred.last() != Some(&key)).then_some(key));
                 Some(fec::payload(datagram)?.len() >= FULL_PACKET_BYTES)
@@ -223,6 +237,15 @@ impl Quic {
         self.by_handle.insert(handle, key);
         owners.adopt(key, Connection::new(handle, inner, at.socket, control, ticket));
         Some(key)
+    }
+
+    /// Sends a datagram and its copies from the listening port, in one write.
+    pub fn send_datagram(&mut self, Datagram { to, bytes, copies, .. }: &Datagram) {
+        let Some(udp) = &self.sockets[LISTENER] else { return };
+        for _ in 0..*copies {
+            self.batch.next(udp, (*to, None), bytes.len()).extend_from_slice(bytes);
+        }
+        udp.send(&mut self.batch);
     }
 
     /// Lets a connection to a peer of `site` learn from the others, and they from it.

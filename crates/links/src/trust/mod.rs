@@ -3,8 +3,10 @@
 mod authority;
 mod credentials;
 mod file;
+mod keyring;
 pub mod proof;
 pub(crate) mod tls;
 
 pub use authority::Authority;
 pub use credentials::{ClientCredentials, Credentials, TokenDigests};
+pub use keyring::ProcessKeyring;

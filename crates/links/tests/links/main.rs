@@ -1,6 +1,7 @@
 //! Real links on loopback.
 
 mod clients;
+mod datagrams;
 mod paths;
 mod quic;
 

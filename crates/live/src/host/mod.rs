@@ -14,7 +14,8 @@ use anyhow::{Context, Result, ensure};
 use logbook::Logbook;
 use round::EventLoop;
 use selvedge_links::{
-    Clock, Credentials, Handle, Limits, Links, Mailbox, ProbeLinks, Traffic, drive, random,
+    Clock, Credentials, Handle, Limits, Links, Mailbox, ProbeLinks, ProcessKeyring, Traffic, drive,
+    random,
 };
 use selvedge_peer::{Config, Identity, Input, Peer, SoleRights, Tuning};
 use selvedge_role::Registry;
@@ -124,6 +125,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let folder = DataFolder::open(&settings.dir, fabric, &name)?;
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
+    let keyring = Arc::new(ProcessKeyring::draw(&credentials)?);
     let peer = selvedge_types::Hash::of(format!("{fabric}/{name}").as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
     let restored = Mark::find(folder.path())?;
@@ -161,7 +163,9 @@ pub fn start(settings: Settings) -> Result<Running> {
         boot_record: recorded,
     };
     let (clock, mut out) = (Clock::default(), Outputs::default());
-    let peer = Peer::boot(clock.now(), config, &mut out).with_build(crate::build::build());
+    let peer = Peer::boot(clock.now(), config, &mut out)
+        .with_build(crate::build::build())
+        .with_keyring(keyring);
     let fault_switch = settings.fault_switch;
     let mut host = Host {
         peer,

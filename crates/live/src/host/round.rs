@@ -75,11 +75,7 @@ impl EventLoop {
         let Host { peer, clock, links, disk, logbook, boot_record, .. } = &mut self.host;
         let traffic = links.traffic();
         peer.set_wan_bytes(traffic.wan_bytes_sent, traffic.wan_bytes);
-        logbook.check(
-            || peer.status(clock.now()).ready,
-            traffic.wan_bytes,
-            traffic.frames_received,
-        );
+        logbook.check(|| peer.status(clock.now()).ready, traffic.wan_bytes, peer.frames_received());
         // A checker must find an activation on record before it can see any of its effects.
         logbook.flush();
         links.flush();
@@ -115,6 +111,7 @@ impl EventLoop {
                     // The next frame's pressure must count these. None leaves before the flush.
                     host.out.sends.drain(..).for_each(|outgoing| host.links.send(outgoing));
                 }
+                Arrival::Datagram(bytes) => host.handle(Input::Datagram { bytes, arrived }),
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
                 Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),
                 Arrival::AddressTaken(cause) => host.handle(Input::AddressTaken(cause)),
@@ -207,6 +204,12 @@ impl EventLoop {
                     view.iter()
                         .filter(|view| view.version() == *version)
                         .for_each(|view| logbook.describe(view));
+                    let listed = view.clone();
+                    links.locate(move |peer| {
+                        let view = listed.as_ref()?;
+                        let site = view.site_name(view.member(peer)?.site);
+                        Some((view.endpoint(peer)?, site.into()))
+                    });
                     links.ban(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
                 }
                 _ => {}
@@ -217,6 +220,7 @@ impl EventLoop {
             logbook.record_wan_bytes(links.traffic().wan_bytes);
         }
         out.sends.drain(..).for_each(|outgoing| links.send(outgoing));
+        out.datagrams.drain(..).for_each(|datagram| links.send_datagram(datagram));
         for (to, timeout) in out.dials.drain(..) {
             tokio::spawn(dial_back(self.handle.clone(), to, timeout));
         }

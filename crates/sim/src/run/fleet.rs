@@ -5,7 +5,7 @@ use super::racks::Racks;
 use crate::trace::{Names, Recorder};
 use crate::world::{
     Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Mailer, Node, NodeId, Shards,
-    Shared, SharedViews, Site, Wan, World, address, nanos,
+    Shared, SharedViews, Site, StandInKeyring, Wan, World, address, nanos,
 };
 use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, SoleRights, Tuning, founding_files};
@@ -207,7 +207,8 @@ impl Fleet {
                 };
                 let registry = registry.clone();
                 let config = Config { identity, registry, views, tuning, probe, seed, boot_record };
-                Machine::Peer(Box::new(Peer::boot(now, config, out)))
+                let keyring = Arc::new(StandInKeyring::new(seed));
+                Machine::Peer(Box::new(Peer::boot(now, config, out).with_keyring(keyring)))
             });
         });
     }

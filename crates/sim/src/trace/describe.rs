@@ -55,7 +55,7 @@ pub fn detail_of_frame(frame: &Frame) -> Detail {
 pub fn detail_of(input: &Input) -> Detail {
     match input {
         Input::Frame { frame, .. } => detail_of_frame(frame),
-        Input::Tick | Input::Disk(_) => Detail::Everything,
+        Input::Tick | Input::Disk(_) | Input::Datagram { .. } => Detail::Everything,
         _ => Detail::Messages,
     }
 }
@@ -111,6 +111,7 @@ fn delivery(frame: &Frame) -> Option<Forward> {
 /// The kind of an input, and the role's method where it runs one.
 pub fn handler(names: &Names, input: &Input) -> String {
     match input {
+        Input::Datagram { .. } => "a datagram".into(),
         Input::Frame { from, frame, .. } => {
             let (mut from, mut frame) = (*from, frame.clone());
             while let Some(forward) = delivery(&frame) {

@@ -3,8 +3,9 @@
 use super::describe::{self, Names};
 use super::log::{Detail, Filter, Line};
 use crate::world::{Nanos, NodeId};
-use selvedge_peer::Input;
+use selvedge_peer::{Input, Pressure};
 use selvedge_types::disk::{DiskOp, DiskReply};
+use selvedge_types::net::{Access, Endpoint, Frame};
 use selvedge_types::operation::Done;
 use selvedge_types::{Event, Outputs, Time};
 use std::fmt::Write;
@@ -91,6 +92,12 @@ impl Recorder {
         }
     }
 
+    /// Records a frame that the last input, a datagram, has given.
+    pub fn opened(&mut self, names: &Names, from: Endpoint, frame: Frame) {
+        let pressure = Pressure { arrived: Time(0), unsent: 0, quality: Default::default() };
+        self.input(names, &Input::Frame { from, access: Access::Peer, frame, pressure });
+    }
+
     pub fn event(&mut self, event: &Event) {
         match event {
             Event::ViewAdopted { digest, .. } => self.step.bytes(&digest.0),
@@ -117,7 +124,7 @@ impl Recorder {
     /// Ends the step.
     pub fn outputs(&mut self, names: &Names, out: &Outputs, deadline: Time) {
         let step = &mut self.step;
-        for send in &out.sends {
+        for send in out.frames() {
             step.number(u64::from(names.node(send.to)) << 2 | send.lane as u64);
             step.bytes(&send.frame.head);
             if !send.frame.body.is_empty() {
@@ -157,7 +164,7 @@ impl Recorder {
     }
 
     fn log_outputs(&mut self, names: &Names, out: &Outputs) {
-        for send in &out.sends {
+        for send in out.frames() {
             self.log(describe::detail_of_frame(&send.frame), |me| describe::send(names, me, send));
         }
         for request in &out.disk {

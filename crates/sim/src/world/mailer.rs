@@ -13,6 +13,8 @@ use selvedge_types::Rng;
 pub enum Happening {
     /// A frame arrives from this start of `from`, and taking it in costs `toll` microseconds.
     Frame { from: NodeId, boot: u32, toll: u32, parcel: Parcel },
+    /// A datagram arrives, and taking it in costs `toll` microseconds.
+    Datagram { toll: u32, bytes: selvedge_types::Bytes, copies: u8 },
     /// This start of `from` closed its end of the link.
     Reset { from: NodeId, boot: u32 },
     /// A byte on a probe link from this start of `from`.
@@ -27,7 +29,7 @@ pub enum Happening {
     Retransmit { to: NodeId },
     /// Packets reach the lines of the node's site, whether or not its process lives.
     Flight(Box<Flight>),
-    /// Something of `bytes` that no queue drops reaches those lines.
+    /// Something of `bytes` reaches those lines, whose queues drop it only if it is a datagram.
     Inbound { from: NodeId, bytes: u64, content: Box<Happening> },
     /// What became of a flight to `to`.
     Receipt { to: NodeId, receipt: Receipt },

@@ -7,6 +7,7 @@
 
 mod clock;
 mod conditions;
+mod datagrams;
 mod disk;
 mod files;
 mod hardware;
@@ -29,6 +30,7 @@ mod window_threads;
 
 pub use clock::{Clock, MILLISECOND, NEVER, Nanos, SECOND, nanos};
 pub use conditions::{Conditions, Cut, Host, LOCAL_LATENCY, Life, NodeId, address, node_at};
+pub use datagrams::StandInKeyring;
 pub use disk::Disk;
 pub use files::Files;
 pub use hardware::Hardware;
@@ -71,7 +73,7 @@ pub const MOMENTS: [&str; 7] =
     [ADOPTING, ACTIVATING, "agreeing", "recording-view", "replicating", "levelling", "mending"];
 
 fn moments(out: &Outputs) -> impl Iterator<Item = &'static str> {
-    let sends = out.sends.iter().filter_map(|send| match send.frame.open().ok()?.protocol {
+    let sends = out.frames().filter_map(|send| match send.frame.open().ok()?.protocol {
         Protocol::Membership => Some("agreeing"),
         Protocol::Replication => Some("replicating"),
         Protocol::AntiEntropy => Some("levelling"),

@@ -9,7 +9,7 @@ use super::links::{Wire, wire_size};
 use super::mailer::Happening;
 use super::process::{Machine, Process};
 use super::site::{Local, Seen};
-use super::{Shared, panics, probes};
+use super::{Shared, datagrams, panics, probes};
 use crate::check::Promise;
 use selvedge_net::transport::Quality;
 use selvedge_peer::{Input, Peer, Pressure};
@@ -154,6 +154,15 @@ impl Node {
                     self.later(local, shared, at, Happening::Taken { cost, content });
                 }
             }
+            (Some(queue_ms), Happening::Datagram { toll, bytes, copies }) => {
+                let Hardware { slowness, ref mut intake, .. } = local.hardware[self.hardware];
+                if !intake.is_full(local.now, queue_ms) {
+                    let cost = u64::from(toll) * MICROSECOND * slowness / 100;
+                    let content = Some(Box::new(Happening::Datagram { toll: 0, bytes, copies }));
+                    let at = intake.push(local.now, cost);
+                    self.later(local, shared, at, Happening::Taken { cost, content });
+                }
+            }
             (Some(queue_ms), Happening::Resent { from }) => {
                 self.take_in_again(local, shared, queue_ms, from);
             }
@@ -237,6 +246,12 @@ impl Node {
                 let quality = Quality { lacks_quic, is_lossless, first_window };
                 let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent, quality });
                 process.inbox.push_back(Input::Frame { from, access, frame, pressure });
+            }
+            Happening::Datagram { toll, bytes, copies } => {
+                process.tolls += u64::from(toll) * MICROSECOND;
+                let arrived = self.clock.read(now).time;
+                let input = Input::Datagram { bytes, arrived };
+                process.inbox.extend(std::iter::repeat_n(input, copies.into()));
             }
             Happening::Reset { from, boot } => {
                 let broke = process.links.on_reset(from, boot);
@@ -352,6 +367,11 @@ impl Node {
                 }
                 local.recorder.input(&shared.names, &input);
                 process.machine.handle(now, input, &mut local.out);
+                for (from, frame) in std::mem::take(&mut local.out.opened) {
+                    self.messages += 1;
+                    process.acks.asked(local.now, from, &frame);
+                    local.recorder.opened(&shared.names, from, frame);
+                }
                 local.collect_events(id, &process.machine);
             }
             loop {
@@ -385,8 +405,8 @@ impl Node {
         }
 
         let out = &local.out;
-        let outputs = out.sends.len() + out.disk.len();
-        let bytes: u64 = out.sends.iter().map(|send| wire_size(&send.frame)).sum();
+        let outputs = out.frames().count() + out.disk.len();
+        let bytes: u64 = out.frames().map(|send| wire_size(&send.frame)).sum();
         cost += outputs as u64 * OUTPUT_COST + bytes * COST_PER_KB / 1000;
         let views = local.marks_hit.iter().filter(|&&mark| mark == super::ADOPTING).count() as u64;
         let cost = cost * u64::from(shared.settings.cpu_cost_percent) / 100
@@ -432,9 +452,9 @@ impl Node {
             local.effort.disk += *device - queued_until;
             local.mailer.send(&shared.net, done, id, self.boot, Happening::Disk(op));
         }
-        for send in out.sends.drain(..) {
+        for send in out.frames() {
             let view = process.machine.view().map(|view| &**view);
-            if let Err((promise, detail)) = process.acks.answered(&send, &self.disk, view) {
+            if let Err((promise, detail)) = process.acks.answered(send, &self.disk, view) {
                 local.see(id, Seen::Broken(promise, detail));
             }
             for (op, epoch, progress) in process.acks.progress.drain(..) {
@@ -443,6 +463,14 @@ impl Node {
             for (asked, view) in process.acks.denials.drain(..) {
                 local.see(id, Seen::Denied { asked, view });
             }
+        }
+        for datagram in out.datagrams.drain(..) {
+            let wire = local.wire(shared, id, self.boot, self.hardware);
+            let mut wire = Wire { now: process.busy_until, ..wire };
+            datagrams::send(&mut wire, datagram);
+            process.busy_until = wire.now;
+        }
+        for send in out.sends.drain(..) {
             if let Some(to) = shared.net.node(send.to) {
                 let wire = local.wire(shared, id, self.boot, self.hardware);
                 let mut wire = Wire { now: process.busy_until, ..wire };

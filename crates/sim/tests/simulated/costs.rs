@@ -33,15 +33,15 @@ fn of_a_chunk_read() {
 
 #[test]
 fn of_a_chunk_write() {
-    holds("chunk_put", [20.4, 45.5, 20.8]);
+    holds("chunk_put", [16.2, 47.0, 19.5]);
 }
 
 #[test]
 fn of_a_role_read() {
-    holds("role_read", [9.3, 10.9, 9.4]);
+    holds("role_read", [6.6, 11.2, 6.9]);
 }
 
 #[test]
 fn of_a_role_write() {
-    holds("role_write", [27.3, 28.6, 31.0]);
+    holds("role_write", [11.8, 22.7, 15.7]);
 }

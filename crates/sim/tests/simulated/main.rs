@@ -3,6 +3,7 @@
 mod addresses;
 mod cache;
 mod costs;
+mod datagrams;
 mod drawn;
 mod failovers;
 mod floods;

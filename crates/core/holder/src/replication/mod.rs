@@ -17,7 +17,7 @@ pub use export::Exports;
 pub use pull::Pulls;
 pub use reads::{Inquiry, on_inquiry};
 pub use replica::{OwnerClaim, on_append, on_direct_reply, report, witness};
-use selvedge_types::net::{Endpoint, Message, Protocol};
+use selvedge_types::net::{Endpoint, Manner, Message, Protocol};
 use selvedge_types::operation::RoleError;
 use selvedge_types::{Bytes, Generation, OpId, RoleId, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -84,4 +84,18 @@ pub struct DirectReply {
 
 impl Message for ReplicationMessage {
     const PROTOCOL: Protocol = Protocol::Replication;
+
+    /// One reordered frame would abort a role's copy.
+    fn manner(&self) -> Manner {
+        match self.step {
+            Step::Seal(_) | Step::Append { .. } => Manner::Asks,
+            Step::DirectReply(_)
+            | Step::State { .. }
+            | Step::Crowded { .. }
+            | Step::Full { .. } => Manner::Tells,
+            Step::NotReady | Step::Fetch(_) | Step::Slice(_) | Step::AskRoom | Step::Room(_) => {
+                Manner::Ordered
+            }
+        }
+    }
 }

@@ -112,6 +112,7 @@ pub(super) fn compose(
         if is_ready && edits.len() < REQUESTS_PER_VIEW {
             edits.extend(pending.edit(view, &dated.request));
             edits.extend(dated.request.versions());
+            edits.extend(dated.request.card());
             ousted.extend(ousting);
         }
     }

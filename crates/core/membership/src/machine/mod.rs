@@ -194,6 +194,11 @@ impl Membership {
         self.view.as_ref()
     }
 
+    /// Has the admission of this process list `card`.
+    pub fn set_card(&mut self, card: selvedge_types::net::Card) {
+        self.presence.card = Some(card);
+    }
+
     /// This peer's id, while the view lists this very process, up or down.
     pub fn me(&self) -> Option<PeerId> {
         self.presence.me()

@@ -351,6 +351,7 @@ mod tests {
             trust_level: TrustLevel::Doubted,
             rules: RULES,
             versions: vec![],
+            card: None,
         }
     }
 

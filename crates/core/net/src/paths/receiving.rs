@@ -28,7 +28,7 @@ pub struct Delivery {
 impl Paths {
     /// Notes a frame of any protocol that came on a link from a peer.
     pub fn heard(&mut self, cx: &mut Cx, link: Endpoint, sender: Sender, quality: Quality) {
-        self.is_last_link_lossless = false;
+        (self.is_last_a_datagram, self.is_last_link_lossless) = (false, false);
         self.detours.last_heard = Some(link);
         if sender.is_overloaded() {
             self.detours.on_overload(cx.now);
@@ -170,7 +170,8 @@ impl Paths {
         mut forward: Forward,
     ) -> Option<Delivery> {
         forward.unsent = forward.unsent.max(unsent.try_into().unwrap_or(u32::MAX));
-        forward.is_lossless |= forward.leg == Leg::Trunk && self.is_last_link_lossless;
+        let has_crossed = forward.leg == Leg::Trunk || self.is_last_a_datagram;
+        forward.is_lossless |= has_crossed && self.is_last_link_lossless;
         if let Endpoint::Client(client) = link {
             forward.is_lossless = false;
             // The others take this peer's word for who the client is, and for what it may do.
@@ -193,7 +194,13 @@ impl Paths {
         }
         self.carried += 1;
         match forward.leg {
-            _ if is_behind_me => self.deliver(cx, view, Leg::Last, forward, frame.body),
+            _ if is_behind_me => {
+                self.on_linked(cx, forward.from, &forward.inner(Bytes::new()));
+                self.deliver(cx, view, Leg::Last, forward, frame.body)
+            }
+            Leg::ToTrunk if self.carries_direct(cx, view, &forward, &frame) => {
+                self.send_direct(cx, view, forward)
+            }
             Leg::ToTrunk => self.cross(cx, view, Side::Remote, forward, frame.body),
             Leg::Trunk => self.land(cx, view, forward, frame.body),
             Leg::Aside => self.deliver(cx, view, Leg::Last, forward, frame.body),
@@ -235,6 +242,7 @@ impl Paths {
         }
         let envelope = frame.open().ok()?;
         if envelope.protocol != Protocol::Path {
+            self.on_linked(cx, from, &frame);
             // An overloaded peer counts on each caller's packets coming on that caller's own link.
             if envelope.sender.is_overloaded()
                 && view

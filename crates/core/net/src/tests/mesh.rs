@@ -1,13 +1,15 @@
 //! Processes that have nothing but their [`Paths`], on links that can be cut.
 
+use super::datagrams::PlainKeyring;
+use crate::datagram::Keyring;
 use crate::transport::Quality;
 use crate::{Delivery, Notice, Paths};
 use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::{format, sync::Arc, vec, vec::Vec};
+use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
 use selvedge_testkit::{
     Input, Network, Nodes, Packet, Pair, Power, address, node_at, running_view,
 };
-use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender};
+use selvedge_types::net::{Access, Datagram, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender};
 use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::*;
 use selvedge_view::{Applicant, Cause, Edit, View};
@@ -21,6 +23,8 @@ const GIVE_UP: Duration = Duration::from_secs(4);
 
 /// What an idle link sends in one round trip.
 pub const FIRST_WINDOW: u32 = 14_000;
+
+type Drops = Box<dyn FnMut(Pair, &Datagram) -> bool>;
 
 pub struct Mesh {
     pub net: Network<()>,
@@ -45,6 +49,10 @@ pub struct Mesh {
     traffic: Traffic,
     /// Who sends whom a frame at every step.
     pub talking: Vec<Pair>,
+    /// Whether the network drops a datagram, with its copy.
+    pub drops: Drops,
+    /// The datagrams that are on their way, and when they arrive.
+    datagrams: Vec<(Time, Datagram)>,
 }
 
 /// What happened during one [`Mesh::run`].
@@ -57,6 +65,9 @@ pub struct Traffic {
     pub overhead: usize,
     /// The links that carried a frame with a body.
     pub bodies: BTreeSet<Pair>,
+    /// The bytes of the datagrams that were sent, and the frames that they delivered.
+    pub datagram_bytes: usize,
+    pub by_datagram: usize,
 }
 
 pub fn endpoint(node: usize) -> Endpoint {
@@ -109,7 +120,37 @@ impl Mesh {
             breaking: BTreeMap::new(),
             traffic: Traffic::default(),
             talking: Vec::new(),
+            drops: Box::new(|_, _| false),
+            datagrams: Vec::new(),
         }
+    }
+
+    /// Admits every peer again, with a key for datagrams.
+    pub fn give_keys(&mut self) {
+        let (mut edits, incarnation) = (Vec::new(), Incarnation(2));
+        for peer in 0..self.peers.len() - 1 {
+            let (name, site) =
+                (SmolStr::from(format!("p{peer}")), format!("s{}", peer % self.sites));
+            let (address, keyring) = (address(peer), PlainKeyring::new(peer));
+            let applicant = Applicant {
+                name: name.clone(),
+                site: site.into(),
+                address,
+                weight: 1,
+                kinds: vec![],
+            };
+            edits.push(Edit::Admit {
+                applicant: applicant.into(),
+                incarnation,
+                predecessor: Some(Incarnation(1)),
+                trust_level: self.view.member(PeerId(peer as u32)).unwrap().trust_level,
+                rules: selvedge_view::RULES,
+            });
+            edits.push(Edit::Card { name, incarnation, card: keyring.card().clone() });
+            self.peers[peer].set_keyring(Arc::new(keyring));
+        }
+        self.view = Arc::new(self.view.prepare(edits).1);
+        self.nodes().for_each(|node| self.at(node, |_, _| {}));
     }
 
     /// Makes the sites as near to each other as the peers of one are.
@@ -155,6 +196,9 @@ impl Mesh {
             self.net.advance(self.step);
             let now = self.net.now();
             self.run_until(now);
+            for (_, it) in Vec::from_iter(self.datagrams.extract_if(.., |(at, _)| *at <= now)) {
+                (0..it.copies).for_each(|_| self.receive_datagram(node_at(it.to), &it.bytes));
+            }
             self.breaking.retain(|&(from, to), _| self.net.is_cut(from, to));
             for ((from, to), _) in Vec::from_iter(self.breaking.extract_if(.., |_, at| *at <= now))
             {
@@ -192,6 +236,25 @@ impl Mesh {
         }
     }
 
+    fn receive_datagram(&mut self, to: usize, bytes: &[u8]) {
+        let deliveries = self.at(to, |paths, cx| {
+            let outers = paths.on_datagram(cx, bytes)?;
+            let take = |outer: Delivery| {
+                let frame = outer.frame.clone();
+                let envelope = frame.open().unwrap();
+                match envelope.protocol {
+                    Protocol::Path => paths.on_message(cx, outer, envelope.message().unwrap()),
+                    _ => Some(outer),
+                }
+            };
+            Some(Vec::from_iter(outers.filter_map(take)))
+        });
+        for delivery in deliveries.into_iter().flatten() {
+            self.traffic.by_datagram += 1;
+            self.delivered.push((to, delivery));
+        }
+    }
+
     /// Gives `to` a frame on its link from `from`. Returns what its protocols get.
     pub fn receive(&mut self, (from, to): Pair, frame: Frame) -> Option<Delivery> {
         let access = if from == CLIENT { Access::Read } else { Access::Peer };
@@ -226,7 +289,15 @@ impl Mesh {
             paths.on_dialled(cx, to, !self.dials_fail);
         }
         paths.route(cx, 0);
+        paths.flush(cx);
         self.notices.extend(core::iter::from_fn(|| paths.poll()).map(|notice| (at, notice)));
+        for datagram in out.datagrams {
+            let to = node_at(datagram.to);
+            self.traffic.datagram_bytes += datagram.bytes.len() * usize::from(datagram.copies);
+            if !self.net.is_cut(at, to) && !(self.drops)((at, to), &datagram) {
+                self.datagrams.push((now + HOP, datagram));
+            }
+        }
         for send in out.sends {
             assert!(!matches!(send.to, Endpoint::Relayed { .. }), "no port can send this");
             let (to, site) = (node(send.to), |node| node % CLIENT % self.sites);

@@ -1,5 +1,6 @@
 //! Paths, apart from the protocols that use them.
 
+mod datagrams;
 mod detours;
 mod mesh;
 mod trunks;

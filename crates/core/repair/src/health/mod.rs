@@ -35,7 +35,7 @@ use selvedge_holder::upcalls::Upcalls;
 use receipts::Receipts;
 use receipts::Write;
 use selvedge_types::disk::DiskState;
-use selvedge_types::net::{Lane, Message, Protocol};
+use selvedge_types::net::{Lane, Manner, Message, Protocol};
 use selvedge_types::operation::RefusedEffect;
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
 use selvedge_view::Condition as DiskCondition;
@@ -96,6 +96,14 @@ impl HealthMessage {
 
 impl Message for HealthMessage {
     const PROTOCOL: Protocol = Protocol::Health;
+
+    fn manner(&self) -> Manner {
+        match self {
+            HealthMessage::Check(_) => Manner::Asks,
+            HealthMessage::Have(_) => Manner::Tells,
+            _ => Manner::Ordered,
+        }
+    }
 }
 
 /// Works out whether everything has three durable copies.

@@ -102,6 +102,9 @@ impl<'a> Draft<'a> {
             Edit::Refill { slot, ref holders } => self.refill(slot, holders),
             Edit::Order(ref order) => self.order(order),
             Edit::Lose(ref loss) => self.lose(loss),
+            Edit::Card { ref name, incarnation, ref card } => {
+                self.list_card(name, incarnation, card)
+            }
             Edit::Versions { ref name, incarnation, ref kinds } => {
                 self.list_versions(name, incarnation, kinds)
             }

@@ -1,5 +1,6 @@
 //! One version of the roster and of every slot's holders.
 
+mod cards;
 mod declared;
 mod deletions;
 mod draft;

@@ -4,6 +4,7 @@ use super::{Body, Declared, Deletions, Delta, Header, Members, Row, Rows, Versio
 use crate::{Disk, MAX_SLOTS, Member, RULES, Ration};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
+use selvedge_types::net::Card;
 use selvedge_types::{Bytes, Hash, PeerId, SlotId, SmolStr};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -43,6 +44,9 @@ type Rations = Vec<(PeerId, Ration)>;
 /// Follows the lost chunks, which follow those.
 type Listed = Vec<(PeerId, Arc<Versions>)>;
 
+/// Follows those.
+type Cards = Vec<(PeerId, Arc<Card>)>;
+
 impl View {
     /// The whole view, for a disk or for a peer that is far behind. It is encoded only once.
     pub fn snapshot(&self) -> Bytes {
@@ -70,6 +74,9 @@ impl View {
                 let all = (0..).map(PeerId).zip(members.iter());
                 let versions = all.filter_map(|(peer, it)| Some((peer, it.versions.clone()?)));
                 bytes = encode(&versions.collect::<Listed>(), bytes);
+                let all = (0..).map(PeerId).zip(members.iter());
+                let cards = all.filter_map(|(peer, it)| Some((peer, it.card.clone()?)));
+                bytes = encode(&cards.collect::<Cards>(), bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -113,7 +120,14 @@ impl View {
             }
         }
         let (lost_chunks, rest) = take_addition(rest, &header).map_err(damaged)?;
-        for (peer, versions) in take_addition::<Listed>(rest, &header).map_err(damaged)?.0 {
+        let (listed, rest) = take_addition::<Listed>(rest, &header).map_err(damaged)?;
+        for (peer, card) in take_addition::<Cards>(rest, &header).map_err(damaged)?.0 {
+            if members.get(peer.0).is_none() {
+                return Err(DecodeError::Damaged("it lists the card of no member".into()));
+            }
+            members.get_mut(peer.0).card = Some(card);
+        }
+        for (peer, versions) in listed {
             if members.get(peer.0).is_none() {
                 return Err(DecodeError::Damaged("it lists the versions of no member".into()));
             }
@@ -170,6 +184,7 @@ pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u1
         (None, None) => term(id, member, scratch),
     };
     own ^ member.versions.as_ref().map_or(0, |it| term(id, it, scratch))
+        ^ member.card.as_ref().map_or(0, |it| term(id, &("card", it), scratch))
 }
 
 /// Each member's slots. They are counted first, so that no list is grown or copied.

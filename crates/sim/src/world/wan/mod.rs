@@ -110,6 +110,20 @@ impl Wan {
         mailer.send(net, left + net.delay(from, to, left), to, boot, inbound);
     }
 
+    /// When a packet that leaves `from` now has crossed this site's lines, unless they drop it.
+    pub fn send_packet(
+        &mut self,
+        net: &Conditions,
+        now: Nanos,
+        from: NodeId,
+        to: NodeId,
+        bytes: u64,
+    ) -> Option<Nanos> {
+        let left = cross(self.outwards(net, from, to), now, bytes);
+        self.overflows += u64::from(left.is_none());
+        left
+    }
+
     /// Puts what has reached the site through its lines. Gives back what has none to cross.
     pub fn take(
         &mut self,
@@ -119,6 +133,14 @@ impl Wan {
         match happening {
             Happening::Flight(flight) => {
                 self.take_flight(WanCx { net, mailer, now }, to, boot, *flight)
+            }
+            Happening::Inbound { from, bytes, content }
+                if matches!(*content, Happening::Datagram { .. }) =>
+            {
+                match cross(self.inwards(net, now, to, from), now, bytes) {
+                    Some(at) => mailer.send(net, at, to, boot, *content),
+                    None => self.overflows += 1,
+                }
             }
             Happening::Inbound { from, bytes, content } => {
                 let at = pass(self.inwards(net, now, to, from), now, bytes);
@@ -152,4 +174,9 @@ impl Wan {
 /// When `bytes` that nothing drops have crossed `lines`.
 fn pass(lines: [Option<&mut Line>; 2], at: Nanos, bytes: u64) -> Nanos {
     lines.into_iter().flatten().fold(at, |at, line| line.push(Time(at), bytes).0)
+}
+
+/// The same for a packet that a full queue drops.
+fn cross(lines: [Option<&mut Line>; 2], at: Nanos, bytes: u64) -> Option<Nanos> {
+    lines.into_iter().flatten().try_fold(at, |at, line| Some(line.cross(Time(at), bytes)?.0))
 }

@@ -1,0 +1,82 @@
+//! Authenticated datagrams between two members. `journal/direct-datagrams.md` has the arguments.
+//!
+//! | Bytes | In the clear, and authenticated |
+//! |---|---|
+//! | 1 | The lane, so that an adapter can put control first without a key |
+//! | 1 | [`MARK`], which tells it from QUIC on the same port |
+//! | 4 | The sender's id |
+//! | 8 | Its number in that lane. The lane and the number are the nonce |
+//! | | **Sealed** |
+//! | 1 | Flags |
+//! | 8 | One more than the highest number that the sender has taken in that lane |
+//! | 8 | Which of the 64 numbers below that it has taken |
+//! | Each frame | The lengths of its head and its body, in two bytes each, and then those |
+//! | Any | Zeros, if it is padded |
+//! | 16 | The tag |
+
+mod keys;
+mod session;
+pub(crate) mod table;
+mod window;
+
+pub use keys::{Cipher, Keyring, Nonce, Party, TAG_BYTES};
+pub use session::{Dropped, Flags, Opened, Session};
+pub use window::Receipt;
+
+use selvedge_types::PeerId;
+use selvedge_types::net::{Frame, Lane};
+
+/// The second byte of every datagram. No packet of [`crate::fec`] has such a place.
+pub const MARK: u8 = 0xfe;
+/// What every path that carries QUIC also carries.
+pub const MOST_BYTES: usize = 1200;
+
+const HEADER_BYTES: usize = 14;
+/// What a datagram without frames takes.
+const EMPTY_BYTES: usize = HEADER_BYTES + 1 + 16 + TAG_BYTES;
+/// What a datagram's frames may take together, each counted by [`packed_size`].
+pub const ROOM: usize = MOST_BYTES - EMPTY_BYTES;
+
+/// What `frame` adds to a datagram.
+pub fn packed_size(frame: &Frame) -> usize {
+    4 + frame.size()
+}
+
+/// What a datagram claims. None of it is to be believed until [`Session::open`] has taken it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// How urgent it is.
+    pub lane: Lane,
+    /// Who sent it.
+    pub sender: PeerId,
+    number: u64,
+}
+
+impl Header {
+    /// Reads the header, if `bytes` have the form of a datagram.
+    pub fn read(bytes: &[u8]) -> Option<Header> {
+        (EMPTY_BYTES..=MOST_BYTES).contains(&bytes.len()).then_some(())?;
+        let (&[lane, MARK], rest) = bytes.split_first_chunk()? else { return None };
+        let (sender, rest) = rest.split_first_chunk()?;
+        Some(Header {
+            lane: *[Lane::Control, Lane::Data, Lane::Bulk].get(usize::from(lane))?,
+            sender: PeerId(u32::from_le_bytes(*sender)),
+            number: Some(u64::from_le_bytes(*rest.first_chunk()?)).filter(|&it| it < u64::MAX)?,
+        })
+    }
+
+    fn encode(self) -> [u8; HEADER_BYTES] {
+        let mut bytes = [MARK; HEADER_BYTES];
+        bytes[0] = self.lane as u8;
+        bytes[2..6].copy_from_slice(&self.sender.0.to_le_bytes());
+        bytes[6..].copy_from_slice(&self.number.to_le_bytes());
+        bytes
+    }
+
+    fn nonce(self) -> Nonce {
+        let mut nonce = Nonce::default();
+        nonce[0] = self.lane as u8;
+        nonce[4..].copy_from_slice(&self.number.to_le_bytes());
+        nonce
+    }
+}

@@ -1,0 +1,104 @@
+//! Datagrams on paths that carry some of them, and not others.
+
+use super::mesh::{Mesh, endpoint};
+use crate::datagram::{Cipher, Keyring, Nonce, TAG_BYTES};
+use alloc::{boxed::Box, sync::Arc, vec};
+use selvedge_types::net::Card;
+use selvedge_types::operation::Invocation;
+use selvedge_types::request::RequestKind;
+use selvedge_types::{Bytes, Rng};
+
+/// Hides and checks nothing.
+pub struct PlainKeyring(Card);
+
+impl PlainKeyring {
+    pub fn new(peer: usize) -> PlainKeyring {
+        PlainKeyring(Card { key: [peer as u8; 32], eras: [0].into_iter().collect() })
+    }
+}
+
+impl Keyring for PlainKeyring {
+    fn card(&self) -> &Card {
+        &self.0
+    }
+
+    fn agree(&self, _: &Card, _: &[u8], _: &[u8]) -> Option<Arc<dyn Cipher>> {
+        Some(Arc::new(PlainKeyring::new(0)))
+    }
+}
+
+impl Cipher for PlainKeyring {
+    fn seal(&self, _: Nonce, _: &[u8], _: &mut [u8]) -> [u8; TAG_BYTES] {
+        [0; TAG_BYTES]
+    }
+
+    fn open(&self, _: Nonce, _: &[u8], _: &mut [u8]) -> bool {
+        true
+    }
+}
+
+/// Two peers of different sites.
+const FROM: usize = 0;
+const TO: usize = 1;
+
+fn question(bytes: usize) -> RequestKind {
+    let (role, args) = ("list/0".parse().unwrap(), vec![0; bytes].into());
+    let invocation = Invocation { role, method: "read".into(), args };
+    RequestKind::QueryReplica { invocation, ahead: None }
+}
+
+/// Sends so many questions of `bytes`, `gap_ms` apart, and says how many arrived by any way.
+fn ask(mesh: &mut Mesh, count: usize, bytes: usize, gap_ms: u64) -> usize {
+    mesh.delivered.clear();
+    for _ in 0..count {
+        mesh.send(FROM, endpoint(TO), question(bytes), Bytes::new());
+        mesh.run(gap_ms);
+    }
+    mesh.run(200);
+    mesh.delivered.len()
+}
+
+/// A fabric in which those two use datagrams.
+fn open() -> Mesh {
+    let mut mesh = Mesh::wide(18);
+    mesh.give_keys();
+    assert_eq!(ask(&mut mesh, 10, 10, 500), 10);
+    mesh.send(FROM, endpoint(TO), question(900), Bytes::new());
+    assert_eq!(mesh.run(1000).by_datagram, 1);
+    mesh
+}
+
+#[test]
+fn questions_find_a_link_when_udp_stops() {
+    let mut mesh = open();
+    mesh.drops = Box::new(|_, _| true);
+    ask(&mut mesh, 2, 10, 500);
+    assert_eq!(ask(&mut mesh, 20, 10, 1000), 20);
+}
+
+#[test]
+fn questions_find_a_link_when_large_datagrams_vanish() {
+    let mut mesh = open();
+    mesh.drops = Box::new(|_, datagram| datagram.bytes.len() > 548);
+    ask(&mut mesh, 6, 900, 1000);
+    assert_eq!(ask(&mut mesh, 20, 900, 1000), 20);
+}
+
+/// The echoes of the small ones must not vouch for the large.
+#[test]
+fn large_questions_find_a_link_though_small_ones_pass() {
+    let mut mesh = open();
+    mesh.drops = Box::new(|_, datagram| datagram.bytes.len() > 548);
+    let mut round = || ask(&mut mesh, 1, 900, 1) + ask(&mut mesh, 4, 10, 50);
+    (0..15).for_each(|_| _ = round());
+    assert_eq!((0..20).map(|_| round()).sum::<usize>(), 100);
+}
+
+#[test]
+fn questions_find_a_link_when_udp_is_throttled() {
+    let (mut mesh, mut rng) = (open(), Rng::new(1));
+    mesh.drops = Box::new(move |_, _| rng.below(100) < 40);
+    ask(&mut mesh, 500, 10, 20);
+    let arrived = ask(&mut mesh, 1000, 10, 20);
+    assert!(arrived >= 950, "{arrived} of 1000");
+}
