@@ -41,3 +41,6 @@ The full run of `sweep --planted` missed three bugs after these changes.
   Each now has a direct test that fails with the bug: `a_holder_whose_view_lacks_takedowns_that_the_reader_knows_of_serves_nothing` and `a_holder_learns_a_forgotten_takedown_from_the_others`.
 - `any-survivor-excuses` was hidden by the handover: the missing holders gave the chunks back before the last read. It still denies them meanwhile, so its scenario now reads
   during the absence, with the same faults. That caught it on 10 seeds of 10, and all 10 pass without it.
+
+Later changes hid three more. Fetching a missed third copy at once mended what `health-trusts-third-copy` and `levelling-assumes-receipts` break, so those two now turn that fetch off as well.
+`checkpoint-drops-deleted` had been caught only by luck, once in a few hundred seeds, and now has an aimed scenario that caught it on 8 seeds of 8. A first draft, with one long absence and few checkpoints, caught it on none of 56.

@@ -18,6 +18,7 @@ const SCENARIOS: &[&str] = &[
     include_str!("role-skips-letter-fence.toml"),
     include_str!("segment-skipped-unasked.toml"),
     include_str!("size-forgets-old-files.toml"),
+    include_str!("checkpoint-drops-deleted.toml"),
 ];
 
 /// Each is played once in this many seeds.
