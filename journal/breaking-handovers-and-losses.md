@@ -10,6 +10,8 @@ An independent check of [handing over](handing-over-before-deleting.md), [lost c
 | Only a sound disk is worth fetching from | A peer with the only copy fails its syncs, but reads. The chunk read as absent, and the leftover stayed for good | Holders fetch from any giver that is up. They still wait only for sound ones |
 | A slot with no survivor need not wait for peers that are down | A sole holder is lost while the joiner with the second copy is down | The refill lists the peers that are away as missing. The new holders wait for any that go down after it |
 | The proposer stays | It changes while a leaver with leftovers is down | A new planner gives such a leaver the grace time |
+| A doubted holder remembers something | The joiner goes down after a sole holder's refill, and a new holder restarts while it is still empty. A chunk read as absent | After a refill, a doubted copy vouches only once a disk records that it caught up since. Each holder writes that record |
+| A leaver that goes down early has nothing | It goes down before, or within 3 s of, losing its last slot | A leaver that ran after the order gets the grace time. By then a quorum has all that its finished moves covered. Beside a sole holder or a refill that is not known, so it stays until it returns or is declared lost |
 | 32,768 names bound the list | 2,000 chunks under 1,000 pins each. The bound was in truth 32,768 times 4,096 pins | Pins count too. A takedown no longer walks the list, and the disk's reserve covers it |
 | A last batch may be torn | An idle store's last write rots on every holder, and the power is cut days later | After 10 quiet seconds the role journal notes how far the segment is durable |
 
@@ -40,8 +42,8 @@ Of 300 drawn scenarios in which a growing fabric's founder is declared lost whil
 
 - Segments that are deleted on every holder while all are off take the names with them. Each start knows, but so does a start from a backup, and flagging the slot would make every restore a loss.
 - A bad sector on every holder gives 503 and `missing_bodies`, and is not listed.
-- If the joiner goes down between a sole holder's refill and its handover, and a new holder then restarts, the slot stops waiting for it.
-- A leaver that goes down within 3 s of losing its last slot, or before, is removed at once.
+- A peer that is removed while it is down, or fails within 3 s of the order while it has slots, gets no grace time. The two can't be told apart, and a dead peer must be removable. The second still stays while a slot may need it.
+- No view says that a refill replaced a sole holder, or when a removal was ordered. So any refill makes a leaver that went down wait for `declare-lost`, and a new proposer treats every leaver that is down as having run after the order.
 
 ## The changed tests
 

@@ -83,6 +83,34 @@ fn the_refill_of_a_sole_holder_waits_for_a_joiner_that_is_away() {
     }
 }
 
+/// `B` and `C` have replaced `A`, which is lost. `D` has the second copies, and has offered nothing.
+fn refilled_beside_a_joiner() -> World {
+    let mut world = World::new(None);
+    world.play(GROWING).play(&[Put(X, 1), Append(X, 1), Cancel, Kill(A), Down(A), Lose(A)]);
+    world.play(&[Hold(Link(D, B)), Hold(Link(D, C)), RefillWith(&[B, C])]);
+    world
+}
+
+#[test]
+fn a_new_holder_that_restarts_still_waits_for_the_joiner() {
+    for restart in [&[Restart(B)][..], &[Crash(B)], &[Crash(B), Crash(C)]] {
+        let mut world = refilled_beside_a_joiner();
+        world.play(&[Cut(D), Down(D), Wait]).play(restart);
+        world.play(&[Wait, Wait, Get(Y, 1), Append(Y, 2), Wait, Wait]).history.check().unwrap();
+        world.play(&[Up(D)]).play(&[Heal; 8]);
+        world.play(&[Get(Y, 1), Read(Y), Wait, Wait]).history.check().unwrap();
+        assert!(world.history.ends_well(2), "{restart:?}");
+    }
+}
+
+#[test]
+fn new_holders_that_have_caught_up_need_the_joiner_no_more() {
+    let mut world = refilled_beside_a_joiner();
+    world.play(&[Heal; 8]).play(&[Wait; 8]).play(&[Cut(D), Down(D), Crash(B), Crash(C)]);
+    world.play(&[Wait, Wait, Get(Y, 1), Read(Y), Wait, Wait]).history.check().unwrap();
+    assert!(world.history.ends_well(2));
+}
+
 #[test]
 fn a_fence_whose_only_copy_is_a_leftover_is_handed_over() {
     let mut world = World::new(None);

@@ -472,7 +472,9 @@ impl AntiEntropy {
             // A blank slot's last body may come after the epoch has changed, when it is not caught
             // up.
             let is_repaired = store.replicas.is_blank(slot) && held.caught_up_in > ViewVersion(0);
-            if is_repaired {
+            // Without this record, a restart would ask every peer for leftovers again.
+            let is_refilled = store.view.refilled_in(slot).is_some_and(|at| recorded() < at);
+            if is_repaired || is_refilled && held.is_caught_up() {
                 store.replicas.record_caught_up(slot, held.caught_up_in, store.chunks.extent());
             } else if held.is_caught_up() && down.any(newly_down) {
                 let (chunks, members) = (store.chunks.extent(), store.view.roster_len());

@@ -36,12 +36,14 @@ impl Census {
         let of_holders = copies.iter().filter(|(peer, _)| config.holders.contains(peer));
         let best = of_holders.map(|(_, copy)| copy.trust_level).max().unwrap_or(TrustLevel::Blank);
         self.waiting.remove(&slot);
-        if best == TrustLevel::Trusted || !is_sole && best == TrustLevel::Doubted {
+        // A restart makes a refill's new holder doubted, though it may never have had anything.
+        let refilled = view.refilled_in(slot);
+        let has_filled = refilled.is_none_or(|at| copies.iter().any(|it| it.1.caught_up_in >= at));
+        if best == TrustLevel::Trusted || !is_sole && best == TrustLevel::Doubted && has_filled {
             return false;
         }
         // Only a sole holder is reason enough to wait for any peer that is away. Its refill has
         // listed those as missing that were away by then.
-        let refilled = view.refilled_in(slot);
         let counts = |member: &Member| {
             let has_just_gone = !member.is_up() && refilled.is_some_and(|it| member.since >= it);
             !member.is_out_of_reach()

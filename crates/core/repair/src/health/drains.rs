@@ -30,6 +30,9 @@ pub(super) fn drains(view: &View, findings: &[Finding]) -> Vec<Drain> {
             0 if member.leaving && findings.iter().any(has_leftovers) => {
                 format!("{name} can't be removed yet: it {}", Cause::Leftovers.words())
             }
+            0 if !member.is_up() && view.is_parting(peer) => format!(
+                "{name} can't be removed yet: it went down before it had handed its data over, so bring it back or declare it lost"
+            ),
             0 => {
                 let why = view.check(&Edit::Remove(peer)).err().filter(|_| member.leaving)?;
                 format!("{name} holds nothing, and can't be removed yet: {why}")
@@ -126,5 +129,9 @@ mod tests {
         let [Drain { slots: 0, text, .. }] = &drains(&view, &[])[..] else { panic!("no reason") };
         assert!(text.ends_with("the members that are up would be no majority"), "{text}");
         assert_eq!(drains(&view.prepare(vec![admit(absent[0])]).1, &[]), []);
+        let (peer, cause) = (PeerId(leaving as u32), selvedge_view::Cause::Silent);
+        let down = Edit::Down { peer, incarnation: Incarnation(1), cause };
+        let text = &drains(&view.prepare(vec![admit(absent[0]), down]).1, &[])[0].text;
+        assert!(text.ends_with("bring it back or declare it lost"), "{text}");
     }
 }

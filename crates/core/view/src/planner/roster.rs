@@ -9,8 +9,8 @@ use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
 /// The longest probation is this many doublings of the shortest.
 const MAX_FLAPS: u8 = 5;
 
-/// A leaving peer whose holders have everything takes less than this to say so.
-const HANDOVER: Duration = Duration::from_secs(3);
+/// A peer that fails this soon after the order to remove it may have been dead at the order.
+const UNNOTICED: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Roster {
@@ -21,7 +21,7 @@ pub(super) struct Roster {
     parting: BTreeMap<PeerId, Time>,
     /// Those that have said that they have no leftovers, each with the view of that word.
     handed_over: BTreeMap<PeerId, ViewVersion>,
-    /// The others that are leaving and hold no slot, and when that word is overdue.
+    /// The others that were up while leaving, and from when on they count as having run since.
     awaited: BTreeMap<PeerId, Time>,
     pub clocks: Clocks,
 }
@@ -139,6 +139,11 @@ impl Roster {
                 }
                 false
             };
+            let is_idle = view.slots_of(peer).len() == 0;
+            let running = member.is_up().then(|| round.now + UNNOTICED * u32::from(!is_idle));
+            let ran = awaited.get(&peer).copied().into_iter().chain(running).min();
+            let ran = ran.filter(|_| member.leaving && !self.handed_over.contains_key(&peer));
+            self.awaited.extend(ran.map(|since| (peer, since)));
             if member.is_up() && view.is_parting(peer) {
                 let since = parting.get(&peer).copied().unwrap_or(round.now);
                 self.parting.insert(peer, since);
@@ -147,16 +152,15 @@ impl Roster {
                 }
             }
             // A removed peer is shut out, so a running one must have handed everything over. One
-            // that went down while that was overdue may only be restarting, and gets the grace time.
-            let is_idle = member.leaving && view.slots_of(peer).len() == 0;
-            let due = awaited.get(&peer).copied().or(member.is_up().then(|| round.now + HANDOVER));
-            let due = due.filter(|_| is_idle && !self.handed_over.contains_key(&peer));
-            self.awaited.extend(due.map(|due| (peer, due)));
-            let may_have_leftovers = !view.is_given_up(peer)
-                && due.is_some_and(|due| member.is_up() || !member.out && started >= due);
+            // that went down first gets the grace time, and stays for as long as a slot may need it.
+            let has_run = |since| started >= since || member.stop_token.is_some();
+            let is_awaited =
+                |since| member.is_up() || !member.out && has_run(since) || view.may_await(peer);
+            let may_have_leftovers =
+                is_idle && !view.is_given_up(peer) && ran.is_some_and(is_awaited);
             if (member.leaving || away_too_long)
                 && !may_have_leftovers
-                && view.slots_of(peer).len() == 0
+                && is_idle
                 && view.check(&Edit::Remove(peer)).is_ok()
             {
                 cx.mark("planner-remove");

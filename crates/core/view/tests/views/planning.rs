@@ -495,3 +495,57 @@ fn a_sole_holder_is_refilled_only_with_every_absent_peer_listed_as_missing() {
     fabric.run(10);
     assert_eq!(fabric.view.slot(SlotId(0)).missing[..], [2, 3, 4].map(PeerId));
 }
+
+#[test]
+fn a_leaver_that_goes_down_before_it_has_handed_over_gets_the_grace_time() {
+    let is_listed = |fabric: &Fabric| fabric.view.member(PeerId(4)).unwrap().is_listed();
+    for has_slots in [true, false] {
+        let mut fabric = Fabric::new(5, 5, 8);
+        if !has_slots {
+            fabric.order(Order::Drain, 4);
+            fabric.run(60);
+        }
+        fabric.slow = (0..5).map(PeerId).collect();
+        fabric.order(Order::Remove, 4);
+        fabric.run(if has_slots { 10 } else { 1 });
+        assert_eq!(fabric.view.slots_of(PeerId(4)).len() > 0, has_slots);
+        fabric.kill([4]);
+        fabric.slow.clear();
+        fabric.run(60);
+        assert!(is_listed(&fabric) && fabric.view.slots_of(PeerId(4)).len() == 0, "{has_slots}");
+        fabric.run(3600);
+        assert!(!is_listed(&fabric));
+    }
+}
+
+#[test]
+fn a_peer_that_died_before_the_order_is_removed_without_a_wait() {
+    for is_noticed in [true, false] {
+        let mut fabric = Fabric::new(5, 5, 8);
+        fabric.slow = (0..5).map(PeerId).collect();
+        fabric.kill(is_noticed.then_some(4));
+        fabric.order(Order::Remove, 4);
+        fabric.run(2);
+        fabric.kill([4]);
+        fabric.slow.clear();
+        fabric.run(60);
+        assert_eq!(fabric.view.roster_len(), 4, "{is_noticed}");
+    }
+}
+
+#[test]
+fn a_leaver_that_may_have_a_sole_holders_second_copy_stays_until_it_is_declared_lost() {
+    let mut fabric = Fabric::new(1, 9, 1);
+    fabric.slow = (1..6).map(PeerId).collect();
+    for number in 1..6 {
+        fabric.start([number]);
+    }
+    fabric.order(Order::Remove, 5);
+    fabric.run(1);
+    fabric.kill([5]);
+    fabric.run(7200);
+    assert_eq!(fabric.view.roster_len(), 6);
+    fabric.order(Order::DeclareLost, 5);
+    fabric.run(10);
+    assert_eq!(fabric.view.roster_len(), 5);
+}
