@@ -17,3 +17,5 @@
 **Still open.** Past nine tenths, one new peer does not replace an old one, though the same sizes held everything. In a full fabric of three, a larger newcomer doesn't either. The peers that stay hand it slots before the order comes, and taking those back would fill them past nine tenths. Nothing in the view tells that from any other drain, so the promise forbids it. `known_issue_a_replacement_ends_past_nine_tenths_if_the_same_sizes_held_everything` shows it.
 
 A third tester saw the five peers at 78% end their removal with full disks in 3 of 13 runs. The two that it watched were healthy 45 s later. That was not traced.
+
+**The simulator's audit did not know this limit.** In drawn seed 1401, a full fabric, it called repair stalled because a slot with three copies did not move to a peer that had room by its own word. That peer was at its limit of 40 slots. The audit now excuses such a move only if the peer has a size, has told its space, holds 102% of its share, and the holders of most copies say that one slot more would not fit. It works that out apart from the planner. Raising the limit to the target's 110% would bring the first bug back. The scenario is `a-peer-at-its-share-takes-no-more-in-a-full-fabric.toml`.

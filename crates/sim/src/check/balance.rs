@@ -3,7 +3,7 @@
 use super::{Chain, Checked, Promise};
 use crate::Settings;
 use selvedge_types::{PeerId, SlotId};
-use selvedge_view::{Member, View};
+use selvedge_view::{Disk, Member, Space, View};
 
 /// Placement at the end of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -80,10 +80,32 @@ pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<Strin
         let takes = |peer| {
             let fits =
                 |it: &Member| it.can_write() && it.disk.fits(view.slots_of(peer).len() as u64 + 1);
-            view.is_up(peer) && (holders.contains(&peer) || view.member(peer).is_some_and(fits))
+            let has_room = || view.member(peer).is_some_and(fits) && !is_held_to_share(view, peer);
+            view.is_up(peer) && (holders.contains(&peer) || has_room())
         };
         let can_move = must_work(slot) && target.iter().all(|&peer| takes(peer));
         (!placed && can_move)
             .then(|| format!("slot {slot} is on {holders:?}, and belongs on {target:?}"))
     })
+}
+
+/// Whether `peer` has 102% of its share, and one slot more would not fit by the word of those that
+/// hold most copies. Its own word may lag, so no move to it may start then.
+fn is_held_to_share(view: &View, peer: PeerId) -> bool {
+    let Some(own) = view.member(peer) else { return false };
+    let (Some(size), Some(Space { capacity, .. })) = (own.disk.size, own.disk.space) else {
+        return false;
+    };
+    let held = |peer| view.slots_of(peer).len() as u64;
+    let takers = view.members().filter(|(_, it)| it.takes_slots());
+    let total: u128 = takers.filter_map(|(_, it)| it.disk.size).map(u128::from).sum();
+    let share = 3 * u128::from(view.slot_count()) * u128::from(size);
+    let (mut copies, mut against) = (0, 0);
+    for (other, member) in view.members().filter(|(_, it)| it.is_up() && !it.out) {
+        let word = member.disk.space.filter(|_| !member.lacks_memory());
+        let by_word = Disk { space: word.map(|it| Space { capacity, ..it }), ..own.disk };
+        copies += held(other);
+        against += if by_word.fits(held(peer) + 1) { 0 } else { held(other) };
+    }
+    u128::from(held(peer)) * total * 100 >= share * 102 && against * 2 > copies
 }
