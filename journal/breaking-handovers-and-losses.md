@@ -40,10 +40,25 @@ Of 300 drawn scenarios in which a growing fabric's founder is declared lost whil
 
 ## What stays
 
-- Segments that are deleted on every holder while all are off take the names with them. Each start knows, but so does a start from a backup, and flagging the slot would make every restore a loss.
+- Segments that are deleted on every holder after a power cut leave no evidence. See below.
 - A bad sector on every holder gives 503 and `missing_bodies`, and is not listed.
 - A peer that is removed while it is down, or fails within 3 s of the order while it has slots, gets no grace time. The two can't be told apart, and a dead peer must be removable. The second still stays while a slot may need it.
 - No view says that a refill replaced a sole holder, or when a removal was ordered. So any refill makes a leaver that went down wait for `declare-lost`, and a new proposer treats every leaver that is down as having run after the order.
+
+## Segments that vanish on every holder
+
+Files that were deleted while all holders were off took the names with them. Each start warned and fell into doubt, three doubted copies agreed, and the chunks gave 404 under `healthy`. This was first left open, in the belief that any flag would make every restore a loss. But a backup agrees with its own stop list, and its mark sets the boot record aside.
+
+A start now calls its slots *bereft* if it misses a segment that the stop list has, or one that the boot record has while the journal is the recorded one, or the end of the last segment that the journal noted. The journal keeps that until the slot has caught up. If all holders say so, none becomes trusted until a view has listed the slot for unnamed losses, in a new epoch.
+
+Options that were argued and not built:
+
+- Counting such a disk as blank needs no new edit. But one of them beside two rebooted holders would stop the slot, roles too, though nothing is lost.
+- Flagging at two holders of three would cover a write that the third had missed. It would nearly always be a false alarm.
+- Any torn segment before the noted one is no evidence: two ordinary power cuts can leave that. Nor is a noted segment that is gone, since compaction removes those.
+- Listing the live segments in the journal would outlast a power cut. Every removal would then wait for a sync of the journal.
+
+A segment mixes slots, so the flag can cover a slot that lost nothing, or whose holders each lost other chunks. No disk can tell.
 
 ## The changed tests
 

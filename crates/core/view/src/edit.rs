@@ -87,6 +87,8 @@ pub enum Edit {
     Outgrown { peer: PeerId, incarnation: Incarnation, outgrown: Outgrown },
     /// Follows the admission of this process, with its key for datagrams.
     Card { name: SmolStr, incarnation: Incarnation, card: Card },
+    /// Lists the slot as having lost chunks that nobody can name, and begins a new epoch of it.
+    LoseNames(SlotId),
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -152,6 +154,8 @@ pub enum MemberRequest {
     Sightings(Vec<Sighting>),
     /// I own a role whose version is too high for me.
     Outgrown(Outgrown),
+    /// In `epoch`, every holder of the slot has said that it lost segment files.
+    LoseNames { slot: SlotId, epoch: ViewVersion },
 }
 
 /// Why a change makes no view.

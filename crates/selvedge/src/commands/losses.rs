@@ -25,6 +25,9 @@ pub(super) mod lost_chunks {
                 match report.slots_with_more.len() {
                     0 if lines.is_empty() => lines.push("no chunk is lost".into()),
                     0 => {}
+                    slots if lines.is_empty() => {
+                        lines.push(format!("{slots} slots have lost chunks that nobody can name"))
+                    }
                     slots => lines.push(format!("and more, in {slots} slots")),
                 }
                 lines.join("\n")

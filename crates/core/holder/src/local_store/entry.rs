@@ -27,6 +27,7 @@ pub enum Entry<'a> {
     /// The disk had everything that the slot acknowledged before `epoch`, if `chunks` is intact.
     CaughtUp { slot: SlotId, epoch: ViewVersion, chunks: Extent },
     /// Replaces every `CaughtUp`. With `blank`, a slot that has none is known to have lost data.
+    /// The record's tail has the slots that lost segments and have no later `CaughtUp`, if any did.
     Marks { blank: bool, caught_up_in: Vec<(SlotId, ViewVersion)>, chunks: Extent },
     /// Ends the orderly stop of the process `by`, with the slots that were trusted and complete.
     /// The record's tail has those of them whose chunks were still in doubt, if there were any.

@@ -252,7 +252,15 @@ impl LocalStore {
         let store = self.chunks.store();
         let is_whole = store.found_all(listed)
             && (ends.all(|&end| store.was_found_to(end)) || cx.bug("stop-ignores-lengths"));
-        if core::mem::take(&mut self.lost_segments) || !is_whole && !cx.bug("stop-ignores-files") {
+        let lacks_listed =
+            core::mem::take(&mut self.lost_segments) || !is_whole && !cx.bug("stop-ignores-files");
+        // A backup is older than the boot record.
+        let lacks_recorded = remembered.as_ref().is_some_and(|it| self.lacks_only_segments(it));
+        let is_cut = noted.is_some_and(|end| !store.was_found_to(end));
+        if is_cut || lacks_listed || lacks_recorded && !self.is_restored {
+            self.replicas.bereft.extend(self.view.slots_of(me));
+        }
+        if lacks_listed {
             cx.mark("slots-lack-segments");
             cx.warn(
                 "segment files are missing from the data folder, or cut short; catching up".into(),
@@ -352,7 +360,7 @@ impl LocalStore {
         assert!(self.slots.get(slot).is_none(), "a member's data is no leftover");
         self.slots.found([slot].into_iter());
         self.chunks.leave_slot(slot);
-        if self.replicas.caught_up_in(slot) > ViewVersion(0) {
+        if self.replicas.caught_up_in(slot) > ViewVersion(0) || self.replicas.is_bereft(slot) {
             self.replicas.record_caught_up(slot, ViewVersion(0), self.replicas.caught_up_chunks);
         }
     }

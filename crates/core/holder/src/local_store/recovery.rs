@@ -103,6 +103,7 @@ impl Recovery {
                 _ = replicas.set_caught_up(slot, epoch, chunks)
             }
             Entry::Marks { blank, caught_up_in, chunks } => {
+                replicas.bereft = Entry::tail(record).unwrap_or_default();
                 replicas.set_marks(blank, caught_up_in, chunks)
             }
             Entry::Closed { by, trusted } => {

@@ -59,6 +59,8 @@ pub struct Replicas {
     pub(super) slots: BTreeMap<SlotId, Contents>,
     /// The disk lost data, so a slot that has not caught up since is blank.
     pub(super) blank: bool,
+    /// The slots that it held when a start missed segments, until each is recorded as caught up.
+    pub(super) bereft: BTreeSet<SlotId>,
     /// The last view that admitted this peer with a blank disk, which no crash can erase.
     pub(super) wiped: ViewVersion,
     /// What was durable of the open segment when a slot's catching up was last recorded.
@@ -95,6 +97,7 @@ impl Replicas {
             roles,
             slots,
             blank: false,
+            bereft: BTreeSet::new(),
             wiped: ViewVersion(0),
             caught_up_chunks: Extent::default(),
             takedowns: Heeded::default(),
@@ -163,6 +166,11 @@ impl Replicas {
             || self.blank && self.caught_up_in(slot) == ViewVersion(0)
     }
 
+    /// Whether segments went missing that may have had the slot's chunks, names and all.
+    pub fn is_bereft(&self, slot: SlotId) -> bool {
+        self.bereft.contains(&slot)
+    }
+
     pub(super) fn replica(&mut self, role: &RoleId) -> &mut Replica {
         if self.taken_out.len() > MOST_TAKEN_OUT
             && let Some(slot) = self.taken_out.pop_front()
@@ -209,7 +217,10 @@ impl Replicas {
     pub(super) fn write(&mut self, entry: &Entry) -> Lsn {
         self.carried.note(entry);
         self.copying = Copying::follow(self.copying.take(), entry, self.slot_count);
-        self.journal.append(entry.encode())
+        self.journal.append(match entry {
+            Entry::Marks { .. } if !self.bereft.is_empty() => entry.encode_with(&self.bereft),
+            _ => entry.encode(),
+        })
     }
 
     /// Raises the role's seal to `generation`, if it is lower.
@@ -351,6 +362,7 @@ impl Replicas {
     ) -> Entry<'static> {
         self.slots.entry(slot).or_default().caught_up_in = epoch;
         self.caught_up_chunks = chunks;
+        self.bereft.remove(&slot);
         Entry::CaughtUp { slot, epoch, chunks }
     }
 

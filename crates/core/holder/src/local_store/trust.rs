@@ -144,17 +144,27 @@ impl LocalStore {
         Contents { trusted, earlier_segments, unsure, unvouched }
     }
 
+    fn has_segments(&self, Remembered { ends, contents }: &Remembered) -> bool {
+        let mut segments = contents.earlier_segments.iter().chain([&ends.last_segment]);
+        segments.all(|&end| self.chunks.store().was_found_to(end))
+    }
+
+    /// Whether this is the journal that the last process left, without all of its segments.
+    pub(super) fn lacks_only_segments(&self, remembered: &Remembered) -> bool {
+        self.replicas.journal.was_found_at(remembered.ends.roles) && !self.has_segments(remembered)
+    }
+
     /// The slots that the last process trusted, in order, if the start found all that it had written.
     pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Option<Vec<SlotId>> {
+        let has_segments = self.has_segments(&remembered);
         let Remembered { ends, contents } = remembered;
-        let Contents { mut trusted, earlier_segments, unvouched, .. } = contents;
+        let Contents { mut trusted, unvouched, .. } = contents;
         trusted.extend(unvouched);
         trusted.sort_unstable();
-        let mut segments = earlier_segments.into_iter().chain([ends.last_segment]);
         // A process that ended before it had read the journal knew nothing of it, and trusted no slot.
         let is_unread = ends.roles == JournalEnd::default() && trusted.is_empty();
-        let is_whole = (is_unread || self.replicas.journal.was_found_at(ends.roles))
-            && segments.all(|end| self.chunks.store().was_found_to(end));
+        let is_whole =
+            (is_unread || self.replicas.journal.was_found_at(ends.roles)) && has_segments;
         if !is_whole && !cx.bug("record-ignores-files") {
             cx.mark("record-differs");
             cx.warn("the data folder is not as the last process left it; catching up".into());

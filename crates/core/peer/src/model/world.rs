@@ -522,6 +522,7 @@ impl World {
                 MemberRequest::Renew { .. }
                     | MemberRequest::Excuse { .. }
                     | MemberRequest::Sightings(_)
+                    | MemberRequest::LoseNames { .. }
             ) && let Some(edit) = self.view.edit_for(self.ids[node], &member_request)
             {
                 self.decide(edit);

@@ -90,6 +90,7 @@ fn assert_lost(fabric: &mut Fabric) {
         let (health, status) =
             (peer(fabric, node).health(fabric.now()), peer(fabric, node).status(fabric.now()));
         assert_eq!((health.condition, health.lost_chunks), (Condition::Unavailable, 1));
+        assert_eq!(health.slots_with_more_lost, 0);
         assert_eq!((health.slots_short, status.chunks.wanted, status.ready), (0, 0, true));
     }
 }
@@ -187,18 +188,90 @@ fn rot_in_a_last_write_that_is_seconds_old_is_a_loss_even_after_a_power_cut() {
     assert_lost(&mut fabric);
 }
 
-/// Each start warns that files are missing, but no view hears of it.
-#[test]
-#[should_panic(expected = "is called absent")]
-fn known_issue_segments_that_are_deleted_while_every_holder_is_off_are_a_loss() {
-    let (mut fabric, holders) = stocked();
-    for node in holders {
-        let (file, _) = find(&fabric, node).unwrap();
-        fabric.disks[node].remove(&file);
-        fabric.start(node);
+/// Ends every process, in order or by a kill.
+fn switch_off(fabric: &mut Fabric, is_orderly: bool) {
+    if is_orderly {
+        (0..PEERS).for_each(|node| drop(fabric.give(node, Input::Stop)));
+        fabric.wait(20);
+        fabric.boot_records = Some(Default::default());
     }
+    (0..PEERS).for_each(|node| fabric.peers[node] = None);
+}
+
+fn delete_segment(fabric: &mut Fabric, node: usize) {
+    let (file, _) = find(fabric, node).unwrap();
+    fabric.disks[node].remove(&file);
+}
+
+#[test]
+fn segments_that_are_deleted_while_every_holder_is_off_are_a_loss() {
+    for (is_orderly, is_staggered) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut fabric, holders) = stocked();
+        switch_off(&mut fabric, is_orderly);
+        holders.into_iter().for_each(|node| delete_segment(&mut fabric, node));
+        if is_staggered {
+            // Only a first start misses the files.
+            for _ in 0..2 {
+                (0..PEERS).filter(|&node| node != holders[0]).for_each(|node| fabric.start(node));
+                fabric.wait(5);
+            }
+        }
+        (0..PEERS).for_each(|node| fabric.start(node));
+        for _ in 0..2 {
+            for _ in 0..30 {
+                assert!(read(&mut fabric).is_err(), "the chunk is called absent");
+                fabric.wait(1);
+            }
+            let health = peer(&fabric, 0).health(fabric.now());
+            assert_eq!(health.condition, Condition::Unavailable);
+            assert!(health.slots_with_more_lost > 0 && health.slots_short == 0, "{health:?}");
+            restart_all(&mut fabric);
+        }
+        fabric.wait(30);
+        let seen = peer(&fabric, 0).view().unwrap().version();
+        order(&mut fabric, Order::AcceptLoss { chunk: None, seen });
+        for _ in 0..2 {
+            assert_healthy(&mut fabric);
+            assert_eq!(read(&mut fabric), Ok(Done::Absent));
+            restart_all(&mut fabric);
+        }
+    }
+}
+
+#[test]
+fn a_last_segment_that_is_cut_short_everywhere_is_a_loss_even_after_a_power_cut() {
+    let (mut fabric, holders) = stocked();
+    fabric.wait(7);
+    for node in holders {
+        let (file, at) = find(&fabric, node).unwrap();
+        let (_, bytes) = fabric.disks[node].files().find(|it| *it.0 == file).unwrap();
+        let rest = Bytes::copy_from_slice(&bytes[..at / 2]);
+        fabric.disks[node].insert(&file, &[rest]);
+    }
+    restart_all(&mut fabric);
     fabric.wait(30);
     assert!(read(&mut fabric).is_err(), "the chunk is called absent");
+    assert!(peer(&fabric, 0).health(fabric.now()).slots_with_more_lost > 0);
+}
+
+/// Each holder loses its segment in turn, and has caught up before the last one does.
+#[test]
+fn deleted_segments_are_no_loss_while_one_holder_has_all_of_its_own() {
+    for is_orderly in [false, true] {
+        let (mut fabric, holders) = stocked();
+        for losers in [&holders[..2], &holders[2..]] {
+            switch_off(&mut fabric, is_orderly);
+            losers.iter().for_each(|&node| delete_segment(&mut fabric, node));
+            (0..PEERS).for_each(|node| fabric.start(node));
+            for _ in 0..2 {
+                fabric.wait(30);
+                assert_healthy(&mut fabric);
+                assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+                restart_all(&mut fabric);
+            }
+            fabric.wait(30);
+        }
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! When a member has heard from enough others to have everything that a slot ever acknowledged.
 
 use selvedge_holder::local_store::{LocalStore, Slot};
-use selvedge_types::{Cx, PeerId, SlotId, TrustLevel, ViewVersion};
+use selvedge_types::{Cx, PeerId, SlotConfig, SlotId, TrustLevel, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ pub struct CopyState {
     /// The last epoch in which it was caught up. A doubted member gives the last that its disk
     /// records, which counts only beside another member's.
     pub caught_up_in: ViewVersion,
+    /// Whether it is doubted, and knows that it has lost segments.
+    pub is_bereft: bool,
 }
 
 impl CopyState {
@@ -22,7 +24,8 @@ impl CopyState {
             TrustLevel::Blank => ViewVersion(0),
             _ => held.caught_up_in.max(store.replicas.caught_up_in(slot)),
         };
-        CopyState { trust_level: held.trust_in_all(), caught_up_in }
+        let is_bereft = held.trust_level == TrustLevel::Doubted && store.replicas.is_bereft(slot);
+        CopyState { trust_level: held.trust_in_all(), caught_up_in, is_bereft }
     }
 
     /// What holds of a copy whose parts were taken under these two claims.
@@ -30,6 +33,7 @@ impl CopyState {
         CopyState {
             trust_level: self.trust_level.min(other.trust_level),
             caught_up_in: self.caught_up_in.min(other.caught_up_in),
+            is_bereft: self.is_bereft || other.is_bereft,
         }
     }
 }
@@ -38,6 +42,14 @@ impl CopyState {
 /// members that have been up since, don't also have.
 pub fn is_excused(view: &View, peer: PeerId, caught_up_in: ViewVersion) -> bool {
     !view.is_up(peer) && view.member(peer).is_some_and(|member| member.since <= caught_up_in)
+}
+
+/// Whether every holder has lost segments, so that chunks may be gone whose names nobody has.
+pub fn are_all_bereft(config: &SlotConfig, copies: &[(PeerId, CopyState)]) -> bool {
+    config
+        .holders
+        .iter()
+        .all(|holder| copies.iter().any(|(it, copy)| it == holder && copy.is_bereft))
 }
 
 /// `copies` are those of the members whose data the peer has taken, itself included. `heard_all`

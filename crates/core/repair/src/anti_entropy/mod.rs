@@ -22,7 +22,7 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
 pub use enough::CopyState;
-use enough::is_enough;
+use enough::{are_all_bereft, is_enough};
 use flow::{BatchNumber, Flow};
 use initial_rounds::InitialRounds;
 use queue::QuestionQueue;
@@ -99,6 +99,8 @@ pub struct AntiEntropy {
     ready: VecDeque<(Lsn, SlotId, ViewVersion)>,
     /// The return that the peer has caught up with, and what must be durable before it says so.
     caught_up: Option<(ViewVersion, Option<Lsn>)>,
+    /// Slots, with their epochs, that stay in doubt until a view lists their loss.
+    bereft: Vec<(SlotId, ViewVersion)>,
     survivors: Survivors,
     census: Census,
     trusted: Vec<SlotId>,
@@ -129,6 +131,7 @@ impl AntiEntropy {
             written: Written::default(),
             ready: VecDeque::new(),
             caught_up: None,
+            bereft: Vec::new(),
             survivors: Survivors::default(),
             census: Census::default(),
             trusted: Vec::new(),
@@ -430,6 +433,11 @@ impl AntiEntropy {
             && !cx.bug("level-ignores-leftovers")
         {
             cx.mark("level-waits-for-leftovers");
+        } else if has_enough
+            && are_all_bereft(&held.config, &copies)
+            && !store.view.has_unnamed_losses(slot)
+        {
+            self.bereft.push((slot, held.config.epoch));
         } else if has_enough {
             assert!(held.config.up.contains(&me), "a holder that is down catches up with nobody");
             if held.trust_level != TrustLevel::Trusted {
@@ -471,7 +479,8 @@ impl AntiEntropy {
             let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
             // A blank slot's last body may come after the epoch has changed, when it is not caught
             // up.
-            let is_repaired = store.replicas.is_blank(slot) && held.caught_up_in > ViewVersion(0);
+            let has_lost = store.replicas.is_blank(slot) || store.replicas.is_bereft(slot);
+            let is_repaired = has_lost && held.caught_up_in > ViewVersion(0);
             // Without this record, a restart would ask every peer for leftovers again.
             let is_refilled = store.view.refilled_in(slot).is_some_and(|at| recorded() < at);
             if is_repaired || is_refilled && held.is_caught_up() {
@@ -557,6 +566,9 @@ impl AntiEntropy {
     pub fn flush(&mut self, cx: &mut Cx, store: &LocalStore, upcalls: &mut Upcalls) {
         self.send_questions(cx, store);
         self.census.flush(cx, store);
+        let losses =
+            self.bereft.drain(..).map(|(slot, epoch)| MemberRequest::LoseNames { slot, epoch });
+        upcalls.member_requests.extend(losses);
         let durable = store.replicas.journal().durable();
         while let Some((_, slot, placed)) = self.ready.pop_front_if(|(lsn, ..)| *lsn <= durable) {
             cx.mark("move-ready");

@@ -162,7 +162,11 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
     let view = &store.view;
     let is_current =
         |it: &Question| it.slot.0 < view.slot_count() && view.slot(it.slot).epoch == it.epoch;
-    let copy = CopyState { trust_level: TrustLevel::Blank, caught_up_in: ViewVersion(0) };
+    let copy = CopyState {
+        trust_level: TrustLevel::Blank,
+        caught_up_in: ViewVersion(0),
+        is_bereft: false,
+    };
     let report = |Question { slot, epoch, after, .. }| {
         let (logs, fences) = (Vec::new(), Vec::new());
         Report {

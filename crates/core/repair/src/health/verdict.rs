@@ -58,7 +58,7 @@ pub struct Verdict {
     pub slots_unavailable: u32,
     /// How many chunks the view names as having no good copy.
     pub lost_chunks: u32,
-    /// The slots that have lost more than it can name.
+    /// The slots that have lost chunks which it can't name.
     pub slots_with_more_lost: u32,
     /// The gravest first.
     pub troubles: Vec<Trouble>,
@@ -169,6 +169,7 @@ impl Verdict {
     fn losses(&self) -> Option<String> {
         let chunks = match (self.lost_chunks, self.slots_with_more_lost) {
             (0, 0) => return None,
+            (0, _) => "chunks that nobody can name are".into(),
             (1, 0) => "1 chunk is".into(),
             (named, 0) => format!("{named} chunks are"),
             (named, _) => format!("more than {named} chunks are"),

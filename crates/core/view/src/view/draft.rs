@@ -111,6 +111,7 @@ impl<'a> Draft<'a> {
             Edit::Outgrown { peer, incarnation, ref outgrown } => {
                 self.outgrow(peer, incarnation, outgrown)
             }
+            Edit::LoseNames(slot) => self.lose_names(slot),
             Edit::Rules(rules) => self.raise_rules(rules),
             Edit::Disk { .. }
             | Edit::Evict(_)

@@ -93,7 +93,7 @@ pub struct LossReport {
     pub view: ViewVersion,
     /// The chunks' hashes.
     pub chunks: Vec<Hash>,
-    /// The slots that have lost more chunks than views can name.
+    /// The slots that have lost chunks which views can't name.
     pub slots_with_more: Vec<SlotId>,
 }
 
@@ -113,10 +113,14 @@ impl View {
         self.body.lost_chunks.unnamed.keys().copied()
     }
 
+    /// Whether the slot is one of them.
+    pub fn has_unnamed_losses(&self, slot: SlotId) -> bool {
+        self.body.lost_chunks.unnamed.contains_key(&slot)
+    }
+
     /// Whether holders that lack the chunk must not call it absent.
     pub fn may_have_lost(&self, name: &Hash) -> bool {
-        let LostChunks { named, unnamed, .. } = &*self.body.lost_chunks;
-        named.contains_key(name) || unnamed.contains_key(&name.slot(self.slot_count()))
+        self.lost_chunk(name).is_some() || self.has_unnamed_losses(name.slot(self.slot_count()))
     }
 
     /// All that it says of lost chunks.
@@ -193,6 +197,15 @@ impl Draft<'_> {
             }
         }
         require(has_news, "it adds nothing")
+    }
+
+    /// The new epoch keeps a holder that has not seen this from joining in a denial.
+    pub fn lose_names(&mut self, slot: SlotId) -> Applied {
+        require(self.body.header.rules >= 4, "the fabric's rules are too old for this edit")?;
+        self.renew(slot)?;
+        let since = self.version();
+        self.lost_chunks().unnamed.insert(slot, since);
+        Ok(())
     }
 
     /// Forgets `chunk`, or all, as far as view `seen` listed them.
