@@ -268,23 +268,29 @@ impl Holdings {
             || self.salvage.contains(&(*name, place))
     }
 
-    /// Whether a wanted body was durable at `place`, and only a read had failed.
-    pub fn may_regain(&self, name: Hash, place: Place) -> bool {
-        self.index.get(&name).is_some_and(|own| own.body.is_none())
-            && place.body.is_some()
-            && self.salvage.contains(&(name, place))
-            && !self.unproven.contains(&place)
+    /// Where a body that is to be salvaged `from` a place has been durable: where it is held, if a
+    /// crash cut a copy short, or else in that place, if only a read had failed.
+    pub fn durable_at(&self, name: Hash, from: Place) -> Option<Place> {
+        let is_salvaged = from.body.is_some() && self.salvage.contains(&(name, from));
+        let own = self.index.get(&name).filter(|_| is_salvaged)?;
+        if own.body.is_some() {
+            Some(own)
+        } else {
+            (!self.unproven.contains(&from)).then_some(from)
+        }
     }
 
-    /// Holds such a body again where it lies, once the disk itself has given it back.
-    pub fn regain(&mut self, name: Hash, place: Place) -> bool {
-        let Some((own, label)) = self.index.find(&name).filter(|_| self.may_regain(name, place))
-        else {
+    /// Ends its salvage with no copy, once the disk itself has given it back from there.
+    pub fn regain(&mut self, name: Hash, from: Place, at: Place) -> bool {
+        let is_durable = self.durable_at(name, from) == Some(at);
+        let Some((own, label)) = self.index.find(&name).filter(|_| is_durable) else {
             return false;
         };
         let label = Label { segment: label.segment.or(Some(own.segment)), ..label.clone() };
-        self.salvage.remove(&(name, place));
-        self.set(name, place, label);
+        self.salvage.remove(&(name, from));
+        if own != at {
+            self.set(name, at, label);
+        }
         true
     }
 

@@ -32,8 +32,9 @@ pub(super) enum Purpose<T> {
     Recheck,
     Scrub,
     Copy,
-    /// These bytes were read for a copy, which is needless if the disk itself has them.
-    Regain(Bytes),
+    /// These bytes were read from that place for a copy, which is needless if the disk itself has
+    /// them where they are known to have been durable.
+    Regain(Place, Bytes),
 }
 
 impl<T> Purpose<T> {
@@ -41,7 +42,7 @@ impl<T> Purpose<T> {
         let (file, offset, len) =
             (File::Data.name(segment), range.start.into(), range.len() as u32);
         match self {
-            Purpose::Scrub | Purpose::Regain(_) => DiskOp::ReadUncached { file, offset, len },
+            Purpose::Scrub | Purpose::Regain(..) => DiskOp::ReadUncached { file, offset, len },
             _ => DiskOp::Read { file, offset, len },
         }
     }
@@ -137,12 +138,12 @@ impl<T> Segments<T> {
             return self.start_read(cx, Read { failures, ..read });
         }
         let Read { name, place, purpose, .. } = read;
-        if let Purpose::Regain(body) = purpose {
+        if let Purpose::Regain(from, body) = purpose {
             self.upkeep.copy_read();
             let is_on_disk = matches!(result, Ok(DiskReply::Data(bytes)) if bytes == body);
-            return match is_on_disk && self.holdings.regain(name, place) {
-                true => self.upkeep.copy_ended(place),
-                false => self.write_copy(cx, name, place, Some(body)),
+            return match is_on_disk && self.holdings.regain(name, from, place) {
+                true => self.upkeep.copy_ended(from),
+                false => self.write_copy(cx, name, from, Some(body)),
             };
         }
         let is_good = |bytes: &Bytes| match &purpose {
@@ -263,7 +264,7 @@ impl<T> Segments<T> {
             }
             Purpose::Recheck => drop(self.rechecking.remove(&name)),
             Purpose::Scrub => self.upkeep.scrubbed(),
-            Purpose::Copy | Purpose::Regain(_) => {}
+            Purpose::Copy | Purpose::Regain(..) => {}
         }
     }
 }

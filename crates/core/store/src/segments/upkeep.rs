@@ -317,9 +317,9 @@ impl<T> Segments<T> {
     /// use up the room that compaction needs. The body may stay, unless only the page cache has it.
     pub(super) fn copy_or_regain(&mut self, cx: &mut Cx, name: Hash, from: Place, body: Bytes) {
         let is_full = self.writer.unsynced as u64 + from.cost() > self.space.for_bodies;
-        if is_full && self.holdings.may_regain(name, from) {
+        if is_full && let Some(at) = self.holdings.durable_at(name, from) {
             self.upkeep.copy_reads += 1;
-            self.read_at(cx, name, from, Purpose::Regain(body));
+            self.read_at(cx, name, at, Purpose::Regain(from, body));
         } else {
             self.write_copy(cx, name, from, Some(body));
         }

@@ -116,6 +116,32 @@ fn a_full_disk_holds_its_bodies_again_once_it_can_read_them() {
 }
 
 #[test]
+fn a_full_disk_gets_back_the_room_of_copies_that_a_kill_cut_short() {
+    let full = Space { for_bodies: 0, for_copies: 0, is_short: true, ..Space::AMPLE };
+    let kept: Vec<_> = (1..200).filter(|it| chunk(*it).0.slot(SLOTS) == SlotId(0)).collect();
+    for steps in 0..30 {
+        let mut rig = Rig::new(1, Tuning::default());
+        assert!((1..200).all(|number| rig.keep(number)));
+        (1..SLOTS).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+        for _ in 0..steps {
+            if !rig.step() {
+                rig.bench.now = rig.store.deadline().min(rig.bench.now + MINUTE);
+            }
+        }
+        rig.bench.kill();
+        rig.store = selvedge_store::Segments::open(&mut rig.bench.cx(), SLOTS, Tuning::default());
+        rig.store.set_space(full);
+        rig.wait(MINUTE);
+        (1..SLOTS).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+        rig.wait(10 * MINUTE);
+        let live: usize = kept.iter().map(|it| chunk(*it).1.len() + 100).sum();
+        assert!(rig.bench.disk.bytes() < live * 3 / 2, "killed after {steps} steps");
+        rig.bench.crash();
+        assert!(!rig.reopen() && kept.iter().all(|it| rig.reads_back(*it)));
+    }
+}
+
+#[test]
 fn a_full_disk_does_not_hold_a_body_again_that_only_the_page_cache_has() {
     for for_copies in [0, u64::MAX / 4] {
         let mut rig = filled(1, Tuning::default());
