@@ -102,9 +102,13 @@ impl Budget {
     }
 
     pub fn for_chunks(&self, is_short: bool, is_measured: bool) -> Space {
+        // Names leave room for a compaction or the next checkpoint, but not for both at once. Role
+        // records leave no more, so a role that grew would keep its holder from ever catching up.
+        let unclaimed = (self.spare().saturating_sub(self.promised()))
+            .min(self.free.saturating_sub(self.left_to_write()));
         let for_names = match self.is_overrun() {
             true => self.free.saturating_sub(self.bottom()).min(FEW_NAMES),
-            false => self.spare().saturating_sub(self.left_to_write() + self.floor() * 3 / 2),
+            false => unclaimed.saturating_sub(self.floor() * 3 / 2),
         };
         // The same chunks take a little more room on one holder than on another.
         let leeway = if self.is_exceeded { 0 } else { self.base() / 16 };
@@ -180,4 +184,18 @@ fn a_checkpoint_is_wanted_for_a_refused_copy_only_if_it_would_make_the_room() {
     let wants = |refused| Budget { refused, ..full }.wants_checkpoint(MIB / 2 + MIB / 8);
     assert!(wants(Some(MIB - MIB / 16)));
     assert!(!wants(None) && !wants(Some(MIB / 2)) && !wants(Some(2 * MIB)));
+}
+
+#[test]
+fn names_leave_room_for_a_compaction_or_a_checkpoint_but_not_for_both() {
+    for (segment, checkpoint) in [(520_000, 290_000), (290_000, 520_000)] {
+        let full =
+            Budget { total: 3 * MIB, free: 980_000, segment, checkpoint, ..Budget::default() };
+        let names = full.for_chunks(true, true).for_names;
+        assert!(names >= FEW_NAMES);
+        let after = Budget { free: full.free - names, ..full };
+        assert!(after.fits_checkpoint(0) && !after.is_exhausted());
+        assert!(after.for_chunks(true, true).for_deletion >= segment);
+        assert_eq!(Budget { rewritten: Some(0), ..full }.for_chunks(true, true).for_names, 0);
+    }
 }
