@@ -98,10 +98,8 @@ fn a_full_peer_that_is_killed_in_checkpoints_catches_up_and_stays_within_its_siz
     });
 }
 
-/// Crashes have left too little room for the copy, though enough to delete.
 #[test]
-#[should_panic(expected = "peer-1 has not caught up")]
-fn known_issue_a_full_peer_that_keeps_losing_power_may_lack_the_room_to_copy_a_large_role() {
+fn a_full_peer_that_keeps_losing_power_finds_the_room_to_copy_a_large_role() {
     let text = "name = 'no-room-for-a-copy'
         duration = '12s'
         fabric = { peers = 3, sites = 3, roles = 1, slots = 16, sizes = ['3MiB', '6MiB', '6MiB'] }
