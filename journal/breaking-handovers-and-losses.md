@@ -69,3 +69,9 @@ A segment mixes slots, so the flag can cover a slot that lost nothing, or whose 
 | The simulated operator accepts losses | As strict: one acknowledged chunk on the list still fails the run |
 | An idle peer finds its disk dead | Stricter in time, and covers a hung disk. It no longer covers a disk that fails only the reads of chunks, which one probed file can't show |
 | Two of 40 harsh families are new | No check is weaker; their seeds draw other faults |
+
+## The wait after a refill was too wide
+
+After any refill, a slot waited for every peer that went down later, though only a sole holder's refill can leave a copy with an unknown peer.
+`three-missing-holders-return.toml` then left a role without an owner on 5 seeds of 48, beside a stranger that was cut off for good; `ef8cb30d` failed on none.
+Views now note the last refill of a sole holder's slot, and only refills up to that one wait so. Inferring it from the length of the list of missing holders was dropped, since that list also has the absent joiners.

@@ -482,7 +482,7 @@ impl AntiEntropy {
             let has_lost = store.replicas.is_blank(slot) || store.replicas.is_bereft(slot);
             let is_repaired = has_lost && held.caught_up_in > ViewVersion(0);
             // Without this record, a restart would ask every peer for leftovers again.
-            let is_refilled = store.view.refilled_in(slot).is_some_and(|at| recorded() < at);
+            let is_refilled = store.view.refilled_from_one(slot).is_some_and(|at| recorded() < at);
             if is_repaired || is_refilled && held.is_caught_up() {
                 store.replicas.record_caught_up(slot, held.caught_up_in, store.chunks.extent());
             } else if held.is_caught_up() && down.any(newly_down) {

@@ -37,7 +37,7 @@ impl Census {
         let best = of_holders.map(|(_, copy)| copy.trust_level).max().unwrap_or(TrustLevel::Blank);
         self.waiting.remove(&slot);
         // A restart makes a refill's new holder doubted, though it may never have had anything.
-        let refilled = view.refilled_in(slot);
+        let refilled = view.refilled_from_one(slot);
         let has_filled = refilled.is_none_or(|at| copies.iter().any(|it| it.1.caught_up_in >= at));
         if best == TrustLevel::Trusted || !is_sole && best == TrustLevel::Doubted && has_filled {
             return false;

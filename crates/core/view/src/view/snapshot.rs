@@ -5,7 +5,7 @@ use crate::{Disk, MAX_SLOTS, Member, RULES, Ration};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::net::Card;
-use selvedge_types::{Bytes, Hash, PeerId, SlotId, SmolStr};
+use selvedge_types::{Bytes, Hash, PeerId, SlotId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of a snapshot.
@@ -65,7 +65,7 @@ impl View {
                 bytes = encode(&disks, bytes);
             }
             if header.rules >= 4 {
-                bytes = encode(&self.body.lone_starts, bytes);
+                bytes = encode(&(&self.body.lone_starts, self.body.last_sole_refill), bytes);
                 let all = (0..).map(PeerId).zip(members.iter());
                 let rations =
                     all.map(|(peer, it)| (peer, it.ration)).filter(|it| it.1 != Ration::default());
@@ -107,9 +107,10 @@ impl View {
         if header.rules >= 3 {
             (deletions.lasting, rest) = take_addition(rest, &header).map_err(damaged)?;
         }
-        let mut lone_starts = Arc::default();
+        let (mut lone_starts, mut last_sole_refill) = Default::default();
         if header.rules >= 4 {
-            (lone_starts, rest) = take_addition(rest, &header).map_err(damaged)?;
+            ((lone_starts, last_sole_refill), rest) =
+                take_addition(rest, &header).map_err(damaged)?;
             let rations: Rations;
             (rations, rest) = take_addition(rest, &header).map_err(damaged)?;
             for (peer, ration) in rations {
@@ -140,6 +141,7 @@ impl View {
             .and_then(|declared| Body::assemble(header, members, rows, sites.into(), declared));
         let body = Body {
             lone_starts,
+            last_sole_refill,
             deletions: deletions.into(),
             lost_chunks,
             ..body.map_err(DecodeError::Damaged)?
@@ -257,6 +259,7 @@ impl Body {
             deletions: Arc::default(),
             lost_chunks: Arc::default(),
             lone_starts: Arc::default(),
+            last_sole_refill: ViewVersion(0),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
@@ -276,6 +279,9 @@ impl Body {
         covered.extend(self.deletions.digest(self.header.rules).iter().flat_map(|digest| digest.0));
         covered.extend(self.lost_chunks.digest().iter().flat_map(|digest| digest.0));
         covered.extend(self.lone_starts.iter().flat_map(|start| start.0.to_le_bytes()));
+        if self.last_sole_refill > ViewVersion(0) {
+            covered = encode(&self.last_sole_refill, covered);
+        }
         View {
             digest: Hash::of(&covered),
             body: self,
