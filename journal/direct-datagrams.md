@@ -74,6 +74,27 @@ A review found three faults in the first version, which acknowledged only the hi
 A sender never learnt of its losses, so it never left throttled UDP. And a datagram with a newer view had its receiver dial the sender for it. The figures above are from before those mends.
 After them, the same load for 20 s took 219, 227 and 249 CPU seconds, against 289, 265 and 269 without datagrams. Two of the latter met a busy host.
 
+**Against the last release.** The 1.2 times above predates the review's mends, and is against the commit before. `542e8718`, which has the mends, took turns with `ef8cb30d`
+on one 32-core virtual machine, on seeds 1 to 3. This compares whole builds, not datagrams alone.
+
+| | `ef8cb30d` | `542e8718` |
+|---|---|---|
+| The twentieth: requests for each CPU second | 620, 580, 617 | 644, 698, 672: **1.09 times**, by medians |
+| Storm p99, ms | 10,000, 150, 135 | 603, 133, 137 |
+| Calm p99, ms | 23,872, 157, 135 | 231, 242, 154 |
+| Failed requests, without the dead site's clients | 27,114, 0, 0 | 0, 0, 0 |
+| GB between sites | 8.44, 7.54, 7.37 | 7.70, 7.49, 7.41 |
+| `ordinary-internet.toml`: peers' CPU seconds | 243, 197, 197 | 198, 187, 210 |
+| Storm p99, ms | 213, 138, 175 | 154, 140, 175 |
+| Failed requests | 0, 0, 0 | 0, 0, 0 |
+
+No run broke a promise or lost a write. Seed 1 of `ef8cb30d` met a busy host: over its two scenarios the cores waited 1,425 s for the host's, against 46 to 265 s in the other five turns.
+So its failures say nothing of either build, and its 620 counts requests that failed. Seeds 2 and 3 alone give 1.20 and 1.09 times, and on both the new build's calm p99 was worse. That was not traced.
+`ordinary-internet.toml` shows no gain.
+
+At `c39260df`, which has the fixes up to then but no datagrams and no link-time optimisation, `ordinary-internet.toml` took 214, 212 and 194 of the peers' CPU seconds on seeds 1 to 3. In that series `ef8cb30d` took 206, 193 and 182.
+The storm p99 was 155, 145 and 165 ms against 156, 145 and 165, and no request failed. The cause of that 4 to 10% was not traced.
+
 A wrong guess: that queries could go direct with no word of the trunk's queue, since they are small. Their answers need not be.
 
 ## Security

@@ -3,7 +3,7 @@
 At `ef8cb30d` a clean `cargo build --release` of the workspace took 34.8 minutes of CPU on 32 cores, and `.ci/run` took 20 minutes
 of the clock. The aims were a third of that CPU, an edit to a role built in under 5 s, and CI in under 15 minutes.
 
-The other figures here are single runs on four cores of a busy machine. Unchanged code took up to a quarter longer in one run than
+Unless marked, the other figures here are single runs on four cores of a busy machine. Unchanged code took up to a quarter longer in one run than
 in another, so small differences mean nothing, and `ef8cb30d` was not built under the same conditions.
 
 ## The release build
@@ -15,8 +15,11 @@ in another, so small differences mean nothing, and `ef8cb30d` was not built unde
 | One codegen unit again; `procfs`, `clap` and SQLite optimised less | 12.3 | One unit takes about a fifth off our crates: `live` 38 s to 24, `local` 45 to 35, `selvedge` 64 to 44. `procfs` took 19 s, and SQLite 58 |
 | The command line optimised for size, and more cold crates not at all | 13.7 | `selvedge` went from 44 s to 30. The machine was busier: `aws-lc-sys`, which had not changed, went from 51 s to 64. At the earlier pace this is about 11 |
 
-So the build takes between 0.32 and 0.39 of what it did, and the third is not shown. `default-members` spares the README's first
+By these runs the build takes between 0.32 and 0.39 of what it did. `default-members` spares the README's first
 command five programs and SQLite, which were 125 s of the 15.6 minutes.
+
+Later both were built on one quiet 32-core machine, once each. A clean release build of the workspace took 13.9 CPU-minutes (103 s) at `c39260df`, and 47.2 (168 s) at `ef8cb30d`.
+That is 0.29 of the CPU. Against the first figure of 34.8, from another run, it would be 0.40.
 
 **A wrong guess:** that one codegen unit made the build dear. It makes one crate slower on the clock, but with 16 units each has its own copy of
 every inlined function, and all are optimised twice. So `dist` now differs from `release` by LTO alone.
