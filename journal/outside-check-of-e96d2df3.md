@@ -63,3 +63,15 @@ These were reviewed by reading, by someone who wrote none of them.
 - The five fabrics for datagrams were not run again on `e96d2df3`.
 - P100 had only repeats and a rotation: no altered datagram, and none from a removed peer. P101's 4 s were not timed, and no run filled an index (P102).
 - P72, P89 and P98 still have no episode.
+
+## Fresh seeds
+
+No seed lost data or answered wrongly. The three failures are not traced.
+
+| Sweep | Seeds | Failed |
+|---|---|---|
+| `sweep` | 7700000 to 7705000 | 7700332: a list waits for a lost holder. 7701796: full disks stay short of three copies |
+| Overlapping faults | 7710000 to 7711000 | 7710510: a slot stays out of place |
+| Orders | 7720000 to 7720300 | None |
+
+A run of 15,000 more was stopped before it printed a result.
