@@ -32,7 +32,10 @@ pub use load::{
     TIMEOUT, Value, Weighted, Workload, nominal_len,
 };
 pub use placement::{Placement, PlacementLog};
-pub use report::{Cost, Hosts, KindReport, OverloadFigures, Report, WorkloadFigures};
+pub use report::{
+    Cost, Goodput, Hosts, KindReport, Outcomes, OverloadFigures, PhaseFigures, Report,
+    WorkloadFigures,
+};
 pub use topology::{Topology, peer_index, peer_name, role_id, role_index, site_name};
 
 use selvedge_types::{Duration, Rng};

@@ -4,7 +4,7 @@ use crate::peer_index;
 use selvedge_types::{PeerId, RoleId, SlotId, Time, ViewVersion};
 use selvedge_view::{Member, View};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A view, in terms of a scenario's peer numbers.
 pub trait Placement {
@@ -22,6 +22,10 @@ pub trait Placement {
     fn next_proposer(&self) -> Option<usize>;
     /// The roster, each member with the version that last admitted it.
     fn roster(&self) -> Vec<(usize, ViewVersion)>;
+    /// The members that are not up.
+    fn down(&self) -> BTreeSet<usize> {
+        BTreeSet::new()
+    }
     /// The slots that were refilled while two holders were away, ascending.
     fn incomplete(&self) -> Vec<SlotId> {
         Vec::new()
@@ -56,6 +60,11 @@ impl Placement for View {
         self.members().filter_map(entry).collect()
     }
 
+    fn down(&self) -> BTreeSet<usize> {
+        let down = self.members().filter(|(_, member)| !member.is_up());
+        down.filter_map(|(_, member)| peer_index(&member.name)).collect()
+    }
+
     fn incomplete(&self) -> Vec<SlotId> {
         self.unusual_slots().filter(|&slot| !self.slot(slot).missing.is_empty()).collect()
     }
@@ -76,6 +85,10 @@ pub struct PlacementLog {
     seconds: BTreeSet<(SlotId, usize)>,
     /// From when until when the roster had one member.
     alone: Vec<(Time, Time)>,
+    /// The members that are up, and since when.
+    up: BTreeMap<usize, Time>,
+    /// Each peer that was marked down, with when it had come up, and when it went down.
+    pub(crate) downs: Vec<(usize, Time, Time)>,
     /// That of the newest view.
     pub(crate) roster: Vec<(usize, ViewVersion)>,
     /// Those of the newest view.
@@ -86,6 +99,13 @@ impl PlacementLog {
     /// Notes the holders in a view that was first seen `at`. Views must come in order.
     pub fn record(&mut self, at: Time, view: &dyn Placement) {
         (self.roster, self.incomplete) = (view.roster(), view.incomplete());
+        let down = view.down();
+        for &(peer, _) in &self.roster {
+            match down.contains(&peer) {
+                true => self.downs.extend(self.up.remove(&peer).map(|up| (peer, up, at))),
+                false => _ = self.up.entry(peer).or_insert(at),
+            }
+        }
         match self.alone.last_mut().filter(|(_, to)| *to == Time::NEVER) {
             Some((_, to)) if self.roster.len() > 1 => *to = at,
             None if self.roster.len() == 1 => {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::io::Write;
 use std::path::Path;
 
-const HEADER: &[u8] = b"selvedge load record 3\n";
+const HEADER: &[u8] = b"selvedge load record 4\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {

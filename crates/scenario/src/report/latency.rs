@@ -34,6 +34,10 @@ impl Sample {
         self.micros.push(request.latency_us);
     }
 
+    pub fn count(&self) -> u64 {
+        self.micros.len() as u64
+    }
+
     /// The least latency that `per_mille` of the requests kept within, if there were any.
     pub fn percentile_ms(&mut self, per_mille: usize) -> Option<f64> {
         let rank = (self.micros.len() * per_mille).div_ceil(1000).checked_sub(1)?;
@@ -41,7 +45,7 @@ impl Sample {
     }
 
     pub fn report(&mut self) -> KindReport {
-        let (sent, ok) = (self.micros.len() as u64, self.ok);
+        let (sent, ok) = (self.count(), self.ok);
         let [p50_ms, p99_ms, p999_ms] =
             [500, 990, 999].map(|at| self.percentile_ms(at).unwrap_or(0.0));
         KindReport { sent, ok, failed: sent - ok, p50_ms, p99_ms, p999_ms }

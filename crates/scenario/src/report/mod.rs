@@ -1,11 +1,13 @@
 //! The report of a run. The crate's README defines each figure.
 
 mod cost;
+mod goodput;
 mod latency;
 mod overload;
 mod table;
 
 pub use cost::Cost;
+pub use goodput::{Goodput, Outcomes, PhaseFigures};
 pub use latency::KindReport;
 pub use overload::OverloadFigures;
 
@@ -81,6 +83,8 @@ pub struct Report {
     pub generation_changes: u64,
     pub most_generation_changes: u64,
     pub views: u64,
+    /// How often a view marked down a peer that no fault had touched since it came up.
+    pub running_marked_down: u64,
     pub slots_moved: u64,
     pub view_convergence_ms: Option<f64>,
     /// Acknowledged writes, the preloaded chunks included.
@@ -113,12 +117,22 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hosts: Option<Hosts>,
     pub strain: OverloadFigures,
+    pub goodput: Goodput,
     /// For plots: the p99 of the requests due in each second of the load, without the stranded.
     pub p99_ms_by_second: BTreeMap<Kind, Vec<Option<f64>>>,
 }
 
 fn millis(span: Duration) -> f64 {
     span.as_micros() as f64 / 1e3
+}
+
+fn running_marked_down(workload: &Workload, evidence: &Evidence) -> u64 {
+    let out_of_touch = |now: &Conditions| now.connected().into_iter().map(|it| !it).collect();
+    let away = Spans::track(workload.topology(), &evidence.timeline, out_of_touch);
+    let was_running = |&&(peer, up, down): &&(usize, Time, Time)| {
+        down > evidence.start && away.get(peer).is_some_and(|away| !away.touches(up, down))
+    };
+    evidence.placements.downs.iter().filter(was_running).count() as u64
 }
 
 impl Report {
@@ -139,6 +153,7 @@ impl Report {
             generation_changes: verdict.generation_changes,
             most_generation_changes: verdict.most_generation_changes,
             views: verdict.views,
+            running_marked_down: running_marked_down(workload, evidence),
             slots_moved: evidence.placements.moves_after(evidence.start),
             view_convergence_ms: verdict.view_convergence.map(millis),
             acknowledged: evidence.findings.iter().map(|findings| findings.chunks_stored).sum(),
@@ -176,6 +191,7 @@ impl Report {
         let [mut all, mut stranded, mut calm, mut storm]: [[Sample; 4]; 4] = Default::default();
         let mut by_second = Kind::ALL.map(|_| vec![Sample::default(); seconds]);
         let mut by_size = BTreeMap::<u32, Sample>::new();
+        let mut goodput = goodput::Tally::new(workload.scenario(), seconds);
         let mut longest_lag_us = 0;
         for record in &evidence.records {
             for request in &record.requests {
@@ -189,6 +205,7 @@ impl Report {
                     continue;
                 }
                 all[kind].add(request);
+                goodput.add(due - start, request);
                 if matches!(request.kind, Kind::ChunkGet | Kind::ChunkPut) {
                     by_size.entry(request.key).or_default().add(request);
                 }
@@ -217,6 +234,7 @@ impl Report {
         (self.calm_p99_ms, self.storm_p99_ms) = (worst(calm), worst(storm));
         let by_second = by_second.map(|seconds| seconds.into_iter().map(p99).collect());
         self.p99_ms_by_second = Kind::ALL.into_iter().zip(by_second).collect();
+        self.goodput = goodput.finish();
         self.longest_send_lag_ms = f64::from(longest_lag_us) / 1e3;
     }
 

@@ -43,6 +43,11 @@ impl fmt::Display for Report {
         for (cause, count) in causes.into_iter().take(MOST_CAUSES) {
             row("failures", format!("{count}, {cause}"))?;
         }
+        let [sent, timely] = [&self.goodput.sent_by_second, &self.goodput.timely_by_second]
+            .map(|seconds| seconds.iter().sum::<u64>());
+        if timely < sent {
+            row("answered within 1 s", format!("{timely} of {sent}"))?;
+        }
         row("calm p99", ms(self.calm_p99_ms))?;
         row("storm p99", ms(self.storm_p99_ms))?;
         row("longest role gap", ms(Some(self.longest_role_gap_ms)))?;
@@ -53,6 +58,9 @@ impl fmt::Display for Report {
         let (changes, most) = (self.generation_changes, self.most_generation_changes);
         row("generation changes", format!("{changes}, at most {most} for one role"))?;
         row("views", format!("{}, moving {} slots", self.views, self.slots_moved))?;
+        if self.running_marked_down > 0 {
+            row("marked down, running", format!("{} peers", self.running_marked_down))?;
+        }
         row("one view after", ms(self.view_convergence_ms))?;
         row(
             "acknowledged writes",
