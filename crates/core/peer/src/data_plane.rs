@@ -438,7 +438,7 @@ impl DataPlane {
                 self.upcalls.member_requests.push(MemberRequest::Sightings(sightings))
             }
             Notice::Filled(slot) => {
-                anti_entropy.settle(cx, store, slot);
+                anti_entropy.on_filled(cx, store, slot);
                 store.on_filled(slot);
             }
         }

@@ -91,6 +91,14 @@ fn refilled_beside_a_joiner() -> World {
     world
 }
 
+/// Nothing that `D` has is denied before its `comeback`, and all of it is read after that.
+fn waits_for_the_joiner(world: &mut World, comeback: &[Step]) {
+    world.play(&[Wait; 20]).play(&[Get(Y, 1), Append(Y, 2), Wait, Wait]).history.check().unwrap();
+    world.play(comeback).play(&[Heal; 8]);
+    world.play(&[Get(Y, 1), Read(Y), Wait, Wait]).history.check().unwrap();
+    assert!(world.history.ends_well(2));
+}
+
 #[test]
 fn a_new_holder_that_restarts_still_waits_for_the_joiner() {
     for restart in [&[Restart(B)][..], &[Crash(B)], &[Crash(B), Crash(C)]] {
@@ -100,6 +108,38 @@ fn a_new_holder_that_restarts_still_waits_for_the_joiner() {
         world.play(&[Up(D)]).play(&[Heal; 8]);
         world.play(&[Get(Y, 1), Read(Y), Wait, Wait]).history.check().unwrap();
         assert!(world.history.ends_well(2), "{restart:?}");
+    }
+}
+
+#[test]
+fn a_second_refill_still_waits_for_the_joiner() {
+    let mut world = refilled_beside_a_joiner();
+    world.play(&[Cut(D), Down(D), Wipe(A), Kill(B), Down(B), Lose(B), RefillWith(&[C, A])]);
+    assert!(world.trust_level(A).is_some());
+    waits_for_the_joiner(&mut world, &[Up(D)]);
+}
+
+#[test]
+fn a_refilled_slot_waits_for_a_joiner_that_goes_down_as_it_comes_in() {
+    let mut world = refilled_beside_a_joiner();
+    assert!(world.play(&[Cut(D), Add(D), Down(D)]).is_moving());
+    waits_for_the_joiner(&mut world, &[Up(D)]);
+}
+
+#[test]
+fn a_refilled_slot_waits_for_a_joiner_whose_disk_begins_to_fail() {
+    waits_for_the_joiner(refilled_beside_a_joiner().play(&[FailReads(D)]), &[Mend(D)]);
+}
+
+#[test]
+fn a_slot_waits_for_a_joiner_that_gave_it_only_names() {
+    let mut sole = World::new(None);
+    sole.play(GROWING).play(&[Put(X, 1), Append(X, 1), Cancel, Hold(Link(D, A)), Wipe(A), Lose(A)]);
+    for mut world in [refilled_beside_a_joiner(), sole] {
+        world.play(&[Restart(D), Hold(Disk(D)), Add(D)]);
+        world.play(&[A, B, C].map(|it| Release(Link(D, it))));
+        assert!([A, B].iter().any(|&it| world.wants_any(it)));
+        waits_for_the_joiner(world.play(&[Cut(D), Down(D), Cancel]), &[Up(D), Add(D)]);
     }
 }
 

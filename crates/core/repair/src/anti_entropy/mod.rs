@@ -428,8 +428,9 @@ impl AntiEntropy {
         let has_enough = !held.is_caught_up()
             && (is_enough(cx, &store.view, held, &copies, heard_all) || is_vouched || hasty);
         let has_merged = heard_all && !held.config.missing.is_empty() && !held.has_gathered();
+        let is_filled = store.chunks.is_filled(slot);
         if (has_enough || has_merged)
-            && self.census.holds_up(&store.view, (slot, &held.config), &copies)
+            && self.census.holds_up(&store.view, (slot, &held.config), &copies, is_filled)
             && !cx.bug("level-ignores-leftovers")
         {
             cx.mark("level-waits-for-leftovers");
@@ -465,8 +466,16 @@ impl AntiEntropy {
         }
     }
 
+    /// The slot has got the last body that it lacked.
+    pub fn on_filled(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+        if self.census.awaited(slot).is_some() {
+            self.review(cx, store, slot);
+        }
+        self.settle(cx, store, slot);
+    }
+
     /// Acts on a slot that is caught up and has every chunk's bytes.
-    pub fn settle(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+    fn settle(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
         let (Some(me), Some(held)) = (store.me(), store.slots.get(slot)) else { return };
         let (config, is_filled) = (&held.config, store.chunks.is_filled(slot));
         if cx.bug("holder-is-sure-before-copy") && held.is_wholly_trusted() {

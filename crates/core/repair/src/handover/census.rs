@@ -26,11 +26,13 @@ pub struct Census {
 
 impl Census {
     /// Whether `copies` stay too few until some other peer has handed its leftovers over.
+    /// `is_filled` says that this peer has the body of each chunk that it knows of.
     pub fn holds_up(
         &mut self,
         view: &View,
         (slot, config): (SlotId, &SlotConfig),
         copies: &[(PeerId, CopyState)],
+        is_filled: bool,
     ) -> bool {
         let is_sole = config.holders.len() == 1;
         let of_holders = copies.iter().filter(|(peer, _)| config.holders.contains(peer));
@@ -45,20 +47,23 @@ impl Census {
         // Only a sole holder is reason enough to wait for any peer that is away. Its refill has
         // listed those as missing that were away by then.
         let counts = |member: &Member| {
-            let has_just_gone = !member.is_up() && refilled.is_some_and(|it| member.since >= it);
+            let has_just_gone = refilled.is_some_and(|it| member.is_up() || member.since >= it);
             !member.is_out_of_reach()
                 || (is_sole || has_just_gone) && !member.lost && member.incarnation.is_some()
         };
         let is_clear =
             |word: &(ViewVersion, BTreeSet<_>)| word.0 >= config.epoch && !word.1.contains(&slot);
-        for (peer, _) in view.members().filter(|(_, member)| counts(member)) {
-            // The incoming holder says what it has in the slot's own round.
+        let others = view
+            .members()
+            .filter(|(peer, _)| !config.holders.contains(peer) && !config.missing.contains(peer));
+        for (peer, _) in others.filter(|(_, member)| counts(member)) {
+            // The incoming holder says what it has in the slot's own round. Names are not enough,
+            // since they are given up once its move is cancelled.
             if config.has_member(peer) {
-                let is_unheard = is_sole && copies.iter().all(|(from, _)| *from != peer);
-                self.waiting.extend(is_unheard.then_some((slot, peer)));
-            } else if !config.missing.contains(&peer)
-                && !self.answers.get(&peer).is_some_and(is_clear)
-            {
+                let has_given = is_filled && copies.iter().any(|(from, _)| *from == peer);
+                let is_awaited = (is_sole || refilled.is_some()) && !has_given;
+                self.waiting.extend(is_awaited.then_some((slot, peer)));
+            } else if !self.answers.get(&peer).is_some_and(is_clear) {
                 self.waiting.insert(slot, peer);
                 self.unasked.extend(view.is_up(peer).then_some(peer));
             }

@@ -1,6 +1,6 @@
 //! Applying a change: a copy of the view that shares all it does not write.
 
-use super::snapshot::{encode, member_term, term};
+use super::snapshot::{encode, member_term, row_term};
 use super::{Body, Delta, Fields, Rare, Row, View};
 use crate::{ApplyError, Change, Edit, Loss, Member, RULES};
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -261,7 +261,7 @@ impl<'a> Draft<'a> {
         for &slot in &self.slots {
             let rows = self.base.row(slot).zip(body.rows.get(slot.0));
             let (old, new) = rows.expect("only slots that exist are changed");
-            let mut term = |row| term(slot.0, row, &mut scratch);
+            let mut term = |row| row_term(slot.0, row, &mut scratch);
             body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
             body.short_slots += usize::from(!new.holders().is_full());
             body.short_slots -= usize::from(!old.holders().is_full());

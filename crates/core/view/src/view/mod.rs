@@ -76,8 +76,6 @@ struct Body {
     declared: Arc<Declared>,
     /// The last processes that were admitted as the whole roster, from rules 4 on.
     lone_starts: Arc<Vec<selvedge_types::Incarnation>>,
-    /// No later view has refilled a slot that had one holder. It is kept from rules 4 on.
-    last_sole_refill: ViewVersion,
     deletions: Arc<Deletions>,
     lost_chunks: Arc<lost_chunks::LostChunks>,
     // The rest follows from the fields above.

@@ -25,6 +25,10 @@ pub(crate) struct Rare {
     /// The version that last changed `missing` or `floor` without a move or a refill.
     pub ordered: ViewVersion,
     pub yielded: Holders,
+    /// The last refill that replaced a sole holder, from rules 4 on. No other refill ends it, since
+    /// that brings the slot no data. Snapshots have it after the rows.
+    #[serde(skip)]
+    pub sole_refill: Option<ViewVersion>,
 }
 
 /// One slot, as it is kept. The rows are the largest part of an idle peer's memory, so the usual
@@ -94,6 +98,10 @@ impl Row {
 
     pub fn yielded(&self) -> &[PeerId] {
         self.rare().map_or(&[], |rare| &rare.yielded)
+    }
+
+    pub fn sole_refill(&self) -> Option<ViewVersion> {
+        self.rare()?.sole_refill
     }
 
     pub fn incoming(&self) -> Option<PeerId> {

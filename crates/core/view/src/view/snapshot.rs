@@ -39,6 +39,9 @@ struct Snapshot {
 type Disks = Vec<(PeerId, Disk)>;
 
 /// Follows those from rules 4 on, after the starts of a peer that was alone.
+type SoleRefills = Vec<(SlotId, ViewVersion)>;
+
+/// Follows those.
 type Rations = Vec<(PeerId, Ration)>;
 
 /// Follows the lost chunks, which follow those.
@@ -65,7 +68,8 @@ impl View {
                 bytes = encode(&disks, bytes);
             }
             if header.rules >= 4 {
-                bytes = encode(&(&self.body.lone_starts, self.body.last_sole_refill), bytes);
+                let refills = self.rows().filter_map(|(slot, it)| Some((slot, it.sole_refill()?)));
+                bytes = encode(&(&self.body.lone_starts, refills.collect::<SoleRefills>()), bytes);
                 let all = (0..).map(PeerId).zip(members.iter());
                 let rations =
                     all.map(|(peer, it)| (peer, it.ration)).filter(|it| it.1 != Ration::default());
@@ -91,7 +95,7 @@ impl View {
             Some((&format, _)) => return Err(DecodeError::Format(format)),
             None => return Err(DecodeError::Damaged("it is empty".into())),
         };
-        let Snapshot { digest, header, sites, declared, mut members, rows } = snapshot;
+        let Snapshot { digest, header, sites, declared, mut members, mut rows } = snapshot;
         if header.rules > RULES {
             return Err(DecodeError::Rules(header.rules));
         }
@@ -107,10 +111,17 @@ impl View {
         if header.rules >= 3 {
             (deletions.lasting, rest) = take_addition(rest, &header).map_err(damaged)?;
         }
-        let (mut lone_starts, mut last_sole_refill) = Default::default();
+        let mut lone_starts = Arc::default();
         if header.rules >= 4 {
-            ((lone_starts, last_sole_refill), rest) =
-                take_addition(rest, &header).map_err(damaged)?;
+            let refills: SoleRefills;
+            ((lone_starts, refills), rest) = take_addition(rest, &header).map_err(damaged)?;
+            for (slot, at) in refills {
+                let Some(mut fields) = rows.get(slot.0).map(Row::fields) else {
+                    return Err(DecodeError::Damaged("it lists the refill of no slot".into()));
+                };
+                fields.rare.get_or_insert_default().sole_refill = Some(at);
+                *rows.get_mut(slot.0) = fields.into();
+            }
             let rations: Rations;
             (rations, rest) = take_addition(rest, &header).map_err(damaged)?;
             for (peer, ration) in rations {
@@ -141,7 +152,6 @@ impl View {
             .and_then(|declared| Body::assemble(header, members, rows, sites.into(), declared));
         let body = Body {
             lone_starts,
-            last_sole_refill,
             deletions: deletions.into(),
             lost_chunks,
             ..body.map_err(DecodeError::Damaged)?
@@ -171,10 +181,15 @@ pub(super) fn encode(value: &impl Serialize, buffer: Vec<u8>) -> Vec<u8> {
 }
 
 /// One member's or slot's term in a view's sum.
-pub(super) fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u128 {
+fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u128 {
     scratch.clear();
     *scratch = encode(&(id, record), core::mem::take(scratch));
     xxhash_rust::xxh3::xxh3_128(scratch)
+}
+
+/// A slot's term.
+pub(super) fn row_term(id: u32, row: &Row, scratch: &mut Vec<u8>) -> u128 {
+    term(id, row, scratch) ^ row.sole_refill().map_or(0, |it| term(id, &("sole", it), scratch))
 }
 
 /// A member's term. A disk with nothing to report adds nothing, as under rules 1.
@@ -249,7 +264,7 @@ impl Body {
             sum = sum.wrapping_add(member_term(id, member, &mut scratch));
         }
         for (id, row) in (0..).zip(rows.iter()) {
-            sum = sum.wrapping_add(term(id, row, &mut scratch));
+            sum = sum.wrapping_add(row_term(id, row, &mut scratch));
         }
         let unusual = (0..).map(SlotId).zip(rows.iter()).filter(|(_, row)| row.is_unusual());
         Ok(Body {
@@ -259,7 +274,6 @@ impl Body {
             deletions: Arc::default(),
             lost_chunks: Arc::default(),
             lone_starts: Arc::default(),
-            last_sole_refill: ViewVersion(0),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
@@ -279,9 +293,6 @@ impl Body {
         covered.extend(self.deletions.digest(self.header.rules).iter().flat_map(|digest| digest.0));
         covered.extend(self.lost_chunks.digest().iter().flat_map(|digest| digest.0));
         covered.extend(self.lone_starts.iter().flat_map(|start| start.0.to_le_bytes()));
-        if self.last_sole_refill > ViewVersion(0) {
-            covered = encode(&self.last_sole_refill, covered);
-        }
         View {
             digest: Hash::of(&covered),
             body: self,

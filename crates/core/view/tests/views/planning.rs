@@ -497,6 +497,27 @@ fn a_sole_holder_is_refilled_only_with_every_absent_peer_listed_as_missing() {
 }
 
 #[test]
+fn a_sole_holders_refill_outlasts_a_second_refill_and_a_snapshot() {
+    let (mut fabric, slot) = (Fabric::new(1, 9, 1), SlotId(0));
+    fabric.slow = (1..20).map(PeerId).collect();
+    for number in 1..20 {
+        fabric.start([number]);
+    }
+    let mut lose_two = || {
+        for peer in fabric.view.slot(slot).holders.into_iter().take(2) {
+            fabric.kill([peer.0]);
+            fabric.order(Order::DeclareLost, peer.0);
+        }
+        fabric.run(60);
+        assert!(fabric.view.slot(slot).holders.iter().all(|&it| fabric.view.is_up(it)));
+        selvedge_view::View::decode(fabric.view.snapshot()).unwrap().refilled_from_one(slot)
+    };
+    let first = lose_two();
+    assert!(first.is_some());
+    assert_eq!(lose_two(), first);
+}
+
+#[test]
 fn a_leaver_that_goes_down_before_it_has_handed_over_gets_the_grace_time() {
     let is_listed = |fabric: &Fabric| fabric.view.member(PeerId(4)).unwrap().is_listed();
     for has_slots in [true, false] {
