@@ -50,6 +50,10 @@ impl Shortcuts {
         self.lossless_until.insert(site, now + BELIEVED_FOR);
     }
 
+    pub fn on_lossy(&mut self, site: SiteId) {
+        self.lossless_until.remove(&site);
+    }
+
     pub fn is_lossless(&self, now: Time, site: SiteId) -> bool {
         self.lossless_until.get(&site).is_some_and(|&until| now < until)
     }

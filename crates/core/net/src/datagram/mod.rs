@@ -14,13 +14,19 @@
 //! | Any | Zeros, if it is padded |
 //! | 16 | The tag |
 
+pub(crate) mod channel;
+pub(crate) mod channels;
+pub(crate) mod following;
 mod keys;
+mod ledger;
+mod members;
+mod passage;
 mod session;
 pub(crate) mod table;
 mod window;
 
 pub use keys::{Cipher, Keyring, Nonce, Party, TAG_BYTES};
-pub use session::{Dropped, Flags, Opened, Session};
+pub use session::{Dropped, Flags, Hearing, Opened, Session};
 pub use window::Receipt;
 
 use selvedge_types::PeerId;

@@ -16,6 +16,20 @@ pub struct Flags {
     pub has_copy: bool,
     /// It is as large as any, to show that the path carries those.
     pub is_padded: bool,
+    /// How it hears the receiver's site.
+    pub hearing: Hearing,
+}
+
+/// What a receiver has seen of the packets from a site. Only it can tell when one copy of two is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Hearing {
+    /// It has had too few.
+    #[default]
+    Unknown,
+    /// It has had many since it last missed one.
+    Lossless,
+    /// It has not.
+    Lossy,
 }
 
 /// An authentic datagram, the first time that it came.
@@ -87,7 +101,8 @@ impl Session {
         bytes.push(
             u8::from(flags.wants_echo)
                 | u8::from(flags.has_copy) << 1
-                | u8::from(flags.is_padded) << 2,
+                | u8::from(flags.is_padded) << 2
+                | (flags.hearing as u8) << 3,
         );
         let Receipt { end, taken } = self.windows[lane as usize].receipt();
         bytes.extend(end.to_le_bytes());
@@ -130,9 +145,14 @@ impl Session {
 }
 
 fn parse(text: &Bytes, is_next: bool) -> Option<Opened> {
-    let (&[flags @ 0..8], rest) = text.split_first_chunk()? else { return None };
-    let flags =
-        Flags { wants_echo: flags & 1 != 0, has_copy: flags & 2 != 0, is_padded: flags & 4 != 0 };
+    let (&[flags @ 0..24], rest) = text.split_first_chunk()? else { return None };
+    let hearing = [Hearing::Unknown, Hearing::Lossless, Hearing::Lossy][usize::from(flags >> 3)];
+    let flags = Flags {
+        wants_echo: flags & 1 != 0,
+        has_copy: flags & 2 != 0,
+        is_padded: flags & 4 != 0,
+        hearing,
+    };
     let (end, rest) = rest.split_first_chunk()?;
     let (taken, mut rest) = rest.split_first_chunk()?;
     let mut frames = Vec::new();

@@ -102,3 +102,52 @@ fn questions_find_a_link_when_udp_is_throttled() {
     let arrived = ask(&mut mesh, 1000, 10, 20);
     assert!(arrived >= 950, "{arrived} of 1000");
 }
+
+/// Has the two ask each other every 10 ms. Says how many of 100 frames came in datagrams.
+fn converse(mesh: &mut Mesh, rounds: usize) -> usize {
+    let round = |_| {
+        mesh.send(FROM, endpoint(TO), question(10), Bytes::new());
+        mesh.send(TO, endpoint(FROM), question(10), Bytes::new());
+        mesh.run(10).by_datagram
+    };
+    (0..rounds).map(round).sum::<usize>() * 50 / rounds
+}
+
+#[test]
+fn a_small_share_of_losses_closes_nothing() {
+    let (mut mesh, mut rng) = (open(), Rng::new(1));
+    mesh.drops = Box::new(move |_, _| rng.one_in(200));
+    let direct = converse(&mut mesh, 3000);
+    assert!(direct >= 95, "{direct}%");
+}
+
+#[test]
+fn what_a_busy_peer_drops_closes_nothing() {
+    let (mut mesh, mut rng) = (open(), Rng::new(1));
+    converse(&mut mesh, 100);
+    // In a large fabric, a busy peer opens no links of its own.
+    mesh.probe.scale.sparse_links = 0;
+    mesh.overloaded.insert(TO);
+    mesh.drops = Box::new(move |(_, to), _| to == TO && rng.one_in(4));
+    let direct = converse(&mut mesh, 1000);
+    assert!(direct >= 85, "{direct}%");
+}
+
+#[test]
+fn one_silent_peer_does_not_close_its_site() {
+    let mut mesh = open();
+    mesh.drops = Box::new(|(_, to), _| to == TO);
+    ask(&mut mesh, 1, 10, 500);
+    mesh.send(FROM, endpoint(TO + 3), question(10), Bytes::new());
+    assert_eq!(mesh.run(100).by_datagram, 1);
+}
+
+#[test]
+fn second_copies_go_only_the_way_that_loses_packets() {
+    let mut mesh = open();
+    mesh.drops_copies = Some((FROM, TO));
+    converse(&mut mesh, 1500);
+    mesh.send(FROM, endpoint(TO), question(10), Bytes::new());
+    mesh.send(TO, endpoint(FROM), question(10), Bytes::new());
+    assert_eq!(mesh.run(10).doubled, [(FROM, TO)].into());
+}

@@ -51,6 +51,8 @@ pub struct Mesh {
     pub talking: Vec<Pair>,
     /// Whether the network drops a datagram, with its copy.
     pub drops: Drops,
+    /// Between whom it drops every second copy.
+    pub drops_copies: Option<Pair>,
     /// The datagrams that are on their way, and when they arrive.
     datagrams: Vec<(Time, Datagram)>,
 }
@@ -68,6 +70,8 @@ pub struct Traffic {
     /// The bytes of the datagrams that were sent, and the frames that they delivered.
     pub datagram_bytes: usize,
     pub by_datagram: usize,
+    /// Who sent whom a datagram with a copy.
+    pub doubled: BTreeSet<Pair>,
 }
 
 pub fn endpoint(node: usize) -> Endpoint {
@@ -121,6 +125,7 @@ impl Mesh {
             traffic: Traffic::default(),
             talking: Vec::new(),
             drops: Box::new(|_, _| false),
+            drops_copies: None,
             datagrams: Vec::new(),
         }
     }
@@ -291,9 +296,13 @@ impl Mesh {
         paths.route(cx, 0);
         paths.flush(cx);
         self.notices.extend(core::iter::from_fn(|| paths.poll()).map(|notice| (at, notice)));
-        for datagram in out.datagrams {
+        for mut datagram in out.datagrams {
             let to = node_at(datagram.to);
             self.traffic.datagram_bytes += datagram.bytes.len() * usize::from(datagram.copies);
+            self.traffic.doubled.extend((datagram.copies > 1).then_some((at, to)));
+            if self.drops_copies == Some((at, to)) {
+                datagram.copies = 1;
+            }
             if !self.net.is_cut(at, to) && !(self.drops)((at, to), &datagram) {
                 self.datagrams.push((now + HOP, datagram));
             }

@@ -1,0 +1,58 @@
+//! Which frames keep to the trunk because another has taken it.
+
+use selvedge_types::net::Manner;
+use selvedge_types::{Duration, PeerId, Table, Time};
+
+const FOLLOW_FOR: Duration = Duration::from_secs(1);
+
+/// Until when the frames for one peer do so.
+#[derive(Clone, Copy, Default)]
+struct Until {
+    answers: Time,
+    questions: Time,
+    /// The bytes of the large answers that it has been sent, which count until that time.
+    owed: (usize, Time),
+}
+
+#[derive(Clone, Default)]
+pub struct Following {
+    peers: Table<PeerId, Until>,
+    prune_at: Time,
+}
+
+impl Following {
+    fn of(&mut self, now: Time, peer: PeerId) -> &mut Until {
+        if now >= self.prune_at {
+            self.prune_at = now + FOLLOW_FOR;
+            self.peers.retain(|_, it| now < it.answers.max(it.questions).max(it.owed.1));
+        }
+        self.peers.entry(peer).or_default()
+    }
+
+    /// `peer` has asked something by a link, so datagrams may not get through to it.
+    pub fn on_asked_by_link(&mut self, now: Time, peer: PeerId) {
+        self.of(now, peer).answers = now + FOLLOW_FOR;
+    }
+
+    /// A question for `peer`, or its answer to one, was too large for a datagram. Later records must
+    /// not pass that one, and only a question that takes the trunk learns of the answers' queue.
+    pub fn on_large_exchange(&mut self, now: Time, peer: PeerId) {
+        self.of(now, peer).questions = now + FOLLOW_FOR;
+    }
+
+    /// An answer for `peer` is too large for a datagram. Until that peer has seen it, its questions
+    /// tell nothing of the trunk's queue, so all such answers count as unsent.
+    pub fn on_large_answer(&mut self, now: Time, peer: PeerId, bytes: usize) {
+        self.of(now, peer).owed = (bytes + self.unsent(now, peer), now + FOLLOW_FOR);
+    }
+
+    /// The most that may wait for `peer` on the trunk, as far as this process can tell.
+    pub fn unsent(&self, now: Time, peer: PeerId) -> usize {
+        self.peers.get(&peer).filter(|it| now < it.owed.1).map_or(0, |it| it.owed.0)
+    }
+
+    pub fn keeps_to_trunk(&self, now: Time, peer: PeerId, manner: Manner) -> bool {
+        let until = |it: &Until| if manner == Manner::Asks { it.questions } else { it.answers };
+        self.peers.get(&peer).is_some_and(|it| now < until(it))
+    }
+}

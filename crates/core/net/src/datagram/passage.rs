@@ -1,0 +1,127 @@
+//! Whether datagrams get through to a site or to one process.
+//!
+//! A pair that has never talked needs no exchange first: one full-sized echo from a site opens it
+//! for all its peers. A doubt lasts until the next such echo. Only a lasting share of losses closes
+//! a site, for longer each time.
+
+use super::Hearing;
+use super::ledger::{PATIENCE, Settled};
+use crate::transport::LOSSLESS_PACKETS;
+use selvedge_types::{Backoff, Duration, Time};
+
+/// The waits between pings that nobody answers. The longest is half a minute.
+const PINGS: Backoff = Backoff::new(PATIENCE, 7);
+/// For how long losses close a site. Those less than [`FORGIVEN`] after it could open add a step.
+const CLOSED_FOR: Backoff = Backoff::new(Duration::from_secs(4), 8);
+const FORGIVEN: Duration = Duration::from_secs(60);
+/// A site is closed when one datagram in so many is lost with its copy.
+const TOLERATED: u32 = 10;
+/// Fewer losses may be chance, and those of a shorter time one burst.
+const LEAST_LOSSES: u32 = 4;
+const LEAST_ROUND: Duration = Duration::from_secs(1);
+/// A site is in doubt once so many of its peers have fallen silent, and none has been heard since.
+const SILENT_PEERS: u8 = 3;
+
+#[derive(Clone, Copy, Default)]
+pub struct Passage {
+    is_open: bool,
+    pings: u8,
+    ping_at: Time,
+}
+
+impl Passage {
+    pub const OPEN: Passage = Passage { is_open: true, pings: 0, ping_at: Time(0) };
+
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn doubt(&mut self) {
+        self.is_open = false;
+    }
+
+    /// Whether it is time to try again. If so, that counts as done.
+    pub fn take_ping(&mut self, now: Time) -> bool {
+        let is_due = !self.is_open && now >= self.ping_at;
+        if is_due {
+            (self.ping_at, self.pings) =
+                (now + PINGS.wait(self.pings), self.pings.saturating_add(1));
+        }
+        is_due
+    }
+}
+
+/// The datagrams whose fate has come to light since a time.
+#[derive(Clone, Copy, Default)]
+struct Round {
+    began: Time,
+    settled: u32,
+    lost: u32,
+}
+
+/// The ways to and from one site.
+#[derive(Clone, Copy, Default)]
+pub struct Site {
+    pub passage: Passage,
+    round: Round,
+    silent_peers: u8,
+    closings: u8,
+    closed_until: Time,
+    /// How many packets have come from it since one was missed, and whether any ever was.
+    clean: u32,
+    has_missed: bool,
+}
+
+impl Site {
+    /// Takes the fate of datagrams that were sent there. Says whether that closes it.
+    pub fn on_settled(&mut self, now: Time, Settled { arrived, lost, .. }: Settled) -> bool {
+        let round = &mut self.round;
+        if round.settled == 0 || !self.passage.is_open {
+            *round = Round { began: now, ..Round::default() };
+        }
+        (round.settled, round.lost) = (round.settled + arrived + lost, round.lost + lost);
+        let is_lossy = round.lost >= LEAST_LOSSES && round.lost * TOLERATED >= round.settled;
+        let is_relapse = self.closings > 0 && now < self.closed_until + FORGIVEN;
+        let is_brief = now - round.began < LEAST_ROUND && !(is_lossy && is_relapse);
+        if is_brief || !is_lossy && round.settled < LEAST_LOSSES * TOLERATED {
+            return false;
+        }
+        self.round = Round::default();
+        if is_lossy {
+            let closings = if is_relapse { self.closings } else { 0 };
+            self.closed_until = now + CLOSED_FOR.wait(closings);
+            self.closings = closings.saturating_add(1);
+            self.passage = Passage { is_open: false, pings: 0, ping_at: self.closed_until };
+        }
+        is_lossy
+    }
+
+    /// One of its peers has echoed a full-sized ping.
+    pub fn on_echo(&mut self, now: Time) {
+        if now >= self.closed_until {
+            self.passage = Passage::OPEN;
+        }
+    }
+
+    pub fn on_silent_peer(&mut self) {
+        self.silent_peers = self.silent_peers.saturating_add(1);
+        if self.silent_peers >= SILENT_PEERS {
+            self.passage.doubt();
+        }
+    }
+
+    /// So many `packets` have come from it, perhaps after one that was missed.
+    pub fn on_heard(&mut self, packets: u32, has_missed: bool) {
+        self.clean = if has_missed { 0 } else { self.clean.saturating_add(packets) };
+        (self.has_missed, self.silent_peers) = (self.has_missed || has_missed, 0);
+    }
+
+    /// What to tell its peers of the way from there.
+    pub fn hearing(&self) -> Hearing {
+        match self.has_missed {
+            _ if self.clean >= LOSSLESS_PACKETS => Hearing::Lossless,
+            true => Hearing::Lossy,
+            false => Hearing::Unknown,
+        }
+    }
+}
