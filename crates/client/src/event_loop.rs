@@ -5,7 +5,7 @@ use anyhow::Result;
 use selvedge_links::{
     Arrival, Clock, Command, Handle, Limits, Links, Mailbox, Next, drive, random,
 };
-use selvedge_router::{Client as Core, ClientConfig, ClientInput, Tuning};
+use selvedge_router::{Client as Core, ClientConfig, ClientInput, Pressure, Tuning};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Event, Outputs, Probe, Time};
 use selvedge_view::View;
@@ -98,13 +98,14 @@ impl State {
         self.links.poll(cx, &mut arrivals);
         for arrival in arrivals.drain(..) {
             match arrival {
-                Arrival::Frame { from, frame, .. } => {
-                    let unsent = self.links.unsent(from);
-                    let first_window = self.links.quality(from).first_window;
-                    self.handle(ClientInput::Frame { from, frame, unsent, first_window })
+                Arrival::Frame { from, frame, arrived, .. } => {
+                    let (unsent, quality) = (self.links.unsent(from), self.links.quality(from));
+                    let pressure =
+                        Pressure { arrived: self.clock.time_of(arrived), unsent, quality };
+                    self.handle(ClientInput::Frame { from, frame, pressure })
                 }
                 Arrival::Link { to, event } => self.handle(ClientInput::Link { to, event }),
-                Arrival::Removed | Arrival::AddressTaken(_) | Arrival::Datagram(_) => {}
+                Arrival::Removed | Arrival::AddressTaken(_) | Arrival::Datagram { .. } => {}
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     self.connecting

@@ -39,9 +39,48 @@ impl Clock {
         Time::default() + since_boot().saturating_sub(self.start)
     }
 
+    /// The core's time at an `instant` that has passed.
+    pub fn time_of(&self, instant: Instant) -> Time {
+        self.time().before(instant.elapsed())
+    }
+
     /// When the core's `time` comes, if ever, unless the machine sleeps before then.
     pub fn instant(&self, time: Time) -> Option<Instant> {
         (time != Time::NEVER).then(|| Instant::now() + (time - self.time()))
+    }
+}
+
+/// Dates what one socket receives, by the kernel's stamps.
+pub(crate) struct Stamps {
+    /// Whatever is read now has come since then.
+    emptied: Instant,
+    /// Both clocks, just before the last read.
+    read: (Instant, Duration),
+}
+
+impl Stamps {
+    pub fn new() -> Stamps {
+        Stamps { emptied: Instant::now(), read: (Instant::now(), Duration::ZERO) }
+    }
+
+    /// Call this before each read.
+    pub fn begin(&mut self) {
+        // In this order, losing the processor in between makes a wait seem shorter, never longer.
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.read = (Instant::now(), wall);
+    }
+
+    /// The last read has left nothing.
+    pub fn on_emptied(&mut self) {
+        self.emptied = self.read.0;
+    }
+
+    /// When a packet of the last read came. Stamps are of the wall clock, which can be set, so one
+    /// that can't be true counts as no wait.
+    pub fn date(&self, stamp: Option<Duration>) -> Instant {
+        let (now, wall) = self.read;
+        let arrived = stamp.and_then(|stamp| now.checked_sub(wall.checked_sub(stamp)?));
+        arrived.filter(|&arrived| arrived >= self.emptied).unwrap_or_else(Instant::now)
     }
 }
 

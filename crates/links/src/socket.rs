@@ -1,11 +1,11 @@
 //! New TCP sockets, for both dialling and listening.
 
-use nix::sys::socket::{getsockopt, setsockopt};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, getsockopt, recvmsg, setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use selvedge_types::MAX_CHUNK_BYTES;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 use tokio::net::TcpSocket;
 
@@ -49,6 +49,24 @@ pub fn tcp_info(socket: &impl AsFd) -> io::Result<TcpInfo> {
 /// are once its reader has let its buffer fill.
 pub fn delivery(socket: &impl AsFd) -> io::Result<(u64, bool)> {
     tcp_info(socket).map(|info| (info.tcpi_bytes_acked, info.tcpi_unacked > 0))
+}
+
+/// Reads once. Gives the length, and the kernel's stamp on the last packet that was read.
+pub fn read(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<(usize, Option<Duration>)> {
+    let (mut parts, mut control) =
+        ([io::IoSliceMut::new(buffer)], nix::cmsg_space!(libc::timespec));
+    let read =
+        recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut control), MsgFlags::empty())?;
+    let stamp = read.cmsgs()?.find_map(|message| match message {
+        ControlMessageOwned::ScmTimestampns(stamp) => Some(stamp.into()),
+        _ => None,
+    });
+    Ok((read.bytes, stamp))
+}
+
+/// Has the kernel stamp what `socket` receives.
+pub fn stamp(socket: &impl AsFd) -> io::Result<()> {
+    Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
 }
 
 /// A socket for `address` whose first receive window has room for any chunk.

@@ -1,5 +1,6 @@
 //! One TCP connection with TLS on it: moving bytes, and nothing about who is at the other end.
 
+use crate::clock::Stamps;
 use crate::trust::tls::ANY_PEER;
 use crate::wire::Outbox;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
@@ -11,8 +12,8 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use std::time::{Duration, Instant};
+use tokio::io::{AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 /// A link whose bytes go unacknowledged for this long breaks, so that a new one is dialled
@@ -82,6 +83,9 @@ pub struct Stream {
     is_unread: bool,
     /// Whether it has the time limit of an idle connection.
     is_idle: bool,
+    stamps: Stamps,
+    /// When the last of what it has read reached the kernel.
+    pub arrived: Instant,
 }
 
 impl Stream {
@@ -96,6 +100,7 @@ impl Stream {
 
     fn new(socket: TcpStream, mut tls: Connection) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
+        crate::socket::stamp(&socket)?;
         let options = SockRef::from(&socket);
         options.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
         options.set_tcp_keepalive(
@@ -114,6 +119,8 @@ impl Stream {
             write_bytes: MOST_SOCKET_BYTES,
             is_unread: true,
             is_idle: false,
+            stamps: Stamps::new(),
+            arrived: Instant::now(),
         })
     }
 
@@ -165,10 +172,31 @@ impl Stream {
         cx: &mut Context,
         scratch: &'a mut [u8],
     ) -> Poll<io::Result<&'a [u8]>> {
-        let mut buffer = ReadBuf::new(scratch);
-        ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer))
-            .map_err(|it| self.explain(it))?;
-        match buffer.filled().len() {
+        let mut read = None;
+        let (length, stamp) = loop {
+            ready!(self.socket.poll_read_ready(cx))?;
+            self.stamps.begin();
+            let result = self.socket.try_io(Interest::READABLE, || {
+                let &mut (length, _) = read.insert(crate::socket::read(&self.socket, scratch)?);
+                // A short read has emptied the socket, so no second call need find that out.
+                match (1..scratch.len()).contains(&length) {
+                    true => Err(ErrorKind::WouldBlock.into()),
+                    false => Ok(()),
+                }
+            });
+            match (read, result) {
+                (Some(read), _) => break read,
+                (_, Err(error)) if error.kind() != ErrorKind::WouldBlock => {
+                    return Poll::Ready(Err(self.explain(error)));
+                }
+                _ => {}
+            }
+        };
+        self.arrived = self.stamps.date(stamp);
+        if length < scratch.len() {
+            self.stamps.on_emptied();
+        }
+        match length {
             0 => Poll::Ready(Err(io::Error::new(ErrorKind::UnexpectedEof, "the other end closed"))),
             length => Poll::Ready(Ok(&scratch[..length])),
         }

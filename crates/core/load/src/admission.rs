@@ -33,17 +33,6 @@ const FALL_PER_MICRO_OF_GROWTH: i64 = 2;
 const FIRST_FALL: i64 = 500_000;
 const PERIODS_BEFORE_SHEDDING: u8 = 3;
 
-/// What the adapter knows of the queues around a frame.
-#[derive(Clone, Copy, Debug)]
-pub struct Pressure {
-    /// When the frame reached this machine, as nearly as the adapter can tell.
-    pub arrived: Time,
-    /// The bytes that wait to be sent on the link that it came by.
-    pub unsent: usize,
-    /// What else is known of that link.
-    pub quality: selvedge_net::transport::Quality,
-}
-
 /// When a peer counts as overloaded.
 #[derive(Clone, Copy, Debug)]
 pub struct AdmissionTuning {

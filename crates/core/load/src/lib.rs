@@ -4,5 +4,6 @@
 extern crate alloc;
 
 pub mod admission;
+pub mod delay;
 mod delay_probe;
 pub mod ingress_pacer;

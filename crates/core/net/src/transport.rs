@@ -74,6 +74,8 @@ pub struct Quality {
     pub is_lossless: bool,
     /// The bytes that it sends in one round trip, however long it has been idle.
     pub first_window: u32,
+    /// How long the oldest frame of its data lane has waited for room on the line.
+    pub queued: Duration,
 }
 
 /// What a link has carried, in both directions.

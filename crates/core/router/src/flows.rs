@@ -1,6 +1,7 @@
 //! The windows and queues of a router's chunks, in both directions.
 
 use selvedge_net::flow::{Arrival, Class, Destination, Flow, Laggards};
+use selvedge_types::net::Sender;
 use selvedge_types::request::{Answer, Response};
 use selvedge_types::{Duration, PeerId, Table, Time};
 
@@ -88,14 +89,21 @@ impl Flows {
         }
     }
 
-    /// An answer comes while either end is overloaded, so its delay is not the line's.
-    pub fn disregard(&mut self, peer: PeerId, answer: &Answer) {
+    /// Takes the waits at the two `ends` out of an answer's time. If one is overloaded, nothing is
+    /// left that could be trusted.
+    pub fn excuse(&mut self, peer: PeerId, answer: &Answer, ends: [Sender; 2]) {
         let offset = match answer.response {
             Response::Part { offset, .. } | Response::Received { offset } => offset,
             _ => 0,
         };
-        self.down.disregard((answer.op.0, peer, offset));
-        self.up.disregard((answer.op.0, peer, offset));
+        let (part, waited) = ((answer.op.0, peer, offset), ends[0].delay() + ends[1].delay());
+        for flow in [&mut self.down, &mut self.up] {
+            if ends.iter().any(Sender::is_overloaded) {
+                flow.disregard(part);
+            } else if !waited.is_zero() {
+                flow.excuse(part, waited);
+            }
+        }
     }
 
     fn note_size(&mut self, size: u32) {

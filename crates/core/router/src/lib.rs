@@ -18,6 +18,7 @@ mod tuning;
 pub use client::{Client, ClientConfig, ClientInput};
 pub use gathering::Consignment;
 pub use router::{Counters, Router};
+pub use selvedge_load::delay::Pressure;
 pub use tuning::Tuning;
 
 /// The bugs that can be planted in this crate.

@@ -246,9 +246,7 @@ impl Router {
             {
                 cx.mark("router-resumes");
             }
-            if sender.is_overloaded() || cx.sender.is_overloaded() {
-                self.flows.disregard(peer, &answer);
-            }
+            self.flows.excuse(peer, &answer, [sender, cx.sender]);
             self.flows.on_answer(cx.now, peer, &answer, cx.probe.size_of(&body));
             self.hear(cx, peer, sender, answer, body);
         }

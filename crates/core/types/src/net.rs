@@ -197,9 +197,25 @@ pub struct Sender {
     /// The time that a caller should leave between its packets to the sender. It is 0 unless the
     /// sender's machine is overloaded.
     pub send_interval_ms: u16,
+    /// See [`Sender::delay`].
+    pub delay_ms: u16,
 }
 
+/// A process whose [delay](Sender::delay) is longer is short of processor or of uplink.
+pub const LATE: Duration = Duration::from_millis(50);
+
 impl Sender {
+    /// How long frames have lately waited on the sender's machine: from the kernel to their
+    /// handler, and for room on its links. A burst or a pause does not show in it.
+    pub fn delay(&self) -> Duration {
+        Duration::from_millis(self.delay_ms.into())
+    }
+
+    /// Whether its delay is over [`LATE`].
+    pub fn is_late(&self) -> bool {
+        self.delay() > LATE
+    }
+
     /// Whether it is refusing requests, or asking for them to be spaced.
     pub fn is_overloaded(&self) -> bool {
         self.shed_below > 0 || self.send_interval_ms > 0

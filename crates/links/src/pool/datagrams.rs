@@ -4,6 +4,7 @@ use super::{Arrival, Links};
 use selvedge_net::datagram::Header;
 use selvedge_types::net::{Datagram, Endpoint};
 use selvedge_types::{Bytes, PeerId, SmolStr};
+use std::time::Instant;
 
 /// Gives a member's address and site.
 pub type Whereabouts = Box<dyn Fn(PeerId) -> Option<(Endpoint, SmolStr)> + Send>;
@@ -26,15 +27,15 @@ impl Links {
         self.whereabouts = Box::new(whereabouts);
     }
 
-    pub(super) fn deliver_datagram(&mut self, header: Header, bytes: Bytes) {
+    pub(super) fn deliver_datagram(&mut self, header: Header, bytes: Bytes, arrived: Instant) {
         self.traffic.bytes_received += bytes.len() as u64;
         self.traffic.wan_bytes += bytes.len() as u64;
-        let arrival = Arrival::Datagram(bytes);
-        let Some(shaper) = &mut self.shaper else { return self.arrivals.push(arrival) };
+        let arrival = |arrived| Arrival::Datagram { bytes, arrived };
+        let Some(shaper) = &mut self.shaper else { return self.arrivals.push(arrival(arrived)) };
         if let Some((from, site)) = (self.whereabouts)(header.sender) {
             let path = shaper.path(from, Some(&site));
             if !shaper.loses_packet(path) {
-                shaper.hold(self.now + path.one_way, arrival);
+                shaper.hold(arrived + path.one_way, arrival(arrived + path.one_way));
             }
         }
     }

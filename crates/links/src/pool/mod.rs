@@ -36,10 +36,10 @@ use tokio::net::TcpListener;
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum Arrival {
-    /// A frame, for the core.
-    Frame { from: Endpoint, access: Access, frame: Frame },
+    /// A frame for the core, and when it reached the kernel.
+    Frame { from: Endpoint, access: Access, frame: Frame, arrived: Instant },
     /// What may be a member's datagram, for the core.
-    Datagram(selvedge_types::Bytes),
+    Datagram { bytes: selvedge_types::Bytes, arrived: Instant },
     /// What became of a link, for the core.
     Link { to: Endpoint, event: LinkEvent },
     /// One end of a dial would not accept the other, for people. A `Link` event comes too.

@@ -10,6 +10,7 @@ use crate::wire::{Received, Signal};
 use selvedge_types::net::{Frame, LinkEvent};
 use std::io::{self, BufRead, ErrorKind};
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 /// The size of one read.
 pub const READ_BYTES: usize = 128 << 10;
@@ -115,7 +116,7 @@ impl Links {
             reader.consume(consumed);
             match received {
                 Ok(None) => {}
-                Ok(Some(Received::Frame(frame))) => self.deliver(key, frame)?,
+                Ok(Some(Received::Frame(frame))) => self.deliver(key, frame, stream.arrived)?,
                 Ok(Some(Received::Signal(Signal::Hello(hello)))) => {
                     self.links[key].is_distant = self.limits.quic_everywhere
                         || stream.round_trip >= selvedge_net::transport::DISTANT;
@@ -154,18 +155,18 @@ impl Links {
         Ok(())
     }
 
-    pub(super) fn deliver(&mut self, key: Key, frame: Frame) -> io::Result<()> {
+    pub(super) fn deliver(&mut self, key: Key, frame: Frame, arrived: Instant) -> io::Result<()> {
         let link = &mut self.links[key];
         link.note(&frame, self.now);
         let (Some(from), Some(remote)) = (link.endpoint, &link.remote) else { return Ok(()) };
         let (size, emulated) = (frame.size(), &mut link.emulated);
-        let arrival = Arrival::Frame { from, access: remote.access, frame };
+        let arrival = |arrived| Arrival::Frame { from, access: remote.access, frame, arrived };
         match &mut self.shaper {
-            None => self.arrivals.push(arrival),
+            None => self.arrivals.push(arrival(arrived)),
             Some(shaper) => match shaper.fate(from, emulated.path, size) {
                 Fate::Delayed(delay) => {
-                    emulated.last_due = emulated.last_due.max(self.now + delay);
-                    shaper.hold(emulated.last_due, arrival);
+                    emulated.last_due = emulated.last_due.max(arrived + delay);
+                    shaper.hold(emulated.last_due, arrival(emulated.last_due));
                 }
                 Fate::Lost => {
                     emulated.severed = true;

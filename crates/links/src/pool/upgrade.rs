@@ -53,7 +53,8 @@ impl Links {
             let has_quic = link.quic.as_ref().is_some_and(|quic| quic.is_ready());
             let lacks_quic = link.wants_quic(&self.limits) && !has_quic;
             let is_lossless = link.loss.is_lossless(self.now);
-            Quality { lacks_quic, is_lossless, first_window: link.first_window }
+            let queued = link.outbox.queued(self.now);
+            Quality { lacks_quic, is_lossless, first_window: link.first_window, queued }
         })
     }
 
@@ -73,7 +74,9 @@ impl Links {
     pub(super) fn poll_quic(&mut self, cx: &mut Context) {
         let (mut stirred, mut datagrams) = (Vec::new(), Vec::new());
         self.quic.poll(cx, &mut self.links, &mut stirred, &mut datagrams);
-        datagrams.into_iter().for_each(|(header, bytes)| self.deliver_datagram(header, bytes));
+        datagrams
+            .into_iter()
+            .for_each(|(header, bytes, at)| self.deliver_datagram(header, bytes, at));
         stirred.sort_unstable();
         stirred.dedup();
         stirred.into_iter().for_each(|key| self.read_quic(key));
@@ -104,7 +107,9 @@ impl Links {
         {
             result = Err(io::Error::other("the path throttles UDP"));
         }
-        let delivered: io::Result<()> = frames.into_iter().try_for_each(|it| self.deliver(key, it));
+        let arrived = quic.arrived;
+        let delivered: io::Result<()> =
+            frames.into_iter().try_for_each(|it| self.deliver(key, it, arrived));
         match result.and(delivered) {
             Ok(()) => {}
             Err(error) if is_ready => self.fail(key, &error),

@@ -7,7 +7,7 @@ use super::udp::{Batch, Udp, Way};
 use crate::stream::UNACKNOWLEDGED;
 use crate::wire::{Outbox, Ticket};
 use quinn_proto::{ConnectionHandle, Event};
-use selvedge_net::fec::{Decoder, Encoder, HEADER_BYTES};
+use selvedge_net::fec::{self, Decoder, Encoder, HEADER_BYTES};
 use selvedge_types::net::Frame;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -46,6 +46,9 @@ pub struct Connection {
     pinged: Option<Instant>,
     /// When pacing next lets it send what it has.
     next_turn: Option<Instant>,
+    /// When its newest packet reached the kernel, and the first since it last wrote.
+    pub arrived: Instant,
+    stirred: Option<Instant>,
 }
 
 impl Connection {
@@ -72,7 +75,17 @@ impl Connection {
             has_unsent: false,
             pinged: None,
             next_turn: None,
+            arrived: Instant::now(),
+            stirred: None,
         }
+    }
+
+    /// Quinn is about to get a packet that `arrived` then. If that acknowledges another, the two
+    /// have `waited` so long on the hosts.
+    pub(super) fn on_packet(&mut self, arrived: Instant, waited: Duration) {
+        self.arrived = self.arrived.max(arrived);
+        self.stirred.get_or_insert(arrived);
+        self.control.lock().waited = waited;
     }
 
     /// Whether it carries the link's frames.
@@ -176,7 +189,12 @@ impl Connection {
         out: &mut Output,
     ) -> bool {
         let (mut sent, mut is_empty, mut is_held_back) = (0, !self.has_unsent, false);
-        self.next_turn = None;
+        if let Some(due) = self.next_turn.take().or(self.stirred) {
+            let mut state = self.control.lock();
+            let (now, due) = (state.time(now), state.time(due));
+            state.congestion.on_woken(now, due);
+        }
+        self.stirred = None;
         while sent < PACKETS_PER_TURN {
             let fed = (outbox.as_deref_mut().filter(|_| self.stage == Stage::Ready))
                 .is_some_and(|outbox| self.streams.feed(&mut self.inner, outbox, is_empty));
@@ -214,6 +232,9 @@ impl Connection {
             self.next_turn = pace.err().filter(|_| state.was_asked);
             return if state.was_asked { Sent::HeldBack } else { Sent::Nothing };
         };
+        if state.was_asked && state.room() > 0 && pace.is_ok() {
+            state.in_flight += transmit.size as u64;
+        }
         // Acknowledgements, probes and second tries go without parity.
         let has_frames = self.has_unsent && state.was_asked && pace.is_ok();
         if has_frames {
@@ -231,10 +252,12 @@ impl Connection {
         let count = packets.len();
         for packet in packets {
             let datagram = out.batch.next(out.udp, way, HEADER_BYTES + packet.len());
+            let start = datagram.len();
             match is_protected {
                 true => self.encoder.protected(packet, loss, datagram),
                 false => Encoder::unprotected(packet, datagram),
             }
+            fec::set_held(&mut datagram[start..], now.saturating_duration_since(self.arrived));
         }
         if self.encoder.room() == 0 {
             self.send_parity(way, out);

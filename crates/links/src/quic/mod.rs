@@ -36,7 +36,7 @@ use std::mem::take;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::Context;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use udp::{Batch, READ_BYTES, READS, Udp};
 
 /// The place of the listening socket. Those for dialling by IPv4 and by IPv6 follow it.
@@ -154,17 +154,19 @@ impl Quic {
         cx: &mut Context,
         owners: &mut impl Owners,
         stirred: &mut Vec<Key>,
-        datagrams: &mut Vec<(Header, Bytes)>,
+        datagrams: &mut Vec<(Header, Bytes, Instant)>,
     ) {
         let (mut buffer, mut sockets) = (take(&mut self.read_buffer), take(&mut self.sockets));
         for (socket, udp) in sockets.iter_mut().enumerate() {
             let Some(udp) = udp else { continue };
-            udp.poll(cx, &mut buffer, |now, meta, datagram| {
+            udp.poll(cx, &mut buffer, |arrived, meta, datagram| {
                 if let Some(header) = Header::read(datagram).filter(|_| socket == LISTENER) {
-                    datagrams.push((header, Bytes::copy_from_slice(datagram)));
+                    datagrams.push((header, Bytes::copy_from_slice(datagram), arrived));
                     return None;
                 }
-                let key = self.receive(&Arrived { now, socket, meta }, datagram, owners)?;
+                let (now, held) = (Instant::now(), fec::held(datagram));
+                let at = Arrived { now, arrived, held, socket, meta };
+                let key = self.receive(&at, datagram, owners)?;
                 stirred.extend((stirred.last() != Some(&key)).then_some(key));
                 Some(fec::payload(datagram)?.len() >= FULL_PACKET_BYTES)
             });
@@ -190,7 +192,12 @@ impl Quic {
         for packet in connection.decoder.receive(datagram) {
             self.repaired += 1;
             // The mark tells the sender of the loss, which it must not overlook.
-            self.handle(at, &packet, EcnCodepoint::Ce, owners);
+            self.handle(
+                &Arrived { held: Duration::ZERO, ..*at },
+                &packet,
+                EcnCodepoint::Ce,
+                owners,
+            );
         }
         Some(key)
     }
@@ -214,7 +221,9 @@ impl Quic {
         )? {
             DatagramEvent::ConnectionEvent(handle, event) => {
                 let key = *self.by_handle.get(&handle)?;
-                owners.connection(key)?.inner.handle_event(event);
+                let connection = owners.connection(key)?;
+                connection.on_packet(at.arrived, at.now - at.arrived + at.held);
+                connection.inner.handle_event(event);
                 Some(key)
             }
             DatagramEvent::NewConnection(incoming) => self.admit(at, incoming, owners),
@@ -297,6 +306,9 @@ impl Quic {
 /// When and how a datagram came.
 struct Arrived<'a> {
     now: Instant,
+    /// When it reached the kernel, and what its header says of the other end's wait.
+    arrived: Instant,
+    held: Duration,
     socket: usize,
     meta: &'a RecvMeta,
 }

@@ -1,5 +1,6 @@
 //! One UDP socket, which sends and receives in batches.
 
+use crate::clock::Stamps;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -35,6 +36,7 @@ pub struct Udp {
     socket: Arc<UdpSocket>,
     state: UdpSocketState,
     watch: Watch,
+    stamps: Stamps,
 }
 
 impl Udp {
@@ -43,7 +45,7 @@ impl Udp {
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), BUFFER_BYTES)?;
-        Ok(Udp { socket, state, watch: Watch::Resting(Instant::now()) })
+        Ok(Udp { socket, state, watch: Watch::Resting(Instant::now()), stamps: Stamps::new() })
     }
 
     /// When it must be polled, though nothing wakes the task.
@@ -51,7 +53,7 @@ impl Udp {
         if let Watch::Resting(until) = self.watch { Some(until) } else { None }
     }
 
-    /// Gives `take` each datagram that has come, which says whether more are about to follow it.
+    /// Gives `take` each datagram and when it came. That says whether more are about to follow.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -71,17 +73,19 @@ impl Udp {
             let mut metas = [RecvMeta::default(); READS];
             let mut parts = buffer.chunks_mut(READ_BYTES).map(IoSliceMut::new);
             let mut parts = [(); READS].map(|()| parts.next().expect("it is sized so"));
+            self.stamps.begin();
             let filled =
                 self.state.recv((&self.socket).into(), &mut parts, &mut metas).unwrap_or(0);
-            let now = Instant::now();
             for (meta, bytes) in metas.iter().zip(&parts).take(filled) {
                 total += meta.len;
+                let arrived = self.stamps.date(meta.timestamp);
                 for datagram in bytes[..meta.len].chunks(meta.stride.max(1)) {
-                    expects_more = take(now, meta, datagram).unwrap_or(expects_more);
+                    expects_more = take(arrived, meta, datagram).unwrap_or(expects_more);
                 }
             }
             is_drained = filled < READS;
             if is_drained {
+                self.stamps.on_emptied();
                 break;
             }
         }

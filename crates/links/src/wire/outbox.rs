@@ -4,7 +4,7 @@ use super::{LANES, LENGTHS_BYTES, SIGNAL_LANE, Signal};
 use selvedge_net::transport::is_stale;
 use selvedge_types::net::{Frame, Lane};
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// The most of one frame that is sent before the lanes are looked at again.
 const PIECE_BYTES: usize = 256 << 10;
@@ -26,7 +26,7 @@ pub fn lengths(frame: &Frame) -> [u8; LENGTHS_BYTES] {
 
 #[derive(Default)]
 struct Queue {
-    /// In the bulk lane, with when each was queued.
+    /// With when each was queued, unless it is a signal.
     frames: VecDeque<(Frame, Option<Instant>)>,
     /// How much of the first frame's head and body has gone.
     sent: usize,
@@ -42,7 +42,7 @@ pub struct Outbox {
 impl Outbox {
     /// Queues a frame.
     pub fn push(&mut self, lane: Lane, frame: Frame) {
-        self.push_to(lane as usize + 1, frame, (lane == Lane::Bulk).then(Instant::now));
+        self.push_to(lane as usize + 1, frame, Some(Instant::now()));
     }
 
     /// Queues a signal, ahead of every frame.
@@ -66,10 +66,17 @@ impl Outbox {
         loop {
             let (frame, queued) = queue.frames.remove((queue.sent > 0).into())?;
             queue.bytes -= frame.size() + FRAME_OVERHEAD_BYTES;
+            let queued = queued.filter(|_| lane == Lane::Bulk);
             if !queued.is_some_and(|at| is_stale(&frame, at.elapsed(), queue.bytes)) {
                 return Some(frame);
             }
         }
+    }
+
+    /// How long the oldest frame of the data lane has waited.
+    pub fn queued(&self, now: Instant) -> Duration {
+        let oldest = self.lanes[Lane::Data as usize + 1].frames.front().and_then(|it| it.1);
+        oldest.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
     }
 
     /// The memory that `lane` holds.

@@ -26,13 +26,10 @@ pub struct EventLoop {
     resources: Resources,
     arrivals: Vec<Arrival>,
     /// Reads that the core has asked for, and that the page cache may answer, each with the time
-    /// at which the frames of its round arrived.
+    /// at which its round began.
     reads: VecDeque<(Time, DiskRequest)>,
-    arrived: Time,
+    began: Time,
     next_tick: Time,
-    /// How long the last round took. No socket was read meanwhile, so that is how long the oldest
-    /// of the next round's frames may have waited in the kernel.
-    last_round: Duration,
     /// The view whose addresses the links keep for its members.
     reserved: Option<selvedge_types::ViewVersion>,
     ending: Option<Result<()>>,
@@ -48,9 +45,8 @@ impl EventLoop {
             resources: Resources::new(registry),
             arrivals,
             reads,
-            arrived: Time(0),
+            began: Time(0),
             next_tick: Time::NEVER,
-            last_round: Duration::ZERO,
             reserved: None,
             ending: None,
         }
@@ -58,10 +54,8 @@ impl EventLoop {
 
     pub fn round(&mut self, cx: &mut Context) -> Next<Result<()>> {
         let began = self.host.clock.now().time;
-        self.arrived = Time(began.0.saturating_sub(self.last_round.as_nanos() as u64));
-        // Reads left from earlier rounds wait for the processor, so admission must see them too.
-        let arrived = self.reads.front().map_or(self.arrived, |&(arrived, _)| arrived);
-        let commands_left = self.take_inputs(cx, arrived);
+        self.began = began;
+        let commands_left = self.take_inputs(cx);
         self.dispatch();
         self.read();
         self.probe();
@@ -86,7 +80,6 @@ impl EventLoop {
             let view = view.cloned();
             links.reserve(move |at, name| Some(view.as_ref()?.rival_at(at, name)?.1.name.clone()));
         }
-        self.last_round = clock.now().time - began;
         boot_record.keep(self.ending.is_some());
         if let Some(ending) = self.ending.take() {
             return Next::Exit(ending);
@@ -99,19 +92,25 @@ impl EventLoop {
     }
 
     /// Says whether commands may be left.
-    fn take_inputs(&mut self, cx: &mut Context, arrived: Time) -> bool {
+    fn take_inputs(&mut self, cx: &mut Context) -> bool {
+        // Reads left from earlier rounds wait for the processor, and new frames wait behind them.
+        let backlog = self.reads.front().map_or(Time::NEVER, |&(since, _)| since);
         let host = &mut self.host;
         host.links.poll(cx, &mut self.arrivals);
         for arrival in self.arrivals.drain(..) {
             match arrival {
-                Arrival::Frame { from, access, frame } => {
+                Arrival::Frame { from, access, frame, arrived } => {
+                    let arrived = host.clock.time_of(arrived).min(backlog);
                     let (unsent, quality) = (host.links.unsent(from), host.links.quality(from));
                     let pressure = Pressure { arrived, unsent, quality };
                     host.handle(Input::Frame { from, access, frame, pressure });
                     // The next frame's pressure must count these. None leaves before the flush.
                     host.out.sends.drain(..).for_each(|outgoing| host.links.send(outgoing));
                 }
-                Arrival::Datagram(bytes) => host.handle(Input::Datagram { bytes, arrived }),
+                Arrival::Datagram { bytes, arrived } => {
+                    let arrived = host.clock.time_of(arrived).min(backlog);
+                    host.handle(Input::Datagram { bytes, arrived })
+                }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
                 Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),
                 Arrival::AddressTaken(cause) => host.handle(Input::AddressTaken(cause)),
@@ -181,7 +180,7 @@ impl EventLoop {
         }
         for request in out.disk.drain(..) {
             match &request.op {
-                DiskOp::Read { .. } => self.reads.push_back((self.arrived, request)),
+                DiskOp::Read { .. } => self.reads.push_back((self.began, request)),
                 _ => disk.start_on_thread(request),
             }
         }

@@ -230,6 +230,12 @@ impl Links {
             as usize
     }
 
+    /// How long the oldest small frame for `to` has waited for room on a line.
+    pub fn queued(&self, to: NodeId, now: Nanos) -> std::time::Duration {
+        let flow = self.open.get(&to).and_then(|link| link.flow.as_ref());
+        flow.map(|flow| flow.queued(now)).unwrap_or_default()
+    }
+
     /// Forgets the links to the nodes that `is_gone` picks, and returns those.
     pub fn drop_if(&mut self, is_gone: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         let mut gone: Vec<_> = self.open.keys().copied().filter(|&to| is_gone(to)).collect();

@@ -243,7 +243,8 @@ impl Node {
                 let lacks_quic = gateways.into_iter().flatten().any(|gateway| !gateway.udp);
                 let (is_lossless, first_window) =
                     (net.is_lossless(from, self.id), wire.first_window());
-                let quality = Quality { lacks_quic, is_lossless, first_window };
+                let queued = process.links.queued(from, now);
+                let quality = Quality { lacks_quic, is_lossless, first_window, queued };
                 let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent, quality });
                 process.inbox.push_back(Input::Frame { from, access, frame, pressure });
             }

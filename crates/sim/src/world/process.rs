@@ -24,8 +24,7 @@ impl Machine {
         };
         let input = match input {
             Input::Frame { from, frame, pressure, .. } => {
-                let (unsent, first_window) = (pressure.unsent, pressure.quality.first_window);
-                ClientInput::Frame { from, frame, unsent, first_window }
+                ClientInput::Frame { from, frame, pressure }
             }
             Input::Link { to, event } => ClientInput::Link { to, event },
             Input::Submit { op, operation } => ClientInput::Submit { op, operation },

@@ -98,32 +98,18 @@ fn run(workload: impl Workload, more: &str) -> Run {
     run
 }
 
-const THIN: &str = "network = { profile = 'thin' }";
-
-/// How many times the file's size crosses between sites for these rounds of downloads.
-fn crossings(rounds: &'static [usize], network: &str) -> f64 {
-    let downloads = Downloads(rounds, Duration::from_secs(1));
-    run(downloads, network).report.wan_bytes as f64 / FILE_BYTES as f64
-}
-
 /// With `--nocapture` it prints the figures.
 #[test]
 fn a_file_enters_a_site_once() {
-    // The thin line should meet the same limit, as the next test says. This keeps it from worsening.
-    for (network, most) in [("", 1.1), (THIN, 1.2), ("sim.host.card_mbit_s = 1000", 1.1)] {
-        let [none, one, two, many] =
-            [&[][..], &[1], &[1, 1], &[100]].map(|rounds| crossings(rounds, network));
+    for network in ["", "network = { profile = 'thin' }", "sim.host.card_mbit_s = 1000"] {
+        let [none, one, two, many] = [&[][..], &[1], &[1, 1], &[100]].map(|rounds| {
+            let downloads = Downloads(rounds, Duration::from_secs(1));
+            run(downloads, network).report.wan_bytes as f64 / FILE_BYTES as f64
+        });
         let (first, second, hundred) = (one - none, two - one, many - none);
         println!("first {first:.3}, second {second:.3}, 100 at once {hundred:.3} {network}");
-        assert!(first > 0.5 && second < 0.01 && hundred < most);
+        assert!(first > 0.5 && second < 0.01 && hundred < 1.1);
     }
-}
-
-#[test]
-#[should_panic(expected = "a crowd fetched the file")]
-fn known_issue_a_crowd_behind_a_thin_line_fetches_a_file_once() {
-    let hundred = crossings(&[100], THIN) - crossings(&[], THIN);
-    assert!(hundred < 1.1, "a crowd fetched the file {hundred:.3} times");
 }
 
 #[test]

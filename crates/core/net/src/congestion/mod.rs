@@ -72,6 +72,8 @@ pub struct Congestion {
     rivals: Rivals,
     /// When all that has been sent would have left at the pacing rate.
     paced_until: Time,
+    /// For how long the sender has just been unable to run, although it might have sent.
+    missed: Duration,
     /// The spans in which the sender had more to send than it was allowed.
     bursts: VecDeque<(Time, Time)>,
     train: Option<Train>,
@@ -96,6 +98,7 @@ impl Congestion {
             loss: Loss::default(),
             rivals: Rivals::default(),
             paced_until: now,
+            missed: Duration::ZERO,
             bursts: VecDeque::new(),
             train: None,
             round: Round { began: now, ..Round::default() },
@@ -149,13 +152,22 @@ impl Congestion {
         self.delay.current().mul_f64(PACING_SHARE * bytes as f64 / self.window() as f64)
     }
 
+    /// The sender runs only now, and was `due` then. If it had been held back, it may make up for
+    /// the turns that it has missed, or a busy processor would leave the line idle.
+    pub fn on_woken(&mut self, now: Time, due: Time) {
+        if self.bursts.back().is_some_and(|&(_, end)| end == Time::NEVER) {
+            self.missed = (now - due).saturating_sub(BURST / 4);
+        }
+    }
+
     /// Notes packets that count against the window.
     pub fn on_sent(&mut self, now: Time, bytes: u64) {
-        self.paced_until = self.paced_until.max(now) + self.time_to_send(bytes);
+        self.paced_until = self.paced_until.max(now.before(self.missed)) + self.time_to_send(bytes);
     }
 
     /// Notes that the sender has sent what it may, and whether it had more.
     pub fn on_stopped(&mut self, now: Time, is_held_back: bool) {
+        self.missed = Duration::ZERO;
         match self.bursts.back_mut().filter(|(_, end)| *end == Time::NEVER) {
             Some((_, end)) if !is_held_back => *end = now,
             None if is_held_back => self.bursts.push_back((now, Time::NEVER)),
@@ -168,8 +180,10 @@ impl Congestion {
     }
 
     /// Takes one acknowledgement, of `packets` with `bytes`, of which the last was sent at `sent`.
-    pub fn on_ack(&mut self, now: Time, sent: Time, packets: u64, bytes: u64) {
-        self.delay.on_sample(now, sent, self.time_to_send(bytes));
+    /// That packet and the acknowledgement `waited` so long on the two hosts, and not on the path.
+    pub fn on_ack(&mut self, now: Time, sent: Time, waited: Duration, packets: u64, bytes: u64) {
+        let waited = if waited < now - sent { waited } else { Duration::ZERO };
+        self.delay.on_sample(now.before(waited), sent, self.time_to_send(bytes));
         if sent >= self.round.began {
             self.end_round(now);
         }

@@ -34,7 +34,8 @@ impl Decoder {
         else {
             return Vec::new();
         };
-        if place >= GROUP_PACKETS + MOST_PARITY || packets > GROUP_PACKETS {
+        if place >= GROUP_PACKETS + MOST_PARITY || place >= GROUP_PACKETS && packets > GROUP_PACKETS
+        {
             return Vec::new();
         }
         let group = &mut self.groups[usize::from(number) % OPEN_GROUPS];

@@ -1,8 +1,9 @@
 //! Forward error correction for datagrams, so that a lost packet does not cost a round trip.
 //!
 //! Packets are sent unchanged, in groups of up to 32, behind a header of five bytes: the group's
-//! number, the packet's place in it, the group's size (in parity packets only), and the payload's
-//! length. Parity packets follow each group. They are a Cauchy Reed-Solomon code over the lengths
+//! number, the packet's place in it, the group's size (in parity packets) or the time [`held`], and
+//! the payload's length. Parity packets follow each group.
+//! They are a Cauchy Reed-Solomon code over the lengths
 //! and payloads, so any `n` of them restore any `n` lost packets. For a lone packet, parity is a copy.
 //!
 //! Nothing here is authenticated. A forged packet can only yield another that fails decryption.
@@ -14,6 +15,7 @@ pub use decoder::Decoder;
 pub use encoder::Encoder;
 
 use rustfs_erasure_codec::galois_8;
+use selvedge_types::Duration;
 
 /// What each datagram has before its payload.
 pub const HEADER_BYTES: usize = 5;
@@ -31,6 +33,19 @@ const RESIDUAL_LOSS: f64 = 1e-3;
 pub fn payload(datagram: &[u8]) -> Option<&[u8]> {
     let ([_, place, _], symbol) = datagram.split_first_chunk::<LABEL_BYTES>()?;
     unpad(symbol).filter(|_| *place < GROUP_PACKETS || *place == UNPROTECTED)
+}
+
+/// The header has the square root of the time held, in this unit. So one byte reaches a second.
+const HELD_UNIT: Duration = Duration::from_micros(16);
+
+/// How long before this datagram left the newest packet had reached its sender's machine.
+pub fn held(datagram: &[u8]) -> Duration {
+    payload(datagram).map_or(Duration::ZERO, |_| HELD_UNIT * u32::from(datagram[2]).pow(2))
+}
+
+/// Puts that time, rounded down, on a datagram that an [`Encoder`] has made of a packet.
+pub fn set_held(datagram: &mut [u8], held: Duration) {
+    datagram[2] = (held.as_nanos() / HELD_UNIT.as_nanos()).isqrt().try_into().unwrap_or(u8::MAX);
 }
 
 fn unpad(symbol: &[u8]) -> Option<&[u8]> {

@@ -266,8 +266,12 @@ impl Mesh {
         let outer = Delivery { from: endpoint(from), access, unsent: 0, frame: frame.clone() };
         let envelope = frame.open().unwrap();
         let lacks_quic = self.blocks_udp && from % CLIENT % 3 != to % CLIENT % 3;
-        let quality =
-            Quality { lacks_quic, is_lossless: self.is_lossless, first_window: FIRST_WINDOW };
+        let quality = Quality {
+            lacks_quic,
+            is_lossless: self.is_lossless,
+            first_window: FIRST_WINDOW,
+            ..Quality::default()
+        };
         self.at(to, |paths, cx| {
             if from != CLIENT {
                 paths.heard(cx, outer.from, envelope.sender, quality);

@@ -231,8 +231,8 @@ impl Fabric {
             self.deadlines[node] = peer.flush(now, &mut out);
         } else if let Some(client) = self.client.as_mut().filter(|_| node == CLIENT) {
             let input = match input {
-                Input::Frame { from, frame, .. } => {
-                    ClientInput::Frame { from, frame, unsent: 0, first_window: 0 }
+                Input::Frame { from, frame, pressure, .. } => {
+                    ClientInput::Frame { from, frame, pressure }
                 }
                 Input::Submit { op, operation } => ClientInput::Submit { op, operation },
                 _ => ClientInput::Tick,

@@ -161,6 +161,7 @@ impl Caller {
             view: self.view.version(),
             shed_below: self.shed_below,
             send_interval_ms: self.send_interval_ms,
+            delay_ms: 0,
         };
         let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, response };
         self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));

@@ -1,6 +1,6 @@
 use crate::caller::Caller;
 use selvedge_net::PathMessage;
-use selvedge_router::{Client, ClientConfig, ClientInput, Tuning};
+use selvedge_router::{Client, ClientConfig, ClientInput, Pressure, Tuning};
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Outgoing, Protocol, Sender, SocketAddr};
 use selvedge_types::operation::{Failure, Invocation, Operation};
 use selvedge_types::*;
@@ -64,7 +64,7 @@ impl Bench {
         let (now, sender) = (self.now.time, Sender::default());
         act(&mut self.fabric, &mut Cx { now, wall_ms: 0, sender, rng, probe, out: &mut out });
         for sent in out.sends {
-            self.input(ClientInput::Frame { from, frame: sent.frame, unsent: 0, first_window: 0 });
+            self.input(ClientInput::Frame { from, frame: sent.frame, pressure: Pressure::at(now) });
         }
     }
 
@@ -143,8 +143,7 @@ fn a_client_that_reaches_nobody_refuses_and_survives_a_bad_frame() {
     bench.input(ClientInput::Frame {
         from: Endpoint::Peer(address(99)),
         frame,
-        unsent: 0,
-        first_window: 0,
+        pressure: Pressure::at(bench.now.time),
     });
     assert!(matches!(bench.out.events[..], [Event::Note(Severity::Warning, _)]));
     let mut due = bench.input(call());

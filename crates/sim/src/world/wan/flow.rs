@@ -24,8 +24,10 @@ struct Part {
     bytes: u64,
     /// The frame, if this is its end.
     frame: Option<Happening>,
-    /// A frame of the bulk lane and when it was queued, until it begins to go.
-    waiting: Option<(Frame, Nanos)>,
+    /// A frame of the bulk lane, until it begins to go.
+    waiting: Option<Frame>,
+    /// When it was queued.
+    since: Nanos,
 }
 
 /// Lost bytes of a piece.
@@ -77,13 +79,13 @@ fn take(parts: &mut VecDeque<Part>, most: u64) -> Option<Part> {
         return parts.pop_front();
     }
     (first.bytes, first.waiting) = (first.bytes - most, None);
-    Some(Part { bytes: most, frame: None, waiting: None })
+    Some(Part { bytes: most, frame: None, waiting: None, since: first.since })
 }
 
 /// Drops the stale frames at the front of a lane, and gives their size.
 fn drop_stale(parts: &mut VecDeque<Part>, now: Nanos) -> u64 {
     let mut dropped = 0;
-    while let Some(Part { bytes, waiting: Some((frame, since)), .. }) = parts.front()
+    while let Some(Part { bytes, waiting: Some(frame), since, .. }) = parts.front()
         && let sojourn = Duration::from_nanos(now.saturating_sub(*since))
         && is_stale(frame, sojourn, usize::MAX)
         && is_stale(frame, sojourn, parts.iter().skip(1).map(|it| it.bytes as usize).sum())
@@ -130,6 +132,12 @@ impl Flow {
         })
     }
 
+    /// How long the oldest frame of the data lane has waited, once the link is open.
+    pub fn queued(&self, now: Nanos) -> Duration {
+        let oldest = self.lanes[Lane::Data as usize].front().filter(|_| self.handshakes == 0);
+        Duration::from_nanos(oldest.map_or(0, |part| now.saturating_sub(part.since)))
+    }
+
     /// What the live adapter lets wait in a socket, where no lane can pass it. That is a batch in
     /// the kernel, and on average half of the next, which has been encrypted.
     fn socket_bytes(&self) -> u64 {
@@ -167,14 +175,14 @@ impl Flow {
 
     /// Queues a frame of `bytes`. Those of one batch leave together.
     pub fn push(&mut self, wire: &mut Wire, lane: usize, bytes: u64, frame: Frame, toll: u32) {
-        let waiting = (lane == Lane::Bulk as usize).then(|| (frame.clone(), wire.now));
+        let waiting = (lane == Lane::Bulk as usize).then(|| frame.clone());
         let frame = Happening::Frame { from: wire.me, boot: wire.boot, toll, parcel: frame.into() };
         if self.unsent + self.in_flight == 0 && self.noticed.is_empty() {
             let idle = wire.now.saturating_sub(self.progress_at);
             self.transport.resume(idle, FIRST_RETRANSMISSION + self.round_trip);
             self.progress_at += idle;
         }
-        self.lanes[lane].push_back(Part { bytes, frame: Some(frame), waiting });
+        self.lanes[lane].push_back(Part { bytes, frame: Some(frame), waiting, since: wire.now });
         self.unsent += bytes;
         self.pump_by(wire, wire.now);
     }

@@ -13,7 +13,13 @@ impl Transport for Congestion {
     }
 
     fn acknowledged(&mut self, now: Nanos, bytes: u64, round_trip: Nanos) {
-        self.on_ack(Time(now), Time(now - round_trip), bytes.div_ceil(PAYLOAD_BYTES), bytes);
+        self.on_ack(
+            Time(now),
+            Time(now - round_trip),
+            Default::default(),
+            bytes.div_ceil(PAYLOAD_BYTES),
+            bytes,
+        );
     }
 
     fn lost(&mut self, now: Nanos, sent_at: Nanos, bytes: u64) {

@@ -39,8 +39,18 @@ impl Flow {
         let totals = [self.path(to).account.total() + bytes, self.lines[to.line()].total() + bytes];
         let (charged, held) = ([Some(overdue); 2], Some(Duration::ZERO));
         let (sent, delivered) = (now, self.delivered[to.line()]);
-        let flight =
-            Flight { to, stage, bytes, sent, totals, delivered, charged, is_sure: false, held };
+        let flight = Flight {
+            to,
+            stage,
+            bytes,
+            sent,
+            totals,
+            delivered,
+            charged,
+            is_sure: false,
+            held,
+            excused: Duration::ZERO,
+        };
         self.enter(id, flight);
     }
 
@@ -68,6 +78,11 @@ impl Flow {
     /// The time that this part takes will say nothing of the path, unless it is announced yet.
     pub fn disregard(&mut self, id: PartId) {
         self.flights.get_mut(&id).into_iter().for_each(|flight| flight.held = None);
+    }
+
+    /// This part has probably `waited` so long for processors, which says nothing of the line.
+    pub fn excuse(&mut self, id: PartId, waited: Duration) {
+        self.flights.get_mut(&id).into_iter().for_each(|flight| flight.excused = waited);
     }
 
     fn assure(&mut self, now: Time, id: PartId, bytes: u32, held: Duration) -> Time {
@@ -131,6 +146,7 @@ impl Flow {
         } else if matches!(arrival, Arrival::AmongSmall(_)) && !is_sure {
             taken = taken.saturating_sub(DISK_TIME).max(base);
         }
+        taken = taken.saturating_sub(flight.excused).max(base);
         path.delay = (path.delay + (taken - base)) / 2;
         path.moved = (now, path.moved.1.max(sent));
         let fall = core::mem::replace(&mut path.last_taken, taken).saturating_sub(taken);

@@ -63,6 +63,8 @@ struct Flight {
     is_sure: bool,
     /// How long the other end took before it sent it, if that is known.
     held: Option<Duration>,
+    /// How much of its time is put down to queues on the hosts.
+    excused: Duration,
 }
 
 #[derive(Clone, Debug)]

@@ -42,6 +42,9 @@ pub struct Sender {
     pub lost: u64,
     /// How much longer its path is than the line's round trip.
     pub farther: Duration,
+    /// It waits for a processor for up to this long each time. It last ran, and next will, then.
+    pub sleep: Duration,
+    runs: (Time, Time),
     flights: VecDeque<Flight>,
     next_turn: Time,
     round_trip: Duration,
@@ -64,6 +67,8 @@ impl Sender {
             delivered: 0,
             lost: 0,
             farther: Duration::ZERO,
+            sleep: Duration::ZERO,
+            runs: Default::default(),
             flights,
             next_turn: Time(0),
             round_trip,
@@ -111,10 +116,11 @@ impl Sender {
     }
 
     fn learn(&mut self, now: Time) {
-        let (mut acked, mut newest) = (0, Time(0));
+        let (mut acked, mut newest, mut known) = (0, Time(0), now);
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.known <= now) {
             if !flight.is_lost {
                 (acked, newest) = (acked + 1, flight.sent);
+                known = if self.sleep.is_zero() { now } else { flight.known };
                 continue;
             }
             (self.backlog, self.lost) = (self.backlog + 1, self.lost + 1);
@@ -131,7 +137,9 @@ impl Sender {
         }
         (self.delivered, self.round_trip) = (self.delivered + acked, now - newest);
         match &mut self.control {
-            Control::Ours(ours) => ours.on_ack(now, newest, acked, acked * PACKET_BYTES),
+            Control::Ours(ours) => {
+                ours.on_ack(now, newest, now - known, acked, acked * PACKET_BYTES)
+            }
             Control::Cubic { window, peak, .. } if *peak == 0.0 => *window += acked as f64,
             Control::Cubic { window, peak, cut } => {
                 let since = (now - *cut).as_secs_f64();
@@ -177,6 +185,15 @@ impl Network {
         let (count, first) = (self.senders.len(), self.rng.below(64) as usize);
         for turn in 0..count {
             let sender = &mut self.senders[(first + turn) % count];
+            if now < sender.runs.1 {
+                continue;
+            }
+            if let Control::Ours(ours) = &mut sender.control
+                && !sender.sleep.is_zero()
+            {
+                ours.on_woken(now, sender.runs.0);
+                sender.runs = (now, now + self.rng.between(sender.sleep / 2, sender.sleep));
+            }
             sender.learn(now);
             while sender.backlog > 0
                 && (sender.flights.len() as f64) < sender.window()

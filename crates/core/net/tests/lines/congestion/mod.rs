@@ -44,6 +44,17 @@ fn a_transfer_fills_the_line_and_loses_little_more_than_chance() {
 }
 
 #[test]
+fn a_sender_that_waits_for_its_processor_still_fills_the_line() {
+    all([10, 100].map(|mbit| {
+        let mut network = Network::new(line(mbit, 80, 100, 0), vec![Sender::ours(ENDLESS)]);
+        network.run(2);
+        network.senders[0].sleep = Duration::from_millis(40);
+        let share = network.run(10)[0];
+        (share >= 0.7, format!("{mbit} Mbit/s: {share:.2}"))
+    }));
+}
+
+#[test]
 fn a_deep_buffer_stays_short() {
     all([(2, 1), (10, 1), (10, 7), (100, 1), (100, 30)].map(|(mbit, senders)| {
         let senders: Vec<_> = (0..senders).map(|_| Sender::ours(ENDLESS)).collect();
