@@ -30,7 +30,7 @@ An ordinary move costs 33 bytes and its pins for each chunk, to each of three ho
 
 ## What stays
 
-- A peer that is removed while it is down is shut out, since removal revokes it. What it acknowledges on waking stays in its folder.
+- A peer that is removed while it is down is shut out, since removal revokes it. What it acknowledges on waking stays in its folder. Such a removal [now waits](removal-shut-out-an-only-copy.md) if the peer may have an only copy.
 - Two more gaps were [closed later](breaking-handovers-and-losses.md): a refill's wait for peers that are down, and a change of proposer.
 
 ## Checks

@@ -89,6 +89,8 @@ pub enum Edit {
     Card { name: SmolStr, incarnation: Incarnation, card: Card },
     /// Lists the slot as having lost chunks that nobody can name, and begins a new epoch of it.
     LoseNames(SlotId),
+    /// The peer has made the handover that it has [owed](crate::Member::owes) since this version.
+    Repay { peer: PeerId, since: ViewVersion },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -156,6 +158,8 @@ pub enum MemberRequest {
     Outgrown(Outgrown),
     /// In `epoch`, every holder of the slot has said that it lost segment files.
     LoseNames { slot: SlotId, epoch: ViewVersion },
+    /// I have made the handover that I have [owed](crate::Member::owes) since this version.
+    Repay { since: ViewVersion },
 }
 
 /// Why a change makes no view.

@@ -1,11 +1,13 @@
 //! `selvedge drain`, `remove`, `declare-lost` and `declare`: an operator's orders.
 
+use super::status::ask_health;
 use crate::cli::{Fabric, Session};
 use anyhow::{Result, anyhow};
 use selvedge_types::operation::{Operation, Order, Topic};
 use selvedge_types::{Duration, PeerId};
 use selvedge_view::View;
 use serde_json::json;
+use std::io::Write;
 use std::process::ExitCode;
 use std::time::{Instant, SystemTime};
 
@@ -13,6 +15,17 @@ use std::time::{Instant, SystemTime};
 async fn give(session: &Session, order: Order) -> Result<()> {
     session.client.execute(Operation::Order(order)).await?;
     Ok(())
+}
+
+/// A wait that has lasted for so many looks at the view is explained.
+const EXPLAIN_EVERY: usize = 10;
+
+/// What the drain or removal of a peer that is out of reach waits for, as `status` says it.
+async fn obstacle(session: &Session, peer: &str) -> Option<String> {
+    let view = session.view();
+    view.member(view.find(peer)?).filter(|it| it.is_listed() && it.is_out_of_reach())?;
+    let verdict = ask_health(session, view.succession()[..view.up_count()].iter().copied()).await?;
+    Some(verdict.drains.into_iter().find(|it| it.peer == peer)?.text)
 }
 
 /// Shows the peer's slots going, until `is_done`.
@@ -24,7 +37,7 @@ async fn watch(
     session.client.current_view().await?;
     let bar =
         indicatif::ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
-    let mut was_draining = false;
+    let (mut was_draining, mut said) = (false, None);
     for round in 0.. {
         let view = session.view();
         let Some(id) = view.find(peer).filter(|&id| !is_done(&view, id)) else { break };
@@ -34,6 +47,12 @@ async fn watch(
             return Err(Session::failed(format!("{peer} is no longer being drained")));
         }
         bar.set_message(format!("{} slots left", view.slots_needing(id).count()));
+        if (round + 1) % EXPLAIN_EVERY == 0
+            && let Some(text) = obstacle(session, peer).await
+            && said.replace(text.clone()).as_ref() != Some(&text)
+        {
+            bar.suspend(|| _ = writeln!(std::io::stderr(), "{text}"));
+        }
         // An idle client does not follow the view, but any peer's answer brings it up to date.
         let informant = view.succession()[round % view.up_count().max(1)];
         session.inspect(informant, Topic::Roles(Vec::new())).await;
@@ -103,8 +122,18 @@ pub(super) mod remove {
     pub fn run(Args { peer, wait, fabric }: Args, _: &crate::Program) -> Result<ExitCode> {
         fabric.run(async |session| {
             give(session, Order::Remove(peer.as_str().into())).await?;
-            if wait {
-                watch(session, &peer, |view, _| view.was_removed(&peer)).await?;
+            // A dead peer that holds nothing goes with the next view, unless there is a reason to give.
+            let began = Instant::now();
+            let is_due = |view: &View, id| {
+                !view.is_up(id) && view.is_parting(id) && began.elapsed() < Duration::from_secs(1)
+            };
+            let is_done = |view: &View, id| view.was_removed(&peer) || !wait && !is_due(view, id);
+            let view = session.view();
+            if wait || view.find(&peer).is_some_and(|id| !is_done(&view, id)) {
+                watch(session, &peer, is_done).await?;
+            }
+            if let Some(text) = obstacle(session, &peer).await {
+                _ = writeln!(std::io::stderr(), "{text}");
             }
             let is_removed = session.view().was_removed(&peer);
             report(session, &peer, if is_removed { "removed" } else { "leaving" })

@@ -143,7 +143,10 @@ async fn survey(session: &Session, all: bool) -> Report {
 }
 
 /// The newest verdict that a few of these peers have.
-async fn ask_health(session: &Session, peers: impl Iterator<Item = PeerId>) -> Option<Verdict> {
+pub(super) async fn ask_health(
+    session: &Session,
+    peers: impl Iterator<Item = PeerId>,
+) -> Option<Verdict> {
     let asking = stream::iter(peers.take(WITNESSES)).map(async |peer| {
         serde_json::from_value::<Verdict>(session.inspect(peer, Topic::Health).await?).ok()
     });

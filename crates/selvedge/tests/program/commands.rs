@@ -201,6 +201,20 @@ fn a_peer_exits_with_3_when_it_is_removed_and_its_site_is_no_longer_counted() {
 }
 
 #[test]
+fn the_removal_of_a_dead_peer_says_why_it_waits_until_the_peer_is_declared_lost() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "7", "--sites", "7"]);
+    fabric.stop(6);
+    fabric.json(&["drain", "peer-6", "--wait"]);
+    (4..6).for_each(|peer| fabric.stop(peer));
+    let output = fabric.command(&["remove", "peer-6"]).output().unwrap();
+    let why = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && why.contains("may have the only copy"), "{why}");
+    assert_eq!(output.stdout, b"peer-6: leaving\n");
+    fabric.json(&["declare-lost", "peer-6", "--accept-data-loss"]);
+    assert_eq!(fabric.json(&["remove", "peer-6", "--wait"])["state"], "removed");
+}
+
+#[test]
 fn a_terminated_get_leaves_no_draft() {
     let fabric = Fabric::up(PROGRAM, &["--peers", "1"]);
     fs::File::create(fabric.path("in")).unwrap().set_len(256 << 20).unwrap();

@@ -7,7 +7,7 @@ use crate::presence::Ending;
 use crate::wire::MembershipMessage as Message;
 use selvedge_types::net::{Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, PeerId, Time};
-use selvedge_view::View;
+use selvedge_view::{CopyReports, View};
 
 /// After this long it goes anyway, and an operator may have to declare it lost.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,6 +54,13 @@ impl Membership {
     pub(super) fn on_still_serving(&mut self, cx: &Cx, peer: Option<PeerId>) {
         if let Some((planner, peer)) = self.planner.as_mut().zip(peer) {
             planner.on_still_serving(cx.now, peer);
+        }
+    }
+
+    /// Offers the holders' word on their copies, on which the removal of a peer that is down depends.
+    pub fn on_copies(&mut self, now: Time, reports: impl FnOnce() -> CopyReports) {
+        if self.planner.as_mut().is_some_and(|planner| planner.on_copies(now, reports())) {
+            self.work_at = Time(0);
         }
     }
 

@@ -3,8 +3,8 @@
 use crate::world::World;
 use selvedge_membership::{MemberRequest, Membership};
 use selvedge_testkit::ms;
-use selvedge_types::{Duration, PeerId};
-use selvedge_view::{Condition, Disk, Grace, Member};
+use selvedge_types::{Duration, PeerId, ViewVersion};
+use selvedge_view::{Condition, CopyReports, Disk, Grace, Member};
 
 const GRACE: Duration = Duration::from_secs(120);
 const REMOVAL: Duration = Duration::from_secs(600);
@@ -35,7 +35,15 @@ fn roll(
         }
         world.until(ms(5000), |world| hosts.iter().all(|&it| world.hosts[it].machine.is_none()));
         hosts.iter().for_each(|&host| world.start(host));
-        world.run(ms(5000));
+        for _ in 0..5 {
+            world.run(ms(1000));
+            // There is no data, so no holder lacks any.
+            let reports =
+                CopyReports { seen: ViewVersion(world.newest()), ..CopyReports::default() };
+            for host in 0..last {
+                world.with(host, |machine, cx| machine.on_copies(cx.now, || reports.clone()));
+            }
+        }
     }
     world.net.now() - began
 }

@@ -3,6 +3,7 @@
 use super::fabric::{Fabric, PEERS};
 use super::health::verdicts;
 use selvedge_peer::{Cause, Input, Verdict};
+use selvedge_store::testing::Disk;
 use selvedge_types::disk::Area;
 use selvedge_types::operation::{Done, Operation, Order, Outcome};
 use selvedge_types::{Bytes, Hash, OpId, PeerId, SmolStr};
@@ -123,5 +124,62 @@ fn if_they_were_removed_first_their_folders_keep_it_for_a_new_peer_to_hand_over(
     fabric.wait(60);
     fabric.rejoin(side[0]);
     fabric.wait(20);
+    assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));
+}
+
+/// The fabric once one of the two has come back, and has died before it could hand the chunk over.
+fn back_and_gone_again() -> (Fabric, [usize; 2]) {
+    let (mut fabric, side) = written(&[Order::DeclareLost, Order::Drain]);
+    fabric.peers[side[1]] = None;
+    fabric.unreadable_at = Some((side[0], Area::Chunks));
+    fabric.net.heal();
+    fabric.wait(5);
+    (fabric.peers[side[0]], fabric.unreadable_at) = (None, None);
+    fabric.wait(15);
+    (fabric, side)
+}
+
+#[test]
+fn one_that_came_back_and_died_is_removed_only_once_it_has_handed_over_or_is_lost_again() {
+    for returns in [true, false] {
+        let (mut fabric, side) = back_and_gone_again();
+        order(&mut fabric, Order::Remove, side[0]);
+        fabric.wait(30);
+        assert!(!is_removed(&fabric, side, side[0]));
+        for Verdict { drains, .. } in verdicts(&fabric) {
+            assert!(drains.iter().any(|it| it.text.contains("bring it back")), "{drains:?}");
+        }
+        match returns {
+            true => fabric.start(side[0]),
+            false => order(&mut fabric, Order::DeclareLost, side[0]),
+        }
+        fabric.wait(20);
+        assert!(is_removed(&fabric, side, side[0]));
+        assert_eq!(get(&mut fabric), Ok(if returns { Done::Chunk(CHUNK) } else { Done::Absent }));
+    }
+}
+
+#[test]
+fn one_that_came_back_and_died_after_handing_over_is_removed_at_once() {
+    let (mut fabric, side) = written(&[Order::DeclareLost, Order::Drain]);
+    fabric.net.heal();
+    fabric.wait(10);
+    fabric.peers[side[0]] = None;
+    fabric.wait(15);
+    order(&mut fabric, Order::Remove, side[0]);
+    fabric.wait(3);
+    assert!(is_removed(&fabric, side, side[0]));
+    assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));
+}
+
+#[test]
+fn a_folder_that_an_empty_one_has_replaced_can_still_hand_over() {
+    let (mut fabric, side) = back_and_gone_again();
+    let folder = std::mem::replace(&mut fabric.disks[side[0]], Disk::new(0));
+    fabric.start(side[0]);
+    fabric.wait(30);
+    fabric.disks[side[0]] = folder;
+    fabric.start(side[0]);
+    fabric.wait(30);
     assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));
 }

@@ -2,7 +2,9 @@
 
 use super::fabric::{Fabric, PEERS, list};
 use selvedge_peer::{Condition, Input, Peer};
+use selvedge_store::testing::Disk;
 use selvedge_types::disk::{DiskDone, DiskOp};
+use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
 use selvedge_types::{Bytes, Hash, PinId, Rng};
 
@@ -410,4 +412,48 @@ fn storm(seed: u64) {
 #[test]
 fn no_storm_makes_a_lost_chunk_absent() {
     (0..16).for_each(storm);
+}
+
+/// A holder dies and is replaced. Then every later copy rots, or all the later holders are wiped.
+#[test]
+fn a_dead_peer_with_the_only_surviving_copy_is_not_removed() {
+    for rots in [true, false] {
+        let (mut fabric, [dead, other, _]) = stocked();
+        let name = format!("p{dead}");
+        fabric.peers[dead] = None;
+        fabric.wait(15);
+        order(&mut fabric, Order::Drain(name.as_str().into()));
+        fabric.wait(30);
+        let view = peer(&fabric, other).view().unwrap();
+        let holders = view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders;
+        if !rots {
+            // Views go on, and no holder is refilled before the next is wiped.
+            fabric.net.loses =
+                Box::new(|it| it.frame.open().unwrap().protocol == Protocol::AntiEntropy);
+        }
+        for node in holders.iter().map(|it| it.0 as usize) {
+            if rots {
+                rot(&mut fabric, node);
+            } else {
+                fabric.disks[node] = Disk::new(0);
+                fabric.start(node);
+                fabric.wait(5);
+            }
+        }
+        fabric.net.loses = Box::new(|_| false);
+        for _ in 0..30 {
+            assert!(read(&mut fabric).is_err());
+            fabric.wait(1);
+        }
+        order(&mut fabric, Order::Remove(name.as_str().into()));
+        fabric.wait(30);
+        let is_removed = |fabric: &Fabric| peer(fabric, other).view().unwrap().was_removed(&name);
+        assert!(!is_removed(&fabric), "rots: {rots}");
+        let text = &peer(&fabric, other).health(fabric.now()).drains[0].text;
+        assert!(text.contains("declare it lost") && text.contains("accept") == rots, "{text}");
+        fabric.start(dead);
+        fabric.wait(60);
+        assert!(is_removed(&fabric), "rots: {rots}");
+        assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+    }
 }

@@ -59,12 +59,20 @@ pub struct Handover {
     in_flight: usize,
     /// The view in which the peer has said that its removal need not wait.
     cleared_in: Option<ViewVersion>,
+    /// The last view that it was given.
+    seen: ViewVersion,
+    /// The handover that it last said it no longer owes.
+    repaid: Option<ViewVersion>,
 }
 
 impl Handover {
     /// Call it once the peer's slots follow the view.
     pub fn on_view(&mut self, cx: &Cx, store: &mut LocalStore) {
         let Some(me) = store.me() else { return *self = Handover::default() };
+        // A view that it has missed may have given it a slot, which voids its word.
+        if core::mem::replace(&mut self.seen, store.view.version()).0 + 1 < self.seen.0 {
+            self.cleared_in = None;
+        }
         // A missing holder hands over by a move, which the slot waits for.
         let is_left = |slot: &SlotId| !store.view.slot(*slot).missing.contains(&me);
         let left: BTreeSet<_> = store.slots.leftovers().filter(is_left).collect();
@@ -196,6 +204,20 @@ impl Handover {
             self.cleared_in = Some(since);
             upcalls.member_requests.push(request(since));
         }
+        upcalls.member_requests.extend(self.repay(store, me));
+    }
+
+    /// Says once that nothing is left here of what an order had given up.
+    fn repay(&mut self, store: &LocalStore, me: PeerId) -> Option<MemberRequest> {
+        let since = store.view.member(me)?.owes.filter(|&since| self.repaid != Some(since))?;
+        // A slot that is moving back here is no leftover, though its holders may still lack something.
+        if store.slots.leftovers().next().is_some()
+            || store.slots.iter().any(|(_, held)| !held.config.holders.contains(&me))
+        {
+            return None;
+        }
+        self.repaid = Some(since);
+        Some(MemberRequest::Repay { since })
     }
 
     /// When [`Handover::flush`] next has work.

@@ -4,11 +4,13 @@ use super::summary::{Cause, Finding};
 use alloc::collections::BTreeSet;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::{PeerId, SmolStr};
-use selvedge_view::{Edit, View};
+use selvedge_view::{CopyReports, Edit, Need, View};
 use serde::{Deserialize, Serialize};
 
 /// A drain's reason names at most this many peers.
 const NAMED: usize = 4;
+
+const WAYS_OUT: &str = "bring it back or declare it lost";
 
 /// A peer that is draining and still holds slots, or whose removal waits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,19 +23,22 @@ pub struct Drain {
     pub text: String,
 }
 
-pub(super) fn drains(view: &View, findings: &[Finding]) -> Vec<Drain> {
+pub(super) fn drains(view: &View, findings: &[Finding], reports: &CopyReports) -> Vec<Drain> {
+    let needs = view.needs(reports);
     let draining = view.members().filter(|(_, member)| member.draining || member.leaving);
     let drains = draining.filter_map(|(peer, member)| {
         let (name, slots) = (member.name.clone(), view.slots_needing(peer).count() as u32);
         let has_leftovers = |it: &Finding| it.peer == peer && it.cause == Cause::Leftovers;
-        let text = match slots {
-            0 if member.leaving && findings.iter().any(has_leftovers) => {
+        let need = (slots == 0 && view.is_parting(peer)).then(|| needs(peer)).flatten();
+        let text = match (slots, need) {
+            (_, Some(need)) => format!("{name} can't be removed yet: {}", explain(need)),
+            (0, _) if member.leaving && findings.iter().any(has_leftovers) => {
                 format!("{name} can't be removed yet: it {}", Cause::Leftovers.words())
             }
-            0 if !member.is_up() && view.is_parting(peer) => format!(
-                "{name} can't be removed yet: it went down before it had handed its data over, so bring it back or declare it lost"
+            (0, _) if !member.is_up() && view.is_parting(peer) => format!(
+                "{name} can't be removed yet: it went down before it had handed its data over, so {WAYS_OUT}"
             ),
-            0 => {
+            (0, _) => {
                 let why = view.check(&Edit::Remove(peer)).err().filter(|_| member.leaving)?;
                 format!("{name} holds nothing, and can't be removed yet: {why}")
             }
@@ -45,6 +50,20 @@ pub(super) fn drains(view: &View, findings: &[Finding]) -> Vec<Drain> {
         Some(Drain { peer: name, slots, text })
     });
     drains.collect()
+}
+
+fn explain(need: Need) -> String {
+    match need {
+        Need::Owed => format!(
+            "the order that declared it lost has ended, and it has not handed its data over since, so {WAYS_OUT}"
+        ),
+        Need::LostChunks(slot) => format!(
+            "it may have the only copy of chunks that slot {slot} has lost, so store them again, accept their loss, {WAYS_OUT}"
+        ),
+        Need::FewCopies(slot) => format!(
+            "it may have the only copy of something in slot {slot}, of which no two holders are known to have everything, so wait for those or mend them, or else {WAYS_OUT}"
+        ),
+    }
 }
 
 fn why(view: &View, peer: PeerId, findings: &[Finding]) -> String {
@@ -76,7 +95,13 @@ fn why(view: &View, peer: PeerId, findings: &[Finding]) -> String {
         true => "no move of them is under way".into(),
         false => format!("they are being copied to {}{more}", targets.join(", ")),
     };
-    obstacles.fold(progress, |text, obstacle| format!("{text}; {obstacle}"))
+    let text = obstacles.fold(progress, |text, obstacle| format!("{text}; {obstacle}"));
+    let lacks = |it: &Finding| it.peer != peer && it.cause <= Cause::MissingBodies;
+    let may_be_needed = findings.iter().any(|it| lacks(it) && fellows.contains(&it.peer));
+    match may_be_needed && !view.is_up(peer) && !view.is_given_up(peer) {
+        true => format!("{text}; it may have an only copy, so if this lasts, {WAYS_OUT}"),
+        false => text,
+    }
 }
 
 #[cfg(test)]
@@ -86,6 +111,10 @@ mod tests {
     use selvedge_types::operation::Order;
     use selvedge_types::{FabricId, Incarnation, TrustLevel};
     use selvedge_view::{Applicant, Founding, RULES};
+
+    fn drains(view: &View, findings: &[Finding]) -> Vec<Drain> {
+        super::drains(view, findings, &CopyReports::default())
+    }
 
     #[test]
     fn a_drain_names_a_peer_that_is_down_and_shares_no_slot_with_it() {

@@ -168,6 +168,7 @@ impl Gather {
             // One that has gone down since may hide others that are nearly as old.
             Some((_, peer)) if age > NEWS_LIFE / 2 || !view.is_up(peer) => return None,
             Some((_, peer)) => {
+                summary.oldest_view = None;
                 summary.findings.push(Finding { cause: Cause::Unreported, peer, slots: 0 })
             }
             None => {}

@@ -10,8 +10,8 @@
 //! | `verdict` | The fabric's summary and the view, as operators are shown them |
 //! | `drains` | Why a draining peer still holds slots |
 //!
-//! Receipts spare anti-entropy a comparison, and nothing else here decides anything about data.
-//! Silence is never taken for health.
+//! Receipts spare anti-entropy a comparison, and summaries hold up the removal of a peer that is down.
+//! Nothing else here decides anything about data. Silence is never taken for health.
 
 mod backlog;
 mod clock;
@@ -38,7 +38,7 @@ use selvedge_types::disk::DiskState;
 use selvedge_types::net::{Lane, Manner, Message, Protocol};
 use selvedge_types::operation::RefusedEffect;
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
-use selvedge_view::Condition as DiskCondition;
+use selvedge_view::{Condition as DiskCondition, CopyReports};
 use serde::{Deserialize, Serialize};
 pub use summary::Cause;
 use summary::{Finding, Space, Summary};
@@ -176,6 +176,7 @@ impl Health {
             view: store.view.version(),
             made,
             oldest: Some((made, me)),
+            oldest_view: Some(store.view.version()),
             findings: findings.collect(),
             space: Space::of(me, store.disk_health()),
             effects,
@@ -230,6 +231,12 @@ impl Health {
         if let Some(summary) = self.gather.fabric(now) {
             store.send(cx, from, Lane::Control, &HealthMessage::Fabric(summary.clone(), now));
         }
+    }
+
+    /// What the holders say of their copies, as far as this peer has heard.
+    pub fn copies(&self, now: Time, store: &LocalStore) -> CopyReports {
+        let heard = self.gather.news(&store.view, self.clock.read(now));
+        heard.map(|(summary, _)| summary.copies()).unwrap_or_default()
     }
 
     /// The fabric's health, as far as this peer has heard.

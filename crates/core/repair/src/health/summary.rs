@@ -5,7 +5,7 @@ use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::disk::DiskHealth;
 use selvedge_types::operation::RefusedEffect;
 use selvedge_types::{PeerId, ViewVersion};
-use selvedge_view::View;
+use selvedge_view::{CopyReports, View};
 use serde::{Deserialize, Serialize};
 
 /// The most findings that a summary lists.
@@ -80,6 +80,8 @@ pub struct Summary {
     pub made: Reading,
     /// When the oldest report that it rests on was made, and by whom.
     pub oldest: Option<(Reading, PeerId)>,
+    /// The oldest view in which one of them was made.
+    pub oldest_view: Option<ViewVersion>,
     pub findings: Vec<Finding>,
     /// How many findings did not fit, and the slots that they concern.
     pub unlisted: u32,
@@ -130,6 +132,7 @@ impl Summary {
         let Some(report) = report else { return };
         self.findings.extend(report.findings.iter().filter(|finding| view.is_up(finding.peer)));
         self.oldest = self.oldest.into_iter().chain(report.oldest).min();
+        self.oldest_view = self.oldest_view.into_iter().chain(report.oldest_view).min();
         self.unlisted = self.unlisted.saturating_add(report.unlisted);
         self.unlisted_slots = self.unlisted_slots.saturating_add(report.unlisted_slots);
         self.effects.extend_from_slice(&report.effects);
@@ -139,6 +142,16 @@ impl Summary {
             total: self.space.total.saturating_add(report.space.total),
             least: self.space.least.into_iter().chain(report.space.least).min(),
         };
+    }
+
+    /// Who may lack something. A summary that has left findings out vouches for nobody.
+    pub(super) fn copies(&self) -> CopyReports {
+        use Cause::{DiskFailing, MissingBodies, Refilling, Stuck, Unreported};
+        let lacking = self.findings.iter().filter(|it| {
+            matches!(it.cause, Stuck | DiskFailing | Refilling | MissingBodies | Unreported)
+        });
+        let seen = self.oldest_view.filter(|_| self.unlisted == 0).unwrap_or_default();
+        CopyReports { seen, lacking: lacking.map(|it| it.peer).collect() }
     }
 
     /// Joins the findings of one cause on one peer, and counts those that don't fit.

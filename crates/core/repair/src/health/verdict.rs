@@ -144,7 +144,7 @@ impl Verdict {
             slots_unavailable: unavailable,
             lost_chunks: view.lost_chunks().len() as u32,
             slots_with_more_lost: view.slots_with_unnamed_losses().len() as u32,
-            drains: drains(view, &findings),
+            drains: drains(view, &findings, &report.map(Summary::copies).unwrap_or_default()),
             refused_effects: effects,
             unlisted_effects,
             exposure: view.exposure().clone(),

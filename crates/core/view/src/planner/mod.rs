@@ -14,7 +14,7 @@ mod steps;
 pub use clocks::Clocks;
 pub(crate) use gathering::kept_data;
 
-use crate::{Edit, MemberRequest, Tuning, View};
+use crate::{CopyReports, Edit, MemberRequest, Tuning, View};
 use alloc::vec::Vec;
 use moves::Moves;
 use roster::Roster;
@@ -118,6 +118,16 @@ impl Planner {
     /// Notes that `peer`, which [is parting](View::is_parting), still serves a client.
     pub fn on_still_serving(&mut self, now: Time, peer: PeerId) {
         self.roster.on_still_serving(now, peer);
+    }
+
+    /// Notes what the holders say of their copies, and returns whether a removal waited for that.
+    pub fn on_copies(&mut self, now: Time, reports: CopyReports) -> bool {
+        let is_awaited = self.roster.awaits_reports && self.roster.reports != reports;
+        self.roster.reports = reports;
+        if is_awaited {
+            self.due = self.due.min(now);
+        }
+        is_awaited
     }
 
     /// Notes a request of the incarnation of `from` that `view` lists.

@@ -2,7 +2,7 @@
 
 use super::Round;
 use super::clocks::{Clocks, Trouble};
-use crate::{Edit, Member, MemberRequest, View};
+use crate::{CopyReports, Edit, Member, MemberRequest, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
 
@@ -21,8 +21,15 @@ pub(super) struct Roster {
     parting: BTreeMap<PeerId, Time>,
     /// Those that have said that they have no leftovers, each with the view of that word.
     handed_over: BTreeMap<PeerId, ViewVersion>,
-    /// The others that were up while leaving, and from when on they count as having run since.
+    /// For each member that has been seen leaving, the last view in which it had a slot. A word from
+    /// before then may still be on its way.
+    held_in: BTreeMap<PeerId, ViewVersion>,
+    /// Those without such a word that were up while leaving, and from when on they count as having
+    /// run since.
     awaited: BTreeMap<PeerId, Time>,
+    /// The holders' last word on their copies, and whether a removal waits for another.
+    pub reports: CopyReports,
+    pub awaits_reports: bool,
     pub clocks: Clocks,
 }
 
@@ -53,6 +60,12 @@ impl Roster {
         let is_next = view.version().0 == self.seen.0 + 1;
         self.handed_over.retain(|&peer, &mut since| is_next && holds(peer, since));
         self.seen = view.version();
+        self.held_in.retain(|&peer, held_in| {
+            if view.slots_of(peer).len() > 0 {
+                *held_in = view.version();
+            }
+            view.member(peer).is_some_and(Member::is_listed)
+        });
     }
 
     fn observe(&mut self, now: Time, view: &View, peer: PeerId) {
@@ -61,6 +74,9 @@ impl Roster {
             self.watched.remove(&peer);
             return;
         };
+        if member.leaving {
+            self.held_in.entry(peer).or_default();
+        }
         let state = (member.since, Trouble::of(member));
         let fresh = Clock { state, started: now, has_caught_up: false };
         let clock = self.watched.entry(peer).or_insert(fresh);
@@ -77,7 +93,8 @@ impl Roster {
 
     /// Notes that `peer` has no leftovers, and returns whether that is news.
     pub fn on_handed_over(&mut self, peer: PeerId, since: ViewVersion) -> bool {
-        self.handed_over.insert(peer, since).is_none()
+        self.held_in.get(&peer).is_none_or(|&held_in| held_in < since)
+            && self.handed_over.insert(peer, since).is_none()
     }
 
     pub fn on_still_serving(&mut self, now: Time, peer: PeerId) {
@@ -98,6 +115,8 @@ impl Roster {
         }
         let (mut settling, parting) = (Vec::new(), core::mem::take(&mut self.parting));
         let awaited = core::mem::take(&mut self.awaited);
+        let needs = view.needs(&self.reports);
+        self.awaits_reports = false;
         for (peer, member, Clock { state: (_, trouble), started, has_caught_up }) in watched() {
             let away_too_long = if trouble != Trouble::None {
                 // A stall is more often a busy disk than a dead one, so it gets a peer's time.
@@ -152,10 +171,9 @@ impl Roster {
                 }
             }
             // A removed peer is shut out, so a running one must have handed everything over. One
-            // that went down first gets the grace time, and stays for as long as a slot may need it.
+            // that went down first gets the grace time.
             let has_run = |since| started >= since || member.stop_token.is_some();
-            let is_awaited =
-                |since| member.is_up() || !member.out && has_run(since) || view.may_await(peer);
+            let is_awaited = |since| member.is_up() || !member.out && has_run(since);
             let may_have_leftovers =
                 is_idle && !view.is_given_up(peer) && ran.is_some_and(is_awaited);
             if (member.leaving || away_too_long)
@@ -163,6 +181,10 @@ impl Roster {
                 && is_idle
                 && view.check(&Edit::Remove(peer)).is_ok()
             {
+                if needs(peer).is_some() {
+                    self.awaits_reports = true;
+                    continue;
+                }
                 cx.mark("planner-remove");
                 round.edits.push(Edit::Remove(peer));
             }

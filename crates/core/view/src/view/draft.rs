@@ -112,6 +112,7 @@ impl<'a> Draft<'a> {
                 self.outgrow(peer, incarnation, outgrown)
             }
             Edit::LoseNames(slot) => self.lose_names(slot),
+            Edit::Repay { peer, since } => self.repay(peer, since),
             Edit::Rules(rules) => self.raise_rules(rules),
             Edit::Disk { .. }
             | Edit::Evict(_)
@@ -167,7 +168,11 @@ impl<'a> Draft<'a> {
         self.body.up_count -= usize::from(member.is_up());
         self.body.roster_len -= usize::from(member.is_listed());
         let (process, was_listed) = ((member.incarnation, member.is_up()), member.is_listed());
+        let was_lost = member.lost;
         change(member);
+        if was_lost && !member.lost && self.body.header.rules >= 4 {
+            member.owes = Some(self.body.header.version);
+        }
         let is_new_epoch = member.since == self.body.header.version;
         assert!(
             is_new_epoch || (member.incarnation, member.is_up()) == process,

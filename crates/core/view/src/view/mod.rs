@@ -6,6 +6,7 @@ mod deletions;
 mod draft;
 mod founding;
 mod layout;
+mod leftovers;
 mod lone_starts;
 mod losses;
 mod lost_chunks;
@@ -20,6 +21,7 @@ mod versions;
 
 pub use deletions::Pin;
 pub use founding::{Founding, FoundingError, Grace};
+pub use leftovers::{CopyReports, Need};
 pub use lost_chunks::{LossReport, LostChunk, MAX_LOST_CHUNKS, Sighting};
 pub use recall::Recall;
 pub(crate) use row::Row;

@@ -50,6 +50,9 @@ type Listed = Vec<(PeerId, Arc<Versions>)>;
 /// Follows those.
 type Cards = Vec<(PeerId, Arc<Card>)>;
 
+/// Follows those.
+type Debts = Vec<(PeerId, ViewVersion)>;
+
 impl View {
     /// The whole view, for a disk or for a peer that is far behind. It is encoded only once.
     pub fn snapshot(&self) -> Bytes {
@@ -81,6 +84,9 @@ impl View {
                 let all = (0..).map(PeerId).zip(members.iter());
                 let cards = all.filter_map(|(peer, it)| Some((peer, it.card.clone()?)));
                 bytes = encode(&cards.collect::<Cards>(), bytes);
+                let all = (0..).map(PeerId).zip(members.iter());
+                let debts = all.filter_map(|(peer, it)| Some((peer, it.owes?)));
+                bytes = encode(&debts.collect::<Debts>(), bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -133,7 +139,14 @@ impl View {
         }
         let (lost_chunks, rest) = take_addition(rest, &header).map_err(damaged)?;
         let (listed, rest) = take_addition::<Listed>(rest, &header).map_err(damaged)?;
-        for (peer, card) in take_addition::<Cards>(rest, &header).map_err(damaged)?.0 {
+        let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
+        for (peer, since) in take_addition::<Debts>(rest, &header).map_err(damaged)?.0 {
+            if members.get(peer.0).is_none() {
+                return Err(DecodeError::Damaged("it lists the debt of no member".into()));
+            }
+            members.get_mut(peer.0).owes = Some(since);
+        }
+        for (peer, card) in cards {
             if members.get(peer.0).is_none() {
                 return Err(DecodeError::Damaged("it lists the card of no member".into()));
             }
@@ -202,6 +215,7 @@ pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u1
     };
     own ^ member.versions.as_ref().map_or(0, |it| term(id, it, scratch))
         ^ member.card.as_ref().map_or(0, |it| term(id, &("card", it), scratch))
+        ^ member.owes.map_or(0, |it| term(id, &("owes", it), scratch))
 }
 
 /// Each member's slots. They are counted first, so that no list is grown or copied.

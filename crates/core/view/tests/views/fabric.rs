@@ -133,6 +133,8 @@ impl Fabric {
                 let request = MemberRequest::HandedOver { since: self.view.version() };
                 self.planner.request_edit(self.now, &self.view, peer, request);
             }
+            let lacking = self.slow.iter().copied().collect();
+            self.planner.on_copies(self.now, CopyReports { seen: self.view.version(), lacking });
             self.now = self.now.max(self.planner.deadline().min(end));
             if self.now == end {
                 return;

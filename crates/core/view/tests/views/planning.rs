@@ -570,3 +570,98 @@ fn a_leaver_that_may_have_a_sole_holders_second_copy_stays_until_it_is_declared_
     fabric.run(10);
     assert_eq!(fabric.view.roster_len(), 5);
 }
+
+#[test]
+fn a_late_word_from_before_a_leaver_held_slots_again_does_not_remove_it() {
+    let (mut fabric, peer) = (Fabric::new(5, 5, 8), PeerId(4));
+    fabric.order(Order::Drain, 4);
+    fabric.run(60);
+    fabric.order(Order::Remove, 4);
+    let word = selvedge_view::MemberRequest::HandedOver { since: fabric.view.version() };
+    fabric.order(Order::Undrain, 4);
+    fabric.run(60);
+    fabric.slow.push(peer);
+    fabric.order(Order::Remove, 4);
+    fabric.run(60);
+    fabric.planner.request_edit(fabric.now, &fabric.view, peer, word);
+    fabric.run(60);
+    assert!(fabric.view.is_parting(peer));
+    fabric.slow.clear();
+    fabric.run(10);
+    assert!(fabric.view.was_removed("p4"));
+}
+
+/// Has the peer, which is down, removed by an order or by time, and says whether it is gone.
+fn try_to_shed(fabric: &mut Fabric, number: u32, by_order: bool) -> bool {
+    let name = SmolStr::from(format!("p{number}"));
+    fabric.decide(Vec::from_iter(by_order.then(|| Edit::Order(Order::Remove(name.clone())))));
+    fabric.run(if by_order { 10 } else { 2 * fabric.view.grace().removal.as_secs() });
+    fabric.view.was_removed(&name)
+}
+
+#[test]
+fn a_dead_peer_beside_a_sole_holder_is_not_removed() {
+    let mut fabric = Fabric::new(1, 9, 1);
+    fabric.slow = (1..6).map(PeerId).collect();
+    (1..6).for_each(|number| _ = fabric.start([number]));
+    fabric.run(1);
+    fabric.kill([5]);
+    assert!(!try_to_shed(&mut fabric, 5, true));
+    fabric.slow.clear();
+    assert!(try_to_shed(&mut fabric, 5, false));
+}
+
+#[test]
+fn a_dead_peer_is_neither_removed_nor_forgotten_while_it_may_have_an_only_copy() {
+    type Step = fn(&mut Fabric, [u32; 2]);
+    let cases: [(Step, Step); 4] = [
+        (|it, two| it.kill(two), |it, two| _ = it.start(two)),
+        (|it, two| it.slow = two.map(PeerId).into(), |it, _| _ = it.slow.pop()),
+        (
+            |it, _| _ = it.decide(vec![Edit::LoseNames(SlotId(0))]),
+            |it, _| {
+                let seen = it.view.version();
+                it.decide(vec![Edit::Order(Order::AcceptLoss { chunk: None, seen })]);
+            },
+        ),
+        (
+            |it, two| it.slow = two.map(PeerId).into(),
+            |it, _| it.order(Order::DeclareLost, dead(it)),
+        ),
+    ];
+    fn dead(fabric: &Fabric) -> u32 {
+        fabric.view.members().find(|(_, it)| !it.is_up()).unwrap().0.0
+    }
+    for (case, (harm, mend)) in cases.into_iter().enumerate() {
+        for by_order in [true, false] {
+            let mut fabric = Fabric::new(12, 12, 1);
+            let [dead, two @ ..] = [0, 1, 2].map(|at| fabric.view.slot(SlotId(0)).holders[at].0);
+            fabric.kill([dead]);
+            fabric.run(3600);
+            harm(&mut fabric, two);
+            assert!(!try_to_shed(&mut fabric, dead, by_order), "{case} {by_order}");
+            mend(&mut fabric, two);
+            assert!(try_to_shed(&mut fabric, dead, by_order), "{case} {by_order}");
+        }
+    }
+}
+
+#[test]
+fn a_peer_whose_loss_has_ended_stays_until_it_has_handed_over_since() {
+    for by_order in [true, false] {
+        let (mut fabric, peer) = (Fabric::new(5, 5, 8), PeerId(4));
+        let [earlier, last] = [(); 2].map(|()| {
+            fabric.kill([4]);
+            fabric.order(Order::DeclareLost, 4);
+            fabric.run(60);
+            fabric.start([4]);
+            Edit::Repay { peer, since: fabric.view.version() }
+        });
+        fabric.kill([4]);
+        fabric.view = View::decode(fabric.view.snapshot()).unwrap().into();
+        assert_eq!(fabric.decide(vec![earlier]), 0);
+        assert!(!try_to_shed(&mut fabric, 4, by_order));
+        fabric.decide(vec![last]);
+        assert!(try_to_shed(&mut fabric, 4, by_order));
+    }
+}
