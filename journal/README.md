@@ -31,6 +31,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [How holders level their chunks](levelling-chunks.md)
 - [Health that counts durable copies](health.md)
 - [A chunk with no good copy was forgotten](lost-chunks.md)
+- [Vanished segments read as absent](segments-have-markers.md)
 - [Five rules in place of the special cases](five-rules.md)
 
 ### Chunks and disks

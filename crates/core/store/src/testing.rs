@@ -65,6 +65,11 @@ impl Disk {
         self.files.remove(name);
     }
 
+    /// Deletes the files whose names start with `prefix`.
+    pub fn remove_all(&mut self, prefix: &str) {
+        self.files.retain(|name, _| !name.starts_with(prefix));
+    }
+
     /// Every file's name and contents, in order of name.
     pub fn files(&self) -> impl Iterator<Item = (&SmolStr, &[u8])> {
         self.files.iter().map(|(name, file)| (name, &file.bytes[..]))

@@ -252,14 +252,15 @@ impl LocalStore {
         let store = self.chunks.store();
         let is_whole = store.found_all(listed)
             && (ends.all(|&end| store.was_found_to(end)) || cx.bug("stop-ignores-lengths"));
-        let lacks_listed =
-            core::mem::take(&mut self.lost_segments) || !is_whole && !cx.bug("stop-ignores-files");
+        let lacks_listed = core::mem::take(&mut self.lost_segments)
+            || (store.missed_segments() || !is_whole) && !cx.bug("stop-ignores-files");
         // A backup is older than the boot record.
         let lacks_recorded = remembered.as_ref().is_some_and(|it| self.lacks_only_segments(it));
         let is_cut = noted.is_some_and(|end| !store.was_found_to(end));
         if is_cut || lacks_listed || lacks_recorded && !self.is_restored {
-            self.replicas.bereft.extend(self.view.slots_of(me));
+            self.replicas.bereft.extend(self.view.slots_needing(me));
         }
+        self.replicas.bereft.iter().for_each(|&slot| self.chunks.mark_bereft(slot));
         if lacks_listed {
             cx.mark("slots-lack-segments");
             cx.warn(
@@ -360,6 +361,11 @@ impl LocalStore {
         assert!(self.slots.get(slot).is_none(), "a member's data is no leftover");
         self.slots.found([slot].into_iter());
         self.chunks.leave_slot(slot);
+        let is_missed = self.me.is_some_and(|me| self.view.slot(slot).missing.contains(&me));
+        if is_missed && self.replicas.is_bereft(slot) {
+            // The slot has yet to hear of the loss, which has voided the records already.
+            return;
+        }
         if self.replicas.caught_up_in(slot) > ViewVersion(0) || self.replicas.is_bereft(slot) {
             self.replicas.record_caught_up(slot, ViewVersion(0), self.replicas.caught_up_chunks);
         }

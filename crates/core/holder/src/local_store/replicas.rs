@@ -59,7 +59,7 @@ pub struct Replicas {
     pub(super) slots: BTreeMap<SlotId, Contents>,
     /// The disk lost data, so a slot that has not caught up since is blank.
     pub(super) blank: bool,
-    /// The slots that it held when a start missed segments, until each is recorded as caught up.
+    /// The slots that needed it when a start missed segments, until each is recorded as caught up.
     pub(super) bereft: BTreeSet<SlotId>,
     /// The last view that admitted this peer with a blank disk, which no crash can erase.
     pub(super) wiped: ViewVersion,

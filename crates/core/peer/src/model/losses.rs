@@ -166,11 +166,30 @@ fn a_crash_does_not_make_a_holder_unsure_of_what_it_never_had() {
     assert!(is_stuck(&[LoseBodies(B), Crash(B)], false), "a loss outlasts a crash");
 }
 
+/// Only `B` and `C` get the write. They are replaced while they are off, and return one by one.
+#[test]
+fn a_refill_does_not_hide_that_both_missing_holders_have_lost_segments() {
+    for losers in [&[B, C][..], &[B], &[C]] {
+        let mut world = World::new(None);
+        world.play(&[Cut(A), Down(A), Put(X, 1), Kill(B), Kill(C), Down(B), Down(C), Restart(A)]);
+        world.play(&[Heal, Out(B), Out(C), Refill, Wait, Wait]);
+        assert!(world.history.succeeded(0) && !world.holds(A, 1));
+        losers.iter().for_each(|&node| _ = world.play(&[LoseBodies(node)]));
+        for node in [B, C] {
+            world.play(&[Restart(node), Wait, Wait, Restart(node), TakeBack]).play(&[Wait; 16]);
+        }
+        world.play(&[Get(Y, 1)]).play(&[Wait; 24]).history.check().unwrap();
+        assert_eq!(world.is_complete_with_unnamed_losses(), (true, losers.len() == 2));
+        assert_eq!(world.history.succeeded(1), losers.len() == 1);
+    }
+}
+
 #[test]
 fn one_doubted_record_of_catching_up_excuses_nobody() {
     let is_right = |bug| {
         // `A` records that it has caught up without `C`, before `B` has the chunk's name on disk.
         let mut world = World::new(bug);
+        world.loses_markers = true;
         world.play(&[Hold(Disk(B)), Put(X, 1), Cut(C), Down(C), Wait, Wait, Kill(A), Kill(B)]);
         world.play(&[LoseBodies(A), Release(Disk(B)), Restart(A), Restart(B), Get(Y, 1), Wait]);
         world.history.succeeded(0) && world.history.check().is_ok()

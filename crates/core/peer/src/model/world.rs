@@ -97,6 +97,8 @@ pub struct World {
     pub deliveries: usize,
     /// Whether boot records end before they say which slots are intact.
     pub has_old_records: bool,
+    /// Whether lost segments take their markers with them, so that no start misses them.
+    pub loses_markers: bool,
     pub history: History,
     /// Effects that reached the outside, which never answers.
     pub outside: Vec<OutsideEffect>,
@@ -159,6 +161,7 @@ impl World {
             delays: Vec::new(),
             deliveries: 0,
             has_old_records: false,
+            loses_markers: false,
             history: History::default(),
             outside: Vec::new(),
             recalls: BTreeMap::new(),
@@ -271,6 +274,7 @@ impl World {
     fn take(&mut self, step: Step) {
         self.step += 1;
         self.held.retain(|_, until| *until > self.step);
+        let loses_markers = self.loses_markers;
         match step {
             Step::Down(node) => self.decide(self.down(node)),
             Step::Up(node) => {
@@ -343,7 +347,11 @@ impl World {
             }
             Step::LoseBodies(node) => self.run(node, |it, cx| {
                 let names = it.disk.files().map(|(name, _)| name.clone());
-                let gone: Vec<_> = names.filter(|name| name.starts_with("chunks-")).collect();
+                let gone: Vec<_> = names
+                    .filter(|name| {
+                        name.starts_with("chunks-") || loses_markers && name.starts_with("expect-")
+                    })
+                    .collect();
                 gone.iter().for_each(|name| it.disk.remove(name));
                 let Machine::Peer(data_plane, _) = &mut it.machine else { return };
                 let news = DiskDone::vanished(gone).filter(|done| done.tag.area == Area::Chunks);
@@ -582,6 +590,10 @@ impl World {
 
     pub fn owner(&self, role: &RoleId) -> usize {
         self.ids.iter().position(|&id| Some(id) == self.view.owner(role)).unwrap()
+    }
+
+    pub fn is_complete_with_unnamed_losses(&self) -> (bool, bool) {
+        (self.view.slot(SLOT).missing.is_empty(), self.view.has_unnamed_losses(SLOT))
     }
 
     pub fn is_moving(&self) -> bool {

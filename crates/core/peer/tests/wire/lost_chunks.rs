@@ -8,11 +8,11 @@ use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
 use selvedge_types::{Bytes, Hash, PinId, Rng};
 
-const CHUNK: Bytes = Bytes::from_static(&[7; 3000]);
+pub const CHUNK: Bytes = Bytes::from_static(&[7; 3000]);
 const NEIGHBOUR: Bytes = Bytes::from_static(b"its neighbour");
-const PIN: PinId = PinId(1);
+pub const PIN: PinId = PinId(1);
 
-fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
+pub fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
     let op = fabric.submit(operation);
     while fabric.outcome(op).is_none() {
         fabric.step(&mut |_, _| {});
@@ -20,25 +20,32 @@ fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
     fabric.outcome(op).unwrap().clone()
 }
 
-fn order(fabric: &mut Fabric, order: Order) {
+pub fn order(fabric: &mut Fabric, order: Order) {
     run(fabric, Operation::Order(order)).unwrap();
 }
 
-fn put(fabric: &mut Fabric, pin: PinId) {
+pub fn put(fabric: &mut Fabric, pin: PinId) {
     run(fabric, Operation::PutPinned { bytes: CHUNK, pin, fence: None }).unwrap();
     fabric.wait(5);
 }
 
-fn read(fabric: &mut Fabric) -> Outcome {
+pub fn read(fabric: &mut Fabric) -> Outcome {
     run(fabric, Operation::GetHeld(Hash::of(&CHUNK)))
 }
 
-fn peer(fabric: &Fabric, node: usize) -> &Peer {
+pub fn peer(fabric: &Fabric, node: usize) -> &Peer {
     fabric.peers[node].as_ref().unwrap()
 }
 
 /// A fabric whose last write was the chunk, and the chunk's holders.
-fn stocked() -> (Fabric, [usize; 3]) {
+pub fn stocked() -> (Fabric, [usize; 3]) {
+    let (mut fabric, holders) = unstocked();
+    put(&mut fabric, PIN);
+    (fabric, holders)
+}
+
+/// The same just before that write.
+pub fn unstocked() -> (Fabric, [usize; 3]) {
     let mut fabric = Fabric::new(1);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     fabric.boot_records = Some(Default::default());
@@ -48,13 +55,12 @@ fn stocked() -> (Fabric, [usize; 3]) {
         .into_iter()
         .for_each(|it| order(&mut fabric, Order::CreatePin { name: it.into(), fence: None }));
     run(&mut fabric, Operation::Put { bytes: NEIGHBOUR, fence: None }).unwrap();
-    put(&mut fabric, PIN);
     let view = peer(&fabric, 0).view().unwrap();
     let holders = view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders;
     (fabric, [0, 1, 2].map(|place| holders[place].0 as usize))
 }
 
-fn find(fabric: &Fabric, node: usize) -> Option<(String, usize)> {
+pub fn find(fabric: &Fabric, node: usize) -> Option<(String, usize)> {
     fabric.disks[node].files().find_map(|(name, file)| {
         Some((name.to_string(), file.windows(64).position(|it| *it == CHUNK[..64])?))
     })
@@ -72,7 +78,7 @@ fn lost() -> (Fabric, [usize; 3]) {
     (fabric, holders)
 }
 
-fn restart_all(fabric: &mut Fabric) {
+pub fn restart_all(fabric: &mut Fabric) {
     fabric.boot_records = Some(Default::default());
     for node in 0..PEERS {
         fabric.disks[node].crash();
@@ -81,7 +87,7 @@ fn restart_all(fabric: &mut Fabric) {
 }
 
 #[track_caller]
-fn assert_lost(fabric: &mut Fabric) {
+pub fn assert_lost(fabric: &mut Fabric) {
     for _ in 0..20 {
         assert!(read(fabric).is_err());
         fabric.wait(1);
@@ -98,7 +104,7 @@ fn assert_lost(fabric: &mut Fabric) {
 }
 
 #[track_caller]
-fn assert_healthy(fabric: &mut Fabric) {
+pub fn assert_healthy(fabric: &mut Fabric) {
     fabric.wait(20);
     let health = peer(fabric, 0).health(fabric.now());
     assert_eq!(health.condition, Condition::Healthy, "{health:?}");
@@ -191,7 +197,7 @@ fn rot_in_a_last_write_that_is_seconds_old_is_a_loss_even_after_a_power_cut() {
 }
 
 /// Ends every process, in order or by a kill.
-fn switch_off(fabric: &mut Fabric, is_orderly: bool) {
+pub fn switch_off(fabric: &mut Fabric, is_orderly: bool) {
     if is_orderly {
         (0..PEERS).for_each(|node| drop(fabric.give(node, Input::Stop)));
         fabric.wait(20);
@@ -256,15 +262,25 @@ fn a_last_segment_that_is_cut_short_everywhere_is_a_loss_even_after_a_power_cut(
     assert!(peer(&fabric, 0).health(fabric.now()).slots_with_more_lost > 0);
 }
 
-/// Each holder loses its segment in turn, and has caught up before the last one does.
+/// Two holders lose their segments, and have caught up before the last one does. Nobody can know
+/// that the two had acknowledged nothing more, so that is reported.
 #[test]
-fn deleted_segments_are_no_loss_while_one_holder_has_all_of_its_own() {
+fn deleted_segments_are_fetched_again_while_one_holder_has_all_of_its_own() {
     for is_orderly in [false, true] {
         let (mut fabric, holders) = stocked();
         for losers in [&holders[..2], &holders[2..]] {
             switch_off(&mut fabric, is_orderly);
             losers.iter().for_each(|&node| delete_segment(&mut fabric, node));
             (0..PEERS).for_each(|node| fabric.start(node));
+            fabric.wait(30);
+            assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+            assert!(holders.iter().all(|&node| peer(&fabric, node).holds(&Hash::of(&CHUNK))));
+            let view = peer(&fabric, 0).view().unwrap();
+            assert_eq!(view.may_have_lost(&Hash::of(&CHUNK)), losers.len() == 2);
+            if losers.len() == 2 {
+                let seen = view.version();
+                order(&mut fabric, Order::AcceptLoss { chunk: None, seen });
+            }
             for _ in 0..2 {
                 fabric.wait(30);
                 assert_healthy(&mut fabric);
@@ -328,7 +344,7 @@ fn holders_remember_a_bad_body_through_compaction_and_a_restart() {
 }
 
 /// Gives each holder a later batch than the chunk's, so that no start takes its rot for a torn write.
-fn write_more(fabric: &mut Fabric, nth: usize) {
+pub fn write_more(fabric: &mut Fabric, nth: usize) {
     let slot = |bytes: &[u8]| Hash::of(bytes).slot(4);
     let mut fillers = (0..=255).map(|byte| vec![byte; 9]).filter(|it| slot(it) == slot(&CHUNK));
     run(fabric, Operation::Put { bytes: fillers.nth(nth).unwrap().into(), fence: None }).unwrap();

@@ -24,6 +24,7 @@ mod stops;
 mod stuck_effects;
 mod takedowns;
 mod transfers;
+mod vanished;
 mod versions;
 
 use fabric::{CLIENT, Fabric, PEERS, endpoint, list};

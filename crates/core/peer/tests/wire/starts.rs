@@ -178,6 +178,8 @@ fn the_number_of_a_segment_that_is_gone_is_not_used_again() {
         let (mut fabric, [node, ..]) = settled_with(bug);
         put(&mut fabric, CHUNK);
         let before = segments(&fabric, node).into_iter().max().unwrap();
+        // A marker would keep the number too.
+        fabric.disks[node].remove_all("expect-");
         restart_without_segments(&mut fabric, node);
         fabric.wait(10);
         segments(&fabric, node).into_iter().min() > Some(before)

@@ -206,8 +206,9 @@ fn holders_that_end_while_they_load_their_disks_need_no_order_beside_a_dead_one(
     }
 }
 
-/// Makes the stop's list of segments what the released builds write.
+/// Makes the stop's list of segments what the released builds write. They make no markers either.
 fn drop_the_ends(disk: &mut Disk) {
+    disk.remove_all("expect-");
     let mut bench = Bench { disk: disk.clone(), ..Bench::new(1) };
     let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "roles", Default::default());
     while let Some(done) = bench.step() {

@@ -13,7 +13,7 @@ pub struct CopyState {
     /// The last epoch in which it was caught up. A doubted member gives the last that its disk
     /// records, which counts only beside another member's.
     pub caught_up_in: ViewVersion,
-    /// Whether it is doubted, and knows that it has lost segments.
+    /// Whether it has lost segments, and may not have all their names back.
     pub is_bereft: bool,
 }
 
@@ -24,7 +24,9 @@ impl CopyState {
             TrustLevel::Blank => ViewVersion(0),
             _ => held.caught_up_in.max(store.replicas.caught_up_in(slot)),
         };
-        let is_bereft = held.trust_level == TrustLevel::Doubted && store.replicas.is_bereft(slot);
+        // Trust that is earned in an incomplete slot says nothing of what the missing holders had.
+        let has_names = held.trust_level == TrustLevel::Trusted && held.config.missing.is_empty();
+        let is_bereft = !has_names && store.replicas.is_bereft(slot);
         CopyState { trust_level: held.trust_in_all(), caught_up_in, is_bereft }
     }
 
@@ -44,12 +46,20 @@ pub fn is_excused(view: &View, peer: PeerId, caught_up_in: ViewVersion) -> bool 
     !view.is_up(peer) && view.member(peer).is_some_and(|member| member.since <= caught_up_in)
 }
 
-/// Whether every holder has lost segments, so that chunks may be gone whose names nobody has.
-pub fn are_all_bereft(config: &SlotConfig, copies: &[(PeerId, CopyState)]) -> bool {
-    config
-        .holders
-        .iter()
-        .all(|holder| copies.iter().any(|(it, copy)| it == holder && copy.is_bereft))
+/// Whether those who have lost segments could have acknowledged a write by themselves, so that a
+/// chunk may be gone whose name nobody has. A whole holder can't know what it missed.
+///
+/// Blank copies make the slot wait for an order instead, unless a restore `is_vouched` for.
+pub fn is_quorum_bereft(
+    config: &SlotConfig,
+    copies: &[(PeerId, CopyState)],
+    is_vouched: bool,
+) -> bool {
+    let was_holder = |peer| config.holders.contains(peer) || config.missing.contains(peer);
+    let copies = || copies.iter().filter(|(peer, _)| was_holder(peer)).map(|(_, copy)| copy);
+    let has_lost =
+        |it: &&CopyState| it.is_bereft || is_vouched && it.trust_level == TrustLevel::Blank;
+    copies().any(|it| it.is_bereft) && copies().filter(has_lost).count() * 2 > config.holders.len()
 }
 
 /// `copies` are those of the members whose data the peer has taken, itself included. `heard_all`

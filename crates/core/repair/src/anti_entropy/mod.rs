@@ -22,7 +22,7 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
 pub use enough::CopyState;
-use enough::{are_all_bereft, is_enough};
+use enough::{is_enough, is_quorum_bereft};
 use flow::{BatchNumber, Flow};
 use initial_rounds::InitialRounds;
 use queue::QuestionQueue;
@@ -434,8 +434,8 @@ impl AntiEntropy {
             && !cx.bug("level-ignores-leftovers")
         {
             cx.mark("level-waits-for-leftovers");
-        } else if has_enough
-            && are_all_bereft(&held.config, &copies)
+        } else if (has_enough || has_merged)
+            && is_quorum_bereft(&held.config, &copies, is_vouched)
             && !store.view.has_unnamed_losses(slot)
         {
             self.bereft.push((slot, held.config.epoch));
@@ -492,7 +492,10 @@ impl AntiEntropy {
             let is_repaired = has_lost && held.caught_up_in > ViewVersion(0);
             // Without this record, a restart would ask every peer for leftovers again.
             let is_refilled = store.view.refilled_from_one(slot).is_some_and(|at| recorded() < at);
-            if is_repaired || is_refilled && held.is_caught_up() {
+            if store.replicas.is_bereft(slot) && !config.missing.is_empty() {
+                // A record would end that, and a missing holder may yet return bereft too.
+                cx.mark("level-stays-bereft");
+            } else if is_repaired || is_refilled && held.is_caught_up() {
                 store.replicas.record_caught_up(slot, held.caught_up_in, store.chunks.extent());
             } else if held.is_caught_up() && down.any(newly_down) {
                 let (chunks, members) = (store.chunks.extent(), store.view.roster_len());

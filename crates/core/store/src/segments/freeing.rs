@@ -104,7 +104,8 @@ impl<T> Segments<T> {
 
     /// Whether some segment no longer counts in the store's figures, but still takes space.
     pub fn is_removing(&self) -> bool {
-        self.jobs.running.values().any(|job| matches!(job, Job::Remove(_) | Job::RemoveData(_)))
+        let mut jobs = self.jobs.running.values();
+        jobs.any(|job| matches!(job, Job::Unmark(_) | Job::Remove(_) | Job::RemoveData(_)))
     }
 
     /// Marks the segments that the takedowns since the last call concern.

@@ -10,6 +10,7 @@ mod holdings;
 mod index;
 mod leftovers;
 mod loading;
+mod markers;
 mod memory;
 mod reading;
 mod recovery;
@@ -33,6 +34,7 @@ use alloc::{boxed::Box, format, vec::Vec};
 use format::{File, Place};
 use freeing::Freeing;
 use holdings::Holdings;
+use markers::Unmarked;
 use reading::{Purpose, Read, Unreadable};
 use recovery::{Recovery, Scan};
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskTag};
@@ -112,12 +114,17 @@ enum Job<T> {
     List,
     Scan(Box<Scan>),
     Commit,
+    /// A segment's first batch, whose commit ends with the making of its marker.
+    Begin,
+    /// The making of an older segment's marker.
+    Mark(u32),
     Read(Read<T>),
     /// One read of several bodies, which begins at this offset.
     Run(u32, Vec<Read<T>>),
     Tour(Visitor),
     Finalising(u32),
-    /// The removal of a segment's index, and then of the segment.
+    /// The removal of a segment's marker, then of its index, and then of the segment.
+    Unmark(u32),
     Remove(u32),
     RemoveData(u32),
     Ignore,
@@ -155,6 +162,8 @@ pub struct Segments<T> {
     torn: Vec<Extent>,
     /// The segments that the start found, in order.
     found: Vec<Extent>,
+    missed_segments: bool,
+    unmarked: Unmarked,
     /// No file is finalised or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
     keeps_segments: bool,
@@ -194,6 +203,8 @@ impl<T> Segments<T> {
             opening: Some(false),
             torn: Vec::new(),
             found: Vec::new(),
+            missed_segments: false,
+            unmarked: Unmarked::default(),
             keeps_evidence: false,
             keeps_segments: false,
             awaits_numbers: false,
@@ -281,7 +292,7 @@ impl<T> Segments<T> {
     /// How far each segment is durable, in order. Only the last one's end moves.
     pub fn ends(&self) -> impl DoubleEndedIterator<Item = Extent> + ExactSizeIterator {
         let segments = self.holdings.counts.segments.iter();
-        segments.map(|(&segment, it)| Extent { segment, size: it.sound.into() })
+        segments.map(|(&segment, it)| Extent { segment, size: it.durable_end() })
     }
 
     /// Whether the start found every name up to one of an earlier process's [`ends`](Self::ends).
@@ -599,13 +610,22 @@ impl<T> Segments<T> {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
             (Job::Tour(visitor), result) => self.upkeep.on_toured(visitor, result),
-            (Job::Commit, result) => self.on_committed(cx, result.err()),
+            (Job::Begin, Ok(_)) => {
+                self.jobs.start(cx, Job::Commit, markers::make(self.writer.segment));
+            }
+            (Job::Mark(segment), result) => self.on_marked(cx.now, segment, result.is_ok()),
+            (Job::Begin | Job::Commit, result) => self.on_committed(cx, result.err()),
             (Job::Finalising(segment), result) => self.on_finalised(cx, segment, result.is_ok()),
+            (Job::Unmark(segment), Ok(_)) => {
+                self.unmarked.segments.remove(&segment);
+                let file = File::Index.name(segment);
+                self.jobs.start(cx, Job::Remove(segment), DiskOp::Remove { file });
+            }
             (Job::Remove(segment), Ok(_)) => {
                 let file = File::Data.name(segment);
                 self.jobs.start(cx, Job::RemoveData(segment), DiskOp::Remove { file });
             }
-            (Job::Remove(segment) | Job::RemoveData(segment), Err(_)) => {
+            (Job::Unmark(segment) | Job::Remove(segment) | Job::RemoveData(segment), Err(_)) => {
                 // It is empty, so a later review removes it again. Until then the file may have
                 // bytes that were taken down.
                 self.holdings.counts.segments.entry(segment).or_default().is_condemned = true;
@@ -644,14 +664,18 @@ impl<T> Segments<T> {
         }
         self.opening = Some(recovery.damaged);
         self.torn = recovery.torn.clone();
-        self.keeps_evidence = self.was_torn() || recovery.damaged;
+        self.missed_segments = recovery.misses_segments;
+        self.unmarked.segments = core::mem::take(&mut recovery.unmarked);
+        self.keeps_evidence = self.was_torn() || recovery.damaged || self.missed_segments;
         self.writer.segment = self.writer.segment.max(recovery.highest + 1);
         let vanished = core::mem::take(&mut recovery.vanished);
         // The first steps knew nothing of a pin that was dropped since.
         if self.has_dropped_pins() {
             self.freeing.due = cx.now;
         }
-        self.found = self.ends().collect();
+        let found = self.holdings.counts.segments.iter();
+        self.found =
+            found.map(|(&segment, it)| Extent { segment, size: it.sound.into() }).collect();
         let mut segments = self.holdings.counts.segments.values();
         self.has_torn_body = segments.any(|it| (it.size == 0 || it.sound == 0) && it.names > 0);
         self.on_vanished(cx, &vanished);
@@ -670,6 +694,7 @@ impl<T> Segments<T> {
         }
         self.keep_up(cx);
         self.commit(cx);
+        self.mark_next(cx);
     }
 
     /// When [`flush`](Segments::flush) is next needed.

@@ -5,11 +5,11 @@ use super::holdings::{Finalising, Holdings, Segment};
 use super::index::Label;
 use super::loading::Loading;
 use super::memory::IndexBudget;
-use super::{Extent, Job, Jobs};
+use super::{Extent, Job, Jobs, markers};
 use crate::Tuning;
 use crate::block::{HEADER, Header};
 use crate::failures::Failures;
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::pin::Dropped;
@@ -50,7 +50,11 @@ pub(super) struct Scan {
 pub(super) struct Recovery {
     scan_bytes: u32,
     retry: Duration,
-    /// Whether the folder has been listed.
+    /// The segments that have markers, which are listed first.
+    marked: Option<BTreeSet<u32>>,
+    pub unmarked: BTreeSet<u32>,
+    pub misses_segments: bool,
+    /// Whether the segments have been listed too.
     is_listed: bool,
     /// The scans whose reads have failed. With no listing, that is what failed.
     stuck: Vec<Scan>,
@@ -78,9 +82,15 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub fn start<T>(cx: &mut Cx, jobs: &mut Jobs<T>, slots: u32, tuning: &Tuning) -> Recovery {
-        jobs.start(cx, Job::List, DiskOp::List { prefix: format::PREFIX.into() });
         let (scan_bytes, retry, loading) = (tuning.scan_bytes, tuning.retry, Loading::new(slots));
-        Recovery { scan_bytes, retry, loading, ..Recovery::default() }
+        let recovery = Recovery { scan_bytes, retry, loading, ..Recovery::default() };
+        recovery.list(cx, jobs);
+        recovery
+    }
+
+    fn list<T>(&self, cx: &mut Cx, jobs: &mut Jobs<T>) {
+        let prefix = if self.marked.is_some() { format::PREFIX } else { markers::PREFIX };
+        jobs.start(cx, Job::List, DiskOp::List { prefix: prefix.into() });
     }
 
     pub fn on_listed<T>(
@@ -97,6 +107,12 @@ impl Recovery {
                 return cx.emit(Event::Fatal(format!("can't list the segments: {why}")));
             }
         };
+        let Some(marked) = &self.marked else {
+            self.marked = Some(listing.iter().filter_map(|it| markers::parse(&it.0)).collect());
+            return self.list(cx, jobs);
+        };
+        self.waiting.extend(marked.iter().map(|&it| (it, Scan { segment: it, ..Scan::default() })));
+        self.highest = marked.last().copied().unwrap_or(0);
         self.is_listed = true;
         self.backoff.succeed();
         for (name, size) in listing {
@@ -161,7 +177,7 @@ impl Recovery {
             self.retries = false;
             self.stuck.drain(..).for_each(|scan| scan.read(cx, jobs));
             if !self.is_listed {
-                jobs.start(cx, Job::List, DiskOp::List { prefix: format::PREFIX.into() });
+                self.list(cx, jobs);
             }
         }
     }
@@ -206,6 +222,11 @@ impl Recovery {
             && let Some((_, scan)) = self.waiting.pop_first()
         {
             self.running += 1;
+            if scan.data_size.or(scan.index_size).is_none() {
+                // It counts as an empty segment, so its marker goes once the loss is recorded.
+                self.read.push_back((scan, Finalising::Done));
+                continue;
+            }
             let len = scan.index_size.map_or(self.scan_bytes, |size| size.min(1 << 28) as u32);
             Scan { len, ..scan }.read(cx, jobs);
         }
@@ -288,7 +309,7 @@ impl Recovery {
         let has_unlisted_bytes = scan.has_unlisted_bytes || scan.gap || is_unread;
         let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
-        let mut is_cut = false;
+        let (mut is_cut, is_durable) = (false, !proven.is_empty());
         for listed in proven {
             let (mut body, had_body) = (listed.real_body(), listed.body.is_some());
             let Listed { name, pins, .. } = listed;
@@ -305,6 +326,11 @@ impl Recovery {
         }
         let size = data_size.unwrap_or(0);
         let is_indexed = index_size.is_some() && matches!(finalising, Finalising::Done) && !gap;
+        if self.marked.as_ref().is_some_and(|marked| marked.contains(&segment)) {
+            self.misses_segments |= !is_indexed && !is_unread && sound == 0;
+        } else if is_durable {
+            self.unmarked.insert(segment);
+        }
         let sound = if is_indexed && !is_cut { u32::MAX } else { sound.min(size) as u32 };
         let index_size = index_size.unwrap_or(0).min(1 << 28) as u32;
         self.loading.add_segment(

@@ -209,10 +209,9 @@ impl<T> Segments<T> {
             if segment.names == 0 {
                 assert_eq!(segment.live, 0, "a segment is removed only when nothing lies in it");
                 // Segment numbers are not reused while a process lives, so this can't touch a
-                // chunk that is put again. The index goes first, since one that is torn and
-                // alone would look like damage.
-                let file = File::Index.name(number);
-                self.jobs.start(cx, Job::Remove(number), DiskOp::Remove { file });
+                // chunk that is put again. The marker and the index go first, since either could
+                // look like damage if it were left alone.
+                self.jobs.start(cx, Job::Unmark(number), super::markers::remove(number));
                 counts.dead -= segment.dead.len() as u64;
                 counts.forgotten -= segment.forgotten;
                 return false;

@@ -20,6 +20,7 @@ impl<T> Segments<T> {
     /// Gives up the bodies in `files`, and has their names written again as wanted. A lost index
     /// needs nothing, since the next start scans its segment.
     pub(super) fn on_vanished(&mut self, cx: &mut Cx, files: &[SmolStr]) {
+        self.on_markers_vanished(files);
         let gone: BTreeSet<u32> = segments_among(files).collect();
         if gone.is_empty() || cx.bug("segment-ignores-vanished-files") {
             return;

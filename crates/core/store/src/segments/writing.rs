@@ -181,7 +181,8 @@ impl<T> Segments<T> {
         let Batch { parts, listed, end } = Batch::new(writer.segment, writer.size, records);
         (writer.listed, writer.end) = (listed, end);
         let (file, sync) = (File::Data.name(writer.segment), !cx.bug("segment-skips-sync"));
-        self.jobs.start(cx, Job::Commit, DiskOp::Append { file, parts, sync });
+        let job = if writer.size == 0 { Job::Begin } else { Job::Commit };
+        self.jobs.start(cx, job, DiskOp::Append { file, parts, sync });
     }
 
     pub(super) fn on_committed(&mut self, cx: &mut Cx, error: Option<DiskError>) {

@@ -173,7 +173,7 @@ fn a_failure_ends_without_another_put() {
         assert_eq!(rig.store.failure().is_some(), is_failing);
         rig.bench.disk.failing_syncs = 0;
     }
-    assert_eq!(rig.bench.disk.files().count(), 2);
+    assert_eq!(rig.bench.disk.files().count(), 3, "a segment, its index and its marker");
 }
 
 #[test]

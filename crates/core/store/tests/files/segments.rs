@@ -277,7 +277,9 @@ fn compaction_reclaims_dropped_slots_and_restarts_leave_few_files() {
         assert!(rig.keep(number) && !rig.reopen());
         rig.wait(MINUTE);
     }
-    assert!(rig.bench.disk.files().count() < 40);
+    let markers = rig.bench.disk.files().filter(|it| it.0.starts_with("expect-")).count();
+    assert_eq!(markers as u64, rig.store.stats().segments);
+    assert!(rig.bench.disk.files().count() - markers < 40);
     let kept = |number: &u64| *number >= 2000 || chunk(*number).0.slot(SLOTS) == SlotId(0);
     assert!((0..2100).filter(kept).all(|number| rig.reads_back(number)));
 }

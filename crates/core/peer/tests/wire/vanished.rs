@@ -1,0 +1,154 @@
+//! Segment files that vanish while their peers are off, and take their chunks' names with them.
+
+use super::fabric::{Fabric, PEERS};
+use super::lost_chunks::*;
+use selvedge_peer::{Condition, Input};
+use selvedge_types::Hash;
+use selvedge_types::disk::{DiskDone, DiskOp};
+use selvedge_types::operation::{Done, Operation, Order};
+
+fn delete(fabric: &mut Fabric, node: usize, is_doomed: impl Fn(&str) -> bool) {
+    let names = fabric.disks[node].files().map(|(name, _)| name.clone());
+    let doomed = Vec::from_iter(names.filter(|name| is_doomed(name)));
+    assert!(!doomed.is_empty());
+    doomed.iter().for_each(|name| fabric.disks[node].remove(name));
+}
+
+fn delete_segments(fabric: &mut Fabric, node: usize) {
+    delete(fabric, node, |name| name.starts_with("chunks-"));
+}
+
+/// Deletes both files of the segment that has the chunk.
+fn delete_its_segment(fabric: &mut Fabric, node: usize) {
+    let (file, _) = find(fabric, node).unwrap();
+    delete(fabric, node, |name| name.starts_with(file.trim_end_matches("seg")));
+}
+
+/// The chunk is refused and health says why, also after a power cut, until the loss is accepted.
+#[track_caller]
+fn assert_reported(fabric: &mut Fabric) {
+    for _ in 0..2 {
+        for _ in 0..40 {
+            let read = read(fabric);
+            assert!(read.is_err(), "{read:?}");
+            fabric.wait(1);
+        }
+        let health = peer(fabric, 0).health(fabric.now());
+        assert_eq!((health.condition, health.slots_short), (Condition::Unavailable, 0));
+        assert!(peer(fabric, 0).view().unwrap().may_have_lost(&Hash::of(&CHUNK)));
+        restart_all(fabric);
+    }
+    fabric.wait(30);
+    let seen = peer(fabric, 0).view().unwrap().version();
+    order(fabric, Order::AcceptLoss { chunk: None, seen });
+    for _ in 0..2 {
+        assert_healthy(fabric);
+        assert_eq!(read(fabric), Ok(Done::Absent));
+        restart_all(fabric);
+    }
+}
+
+#[test]
+fn a_power_cut_right_after_the_acknowledgement_hides_no_loss() {
+    let (mut fabric, holders) = unstocked();
+    // Each write begins a segment.
+    fabric.tuning.chunks.store.segment_bytes = 16;
+    restart_all(&mut fabric);
+    fabric.wait(30);
+    run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
+    holders.into_iter().for_each(|node| delete_its_segment(&mut fabric, node));
+    restart_all(&mut fabric);
+    assert_reported(&mut fabric);
+}
+
+#[test]
+fn no_write_is_acknowledged_before_a_start_would_miss_its_segment() {
+    let (mut fabric, holders) = unstocked();
+    fabric.tuning.chunks.store.segment_bytes = 16;
+    restart_all(&mut fabric);
+    fabric.wait(30);
+    fabric.waits = |it| matches!(&it.op, DiskOp::Append { parts, .. } if parts.is_empty());
+    let op = fabric.submit(Operation::Put { bytes: CHUNK, fence: None });
+    fabric.wait(1);
+    assert!(holders.iter().all(|&node| find(&fabric, node).is_some()));
+    assert_eq!(fabric.outcome(op), None);
+    // Nor is a power cut at that point taken for a loss.
+    restart_all(&mut fabric);
+    fabric.waits = |_| false;
+    assert_healthy(&mut fabric);
+}
+
+#[test]
+fn a_whole_holder_that_missed_the_write_hides_no_loss() {
+    for (is_orderly, cuts_power) in [(true, false), (false, false), (false, true)] {
+        let (mut fabric, [first, second, behind]) = unstocked();
+        fabric.peers[behind] = None;
+        put(&mut fabric, PIN);
+        switch_off(&mut fabric, is_orderly);
+        [first, second].into_iter().for_each(|node| delete_segments(&mut fabric, node));
+        match cuts_power {
+            true => restart_all(&mut fabric),
+            false => (0..PEERS).for_each(|node| fabric.start(node)),
+        }
+        assert_reported(&mut fabric);
+    }
+}
+
+/// The first has the name back, but not the body, when the second loses both.
+#[test]
+fn holders_that_lose_their_segments_in_turn_hide_no_loss() {
+    let (mut fabric, [first, second, behind]) = unstocked();
+    fabric.peers[behind] = None;
+    put(&mut fabric, PIN);
+    fabric.waits = |it| matches!(it.op, DiskOp::Read { len, .. } if len as usize == CHUNK.len());
+    fabric.start(behind);
+    for node in [first, second] {
+        delete_segments(&mut fabric, node);
+        fabric.start(node);
+        fabric.wait(5);
+    }
+    fabric.waits = |_| false;
+    assert_lost(&mut fabric);
+}
+
+#[test]
+fn index_files_that_vanish_everywhere_are_no_loss() {
+    for is_orderly in [false, true] {
+        let (mut fabric, holders) = stocked();
+        fabric.tuning.chunks.store.segment_bytes = 16;
+        // One start writes the index, and the next reads it.
+        for _ in 0..2 {
+            restart_all(&mut fabric);
+            fabric.wait(30);
+        }
+        switch_off(&mut fabric, is_orderly);
+        holders.into_iter().for_each(|node| delete(&mut fabric, node, |it| it.ends_with(".idx")));
+        (0..PEERS).for_each(|node| fabric.start(node));
+        fabric.wait(30);
+        assert_healthy(&mut fabric);
+        assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+    }
+}
+
+/// An earlier release made no markers, and someone may delete them for being empty.
+#[test]
+fn segments_without_markers_get_them() {
+    for is_running in [false, true] {
+        let (mut fabric, holders) = stocked();
+        write_more(&mut fabric, 0);
+        for node in holders {
+            let names = fabric.disks[node].files().map(|(name, _)| name.clone());
+            let markers = Vec::from_iter(names.filter(|name| name.starts_with("expect-")));
+            delete(&mut fabric, node, |name| name.starts_with("expect-"));
+            match is_running {
+                true => DiskDone::vanished(markers)
+                    .for_each(|it| drop(fabric.give(node, Input::Disk(it)))),
+                false => fabric.start(node),
+            }
+        }
+        fabric.wait(5);
+        holders.into_iter().for_each(|node| delete_its_segment(&mut fabric, node));
+        restart_all(&mut fabric);
+        assert_reported(&mut fabric);
+    }
+}
