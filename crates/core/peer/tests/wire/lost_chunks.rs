@@ -247,6 +247,29 @@ fn segments_that_are_deleted_while_every_holder_is_off_are_a_loss() {
 }
 
 #[test]
+fn deleted_segments_are_a_loss_though_the_first_start_after_that_is_cut_short() {
+    let mut denied = Vec::new();
+    for (is_orderly, loses_power) in [(false, false), (true, false), (false, true), (true, true)] {
+        // A peer that starts alone is not admitted.
+        for (is_alone, steps) in [(true, 50), (false, 1), (false, 3), (false, 10)] {
+            let (mut fabric, holders) = stocked();
+            switch_off(&mut fabric, is_orderly);
+            holders.into_iter().for_each(|node| delete_segment(&mut fabric, node));
+            let first = (0..PEERS).filter(|&node| !is_alone || node == holders[0]);
+            first.for_each(|node| fabric.start(node));
+            (0..steps).for_each(|_| fabric.step(&mut |_, _| {}));
+            match loses_power {
+                true => restart_all(&mut fabric),
+                false => (0..PEERS).for_each(|node| fabric.start(node)),
+            }
+            fabric.wait(30);
+            denied.extend(read(&mut fabric).is_ok().then_some((is_orderly, loses_power, steps)));
+        }
+    }
+    assert_eq!(denied, [], "the chunk is called absent");
+}
+
+#[test]
 fn a_last_segment_that_is_cut_short_everywhere_is_a_loss_even_after_a_power_cut() {
     let (mut fabric, holders) = stocked();
     fabric.wait(7);
