@@ -31,6 +31,8 @@ pub struct Aftermath {
     pub replaced: BTreeMap<NodeId, Option<Nanos>>,
     /// Whether some damaged disk has ceased to count as such.
     pub has_repaired: bool,
+    /// The peers that were declared lost while views still had them up.
+    pub lost_while_up: BTreeSet<NodeId>,
     pub next_glance: Nanos,
     /// Peers whose small disks have had room so far.
     roomy: BTreeSet<NodeId>,
@@ -98,7 +100,14 @@ impl Runner<'_> {
             | Action::Drain(peer)
             | Action::Undrain(peer)
             | Action::Remove(peer) => {
-                action.order().into_iter().for_each(|order| self.order(peer as NodeId, &order));
+                let (node, view) = (peer as NodeId, self.checkers.chain.newest());
+                let listed = view.find(self.world.shared.names.of(node));
+                if matches!(action, Action::DeclareLost(_))
+                    && listed.is_some_and(|it| view.is_up(it))
+                {
+                    self.aftermath.lost_while_up.insert(node);
+                }
+                action.order().into_iter().for_each(|order| self.order(node, &order));
             }
         }
     }

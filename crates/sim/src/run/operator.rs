@@ -4,7 +4,7 @@ use super::Runner;
 use crate::check::Outlook;
 use crate::world::{Nanos, NodeId, SECOND};
 use selvedge_peer::{Input, Status};
-use selvedge_scenario::peer_name;
+use selvedge_scenario::{Director, peer_name};
 use selvedge_types::OpId;
 use selvedge_types::operation::{Operation, Order};
 
@@ -52,14 +52,18 @@ impl Runner<'_> {
     }
 
     /// No view carries a `declare-lost` if a holder restarts, or the proposer sleeps, while it waits.
-    /// The command then fails, so the operator gives it again.
+    /// Nor does one if the dead peer is only then listed as down. The command then fails, so the
+    /// operator gives it again.
     pub(super) fn repeat_refused_orders(&mut self) {
         let view = self.checkers.chain.newest();
         let is_refused = |&node: &NodeId| {
             let member = view.find(self.world.shared.names.of(node)).and_then(|it| view.member(it));
-            self.world.shared.settings.operator
-                && self.director.iter().any(|it| it.may_have_refused_loss_of(node as usize))
-                && member.is_some_and(|it| !it.lost)
+            let may_have_failed = |it: &Director| {
+                self.world.shared.settings.operator && it.may_have_refused_loss_of(node as usize)
+                    || self.aftermath.lost_while_up.contains(&node)
+                        && it.has_given_up(node as usize)
+            };
+            self.director.iter().any(may_have_failed) && member.is_some_and(|it| !it.lost)
         };
         for node in Vec::from_iter((0..self.world.shared.net.peers).filter(is_refused)) {
             self.order(node, &Order::DeclareLost(peer_name(node as usize)));

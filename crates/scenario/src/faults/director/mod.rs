@@ -146,12 +146,17 @@ impl Director {
         those(self.conditions.stopping())
     }
 
-    /// Whether the peer was declared lost while it was dead, and another has started or woken since.
-    /// Nothing else lets a fabric refuse that order.
+    /// Whether the peer was declared lost while it was dead, and has not started since.
+    pub fn has_given_up(&self, peer: usize) -> bool {
+        self.conditions.peers.get(peer).is_some_and(|it| it.given_up)
+    }
+
+    /// Whether that is so, and another has started or woken since. Nothing else lets a fabric that
+    /// has the peer down refuse that order.
     pub fn may_have_refused_loss_of(&self, peer: usize) -> bool {
         let actions = self.timeline.iter().rev().map(|(_, action)| action);
         let mut since = actions.take_while(|&action| *action != Action::DeclareLost(peer));
-        self.conditions.peers.get(peer).is_some_and(|machine| machine.given_up)
+        self.has_given_up(peer)
             && since.any(|action| matches!(action, Action::Start { .. } | Action::Resume(_)))
     }
 
