@@ -24,3 +24,9 @@ The version for each slot replaces one for the whole fabric, so a sole holder's 
 
 While no holder can vouch for such a slot, its roles wait for the incoming holder's bodies.
 A slot that is refilled onto its target makes no move, and so keeps its version until the roster changes.
+
+## Deleted segments
+
+`dac26259` was checked too, by deleting a chunk's segment on every holder and cutting the next start short, in 16 ways. All eight after an orderly stop held.
+After a kill, the chunk read as absent in the four in which a holder ended at once, or had started alone. By reading, a start notes what it misses only when it is admitted, and by then it has replaced the boot record that says so.
+An empty file for each segment, which came soon after, mends that: all 16 now hold.

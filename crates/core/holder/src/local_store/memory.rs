@@ -1,6 +1,7 @@
 //! The memory that the peer's copies of roles share with its index of chunks.
 //!
-//! Each may take what the other leaves, and the index leaves roles some room to grow.
+//! Each may take what the other leaves, and the index leaves roles some room to grow. Roles leave
+//! it a part too, or one of them could make its holders full, and cost them their slots.
 //! Large and new roles are refused first, so one that grows without end does not stop the others.
 
 use super::LocalStore;
@@ -47,9 +48,15 @@ impl LocalStore {
         self.tuning.memory_bytes.min(self.shared_memory()) / 16
     }
 
+    /// What roles leave to the index, however little it takes.
+    fn kept_for_index(&self) -> u64 {
+        self.shared_memory() / 16
+    }
+
     /// The memory that the peer's copies of roles may take.
     pub fn role_budget(&self) -> u64 {
-        let left = self.shared_memory().saturating_sub(self.chunks.store().index_memory());
+        let index = self.chunks.store().index_memory().max(self.kept_for_index());
+        let left = self.shared_memory().saturating_sub(index);
         left.max(self.kept_for_roles()).min(self.tuning.memory_bytes)
     }
 
@@ -58,7 +65,8 @@ impl LocalStore {
         let (shared, total) = (self.shared_memory(), self.tuning.total_memory_bytes);
         // Roles are refused from seven eighths of their budget.
         let roles = self.role_memory().min(self.tuning.memory_bytes) / 7 * 8;
-        let for_known = shared.saturating_sub(roles + self.kept_for_roles());
+        let for_known =
+            shared.saturating_sub(roles + self.kept_for_roles()).max(self.kept_for_index());
         IndexBudget { for_new: for_known - for_known / 16, for_known, at_most: total / 8 * 7 }
     }
 

@@ -2,6 +2,7 @@
 
 use crate::fabric::{Fabric, PEERS};
 use selvedge_role::{Call, Context, Control, Flow, Map, Registry, Result, reject, role, stored};
+use selvedge_types::disk::DiskState;
 use selvedge_types::operation::{Failure, Invocation, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash, RoleId};
 
@@ -104,6 +105,30 @@ fn store(fabric: &mut Fabric, bytes: usize) -> Hash {
     let bytes = Bytes::from(vec![7; bytes]);
     run(fabric, Operation::Put { bytes: bytes.clone(), fence: None }).unwrap();
     Hash::of(&bytes)
+}
+
+fn fill_a_small_memory_beside(chunks: usize) {
+    let mut fabric = fabric();
+    fabric.tuning.data_plane.total_memory_bytes = BUDGET * 5 / 2;
+    restart(&mut fabric);
+    (0..chunks).for_each(|more| _ = store(&mut fabric, 20 + more));
+    fill(&mut fabric, "hub");
+    fabric.wait(3);
+    for peer in fabric.peers.iter().flatten() {
+        assert_eq!(peer.disk_health().unwrap().state, DiskState::Sound, "a peer is full");
+    }
+    (1..20).for_each(|bytes| _ = store(&mut fabric, bytes));
+}
+
+#[test]
+fn a_role_that_fills_a_small_memory_makes_no_peer_full() {
+    fill_a_small_memory_beside(20);
+}
+
+#[test]
+#[should_panic(expected = "a peer is full")]
+fn known_issue_a_role_that_fills_the_memory_beside_a_large_index_makes_its_holders_full() {
+    fill_a_small_memory_beside(500);
 }
 
 #[test]
