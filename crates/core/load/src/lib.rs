@@ -7,3 +7,5 @@ pub mod admission;
 pub mod delay;
 mod delay_probe;
 pub mod ingress_pacer;
+pub mod lobby;
+pub mod window;

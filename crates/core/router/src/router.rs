@@ -1,14 +1,18 @@
 //! The table of unfinished operations, and their timers.
 
+mod admitting;
+
 use crate::Tuning;
 use crate::flows::{Flows, Reservations};
 use crate::gathering::{Consignment, Gatherer, Known, Read};
 use crate::health::Health;
 use crate::homes::Homes;
-use crate::op::{Contacts, Op, Run, Task, weigh};
+use crate::op::{Contacts, Op, Run, Standing, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
+use selvedge_load::lobby::Lobby;
+use selvedge_load::window::{Served, Window};
 use selvedge_net::flow::Place;
 use selvedge_net::throttle::RetryBudget;
 use selvedge_net::{Paths, SlowStart};
@@ -66,6 +70,12 @@ pub struct Router {
     result_bytes: usize,
     moving: Vec<(OpId, Time)>,
     flows: Flows,
+    window: Window,
+    lobby: Lobby,
+    /// How many of the operations were offered to the window.
+    offered: usize,
+    /// The answer that is being heard.
+    hearing: Option<Served>,
     /// How many of the operations have had to wait for an overloaded peer.
     queued_for_peers: usize,
     /// An entry is live if it equals its operation's `wake`. The first always is.
@@ -101,6 +111,10 @@ impl Router {
             result_bytes: 0,
             moving: Vec::new(),
             flows: Flows::new(tuning.unit),
+            window: Window::default(),
+            lobby: Lobby::default(),
+            offered: 0,
+            hearing: None,
             queued_for_peers: 0,
             timers: BinaryHeap::new(),
             broken: Vec::new(),
@@ -140,12 +154,31 @@ impl Router {
 
     /// Begins an operation. Its outcome comes from [`Router::poll`], under `op`.
     pub fn submit(&mut self, cx: &mut Cx, op: OpId, operation: Operation) {
+        use Operation::{Call, Get, GetHeld, Put, PutPinned, Query};
+        let is_load = matches!(
+            operation,
+            Get(_) | GetHeld(_) | Put { .. } | PutPinned { .. } | Call { .. } | Query(_)
+        );
+        self.submit_as(
+            cx,
+            op,
+            operation,
+            if is_load { Standing::Waiting } else { Standing::Exempt },
+        );
+    }
+
+    /// The same for an operation that a role or a cache needs. Its cause was admitted, so it is too.
+    pub fn carry_on(&mut self, cx: &mut Cx, op: OpId, operation: Operation) {
+        self.submit_as(cx, op, operation, Standing::Exempt);
+    }
+
+    fn submit_as(&mut self, cx: &mut Cx, op: OpId, operation: Operation, standing: Standing) {
         let bytes = match weigh(&operation) {
             Ok(bytes) => bytes,
             Err(failure) => return self.outcomes.push_back((op, Err(failure))),
         };
         let (stamp, session) = (cx.wall_ms, self.session);
-        self.begin(cx, op, bytes, |cx, seq| {
+        self.begin(cx, op, bytes, standing, |cx, seq| {
             Task::new(cx, operation, CallId::Session { stamp, session, seq })
         });
     }
@@ -159,7 +192,7 @@ impl Router {
         pin: PinId,
         writer: Option<PeerId>,
     ) {
-        self.begin(cx, op, chunk.len(), |_, _| Task::spread(chunk, pin, writer));
+        self.begin(cx, op, chunk.len(), Standing::Exempt, |_, _| Task::spread(chunk, pin, writer));
     }
 
     fn begin(
@@ -167,6 +200,7 @@ impl Router {
         cx: &mut Cx,
         op: OpId,
         bytes: usize,
+        standing: Standing,
         task: impl FnOnce(&mut Cx, u64) -> Task,
     ) {
         if self.ops.len() >= self.tuning.max_operations
@@ -180,10 +214,18 @@ impl Router {
         let id = self.next_id;
         self.next_id += 1;
         let task = task(cx, id);
-        self.start(cx, id, op, task, bytes);
+        self.start(cx, id, op, task, bytes, standing);
     }
 
-    fn start(&mut self, cx: &mut Cx, id: u64, op: OpId, task: Task, bytes: usize) {
+    fn start(
+        &mut self,
+        cx: &mut Cx,
+        id: u64,
+        op: OpId,
+        task: Task,
+        bytes: usize,
+        standing: Standing,
+    ) {
         self.bytes += bytes;
         let mut contacts = Contacts::new(id, cx.now);
         if OpId::request(id, 0).is_gathered() {
@@ -192,11 +234,22 @@ impl Router {
         }
 
         let (caller, wake, reservations) = (Some(op), Time::NEVER, Reservations::default());
-        let mut op =
-            Box::new(Op { caller, reservations, wake, bytes, result_bytes: 0, task, contacts });
+        let mut op = Box::new(Op {
+            standing,
+            caller,
+            reservations,
+            wake,
+            bytes,
+            result_bytes: 0,
+            task,
+            contacts,
+        });
         self.flows.recount(&mut op.reservations, op.task.reservations(cx.probe, false));
         self.ops.insert(id, op);
-        self.step(cx, id, Task::drive);
+        match standing {
+            Standing::Waiting => self.offer(cx, id),
+            _ => self.step(cx, id, Task::drive),
+        }
     }
 
     /// The fills and spreads whose chunks have moved since this was last called, and when.
@@ -225,7 +278,7 @@ impl Router {
         self.health.unanswered.extend(departed.unanswered);
         for Read { id, invocation } in departed.reads {
             let bytes = invocation.args.len();
-            self.start(cx, id, OpId(id), Task::query(invocation), bytes);
+            self.start(cx, id, OpId(id), Task::query(invocation), bytes, Standing::Exempt);
         }
     }
 
@@ -276,6 +329,9 @@ impl Router {
             _ => None,
         };
         if let Some(member) = view.member(peer) {
+            if let Some((sent, round_trip)) = sent.zip(self.health.round_trip(member.site)) {
+                self.window.on_lag(now, (now - sent).saturating_sub(round_trip));
+            }
             self.health.heard(
                 now,
                 peer,
@@ -301,7 +357,9 @@ impl Router {
             );
         }
         let result_bytes = answer.response.result_bytes();
+        self.hearing = Some(self.served_by(cx, peer, sender));
         self.step(cx, id, |task, run| task.hear(run, peer, sender, answer, body));
+        self.hearing = None;
         if result_bytes > SMALL_RESULT_BYTES {
             self.count_result(cx, id, result_bytes);
         }
@@ -322,6 +380,7 @@ impl Router {
 
     /// Gives a pass to the operations that there is room for now.
     fn serve_queues(&mut self, cx: &mut Cx) {
+        self.admit(cx);
         while let Some(id) = self.flows.poll(cx.now) {
             self.step(cx, id, Task::drive);
         }
@@ -398,7 +457,10 @@ impl Router {
     /// When [`Router::tick`] is due.
     pub fn deadline(&self) -> Time {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
+        let window = if self.lobby.is_empty() { Time::NEVER } else { self.window.deadline() };
         let upkeep = sweep
+            .min(window)
+            .min(self.lobby.deadline())
             .min(self.health.send_queue.deadline())
             .min(self.flows.deadline())
             .min(self.gatherer.deadline());
@@ -456,7 +518,8 @@ impl Router {
         let crowd = self.ops.len();
         let Some(op) = self.ops.get_mut(&id) else { return };
         let mut wake = op.contacts.moved + self.tuning.budget;
-        if let Some(view) = &self.view {
+        if let Some(view) = self.view.as_ref().filter(|_| !matches!(op.standing, Standing::Waiting))
+        {
             let moved = op.contacts.moved;
             let mut run = Run {
                 cx,
@@ -485,6 +548,12 @@ impl Router {
             }
             let Run { is_queued, settled, wants_newer_view, .. } = run;
             wake = run.wake;
+            if let Standing::Admitted(ticket) = op.standing
+                && (op.contacts.has_moved() || is_queued && !self.window.are_hosts_busy())
+            {
+                op.standing = Standing::Moving;
+                self.window.withdraw(ticket);
+            }
             if op.contacts.moved > moved && op.task.is_on_behalf() {
                 self.moving.extend(op.caller.map(|caller| (caller, op.contacts.moved)));
             }
@@ -517,6 +586,15 @@ impl Router {
         if let Some(mut op) = self.ops.remove(&id) {
             self.bytes -= op.bytes;
             self.result_bytes -= op.result_bytes;
+            self.offered -= usize::from(!matches!(op.standing, Standing::Exempt));
+            match (op.standing, self.hearing.filter(|_| outcome.is_ok())) {
+                (Standing::Admitted(ticket), Some(served)) => {
+                    let has_worked = !matches!(op.task, Task::Get(_));
+                    self.window.on_served(cx.now, ticket, Served { has_worked, ..served })
+                }
+                (Standing::Admitted(ticket), None) => self.window.leave(ticket),
+                _ => {}
+            }
             if outcome.is_ok() {
                 self.retry_budget.give_back(op.contacts.taken);
             }

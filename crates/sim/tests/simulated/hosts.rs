@@ -79,13 +79,15 @@ fn misses_go_round_the_cache_only_while_its_site_is_short_of_cpu() {
             duration = "2s"
             fabric = {{ peers = 40, sites = 8, roles = 8, slots = 256, wan_rtt = ["20ms", "40ms"] }}
             load = {{ rate = 1500, preload_chunks = 2000, chunk_skew = 0.9, chunk_sizes = {{ 64KiB = 1 }} }}
-            expect = {{ failed = 0 }}
             sim = {{ stand_ins = true, host = {{ peers = 5, megabyte_us = {megabyte_us} }} }}
             "#
         );
-        run(&Scenario::parse(&text).unwrap(), 1).marks.contains_key("router-spares-busy-cache")
+        let Run { report, marks, .. } = run(&Scenario::parse(&text).unwrap(), 1);
+        let (all, refused) = (&report.goodput.phases[0].all, marks.get("router-window-refuses"));
+        assert_eq!(all.served + refused.unwrap_or(&0), all.sent);
+        (marks.contains_key("router-spares-busy-cache"), refused.is_some())
     };
-    assert!(on(40_000) && !on(1000));
+    assert!(on(40_000).0 && on(1000) == (false, false));
 }
 
 #[test]
@@ -134,8 +136,7 @@ fn a_saturated_host_comes_to_one_view_within_30_s() {
 
 /// The calm load is more than the whole machine can serve.
 #[test]
-#[should_panic(expected = "a role waited for over 30 s")]
-fn known_issue_roles_on_a_saturated_machine_wait_over_30_s_for_an_owner() {
+fn roles_on_a_saturated_machine_get_owners_in_time() {
     let text = r#"
         name = "saturated"
         duration = "50s"

@@ -12,6 +12,7 @@ mod hosts;
 mod lines;
 mod nat;
 mod network;
+mod overload;
 mod replacements;
 mod replay;
 mod sizes;

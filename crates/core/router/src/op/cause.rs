@@ -1,12 +1,14 @@
 //! Says why an operation failed, and names the peers that it failed at.
 
-use super::{Op, Task};
+use super::{Op, Standing, Task};
 use crate::health::Health;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::operation::Failure;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, PeerId, SlotConfig, Time};
 use selvedge_view::{Condition, View};
+
+pub(crate) const OVERLOADED: &str = "the fabric or the line to it is overloaded";
 
 /// What last kept an operation from ending.
 #[derive(Clone, Debug)]
@@ -20,6 +22,7 @@ impl Op {
     /// The failure of an operation whose time is up.
     pub fn give_up(&self, now: Time, view: Option<&View>, health: &Health) -> Failure {
         let cause = match view {
+            Some(_) if matches!(self.standing, Standing::Waiting) => OVERLOADED.into(),
             Some(view) => self.cause(now, view, health),
             None => "no peer of the fabric could be reached".into(),
         };

@@ -22,6 +22,7 @@ pub struct Caller {
     /// What every answer says of its sender's load.
     pub shed_below: u16,
     pub send_interval_ms: u16,
+    pub delay_ms: u16,
     rng: Rng,
     out: Outputs,
 }
@@ -57,6 +58,7 @@ impl Caller {
             now: Time(1),
             shed_below: 0,
             send_interval_ms: 0,
+            delay_ms: 0,
             rng,
             out: Outputs::default(),
         };
@@ -101,7 +103,12 @@ impl Caller {
         self.edit(vec![Edit::Down { peer, incarnation: Incarnation(1), cause: Cause::Silent }]);
     }
 
+    /// Begins an operation at once, whatever the caller's window.
     pub fn submit(&mut self, operation: Operation) {
+        self.act(|router, cx| router.carry_on(cx, OpId(0), operation));
+    }
+
+    pub fn offer(&mut self, operation: Operation) {
         self.act(|router, cx| router.submit(cx, OpId(0), operation));
     }
 
@@ -161,7 +168,7 @@ impl Caller {
             view: self.view.version(),
             shed_below: self.shed_below,
             send_interval_ms: self.send_interval_ms,
-            delay_ms: 0,
+            delay_ms: self.delay_ms,
         };
         let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, response };
         self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));

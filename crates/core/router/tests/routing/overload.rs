@@ -143,3 +143,31 @@ fn a_silent_owner_is_tried_ever_more_seldom_and_the_backlog_follows_its_answer()
     }
     assert_eq!(done, 200);
 }
+
+/// Answers every write 600 ms late from peers that say so, while `offers` adds to the number in
+/// flight. Gives how many were refused.
+fn refused_by_late_peers(offers: impl Fn(usize) -> usize) -> usize {
+    let (mut caller, mut numbers) = (Caller::warm(3, 3, 1), 0..);
+    let (mut on_their_way, mut refused) = (std::collections::VecDeque::from(vec![vec![]; 60]), 0);
+    caller.delay_ms = 600;
+    for _ in 0..1000 {
+        let count = offers(caller.router.in_flight());
+        numbers.by_ref().take(count).for_each(|number| caller.offer(put(number)));
+        on_their_way.push_back(caller.drain());
+        caller.wait(10);
+        on_their_way
+            .pop_front()
+            .iter()
+            .flatten()
+            .for_each(|it| caller.answer(it, Response::Stored));
+        refused += std::iter::from_fn(|| caller.outcome()).filter(Result::is_err).count();
+    }
+    refused
+}
+
+#[test]
+fn the_window_refuses_only_a_caller_that_does_not_limit_itself() {
+    let limit = Tuning::default().max_queued;
+    assert_eq!(refused_by_late_peers(|in_flight| (limit - in_flight).min(3)), 0);
+    assert!(refused_by_late_peers(|_| 3) > 2000);
+}

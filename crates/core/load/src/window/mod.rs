@@ -1,0 +1,217 @@
+//! How many operations a caller may have in flight.
+//!
+//! The window is what the fabric finishes in the time that an answer should take, as in FAST TCP.
+//! It counts operations from end to end, whatever their paths, so a full line steers it as a busy
+//! processor does.
+//!
+//! Mostly it is *slack*: half as large again, and quick to grow, so that it only keeps a burst from
+//! landing at once. It becomes *tight* when answers are late and the caller is falling behind. Only
+//! then is anything refused.
+
+mod arrears;
+mod distance;
+mod period;
+#[cfg(test)]
+mod tests;
+
+use alloc::collections::VecDeque;
+use arrears::{Arrears, Sign};
+use distance::Distance;
+use period::Period;
+use selvedge_types::{Duration, PeerId, Time};
+
+/// A tight window steers for this much queueing in an operation's whole way, on average. Late hosts
+/// batch better, so less costs throughput, and more puts the slowest hundredth over a second.
+const TARGET: Duration = Duration::from_millis(150);
+/// This much is a clear sign of overload.
+const ONSET: Duration = Duration::from_millis(200);
+/// One answer counts as late from this on.
+const LATE_ANSWER: Duration = Duration::from_millis(100);
+/// Hosts whose delays add up to more have queues that matter, since an operation meets several.
+const BUSY: Duration = Duration::from_millis(15);
+/// It slackens when it has not been full for this long.
+const SLACKENS_AFTER: Duration = Duration::from_secs(1);
+
+const LEAST_SLACK: f64 = 64.0;
+const LEAST_TIGHT: f64 = 2.0;
+const SLACK: f64 = 1.5;
+
+/// An operation that takes this many times the usual time stops counting, since it is probably
+/// waiting for a peer that has stopped.
+const HELD_TIMES: u32 = 8;
+const LEAST_HELD: Duration = Duration::from_millis(500);
+/// A write waits in at most this many times the queues that a read does.
+const WRITE_HOPS: u32 = 4;
+/// For how long the reads' lateness says something of those queues.
+const LAG_LIFE: Duration = Duration::from_secs(1);
+
+/// How an operation was served.
+#[derive(Clone, Copy, Debug)]
+pub struct Served {
+    /// The peer whose answer ended it.
+    pub by: PeerId,
+    /// The round trip to that peer, with no queue.
+    pub round_trip: Duration,
+    /// The sum of that peer's delay and the caller's.
+    pub delay: Duration,
+    /// Whether it ran a method or waited for a sync, which may take any time.
+    pub has_worked: bool,
+}
+
+/// One caller's window.
+#[derive(Clone, Debug, Default)]
+pub struct Window {
+    size: f64,
+    is_tight: bool,
+    full_at: Time,
+    /// The operations that have lately begun, by ticket, and whether each still counts.
+    young: VecDeque<(Time, bool)>,
+    first_ticket: u64,
+    in_flight: usize,
+    period: Period,
+    arrears: Arrears,
+    /// The last period's average time on paths and in queues, and its hosts' average delay.
+    usual: Duration,
+    delay: Duration,
+    /// How late the answers that need no work have lately been, and when the last one came.
+    lag: (Duration, Time),
+    distance: Distance,
+}
+
+/// An operation's place in the window.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    number: u64,
+    entered: Time,
+}
+
+impl Window {
+    /// Counts an operation that the caller wants to begin.
+    pub fn on_offered(&mut self) {
+        self.period.offered = self.period.offered.saturating_add(1);
+    }
+
+    /// Whether the caller offers more than the fabric serves.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
+    /// Whether the hosts have lately had queues that matter.
+    pub fn are_hosts_busy(&self) -> bool {
+        self.delay > BUSY
+    }
+
+    fn size(&self) -> f64 {
+        self.size.max(if self.is_tight { LEAST_TIGHT } else { LEAST_SLACK })
+    }
+
+    fn held(&self) -> Duration {
+        (self.usual * HELD_TIMES).max(LEAST_HELD)
+    }
+
+    /// Gives a place, if there is room.
+    pub fn enter(&mut self, now: Time) -> Option<Ticket> {
+        let held = self.held();
+        while let Some((_, counts)) = self.young.pop_front_if(|it| !it.1 || it.0 + held <= now) {
+            self.first_ticket += 1;
+            self.in_flight -= usize::from(counts);
+            // With no sign of a queue, it is at work or stuck, and must not hold up the others.
+            if counts && !self.is_tight && self.lag.0.max(self.delay) <= BUSY {
+                self.size = self.size() + 1.0;
+            }
+        }
+        if self.in_flight as f64 >= self.size() {
+            self.full_at = now;
+            return None;
+        }
+        self.is_tight &= now - self.full_at <= SLACKENS_AFTER;
+        self.in_flight += 1;
+        self.young.push_back((now, true));
+        Some(Ticket { number: self.first_ticket + self.young.len() as u64 - 1, entered: now })
+    }
+
+    /// When a full window has room, if no operation ends.
+    pub fn deadline(&self) -> Time {
+        self.young.front().map_or(Time::NEVER, |it| it.0 + self.held())
+    }
+
+    /// Frees the place of an operation whose time says nothing of the load.
+    pub fn withdraw(&mut self, ticket: Ticket) {
+        self.period.offered = self.period.offered.saturating_sub(1);
+        self.leave(ticket);
+    }
+
+    /// Frees the place of an operation that has failed.
+    pub fn leave(&mut self, ticket: Ticket) {
+        let place = ticket.number.checked_sub(self.first_ticket);
+        if let Some((_, counts)) = place.and_then(|place| self.young.get_mut(place as usize)) {
+            self.in_flight -= usize::from(core::mem::take(counts));
+        }
+    }
+
+    /// Notes by how much an answer that needed no work was later than the round trip.
+    pub fn on_lag(&mut self, now: Time, lag: Duration) {
+        // It rises sooner than it falls, since the answers that a full line loses are never timed.
+        let parts = if lag > self.lag.0 { 4 } else { 32 };
+        self.lag = ((self.lag.0 * (parts - 1) + lag.min(self.held())) / parts, now);
+    }
+
+    /// Frees the place of an operation that was served, and learns from its time.
+    pub fn on_served(&mut self, now: Time, ticket: Ticket, served: Served) {
+        self.leave(ticket);
+        let took = now - ticket.entered;
+        let mut lateness = took.saturating_sub(served.round_trip).min(self.held() + ONSET);
+        if served.has_worked {
+            // A slow method or a slow disk is no queue, so only what other signs bear out counts.
+            let is_fresh = now - self.lag.1 < LAG_LIFE + self.usual;
+            lateness = lateness.min(WRITE_HOPS * served.delay.max(self.lag.0 * is_fresh.into()));
+        }
+        let is_late = lateness > self.distance.get() + LATE_ANSWER;
+        if !self.is_tight && !is_late && self.full_at >= ticket.entered {
+            self.size = self.size() + 1.0;
+        }
+        self.period.count(
+            Served { round_trip: served.round_trip.min(took), ..served },
+            lateness,
+            is_late,
+        );
+        if let Some(period) = self.period.end(now) {
+            self.adjust(now, &period);
+        }
+    }
+
+    fn adjust(&mut self, now: Time, period: &Period) {
+        let (size, lateness) = (self.size(), period.lateness());
+        (self.usual, self.delay) = (period.round_trip() + lateness, period.delay());
+        let was_full = self.full_at >= period.began;
+        let is_short = was_full && period.offered > period.served + period.served / 4;
+        self.distance.follow(lateness * (!self.are_hosts_busy()).into(), is_short || self.is_tight);
+        let (target, usual) = (self.distance.get() + TARGET, self.usual);
+        let wanted = period.round_trip() + target;
+        let fits = period.rate(now) * wanted.as_secs_f64();
+        // The margin is a larger share of a small window, so the busiest caller yields first.
+        let with_margin = |size: f64| size + libm::sqrt(size) / 2.0;
+        if !self.is_tight {
+            self.size = (SLACK * with_margin(fits)).max(size * 7.0 / 8.0);
+            let sign = match lateness.saturating_sub(self.distance.get()) {
+                queue if queue > ONSET && period.is_lateness_common() => Sign::Clear,
+                queue if queue > LATE_ANSWER && is_short => Sign::Faint,
+                _ => Sign::None,
+            };
+            if self.arrears.is_overload(period, sign, self.in_flight) {
+                (self.size, self.is_tight, self.full_at) = (with_margin(fits), true, now);
+            }
+        } else if lateness > target {
+            self.size = (size + with_margin(fits)) / 2.0;
+            let size = self.size() - LEAST_TIGHT;
+            if !self.are_hosts_busy() {
+                self.is_tight = !self.distance.is_futile(now, size, lateness, usual);
+                return;
+            }
+        } else if was_full {
+            // Some places may be taken by operations that are stuck, so the rate is no guide here.
+            self.size = (size + with_margin(size * wanted.div_duration_f64(usual).min(2.0))) / 2.0;
+        }
+        self.distance.end_trial();
+    }
+}

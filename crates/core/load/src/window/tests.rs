@@ -1,0 +1,139 @@
+//! Callers with a window and a lobby each, in front of one queue.
+
+use super::*;
+use crate::lobby::Lobby;
+use alloc::{collections::BTreeMap, vec::Vec};
+
+const ROUND_TRIP_MS: u64 = 50;
+/// Operations a millisecond.
+const CAPACITY: usize = 2;
+
+#[derive(Default)]
+struct Caller {
+    window: Window,
+    lobby: Lobby,
+    unfinished: usize,
+    tally: Tally,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    served: u64,
+    refused: u64,
+    slowest_ms: u64,
+}
+
+#[derive(Default)]
+struct Plant {
+    now_ms: u64,
+    callers: [Caller; 2],
+    /// An operation is known by its caller, and by when it was offered.
+    queue: VecDeque<(usize, u64, Ticket)>,
+    answers: BTreeMap<u64, Vec<(usize, u64, Ticket)>>,
+    /// What each operation takes besides, and whether that is work.
+    extra_ms: u64,
+    has_worked: bool,
+    is_paused: bool,
+}
+
+impl Plant {
+    /// Each caller offers so many operations a second.
+    fn run(&mut self, seconds: u64, rates: [u64; 2]) -> [Tally; 2] {
+        (0..seconds * 1000).for_each(|_| self.step(rates));
+        self.callers.each_mut().map(|caller| core::mem::take(&mut caller.tally))
+    }
+
+    fn step(&mut self, rates: [u64; 2]) {
+        self.now_ms += 1;
+        let (ms, now) = (self.now_ms, Time(self.now_ms * 1_000_000));
+        for (place, (who, offered, ticket)) in
+            (0..).zip(self.answers.remove(&ms).unwrap_or_default())
+        {
+            let (caller, by) = (&mut self.callers[who], PeerId(ms as u32 + place));
+            let (round_trip, has_worked) = (Duration::from_millis(ROUND_TRIP_MS), self.has_worked);
+            caller.window.on_served(
+                now,
+                ticket,
+                Served { by, round_trip, delay: Duration::ZERO, has_worked },
+            );
+            caller.unfinished -= 1;
+            caller.tally.served += 1;
+            caller.tally.slowest_ms = caller.tally.slowest_ms.max(ms - offered);
+        }
+        for (who, Caller { window, lobby, unfinished, tally }) in
+            self.callers.iter_mut().enumerate()
+        {
+            for _ in (ms - 1) * rates[who] / 1000..ms * rates[who] / 1000 {
+                *unfinished += 1;
+                window.on_offered();
+                lobby.push(now, ms, window.is_tight() && *unfinished > 128);
+            }
+            while let Some((offered, ticket)) = lobby.admit(now, window) {
+                self.queue.push_back((who, offered, ticket));
+            }
+            while lobby.pop_overdue(now).is_some() {
+                (*unfinished, tally.refused) = (*unfinished - 1, tally.refused + 1);
+            }
+        }
+        let served =
+            self.queue.drain(..self.queue.len().min(CAPACITY * usize::from(!self.is_paused)));
+        self.answers.entry(ms + ROUND_TRIP_MS + self.extra_ms).or_default().extend(served);
+    }
+}
+
+#[test]
+fn overload_is_served_at_capacity_and_in_time_and_ends_with_the_load() {
+    for times in [2, 4, 20] {
+        let (mut plant, rates) = (Plant::default(), [1000 * times; 2]);
+        plant.run(2, [500; 2]);
+        plant.run(3, rates);
+        let [a, b] = plant.run(60, rates);
+        assert!(
+            a.served + b.served > 119_000 && a.slowest_ms.max(b.slowest_ms) < 500,
+            "{a:?} {b:?}"
+        );
+        plant.run(1, [900; 2]);
+        assert!(plant.run(5, [900; 2]).iter().all(|it| it.refused == 0 && it.slowest_ms < 300));
+    }
+}
+
+#[test]
+fn a_flood_is_refused_and_a_modest_caller_is_not() {
+    let mut plant = Plant::default();
+    plant.run(2, [0, 400]);
+    plant.run(10, [10_000, 400]);
+    let [flood, modest] = plant.run(10, [10_000, 400]);
+    assert!(flood.refused > 80_000 && modest.refused == 0 && modest.slowest_ms < 500, "{modest:?}");
+}
+
+#[test]
+fn the_backlog_of_a_pause_is_served() {
+    let mut plant = Plant::default();
+    plant.run(2, [800; 2]);
+    plant.is_paused = true;
+    plant.run(3, [800; 2]);
+    plant.is_paused = false;
+    assert!(plant.run(20, [800; 2]).iter().all(|it| it.refused == 0 && it.served > 22 * 800 + 700));
+}
+
+#[test]
+fn slow_methods_and_slow_reads_are_no_overload() {
+    for (extra_ms, has_worked) in [(2000, true), (400, false)] {
+        let mut plant = Plant { extra_ms, has_worked, ..Plant::default() };
+        assert!(plant.run(15, [800; 2]).iter().all(|it| it.refused == 0));
+        let [a, _] = plant.run(5, [800; 2]);
+        assert!(a.refused == 0 && a.slowest_ms < extra_ms + 100, "{a:?}");
+    }
+}
+
+#[test]
+fn delay_that_stays_when_less_is_sent_is_no_queue() {
+    let mut plant = Plant::default();
+    plant.run(2, [800; 2]);
+    plant.extra_ms = 150;
+    assert!(plant.run(10, [800; 2]).iter().all(|it| it.refused == 0));
+    plant.extra_ms = 800;
+    plant.run(20, [800; 2]);
+    let [a, _] = plant.run(5, [800; 2]);
+    assert!(a.refused == 0 && a.slowest_ms < 1000, "{a:?}");
+}

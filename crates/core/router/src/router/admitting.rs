@@ -1,0 +1,49 @@
+//! Lets the caller's own operations begin as its window allows, and refuses the rest.
+
+use super::Router;
+use crate::op::{OVERLOADED, Standing, Task};
+use selvedge_load::window::Served;
+use selvedge_types::net::Sender;
+use selvedge_types::operation::Failure;
+use selvedge_types::{Cx, Duration, PeerId};
+
+/// A caller that is refused is told to wait for a time between these.
+const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(240), Duration::from_millis(960)];
+
+impl Router {
+    /// Begins operation `id`, or has it wait for the window.
+    pub(super) fn offer(&mut self, cx: &mut Cx, id: u64) {
+        self.window.on_offered();
+        self.offered += 1;
+        self.lobby.push(
+            cx.now,
+            id,
+            self.window.is_tight() && self.offered > self.tuning.max_queued,
+        );
+        self.admit(cx);
+    }
+
+    /// Begins the operations that there is room for, and refuses those that have waited too long.
+    pub(super) fn admit(&mut self, cx: &mut Cx) {
+        while let Some((id, ticket)) = self.lobby.admit(cx.now, &mut self.window) {
+            match self.ops.get_mut(&id) {
+                Some(op) => op.standing = Standing::Admitted(ticket),
+                None => self.window.leave(ticket),
+            }
+            self.step(cx, id, Task::drive);
+        }
+        while let Some(id) = self.lobby.pop_overdue(cx.now) {
+            cx.mark("router-window-refuses");
+            self.counters.shed += 1;
+            let retry_after = cx.rng.between(RETRY_AFTER[0], RETRY_AFTER[1]);
+            self.finish(cx, id, Err(Failure::Refused { cause: OVERLOADED.into(), retry_after }));
+        }
+    }
+
+    /// What the window learns from an answer that ends an operation.
+    pub(super) fn served_by(&self, cx: &Cx, by: PeerId, sender: Sender) -> Served {
+        let site = self.view.as_ref().and_then(|view| Some(view.member(by)?.site));
+        let round_trip = site.and_then(|site| self.health.round_trip(site)).unwrap_or_default();
+        Served { by, round_trip, has_worked: false, delay: sender.delay() + cx.sender.delay() }
+    }
+}

@@ -1,0 +1,59 @@
+//! Callers offer more than the fabric serves.
+
+use crate::support::passing_runs;
+
+#[test]
+fn a_burst_of_role_requests_leaves_a_thin_line_free_when_it_ends() {
+    for run in passing_runs(
+        "name = 'x'
+        duration = '10s'
+        fabric = { peers = 24, sites = 3, roles = 100, slots = 256, wan_rtt = '60ms' }
+        load = { rate = 200, preload_chunks = 0, mix = { role_read = 1, role_write = 1 } }
+        phase = [{ at = '2s', rate = 6000 }, { at = '4s', rate = 200 }, { at = '7s', rate = 200 }]
+        network = { line = '8Mbit/s', queue = '50ms', loss = '0.1%' }",
+    ) {
+        let [_, burst, _, after] = &run.report.goodput.phases[..] else { panic!() };
+        assert_eq!(burst.all.served + burst.all.refused, burst.all.sent, "{burst:?}");
+        assert_eq!(after.all.timely, after.all.sent, "{after:?}");
+    }
+}
+
+/// These hosts serve about 1,500 requests a second.
+fn slow_hosts(more: &str) -> String {
+    format!(
+        "name = 'x'
+        duration = '16s'
+        fabric = {{ peers = 20, sites = 5, roles = 100, slots = 256, wan_rtt = ['10ms', '120ms'] }}
+        load = {{ rate = 700, preload_chunks = 200 }}
+        sim = {{ cpu_cost_percent = 3000, host = {{ peers = 4, packet_us = 300 }} }}
+        {more}"
+    )
+}
+
+#[test]
+fn at_four_times_capacity_every_kind_is_served_in_time_and_the_rest_is_refused_at_once() {
+    let phases = "phase = [{ at = '2s', rate = 6000 }, { at = '6s', rate = 6000 }, \
+        { at = '12s', rate = 700 }, { at = '13s', rate = 700 }]";
+    for run in passing_runs(&slow_hosts(phases)) {
+        let [_, _, during, _, after] = &run.report.goodput.phases[..] else { panic!() };
+        let all = &during.all;
+        println!("{all:?}");
+        assert!(all.timely > 6 * 1350 && all.served_p99_ms < Some(1000.0), "{all:?}");
+        assert!(all.refused > 0 && all.refused_p99_ms < Some(200.0), "{all:?}");
+        for kind in during.kinds.values() {
+            assert!(10 * kind.timely * all.sent > 8 * all.timely * kind.sent, "{during:?}");
+        }
+        assert_eq!(after.all.timely, after.all.sent, "{after:?}");
+    }
+}
+
+#[test]
+fn below_capacity_neither_a_pause_nor_a_sites_loss_has_the_window_refuse() {
+    for (kind, who) in [("pause", "site:1"), ("pause", "peers:100%"), ("power_loss", "site:1")] {
+        let fault =
+            format!("fault = [{{ at = '4s', kind = '{kind}', who = '{who}', lasts = '2s' }}]");
+        for run in passing_runs(&slow_hosts(&fault)) {
+            assert_eq!(run.marks.get("router-window-refuses"), None, "{kind} of {who}");
+        }
+    }
+}
