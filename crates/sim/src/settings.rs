@@ -24,7 +24,7 @@ pub struct Settings {
     /// Peers take the branches of a fabric with this many times the members.
     pub scale: u32,
     /// Whether chunks are short stand-ins, charged at their full size. By default they are when
-    /// the real ones would take over 256 MiB, or 8 GiB with a `[network]`.
+    /// the real ones would take over 256 MiB, or 2 GiB with a `[network]`.
     pub stand_ins: Option<bool>,
     /// What handlers cost, as a share of the usual. A high one overloads peers.
     pub cpu_cost_percent: u32,

@@ -13,6 +13,7 @@ mod custody;
 mod detour;
 mod ends;
 pub mod flow;
+mod gates;
 mod links;
 mod message;
 mod nat;
@@ -24,6 +25,7 @@ mod slow_start;
 mod tests;
 mod trunks;
 
+pub use gates::{Allowance, GateMessage};
 pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;
@@ -33,4 +35,4 @@ pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] = &["trunk-repeats-writes"];
+pub const PLANTED: &[&str] = &["trunk-repeats-writes", "window-forgets-numbers"];

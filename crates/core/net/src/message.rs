@@ -1,6 +1,6 @@
 //! What is said in order to find a path, to watch it and to use it.
 
-use crate::Listing;
+use crate::{GateMessage, Listing};
 use alloc::{string::ToString, vec::Vec};
 use selvedge_types::net::{
     Access, Endpoint, Envelope, Frame, Lane, Message, Outgoing, Protocol, Sender, SocketAddr,
@@ -41,6 +41,8 @@ pub enum PathMessage {
     Fetch,
     /// To a client: the members that are not where the view says, while no view can be decided.
     Moved(Vec<(PeerId, SocketAddr)>),
+    /// Which bodies may pass the trunks by.
+    Gate(GateMessage),
 }
 
 impl Message for PathMessage {
@@ -91,6 +93,8 @@ pub struct Forward {
     pub unsent: u32,
     /// Whether the trunk that it has crossed loses no packets on the way back.
     pub is_lossless: bool,
+    /// Whether it could have gone direct, had its question come that way.
+    pub is_following: bool,
     /// The frame's head.
     pub head: Bytes,
 }
@@ -129,6 +133,7 @@ impl Forward {
             leg: Leg::Last,
             unsent: 0,
             is_lossless: false,
+            is_following: false,
             head,
         }
     }

@@ -1,8 +1,8 @@
 //! Which links add a QUIC connection to their TCP one, what they drop from a standing queue, and
 //! what is known of a link's path.
 
-use crate::PathMessage;
 use crate::flow::LONGEST_STALL;
+use crate::{Allowance, PathMessage};
 use selvedge_types::Duration;
 use selvedge_types::net::{Frame, Protocol};
 
@@ -76,6 +76,8 @@ pub struct Quality {
     pub first_window: u32,
     /// How long the oldest frame of its data lane has waited for room on the line.
     pub queued: Duration,
+    /// What its path is known to carry, unless it is saturated.
+    pub allowance: Option<Allowance>,
 }
 
 /// What a link has carried, in both directions.

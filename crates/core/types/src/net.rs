@@ -121,12 +121,22 @@ pub struct Outgoing {
 pub struct Datagram {
     /// The member's address, for UDP.
     pub to: SocketAddr,
-    /// The payload.
+    /// The payloads of its packets, which leave together: a datagram and its copy, or some of the
+    /// pieces of a long one.
     pub bytes: Bytes,
-    /// How often to send it, back to back.
-    pub copies: u8,
-    /// What is sealed in it, for counters and checkers.
+    /// The size of each.
+    pub stride: usize,
+    /// The size that each stands for, which is larger only with a [stand-in](crate::stand_in).
+    pub weight: usize,
+    /// The frames that begin in it, for counters and checkers.
     pub frames: Vec<Outgoing>,
+}
+
+impl Datagram {
+    /// The payloads.
+    pub fn packets(&self) -> core::slice::Chunks<'_, u8> {
+        self.bytes.chunks(self.stride)
+    }
 }
 
 /// What others need in order to seal datagrams for one process.
@@ -147,6 +157,22 @@ pub enum Manner {
     Asks,
     /// Whoever misses it asks for it, by a message that [`Manner::Asks`].
     Tells,
+    /// The same two for chunks, whose frames keep to the way of their bodies. They measure its queue.
+    AsksOfChunk,
+    /// See [`Manner::AsksOfChunk`].
+    TellsOfChunk,
+}
+
+impl Manner {
+    /// Whether the message is answered.
+    pub fn asks(self) -> bool {
+        matches!(self, Manner::Asks | Manner::AsksOfChunk)
+    }
+
+    /// Whether it belongs to a read or write of a chunk.
+    pub fn is_of_chunk(self) -> bool {
+        matches!(self, Manner::AsksOfChunk | Manner::TellsOfChunk)
+    }
 }
 
 /// Which state machine a message is for.

@@ -78,6 +78,8 @@ pub struct Link {
     pub is_distant: bool,
     /// What TCP sends in a round trip after an idle spell.
     pub first_window: u32,
+    /// What TCP would send at once.
+    pub allowance: Option<selvedge_net::Allowance>,
     pub quic: Option<Box<Connection>>,
     pub loss: LossCheck,
     pub emulated: Emulated,
@@ -136,6 +138,7 @@ impl Link {
             usage: Usage::default(),
             is_distant: false,
             first_window: 0,
+            allowance: None,
             quic: None,
             loss: LossCheck::default(),
             emulated: Emulated {

@@ -38,8 +38,8 @@ use tokio::net::TcpListener;
 pub enum Arrival {
     /// A frame for the core, and when it reached the kernel.
     Frame { from: Endpoint, access: Access, frame: Frame, arrived: Instant },
-    /// What may be a member's datagram, for the core.
-    Datagram { bytes: selvedge_types::Bytes, arrived: Instant },
+    /// What may be a member's packets, of `stride` bytes each, for the core.
+    Datagram { bytes: selvedge_types::Bytes, stride: usize, arrived: Instant },
     /// What became of a link, for the core.
     Link { to: Endpoint, event: LinkEvent },
     /// One end of a dial would not accept the other, for people. A `Link` event comes too.

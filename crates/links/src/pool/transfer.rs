@@ -7,6 +7,7 @@ use crate::faults::Fate;
 use crate::stream::Stream;
 use crate::wake::Key;
 use crate::wire::{Received, Signal};
+use selvedge_net::Allowance;
 use selvedge_types::net::{Frame, LinkEvent};
 use std::io::{self, BufRead, ErrorKind};
 use std::task::{Context, Poll};
@@ -121,7 +122,10 @@ impl Links {
                     self.links[key].is_distant = self.limits.quic_everywhere
                         || stream.round_trip >= selvedge_net::transport::DISTANT;
                     self.links[key].first_window = stream.first_window;
-                    self.links[key].loss.on_segments(stream.segments()?);
+                    let (link, segments) = (&mut self.links[key], stream.segments()?);
+                    let (window, packet) = (stream.first_window.into(), segments.bytes as usize);
+                    link.allowance = Some(Allowance::new(window, stream.round_trip, packet, 0.0));
+                    link.loss.on_segments(segments);
                     self.greet(key, &stream.tls, hello)
                 }
                 Ok(Some(Received::Signal(Signal::Removed(by)))) => {

@@ -54,7 +54,13 @@ impl Links {
             let lacks_quic = link.wants_quic(&self.limits) && !has_quic;
             let is_lossless = link.loss.is_lossless(self.now);
             let queued = link.outbox.queued(self.now);
-            Quality { lacks_quic, is_lossless, first_window: link.first_window, queued }
+            let allowance = match link.quic.as_ref().filter(|_| has_quic) {
+                Some(quic) => quic.allowance(),
+                None => link
+                    .allowance
+                    .filter(|_| !lacks_quic && link.outbox.bytes() <= link.first_window as usize),
+            };
+            Quality { lacks_quic, is_lossless, first_window: link.first_window, queued, allowance }
         })
     }
 
@@ -74,9 +80,7 @@ impl Links {
     pub(super) fn poll_quic(&mut self, cx: &mut Context) {
         let (mut stirred, mut datagrams) = (Vec::new(), Vec::new());
         self.quic.poll(cx, &mut self.links, &mut stirred, &mut datagrams);
-        datagrams
-            .into_iter()
-            .for_each(|(header, bytes, at)| self.deliver_datagram(header, bytes, at));
+        datagrams.into_iter().for_each(|run| self.deliver_datagrams(run));
         stirred.sort_unstable();
         stirred.dedup();
         stirred.into_iter().for_each(|key| self.read_quic(key));

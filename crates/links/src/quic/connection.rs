@@ -98,6 +98,12 @@ impl Connection {
         self.control.lock().congestion.random_loss()
     }
 
+    /// What its path is known to carry, unless it is saturated.
+    pub fn allowance(&self) -> Option<selvedge_net::Allowance> {
+        let packet_bytes = HEADER_BYTES + usize::from(self.inner.current_mtu());
+        self.control.lock().congestion.allowance(packet_bytes)
+    }
+
     /// Whether the other end has acknowledged every frame that it was given.
     pub fn is_settled(&self) -> bool {
         !self.has_unsent && self.streams.is_written() && self.control.lock().waiting_since.is_none()

@@ -6,11 +6,13 @@
 mod connection;
 mod control;
 mod losses;
+mod run;
 mod settings;
 mod streams;
 mod udp;
 
 pub use connection::Connection;
+pub use run::Run;
 pub use settings::Origin;
 
 use crate::trust::tls::ANY_PEER;
@@ -28,8 +30,7 @@ use quinn_udp::RecvMeta;
 use selvedge_net::congestion::Congestion;
 use selvedge_net::datagram::Header;
 use selvedge_net::fec;
-use selvedge_types::Bytes;
-use selvedge_types::net::Datagram;
+use selvedge_types::net::{Datagram, Lane};
 use selvedge_types::{SmolStr, Table, Time};
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -91,7 +92,7 @@ impl Quic {
     }
 
     pub fn listen(&mut self, address: SocketAddr, tls: Arc<rustls::ServerConfig>) -> Result<()> {
-        let socket = Udp::bind(address).with_context(|| format!("can't use UDP on {address}"))?;
+        let socket = Udp::listen(address).with_context(|| format!("can't use UDP on {address}"))?;
         self.accept_with(tls)?;
         self.sockets[LISTENER] = Some(socket);
         Ok(())
@@ -154,14 +155,14 @@ impl Quic {
         cx: &mut Context,
         owners: &mut impl Owners,
         stirred: &mut Vec<Key>,
-        datagrams: &mut Vec<(Header, Bytes, Instant)>,
+        datagrams: &mut Vec<Run>,
     ) {
         let (mut buffer, mut sockets) = (take(&mut self.read_buffer), take(&mut self.sockets));
         for (socket, udp) in sockets.iter_mut().enumerate() {
             let Some(udp) = udp else { continue };
             udp.poll(cx, &mut buffer, |arrived, meta, datagram| {
                 if let Some(header) = Header::read(datagram).filter(|_| socket == LISTENER) {
-                    datagrams.push((header, Bytes::copy_from_slice(datagram), arrived));
+                    Run::add(datagrams, header, datagram, arrived);
                     return None;
                 }
                 let (now, held) = (Instant::now(), fec::held(datagram));
@@ -170,6 +171,15 @@ impl Quic {
                 stirred.extend((stirred.last() != Some(&key)).then_some(key));
                 Some(fec::payload(datagram)?.len() >= FULL_PACKET_BYTES)
             });
+            if udp.has_followed(datagrams.iter().any(|run| run.header.lane == Lane::Bulk)) {
+                let later = take(datagrams);
+                udp.read_followed(&mut buffer, |arrived, piece| {
+                    Header::read(piece)
+                        .into_iter()
+                        .for_each(|it| Run::add(datagrams, it, piece, arrived));
+                });
+                later.into_iter().for_each(|run| run.join(datagrams));
+            }
         }
         self.sockets = sockets;
         self.read_buffer = buffer;
@@ -248,13 +258,9 @@ impl Quic {
         Some(key)
     }
 
-    /// Sends a datagram and its copies from the listening port, in one write.
-    pub fn send_datagram(&mut self, Datagram { to, bytes, copies, .. }: &Datagram) {
-        let Some(udp) = &self.sockets[LISTENER] else { return };
-        for _ in 0..*copies {
-            self.batch.next(udp, (*to, None), bytes.len()).extend_from_slice(bytes);
-        }
-        udp.send(&mut self.batch);
+    /// Sends packets of the core's from the listening port.
+    pub fn send_datagram(&mut self, Datagram { to, bytes, stride, .. }: &Datagram) {
+        self.sockets[LISTENER].iter().for_each(|udp| udp.send_all((*to, None), bytes, *stride));
     }
 
     /// Lets a connection to a peer of `site` learn from the others, and they from it.

@@ -2,6 +2,9 @@
 
 use crate::clock::Stamps;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use selvedge_net::datagram::{FOLLOWED, MARK};
+use selvedge_types::net::Lane;
+use socket2::{Domain, Socket, Type};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -19,11 +22,14 @@ const TURNS: usize = 32;
 pub const READ_BYTES: usize = 64 << 10;
 /// The most datagrams in one write, which keeps it within 64 KiB.
 const MOST_SEGMENTS: usize = 40;
+const WRITE_BYTES: usize = 65_000;
 
 /// Packets come one by one, and waking for each costs far more than the packet. So in the middle
 /// of a body the socket is left alone for this long, unless a read finds plenty anyway.
 const REST: Duration = Duration::from_millis(1);
 const PLENTY_BYTES: usize = 96 << 10;
+/// A last piece may pass others by this much. The core waits for longer than that, and then wakes.
+const PASSED_BY: Duration = Duration::from_millis(5);
 
 enum Watch {
     /// Each arrival wakes the task.
@@ -37,15 +43,45 @@ pub struct Udp {
     state: UdpSocketState,
     watch: Watch,
     stamps: Stamps,
+    /// A second socket on a listener's port, which nothing watches.
+    followed: Option<Box<Udp>>,
+    /// From when that is worth another look, should the task wake anyway.
+    stragglers_at: Option<Instant>,
 }
 
 impl Udp {
     pub fn bind(address: SocketAddr) -> io::Result<Udp> {
-        let socket = Arc::new(UdpSocket::bind(address)?);
+        Udp::new(UdpSocket::bind(address)?)
+    }
+
+    /// The same for a port that gets long datagrams. The kernel puts their pieces aside until one comes
+    /// that is not [`FOLLOWED`], so a body wakes the process once, however its packets are spaced.
+    pub fn listen(address: SocketAddr) -> io::Result<Udp> {
+        let bind = |address: SocketAddr| {
+            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+            socket.set_reuse_port(true)?;
+            socket.bind(&address.into())?;
+            Udp::new(socket.into())
+        };
+        let udp = bind(address)?;
+        let followed = Some(Box::new(bind(udp.socket.local_addr()?)?));
+        crate::socket::steer(&udp.socket, [Lane::Bulk as u8, MARK], FOLLOWED)?;
+        Ok(Udp { followed, ..udp })
+    }
+
+    fn new(socket: UdpSocket) -> io::Result<Udp> {
+        let socket = Arc::new(socket);
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), BUFFER_BYTES)?;
-        Ok(Udp { socket, state, watch: Watch::Resting(Instant::now()), stamps: Stamps::new() })
+        Ok(Udp {
+            socket,
+            state,
+            watch: Watch::Resting(Instant::now()),
+            stamps: Stamps::new(),
+            followed: None,
+            stragglers_at: None,
+        })
     }
 
     /// When it must be polled, though nothing wakes the task.
@@ -68,7 +104,36 @@ impl Udp {
             Watch::Resting(until) if Instant::now() < *until => return,
             Watch::Resting(_) => {}
         }
-        let (mut total, mut is_drained, mut expects_more) = (0, false, false);
+        let (mut total, mut expects_more) = (0, false);
+        let is_drained = self.read(buffer, |arrived, meta, datagram| {
+            total += datagram.len();
+            expects_more = take(arrived, meta, datagram).unwrap_or(expects_more);
+        });
+        if !is_drained || expects_more && total < PLENTY_BYTES {
+            self.watch = Watch::Resting(Instant::now() + REST * is_drained.into());
+        } else {
+            self.wake_on_arrival(cx);
+        }
+    }
+
+    /// Whether pieces may have been put aside, given whether this poll has brought a `last` one.
+    pub fn has_followed(&mut self, last: bool) -> bool {
+        let is_due = self.stragglers_at.take_if(|at| *at <= Instant::now()).is_some();
+        if last {
+            self.stragglers_at = Some(Instant::now() + PASSED_BY);
+        }
+        last || is_due
+    }
+
+    /// Gives `take` the pieces that have been put aside.
+    pub fn read_followed(&mut self, buffer: &mut [u8], mut take: impl FnMut(Instant, &[u8])) {
+        if let Some(followed) = &mut self.followed {
+            followed.read(buffer, |arrived, _, piece| take(arrived, piece));
+        }
+    }
+
+    /// Says whether nothing is left.
+    fn read(&mut self, buffer: &mut [u8], mut take: impl FnMut(Instant, &RecvMeta, &[u8])) -> bool {
         for _ in 0..TURNS {
             let mut metas = [RecvMeta::default(); READS];
             let mut parts = buffer.chunks_mut(READ_BYTES).map(IoSliceMut::new);
@@ -77,23 +142,17 @@ impl Udp {
             let filled =
                 self.state.recv((&self.socket).into(), &mut parts, &mut metas).unwrap_or(0);
             for (meta, bytes) in metas.iter().zip(&parts).take(filled) {
-                total += meta.len;
                 let arrived = self.stamps.date(meta.timestamp);
                 for datagram in bytes[..meta.len].chunks(meta.stride.max(1)) {
-                    expects_more = take(arrived, meta, datagram).unwrap_or(expects_more);
+                    take(arrived, meta, datagram);
                 }
             }
-            is_drained = filled < READS;
-            if is_drained {
+            if filled < READS {
                 self.stamps.on_emptied();
-                break;
+                return true;
             }
         }
-        if !is_drained || expects_more && total < PLENTY_BYTES {
-            self.watch = Watch::Resting(Instant::now() + REST * is_drained.into());
-        } else {
-            self.wake_on_arrival(cx);
-        }
+        false
     }
 
     #[expect(deprecated, reason = "it is sound for a socket that it keeps open")]
@@ -109,15 +168,24 @@ impl Udp {
 
     /// Sends a batch, and empties it. A datagram that the kernel has no room for is lost.
     pub fn send(&self, batch: &mut Batch) {
-        let Some((destination, src_ip)) = batch.way.take() else { return };
-        for contents in batch.bytes.chunks(batch.segment * self.state.max_gso_segments()) {
-            let segment_size = (contents.len() > batch.segment).then_some(batch.segment);
+        batch
+            .way
+            .take()
+            .into_iter()
+            .for_each(|way| self.send_all(way, &batch.bytes, batch.segment));
+        batch.bytes.clear();
+    }
+
+    /// Sends datagrams of `stride` bytes each, in as few writes as the kernel allows.
+    pub fn send_all(&self, (destination, src_ip): Way, bytes: &[u8], stride: usize) {
+        let segments = self.state.max_gso_segments().min(WRITE_BYTES / stride);
+        for contents in bytes.chunks(stride * segments) {
+            let segment_size = (contents.len() > stride).then_some(stride);
             let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip };
             if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
                 tracing::trace!(%destination, %error, "a datagram was not sent");
             }
         }
-        batch.bytes.clear();
     }
 }
 
@@ -144,5 +212,32 @@ impl Batch {
             (self.way, self.segment) = (Some(way), size);
         }
         &mut self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_pieces_that_others_follow_are_put_aside_even_when_packets_are_joined() {
+        let [mut to, from] = [(); 2].map(|()| Udp::listen(([127, 0, 0, 1], 0).into()).unwrap());
+        let way = (to.socket.local_addr().unwrap(), None);
+        let packet = |lane: Lane, end: [u8; 2]| [&[lane as u8, MARK], &[7; 96][..], &end].concat();
+        let (early, last) = (packet(Lane::Bulk, FOLLOWED), packet(Lane::Bulk, [0; 2]));
+        let mut send = |bytes: &[u8]| {
+            from.send_all(way, bytes, 100);
+            let (mut counts, buffer) = ([0; 2], &mut vec![0; READS * READ_BYTES]);
+            while counts[0] + counts[1] < bytes.len().div_ceil(100) {
+                to.read(buffer, |_, _, _| counts[0] += 1);
+                to.read_followed(buffer, |_, _| counts[1] += 1);
+            }
+            counts
+        };
+        assert_eq!(send(&early.repeat(3)), [0, 3]);
+        assert!(send(&[early.repeat(3), last.clone()].concat())[0] > 0);
+        for other in [last, packet(Lane::Data, FOLLOWED), vec![2]] {
+            assert_eq!(send(&other), [1, 0]);
+        }
     }
 }

@@ -46,7 +46,7 @@ fn frames_are_hidden_and_arrive_once_in_any_order() {
         assert_eq!(b.open(&sealed[number]).map(|it| it.frames), expected);
         taken[number] = true;
     }
-    let full = Frame { head: vec![1; ROOM - 4].into(), body: Bytes::new() };
+    let full = Frame { head: vec![1; ROOM - 6].into(), body: Bytes::new() };
     let sealed = a.seal(Lane::Control, Flags::default(), [&full].into_iter());
     assert_eq!((sealed.len(), b.open(&sealed).unwrap().frames), (MOST_BYTES, vec![full]));
 }

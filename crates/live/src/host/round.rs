@@ -107,9 +107,9 @@ impl EventLoop {
                     // The next frame's pressure must count these. None leaves before the flush.
                     host.out.sends.drain(..).for_each(|outgoing| host.links.send(outgoing));
                 }
-                Arrival::Datagram { bytes, arrived } => {
+                Arrival::Datagram { bytes, stride, arrived } => {
                     let arrived = host.clock.time_of(arrived).min(backlog);
-                    host.handle(Input::Datagram { bytes, arrived })
+                    host.handle(Input::Datagram { bytes, stride, arrived })
                 }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
                 Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),

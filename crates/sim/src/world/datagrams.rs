@@ -4,9 +4,11 @@ use super::clock::{MICROSECOND, MILLISECOND, Nanos};
 use super::conditions::Life;
 use super::links::Wire;
 use super::mailer::Happening;
-use selvedge_net::datagram::{Cipher, Keyring, Nonce, TAG_BYTES};
-use selvedge_types::net::{Card, Datagram, Endpoint};
-use selvedge_types::{Hash, Time};
+use super::process::Process;
+use selvedge_net::datagram::{Cipher, FOLLOWED, Keyring, Nonce, TAG_BYTES};
+use selvedge_peer::Input;
+use selvedge_types::net::{Card, Datagram, Endpoint, Lane};
+use selvedge_types::{Bytes, Hash, Time};
 use std::sync::Arc;
 
 /// IP's and UDP's.
@@ -16,13 +18,61 @@ const HEADER_BYTES: u64 = 28;
 const REPEATED: u64 = 512;
 const ERRATIC: u64 = 8;
 const LATEST: Nanos = 700 * MILLISECOND;
+/// One burst in so many is reordered, by up to this time.
+const PASSED: u64 = 64;
+const PASSED_BY: Nanos = 2 * MILLISECOND;
 
-pub fn send(wire: &mut Wire, Datagram { to, bytes, copies, .. }: Datagram) {
-    let (net, me, toll) = (wire.net, wire.me, wire.host.packet_us);
+/// Packets that leave in one write, and are read together.
+#[derive(Clone, Debug)]
+pub struct Packets {
+    bytes: Bytes,
+    stride: usize,
+    /// What each takes of a line.
+    size: u64,
+}
+
+impl Packets {
+    /// Keeps those for which `pass`, given the size, has a time. Gives the last one's.
+    pub fn sift(&mut self, mut pass: impl FnMut(u64) -> Option<Nanos>) -> Option<Nanos> {
+        let mut last = None;
+        let passes = |_: &&[u8]| pass(self.size).inspect(|&at| last = Some(at)).is_some();
+        let kept: Vec<_> = self.bytes.chunks(self.stride).filter(passes).collect();
+        if kept.len() * self.stride < self.bytes.len() {
+            self.bytes = kept.concat().into();
+        }
+        last
+    }
+
+    /// Pieces that others follow wait for one that wakes the process, as in the live adapter.
+    pub fn deliver(self, arrived: Time, process: &mut Process) {
+        if self.bytes[0] != Lane::Bulk as u8 {
+            return process.inbox.push_back(self.input(arrived));
+        }
+        let wakes = !self.bytes.ends_with(&FOLLOWED);
+        process.followed.push(self);
+        if wakes {
+            read_followed(arrived, process);
+        }
+    }
+
+    fn input(self, arrived: Time) -> Input {
+        Input::Datagram { bytes: self.bytes, stride: self.stride, arrived }
+    }
+}
+
+pub fn read_followed(now: Time, process: &mut Process) {
+    process.inbox.extend(process.followed.drain(..).map(|packets| packets.input(now)));
+}
+
+pub fn send(wire: &mut Wire, Datagram { to, bytes, stride, weight, .. }: Datagram) {
+    let (net, me, count) = (wire.net, wire.me, (bytes.len() / stride) as u64);
+    let mut packets = Packets { bytes, stride, size: weight as u64 + HEADER_BYTES };
+    let total = count * packets.size;
+    let toll = wire.host.packet_us + (total * u64::from(wire.host.megabyte_us) / 1_000_000) as u32;
     wire.now += u64::from(toll) * MICROSECOND * wire.slowness / 100;
-    wire.mailer.packets += u64::from(copies);
+    wire.mailer.packets += count;
     let Some(to) = net.node(Endpoint::Peer(to)) else { return };
-    let (here, there, size) = (net.host(me), net.host(to), bytes.len() as u64 + HEADER_BYTES);
+    let (here, there) = (net.host(me), net.host(to));
     let is_blocked =
         [net.gateway(me, to), net.gateway(to, me)].into_iter().flatten().any(|it| !it.udp)
             || net.nat(to, me).is_some()
@@ -32,30 +82,39 @@ pub fn send(wire: &mut Wire, Datagram { to, bytes, copies, .. }: Datagram) {
     if is_erratic && wire.rng.one_in(ERRATIC) {
         delay += wire.rng.below(LATEST);
     }
-    let (mut arrived, mut at) = (0, 0);
-    for _ in 0..copies {
+    // Without lines, a peer's own card is the limit. A client stands for many, so it has none.
+    let card = &mut wire.card_free_at[usize::from(packets.bytes[0])];
+    let mut sent = wire.now;
+    if wire.wan.is_none() && me < net.peers {
+        sent = sent.max(*card) + total * 8000 / u64::from(wire.host.card_mbit_s);
+        *card = sent;
+    }
+    let left = packets.sift(|size| {
+        // A line takes packets in the order of their batches, or it would stand idle until this one.
         let left = match wire.wan {
-            Some(wan) => wan.send_packet(net, wire.now, me, to, size),
-            None => Some(wire.now),
+            Some(wan) => wan.send_packet(net, wire.batch, me, to, size)? + (sent - wire.batch),
+            None => sent,
         };
-        let Some(left) = left else { continue };
         wire.mailer.wan_bytes += if net.is_far(me, to) { size } else { 0 };
         let is_lost = net.internet.as_ref().is_some_and(|internet| {
             internet.loss.happens(wire.rng)
                 || internet.is_in_burst(here.site as usize, there.site as usize, Time(left))
         });
-        if !is_blocked && !is_lost && net.passes(me, to, wire.rng) {
-            (arrived, at) = (arrived + 1, left + net.delay(me, to, left) + delay);
-        }
-    }
+        (!is_blocked && !is_lost && net.passes(me, to, wire.rng)).then_some(left)
+    });
+    let Some(at) = left.map(|left| left + net.delay(me, to, left) + delay) else { return };
     let is_repeated = wire.rng.one_in(if is_erratic { ERRATIC } else { REPEATED });
-    let again = is_repeated.then(|| (at + wire.rng.below(LATEST), 1));
-    // Copies leave in one write, and are read together.
-    for (at, copies) in [(at, arrived)].into_iter().chain(again).filter(|_| arrived > 0) {
-        let mut happening = Happening::Datagram { toll, bytes: bytes.clone(), copies };
+    let again = is_repeated.then(|| (at + wire.rng.below(LATEST), packets.clone()));
+    // The later pieces of a burst may pass the earlier.
+    let passed = (packets.bytes.len() > 2 * stride && wire.rng.one_in(PASSED)).then(|| {
+        let count = 1 + wire.rng.below((packets.bytes.len() / stride - 1) as u64) as usize;
+        let bytes = packets.bytes.split_to(count * stride);
+        (at + wire.rng.below(PASSED_BY), Packets { bytes, ..packets })
+    });
+    for (at, packets) in [(at, packets)].into_iter().chain(passed).chain(again) {
+        let mut happening = Happening::Datagram { toll, packets: Box::new(packets) };
         if wire.wan.is_some() {
-            let bytes = size * u64::from(copies);
-            happening = Happening::Inbound { from: me, bytes, content: Box::new(happening) };
+            happening = Happening::Inbound { from: me, bytes: total, content: Box::new(happening) };
         }
         wire.mailer.send(net, at, to, there.boot, happening);
     }

@@ -12,11 +12,12 @@ use super::conditions::{Conditions, Life, NodeId};
 use super::mailer::{Happening, Mailer, Packet};
 use super::wan::{Flow, PAYLOAD_BYTES, Receipt, Wan, WanCx};
 use crate::HostSettings;
-use selvedge_net::congestion::Congestion;
+use selvedge_net::Allowance;
+use selvedge_net::congestion::{Congestion, PACKET_BYTES};
 use selvedge_net::transport::Usage;
 use selvedge_scenario::nominal_len;
 use selvedge_types::net::{Endpoint, Frame, KEEPALIVE, Lane, LinkEvent};
-use selvedge_types::{Rng, Table};
+use selvedge_types::{Duration, Rng, Table};
 
 /// TCP's handshake and TLS 1.3's.
 const HANDSHAKE_ROUND_TRIPS: u64 = 2;
@@ -234,6 +235,18 @@ impl Links {
     pub fn queued(&self, to: NodeId, now: Nanos) -> std::time::Duration {
         let flow = self.open.get(&to).and_then(|link| link.flow.as_ref());
         flow.map(|flow| flow.queued(now)).unwrap_or_default()
+    }
+
+    /// What the way to `to` is known to carry, unless its link is saturated.
+    pub fn allowance(&self, wire: &Wire, to: NodeId) -> Option<Allowance> {
+        let flow = self.open.get(&to)?.flow.as_ref();
+        if let Some(congestion) = flow.and_then(|flow| flow.congestion()) {
+            return congestion.allowance(PACKET_BYTES as usize);
+        }
+        let window = wire.first_window().min(Allowance::MOST_BYTES);
+        let round_trip = Duration::from_nanos(2 * wire.net.latency(wire.me, to));
+        (self.unsent(to, wire.now) <= window as usize)
+            .then(|| Allowance::new(window.into(), round_trip, PACKET_BYTES as usize, 0.0))
     }
 
     /// Forgets the links to the nodes that `is_gone` picks, and returns those.

@@ -14,7 +14,7 @@ pub enum Happening {
     /// A frame arrives from this start of `from`, and taking it in costs `toll` microseconds.
     Frame { from: NodeId, boot: u32, toll: u32, parcel: Parcel },
     /// A datagram arrives, and taking it in costs `toll` microseconds.
-    Datagram { toll: u32, bytes: selvedge_types::Bytes, copies: u8 },
+    Datagram { toll: u32, packets: Box<super::datagrams::Packets> },
     /// This start of `from` closed its end of the link.
     Reset { from: NodeId, boot: u32 },
     /// A byte on a probe link from this start of `from`.

@@ -13,6 +13,7 @@ use super::{Shared, datagrams, panics, probes};
 use crate::check::Promise;
 use selvedge_net::transport::Quality;
 use selvedge_peer::{Input, Peer, Pressure};
+use selvedge_scenario::nominal_len;
 use selvedge_types::net::{Access, LinkEvent};
 use selvedge_types::operation::Done;
 use selvedge_types::{Event, Now, OpId, Outputs};
@@ -154,11 +155,11 @@ impl Node {
                     self.later(local, shared, at, Happening::Taken { cost, content });
                 }
             }
-            (Some(queue_ms), Happening::Datagram { toll, bytes, copies }) => {
+            (Some(queue_ms), Happening::Datagram { toll, packets }) => {
                 let Hardware { slowness, ref mut intake, .. } = local.hardware[self.hardware];
                 if !intake.is_full(local.now, queue_ms) {
                     let cost = u64::from(toll) * MICROSECOND * slowness / 100;
-                    let content = Some(Box::new(Happening::Datagram { toll: 0, bytes, copies }));
+                    let content = Some(Box::new(Happening::Datagram { toll: 0, packets }));
                     let at = intake.push(local.now, cost);
                     self.later(local, shared, at, Happening::Taken { cost, content });
                 }
@@ -244,15 +245,15 @@ impl Node {
                 let (is_lossless, first_window) =
                     (net.is_lossless(from, self.id), wire.first_window());
                 let queued = process.links.queued(from, now);
-                let quality = Quality { lacks_quic, is_lossless, first_window, queued };
+                let allowance = process.links.allowance(&wire, from).filter(|_| !lacks_quic);
+                let quality = Quality { lacks_quic, is_lossless, first_window, queued, allowance };
                 let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent, quality });
                 process.inbox.push_back(Input::Frame { from, access, frame, pressure });
             }
-            Happening::Datagram { toll, bytes, copies } => {
+            Happening::Datagram { toll, packets } => {
                 process.tolls += u64::from(toll) * MICROSECOND;
                 let arrived = self.clock.read(now).time;
-                let input = Input::Datagram { bytes, arrived };
-                process.inbox.extend(std::iter::repeat_n(input, copies.into()));
+                packets.deliver(arrived, process);
             }
             Happening::Reset { from, boot } => {
                 let broke = process.links.on_reset(from, boot);
@@ -291,6 +292,7 @@ impl Node {
             Happening::Timer if now == process.timer_at => {
                 process.timer_at = NEVER;
                 if process.deadline <= now {
+                    datagrams::read_followed(self.clock.read(now).time, process);
                     process.inbox.push_back(Input::Tick);
                 } else {
                     self.set_timer(local, shared);
@@ -370,6 +372,7 @@ impl Node {
                 process.machine.handle(now, input, &mut local.out);
                 for (from, frame) in std::mem::take(&mut local.out.opened) {
                     self.messages += 1;
+                    cost += nominal_len(&frame.body) as u64 * COST_PER_KB / 1000;
                     process.acks.asked(local.now, from, &frame);
                     local.recorder.opened(&shared.names, from, frame);
                 }

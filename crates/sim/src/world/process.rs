@@ -56,6 +56,8 @@ pub struct Process {
     pub losses: Losses,
     /// What has arrived while it was busy or paused.
     pub inbox: VecDeque<Input>,
+    /// The pieces that have arrived, and wait for something else to wake it.
+    pub followed: Vec<super::datagrams::Packets>,
     pub busy_until: Nanos,
     pub paused: bool,
     /// Whether a `Wake` is on its way, or it is in the queue for a core.
@@ -79,6 +81,7 @@ impl Process {
             probes: ProbeLinks::default(),
             losses: Losses::default(),
             inbox: VecDeque::new(),
+            followed: Vec::new(),
             busy_until: 0,
             paused: false,
             waking: false,

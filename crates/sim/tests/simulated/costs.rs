@@ -28,12 +28,12 @@ fn holds(kind: &str, most: [f64; 3]) {
 
 #[test]
 fn of_a_chunk_read() {
-    holds("chunk_get", [4.4, 7.4, 5.6]);
+    holds("chunk_get", [3.3, 7.4, 4.8]);
 }
 
 #[test]
 fn of_a_chunk_write() {
-    holds("chunk_put", [16.2, 47.0, 19.5]);
+    holds("chunk_put", [12.1, 49.0, 15.5]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod datagrams;
 mod drawn;
 mod failovers;
 mod floods;
+mod gates;
 mod holes;
 mod hosts;
 mod lines;

@@ -10,6 +10,7 @@ mod rivals;
 
 pub use delay::FIRST_ROUND_TRIP;
 
+use crate::Allowance;
 use alloc::collections::VecDeque;
 use core::cmp::Ordering;
 use delay::Delay;
@@ -36,6 +37,9 @@ const LEAST_SAMPLE: u64 = 16 * PACKET_BYTES;
 
 /// A burst of chunks ends within this many round trips, and a long transfer does not.
 const SATURATED_ROUNDS: u8 = 6;
+/// A back-off is forgotten in the time that the link needs for so many bytes. So a slow line keeps its
+/// bodies under control, and it carries too few for their cost in CPU to matter.
+const CALM_BYTES: u64 = 32 << 20;
 
 /// A window is sent in this share of a round trip.
 const PACING_SHARE: f64 = 0.8;
@@ -136,6 +140,16 @@ impl Congestion {
     /// Whether the link carries all that it can. Parity would then only lengthen its queue.
     pub fn is_saturated(&self) -> bool {
         self.full_rounds >= SATURATED_ROUNDS
+    }
+
+    /// What may pass this link by, in packets of this size. Nothing may while it is saturated, or
+    /// has lately had to back off: many links share a line, so none need be full for the line to be.
+    pub fn allowance(&self, packet_bytes: usize) -> Option<Allowance> {
+        let (window, time) = (self.window, self.delay.current().mul_f64(PACING_SHARE));
+        let is_calm = self.backed_off == Time(0)
+            || self.round.began - self.backed_off > self.time_to_send(CALM_BYTES);
+        (is_calm && !self.is_saturated())
+            .then(|| Allowance::new(window, time, packet_bytes, self.random_loss()))
     }
 
     /// How many packets pacing lets go now, or else when to ask again.

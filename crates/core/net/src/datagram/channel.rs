@@ -2,13 +2,24 @@
 
 use super::ledger::{Ledger, Overdue, Settled};
 use super::passage::Passage;
-use super::{Dropped, Flags, Hearing, ROOM, Session, packed_size};
-use alloc::vec::Vec;
+use super::pieces::{Cutting, Joined, Joining};
+use super::{Dropped, Flags, Header, Hearing, Opened, ROOM, Session, packed_size};
+use crate::Allowance;
+use alloc::{collections::VecDeque, vec::Vec};
 use selvedge_types::net::{Datagram, Frame, Lane, Outgoing, SocketAddr};
 use selvedge_types::{Cx, Duration, Time};
 
 /// How much longer the echo of a busy process may take. A link would only add to its work.
 pub const BUSY_SLACK: Duration = Duration::from_secs(2);
+/// A body that is this late raises an alarm. No queue gets longer than the second without passing the
+/// first, so what is later than that has met a pause, or a machine that had to be found first.
+const LATE: core::ops::Range<Duration> = Duration::from_millis(40)..Duration::from_secs(1);
+/// A long round takes so many times what frames wait on average.
+const DELAYS_PER_ROUND: u32 = 8;
+/// A process that reads its socket this late may have lost packets there.
+const UNREAD_FOR: Duration = Duration::from_millis(5);
+/// For how long pieces are small after a long datagram has vanished.
+const SMALL_FOR: Duration = Duration::from_secs(600);
 
 /// How one frame is to be sent.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +38,16 @@ struct Draft {
     flags: Flags,
 }
 
+/// A frame that goes in pieces.
+#[derive(Clone)]
+struct Long {
+    send: Outgoing,
+    round_trip: Option<Duration>,
+    allowance: Allowance,
+    /// Once it has begun to leave.
+    cutting: Option<Cutting>,
+}
+
 /// What a datagram has brought.
 pub struct Taken {
     pub frames: Vec<Frame>,
@@ -41,6 +62,8 @@ pub struct Taken {
     pub settled: Settled,
     /// Whether a question or its answer is lost, so that callers should ask again.
     pub needs_retry: bool,
+    /// Whether a body that was sent to the other has met a queue, or heavy loss.
+    pub is_alarming: bool,
 }
 
 #[derive(Clone)]
@@ -56,9 +79,23 @@ pub struct Channel {
     ledger: Ledger,
     /// Whether the other's last frame said that it is short of time.
     is_busy: bool,
+    delay: Duration,
     /// For each lane, whether the copy of its last datagram has yet to come.
     owes_copy: [bool; 3],
     drafts: Vec<(Lane, Draft)>,
+    longs: VecDeque<Long>,
+    /// When their next burst may leave.
+    paced_until: Time,
+    /// Whether that time has come.
+    may_burst: bool,
+    small_until: Time,
+    joining: Joining,
+    /// Whether the process has the memory to begin joining another datagram.
+    pub(super) may_join: bool,
+    /// When a piece was last read late.
+    lagged: Option<Time>,
+    /// When the newest datagram of the data lane reached the machine.
+    newest_arrived: Time,
 }
 
 impl Channel {
@@ -71,8 +108,17 @@ impl Channel {
             trial: None,
             ledger: Ledger::default(),
             is_busy: false,
+            delay: Duration::ZERO,
             owes_copy: [false; 3],
             drafts: Vec::new(),
+            longs: VecDeque::new(),
+            paced_until: Time(0),
+            may_burst: false,
+            small_until: Time(0),
+            joining: Joining::default(),
+            may_join: true,
+            lagged: None,
+            newest_arrived: Time(0),
         }
     }
 
@@ -120,8 +166,88 @@ impl Channel {
         draft.frames.push(send);
     }
 
+    /// Adds a frame whose body a gate has admitted on these terms. Its head fits [`ROOM`].
+    pub fn push_body(
+        &mut self,
+        cx: &mut Cx,
+        send: Outgoing,
+        terms: Terms,
+        mut allowance: Allowance,
+    ) {
+        let (body, send) =
+            (cx.probe.size_of(&send.frame.body), Outgoing { lane: Lane::Data, ..send });
+        if packed_size(&send.frame) <= ROOM && body as usize <= ROOM {
+            return self.push(cx, send, terms);
+        }
+        if !terms.is_doubled {
+            allowance = allowance.lossless();
+        }
+        if cx.now < self.small_until {
+            allowance = allowance.in_small_packets();
+        }
+        self.longs.push_back(Long { send, round_trip: terms.round_trip, allowance, cutting: None });
+        self.pace(cx);
+    }
+
+    /// Whether a long datagram would arrive before short ones have pushed it out of the window.
+    pub fn has_room_for_body(&self) -> bool {
+        !self.ledger.is_crowded()
+    }
+
+    /// Sends the bursts that are due.
+    fn pace(&mut self, cx: &mut Cx) {
+        self.may_burst = false;
+        while cx.now >= self.paced_until
+            && let Some(mut long) = self.longs.pop_front()
+        {
+            let mut frames = Vec::new();
+            let mut cutting =
+                long.cutting.take().unwrap_or_else(|| self.begin(cx, &long, &mut frames));
+            let bytes = long.allowance.burst_bytes();
+            let burst = cutting.burst(cx.now, &mut self.session, self.address, bytes);
+            self.paced_until =
+                cx.now + long.allowance.time_for(burst.packets().len() * burst.weight);
+            cx.out.datagrams.push(Datagram { frames, ..burst });
+            match cutting.is_done() {
+                true => self.ledger.on_sent(cx.now, cutting.number, long.round_trip, true),
+                false => self.longs.push_front(Long { cutting: Some(cutting), ..long }),
+            }
+        }
+        if self.longs.is_empty() {
+            self.longs = VecDeque::new();
+        }
+    }
+
+    /// Numbers a long datagram, and lists its `frames`. Short ones go with it if it leaves at once.
+    fn begin(
+        &mut self,
+        cx: &Cx,
+        Long { send, allowance, .. }: &Long,
+        frames: &mut Vec<Outgoing>,
+    ) -> Cutting {
+        let size = cx.probe.size_of(&send.frame.body) as usize;
+        let may_ride = |(lane, draft): &mut (Lane, Draft)| {
+            *lane == Lane::Data
+                && draft.round_trip.is_none()
+                && Flags { has_copy: false, ..draft.flags } == Flags::default()
+                && size <= allowance.burst_bytes() * 5 / 4
+        };
+        frames.extend(self.drafts.pop_if(may_ride).into_iter().flat_map(|it| it.1.frames));
+        let (flags, short) = (self.complete(cx.now, Flags::default()), frames.iter());
+        let (number, start) =
+            self.session.begin_long(flags, short.map(|it| &it.frame), &send.frame);
+        frames.push(send.clone());
+        Cutting::new(cx.now, number, (start, send.frame.body.clone()), size, *allowance)
+    }
+
+    /// Adds what every datagram says.
+    fn complete(&self, now: Time, flags: Flags) -> Flags {
+        let held_ms = (now - self.newest_arrived).as_millis().try_into().unwrap_or(u16::MAX);
+        Flags { hearing: self.hearing, held_ms, ..flags }
+    }
+
     pub(super) fn has_drafts(&self) -> bool {
-        !self.drafts.is_empty()
+        !self.drafts.is_empty() || self.may_burst
     }
 
     /// Sends what has been added.
@@ -132,28 +258,79 @@ impl Channel {
                 self.trial.get_or_insert(number);
             }
             if lane == Lane::Data && !frames.is_empty() {
-                self.ledger.on_sent(cx.now, number, round_trip);
+                self.ledger.on_sent(cx.now, number, round_trip, false);
             }
-            let flags = Flags { hearing: self.hearing, ..flags };
-            let bytes = self.session.seal(lane, flags, frames.iter().map(|send| &send.frame));
-            let copies = 1 + u8::from(flags.has_copy);
-            cx.out.datagrams.push(Datagram { to: self.address, bytes, copies, frames });
+            let flags = self.complete(cx.now, flags);
+            let one = self.session.seal(lane, flags, frames.iter().map(|send| &send.frame));
+            let stride = one.len();
+            let bytes = if flags.has_copy { one.repeat(2).into() } else { one };
+            cx.out.datagrams.push(Datagram {
+                to: self.address,
+                bytes,
+                stride,
+                weight: stride,
+                frames,
+            });
+        }
+        if self.may_burst {
+            self.pace(cx);
         }
     }
 
-    /// Takes a datagram. Only one that is returned is known to be the other's.
-    pub fn open(&mut self, cx: &mut Cx, bytes: &[u8]) -> Result<Taken, Dropped> {
-        let lane = super::Header::read(bytes).ok_or(Dropped::Unsound)?.lane;
+    /// Takes a packet that `arrived` then. Only one that is returned is known to be the other's.
+    pub fn open(&mut self, cx: &mut Cx, bytes: &[u8], arrived: Time) -> Result<Taken, Dropped> {
+        let lane = Header::read(bytes).ok_or(Dropped::Unsound)?.lane;
+        if lane == Lane::Bulk {
+            return self.open_piece(cx, bytes, arrived);
+        } else if cx.bug("window-forgets-numbers") {
+            self.session.forget(lane);
+        }
         let opened = self.session.open(bytes).inspect_err(|&dropped| {
             if dropped == Dropped::Repeated {
                 self.owes_copy[lane as usize] = false;
                 cx.mark("datagram-repeated");
             }
         })?;
+        let has_copy = opened.flags.has_copy;
+        let lacks_copy = core::mem::replace(&mut self.owes_copy[lane as usize], has_copy);
+        let taken = self.take(cx, lane, opened, arrived, None);
+        Ok(Taken { has_missed: taken.has_missed || lacks_copy, ..taken })
+    }
+
+    fn open_piece(&mut self, cx: &mut Cx, bytes: &[u8], arrived: Time) -> Result<Taken, Dropped> {
+        let piece = self.session.open_piece(bytes)?;
+        if cx.now - arrived > UNREAD_FOR {
+            self.lagged = Some(cx.now);
+        }
+        let is_wanted = |number| self.may_join && !self.session.has(Lane::Data, number);
+        let Joined { number, text, waited, packets, has_missed } =
+            self.joining.add(cx.now, &piece, is_wanted)?;
+        let opened = self.session.take(Lane::Data, number, &text)?;
+        let taken = self.take(cx, Lane::Data, opened, arrived, Some(waited));
+        Ok(Taken { packets, has_missed, ..taken })
+    }
+
+    /// Tells the other what became of a long datagram of its own.
+    fn complain(&mut self, has_spoilt: bool, alarms: bool) {
+        let flags = &mut self.draft(Lane::Data).flags;
+        flags.has_copy = true;
+        flags.has_spoilt |= has_spoilt;
+        flags.alarms |= alarms;
+    }
+
+    /// Learns from a datagram. The last piece of a long one has `waited` for its turn to leave.
+    fn take(
+        &mut self,
+        cx: &mut Cx,
+        lane: Lane,
+        opened: Opened,
+        arrived: Time,
+        waited: Option<Duration>,
+    ) -> Taken {
         let (flags, receipt) = (opened.flags, opened.receipt);
-        let lacks_copy = core::mem::replace(&mut self.owes_copy[lane as usize], flags.has_copy);
         if let Some(Ok(envelope)) = opened.frames.first().map(Frame::open) {
-            self.is_busy = envelope.sender.is_overloaded();
+            self.is_busy = envelope.sender.is_overloaded() || envelope.sender.is_late();
+            self.delay = envelope.sender.delay();
         }
         let (mut settled, mut has_passed) = (Settled::default(), false);
         if lane == Lane::Data {
@@ -161,13 +338,31 @@ impl Channel {
             // Only a padded ping has a padded echo.
             let is_echo = flags.is_padded && !flags.wants_echo;
             has_passed = self.trial.take_if(|&mut it| is_echo && it < receipt.end).is_some();
+            if opened.is_newest {
+                self.newest_arrived = arrived;
+            }
         }
         if self.is_busy {
             settled.lost = 0;
         }
+        // Both hosts' waits are left out, so that a busy processor does not pass for a full line.
+        let on_hosts = Duration::from_millis(flags.held_ms.into()) + waited.unwrap_or_default();
+        // No stamp shows how long a sealed datagram waited for the end of its sender's round.
+        let on_hosts = on_hosts + DELAYS_PER_ROUND * (self.delay + cx.sender.delay());
+        let late = settled.timed.filter(|&(earliest, _)| {
+            LATE.contains(&(arrived - (earliest + on_hosts)))
+                && !self.is_busy
+                && !cx.sender.is_late()
+        });
+        if late.is_some() && waited.is_some() {
+            self.complain(false, true);
+        }
+        if settled.lost_long && !flags.has_spoilt && !self.is_busy {
+            self.small_until = cx.now + SMALL_FOR;
+        }
         if has_passed {
             self.passage = Passage::OPEN;
-        } else if settled.lost > 0 {
+        } else if settled.lost > 0 || flags.has_spoilt {
             cx.mark("datagram-lost");
             self.doubt();
         }
@@ -178,19 +373,28 @@ impl Channel {
                 Flags { has_copy: true, is_padded: flags.is_padded, ..Flags::default() };
             self.seal(cx);
         }
-        Ok(Taken {
+        let is_gap = !opened.is_next && opened.is_newest && self.joining.is_empty();
+        Taken {
             frames: opened.frames,
             hearing: flags.hearing,
             packets: 1 + u32::from(flags.has_copy),
-            has_missed: lacks_copy || !opened.is_next,
+            has_missed: is_gap,
             has_passed,
             settled,
-            needs_retry: settled.lost_question || settled.was_late && !opened.is_next,
-        })
+            needs_retry: settled.lost_question || settled.was_late && is_gap || flags.has_spoilt,
+            is_alarming: flags.alarms || late.is_some_and(|(_, was_long)| was_long),
+        }
     }
 
-    /// Pings if a question is late. Says whether even that has had no echo, within `slack` more.
+    /// Does what is due, and pings if a question is late. Says whether callers should ask again: even
+    /// that ping has had no echo, within `slack` more, or a long datagram has been given up.
     pub(super) fn tick(&mut self, now: Time, slack: Duration) -> bool {
+        self.may_burst |= !self.longs.is_empty() && now >= self.paced_until;
+        let spoilt = self.joining.give_up(now);
+        if let Some(is_lost) = spoilt {
+            self.complain(true, is_lost && self.lagged.is_none_or(|at| now - at > LATE.end));
+            self.doubt();
+        }
         let slack = slack.max(BUSY_SLACK * self.is_busy.into());
         let overdue = self.ledger.poll(now, self.session.next(Lane::Data), slack);
         match overdue {
@@ -198,10 +402,17 @@ impl Channel {
             Some(Overdue::Silence) => self.doubt(),
             None => {}
         }
-        matches!(overdue, Some(Overdue::Silence))
+        spoilt.is_some() || matches!(overdue, Some(Overdue::Silence))
     }
 
     pub(super) fn deadline(&self) -> Time {
-        self.ledger.deadline()
+        let is_paced = !self.longs.is_empty() && !self.may_burst;
+        let burst = if is_paced { self.paced_until } else { Time::NEVER };
+        self.ledger.deadline().min(self.joining.deadline()).min(burst)
+    }
+
+    /// The most memory that the datagrams which it is joining can take.
+    pub(super) fn joining_bytes(&self) -> usize {
+        self.joining.bytes()
     }
 }

@@ -5,17 +5,26 @@ use alloc::{collections::BTreeSet, vec::Vec};
 use core::hash::Hash;
 use selvedge_types::{Cx, Duration, Table, Time};
 
+/// No long datagram is begun while those that are being joined may take this much.
+const JOINING_BYTES: usize = 16 << 20;
+
 /// `K` names the other party.
 #[derive(Clone)]
 pub struct Channels<K> {
     channels: Table<K, Channel>,
     due: BTreeSet<(Time, K)>,
     drafted: Vec<K>,
+    joining_bytes: usize,
 }
 
 impl<K> Default for Channels<K> {
     fn default() -> Self {
-        Channels { channels: Table::default(), due: BTreeSet::new(), drafted: Vec::new() }
+        Channels {
+            channels: Table::default(),
+            due: BTreeSet::new(),
+            drafted: Vec::new(),
+            joining_bytes: 0,
+        }
     }
 }
 
@@ -29,6 +38,7 @@ impl<K: Copy + Ord + Hash> Channels<K> {
     pub fn remove(&mut self, key: K) {
         if let Some(channel) = self.channels.remove(&key) {
             self.due.remove(&(channel.deadline(), key));
+            self.joining_bytes -= channel.joining_bytes();
         }
     }
 
@@ -36,7 +46,10 @@ impl<K: Copy + Ord + Hash> Channels<K> {
     pub fn with<T>(&mut self, key: K, action: impl FnOnce(&mut Channel) -> T) -> Option<T> {
         let channel = self.channels.get_mut(&key)?;
         let (was_due, had_drafts) = (channel.deadline(), channel.has_drafts());
+        channel.may_join = self.joining_bytes < JOINING_BYTES;
+        self.joining_bytes -= channel.joining_bytes();
         let result = action(channel);
+        self.joining_bytes += channel.joining_bytes();
         let due = channel.deadline();
         if due != was_due {
             self.due.remove(&(was_due, key));
@@ -53,8 +66,8 @@ impl<K: Copy + Ord + Hash> Channels<K> {
         }
     }
 
-    /// Pings those that are late, and gives the next that has not echoed either. Overload adds
-    /// `slack` to that wait.
+    /// Does what is due, and gives the next party whose callers should ask again. Overload adds
+    /// `slack` to the wait for an echo.
     pub fn poll_silent(&mut self, now: Time, slack: Duration) -> Option<K> {
         while let Some(&(_, key)) = self.due.first().filter(|(due, _)| *due <= now) {
             if self.with(key, |channel| channel.tick(now, slack))? {

@@ -16,43 +16,48 @@ struct Until {
 
 #[derive(Clone, Default)]
 pub struct Following {
-    peers: Table<PeerId, Until>,
+    /// Chunks and roles each follow their own kind.
+    peers: Table<(PeerId, bool), Until>,
     prune_at: Time,
 }
 
 impl Following {
-    fn of(&mut self, now: Time, peer: PeerId) -> &mut Until {
+    fn of(&mut self, now: Time, peer: PeerId, manner: Manner) -> &mut Until {
         if now >= self.prune_at {
             self.prune_at = now + FOLLOW_FOR;
             self.peers.retain(|_, it| now < it.answers.max(it.questions).max(it.owed.1));
         }
-        self.peers.entry(peer).or_default()
+        self.peers.entry((peer, manner.is_of_chunk())).or_default()
     }
 
     /// `peer` has asked something by a link, so datagrams may not get through to it.
-    pub fn on_asked_by_link(&mut self, now: Time, peer: PeerId) {
-        self.of(now, peer).answers = now + FOLLOW_FOR;
+    pub fn on_asked_by_link(&mut self, now: Time, peer: PeerId, manner: Manner) {
+        self.of(now, peer, manner).answers = now + FOLLOW_FOR;
     }
 
     /// A question for `peer`, or its answer to one, was too large for a datagram. Later records must
     /// not pass that one, and only a question that takes the trunk learns of the answers' queue.
-    pub fn on_large_exchange(&mut self, now: Time, peer: PeerId) {
-        self.of(now, peer).questions = now + FOLLOW_FOR;
+    pub fn on_large_exchange(&mut self, now: Time, peer: PeerId, manner: Manner) {
+        self.of(now, peer, manner).questions = now + FOLLOW_FOR;
     }
 
     /// An answer for `peer` is too large for a datagram. Until that peer has seen it, its questions
     /// tell nothing of the trunk's queue, so all such answers count as unsent.
-    pub fn on_large_answer(&mut self, now: Time, peer: PeerId, bytes: usize) {
-        self.of(now, peer).owed = (bytes + self.unsent(now, peer), now + FOLLOW_FOR);
+    pub fn on_large_answer(&mut self, now: Time, peer: PeerId, manner: Manner, bytes: usize) {
+        self.of(now, peer, manner).owed =
+            (bytes + self.unsent(now, peer, manner), now + FOLLOW_FOR);
     }
 
     /// The most that may wait for `peer` on the trunk, as far as this process can tell.
-    pub fn unsent(&self, now: Time, peer: PeerId) -> usize {
-        self.peers.get(&peer).filter(|it| now < it.owed.1).map_or(0, |it| it.owed.0)
+    pub fn unsent(&self, now: Time, peer: PeerId, manner: Manner) -> usize {
+        self.peers
+            .get(&(peer, manner.is_of_chunk()))
+            .filter(|it| now < it.owed.1)
+            .map_or(0, |it| it.owed.0)
     }
 
     pub fn keeps_to_trunk(&self, now: Time, peer: PeerId, manner: Manner) -> bool {
-        let until = |it: &Until| if manner == Manner::Asks { it.questions } else { it.answers };
-        self.peers.get(&peer).is_some_and(|it| now < until(it))
+        let until = |it: &Until| if manner.asks() { it.questions } else { it.answers };
+        self.peers.get(&(peer, manner.is_of_chunk())).is_some_and(|it| now < until(it))
     }
 }

@@ -20,6 +20,7 @@ struct Sent {
     at: Time,
     /// How long its acknowledgement may take, if it holds a question.
     patience: Option<Duration>,
+    is_long: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -40,6 +41,11 @@ pub struct Settled {
     pub lost_question: bool,
     /// Whether it has taken a ping to find out.
     pub was_late: bool,
+    /// Whether a long datagram is among the lost.
+    pub lost_long: bool,
+    /// When the receipt could have been back at the earliest, if the newest that it shows is a
+    /// question, and whether that was long.
+    pub timed: Option<(Time, bool)>,
 }
 
 /// What a late question calls for.
@@ -60,12 +66,22 @@ pub struct Ledger {
 
 impl Ledger {
     /// Notes a datagram. If it holds a question, the answer needs `round_trip`.
-    pub fn on_sent(&mut self, at: Time, number: u64, round_trip: Option<Duration>) {
+    pub fn on_sent(&mut self, at: Time, number: u64, round_trip: Option<Duration>, is_long: bool) {
         // The oldest stays, or a steady stream into a void would never be overdue.
         if self.unshown.len() as u64 > 2 * REORDERED_BY {
             self.unshown.remove(usize::from(self.unshown[0].patience.is_some()));
         }
-        self.unshown.push_back(Sent { number, at, patience: round_trip.map(|it| it + PATIENCE) });
+        self.unshown.push_back(Sent {
+            number,
+            at,
+            patience: round_trip.map(|it| it + PATIENCE),
+            is_long,
+        });
+    }
+
+    /// Whether so many datagrams are under way that they would leave a long one out of the window.
+    pub fn is_crowded(&self) -> bool {
+        self.unshown.len() as u64 >= REORDERED_BY
     }
 
     pub fn on_receipt(&mut self, now: Time, receipt: Receipt) -> Settled {
@@ -75,7 +91,7 @@ impl Ledger {
         let before = self.unshown.iter().map(|it| it.number).take_while(|&it| it < self.silenced);
         let last_heard = before.filter(|&it| receipt.shows(it) == Some(true)).last();
         let swallowed = last_heard.unwrap_or(0)..self.silenced;
-        self.unshown.retain(|&Sent { number, at, patience }| {
+        self.unshown.retain(|&Sent { number, at, patience, is_long }| {
             let shown = receipt.shows(number);
             let is_lost = shown == Some(false)
                 && number < receipt.end
@@ -84,7 +100,12 @@ impl Ledger {
                     || echoed.is_some_and(|ping| ping.at - at > OVERTAKEN_BY));
             settled.arrived += u32::from(shown == Some(true));
             settled.lost += u32::from(is_lost && !swallowed.contains(&number));
-            settled.lost_question |= is_lost && patience.is_some();
+            // A long one may have come too late for the window, which a receipt can't tell.
+            settled.lost_question |= (is_lost || is_long && shown.is_none()) && patience.is_some();
+            settled.lost_long |= is_lost && is_long;
+            if number + 1 == receipt.end {
+                settled.timed = patience.map(|it| (at + (it - PATIENCE), is_long));
+            }
             shown == Some(false) && !is_lost
         });
         let is_open = |question| self.unshown.iter().any(|it| it.number == question);

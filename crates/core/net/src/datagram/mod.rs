@@ -10,9 +10,13 @@
 //! | 1 | Flags |
 //! | 8 | One more than the highest number that the sender has taken in that lane |
 //! | 8 | Which of the 64 numbers below that it has taken |
-//! | Each frame | The lengths of its head and its body, in two bytes each, and then those |
+//! | 2 | How many milliseconds ago the highest reached its machine |
+//! | Each frame | The lengths of its head and its body, in two bytes and four, and then those |
 //! | Any | Zeros, if it is padded |
 //! | 16 | The tag |
+//!
+//! The bulk lane has only the pieces of longer datagrams. Two bytes follow their tags: [`FOLLOWED`],
+//! or zeros. The core never reads those.
 
 pub(crate) mod channel;
 pub(crate) mod channels;
@@ -20,7 +24,8 @@ pub(crate) mod following;
 mod keys;
 mod ledger;
 mod members;
-mod passage;
+pub(crate) mod passage;
+mod pieces;
 mod session;
 pub(crate) mod table;
 mod window;
@@ -36,16 +41,21 @@ use selvedge_types::net::{Frame, Lane};
 pub const MARK: u8 = 0xfe;
 /// What every path that carries QUIC also carries.
 pub const MOST_BYTES: usize = 1200;
+/// A piece is as large as its path allows, up to this.
+pub const MOST_PIECE_BYTES: usize = 60_000;
+/// The last bytes of a piece that need wake nobody, since others follow it. They come last because a
+/// kernel may join packets before it looks at them.
+pub const FOLLOWED: [u8; 2] = [MARK; 2];
 
 const HEADER_BYTES: usize = 14;
 /// What a datagram without frames takes.
-const EMPTY_BYTES: usize = HEADER_BYTES + 1 + 16 + TAG_BYTES;
+const EMPTY_BYTES: usize = HEADER_BYTES + 1 + 16 + 2 + TAG_BYTES;
 /// What a datagram's frames may take together, each counted by [`packed_size`].
 pub const ROOM: usize = MOST_BYTES - EMPTY_BYTES;
 
 /// What `frame` adds to a datagram.
 pub fn packed_size(frame: &Frame) -> usize {
-    4 + frame.size()
+    6 + frame.size()
 }
 
 /// What a datagram claims. None of it is to be believed until [`Session::open`] has taken it.
@@ -61,14 +71,21 @@ pub struct Header {
 impl Header {
     /// Reads the header, if `bytes` have the form of a datagram.
     pub fn read(bytes: &[u8]) -> Option<Header> {
-        (EMPTY_BYTES..=MOST_BYTES).contains(&bytes.len()).then_some(())?;
-        let (&[lane, MARK], rest) = bytes.split_first_chunk()? else { return None };
+        let (&[first, MARK], rest) = bytes.split_first_chunk()? else { return None };
+        let lane = *[Lane::Control, Lane::Data, Lane::Bulk].get(usize::from(first))?;
+        let most = if lane == Lane::Bulk { MOST_PIECE_BYTES } else { MOST_BYTES };
+        (HEADER_BYTES + TAG_BYTES..=most).contains(&bytes.len()).then_some(())?;
         let (sender, rest) = rest.split_first_chunk()?;
         Some(Header {
-            lane: *[Lane::Control, Lane::Data, Lane::Bulk].get(usize::from(lane))?,
+            lane,
             sender: PeerId(u32::from_le_bytes(*sender)),
             number: Some(u64::from_le_bytes(*rest.first_chunk()?)).filter(|&it| it < u64::MAX)?,
         })
+    }
+
+    /// Whether the two claim the same sender and lane.
+    pub fn is_like(self, other: Header) -> bool {
+        self == Header { number: self.number, ..other }
     }
 
     fn encode(self) -> [u8; HEADER_BYTES] {

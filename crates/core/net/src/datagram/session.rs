@@ -2,7 +2,7 @@
 
 use super::keys::{Cipher, Keyring, Party, TAG_BYTES, label};
 use super::window::{Receipt, Window};
-use super::{EMPTY_BYTES, HEADER_BYTES, Header, MOST_BYTES, packed_size};
+use super::{EMPTY_BYTES, FOLLOWED, HEADER_BYTES, Header, MOST_BYTES, packed_size};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::{Frame, Lane};
 use selvedge_types::{Bytes, FabricId, PeerId};
@@ -18,6 +18,12 @@ pub struct Flags {
     pub is_padded: bool,
     /// How it hears the receiver's site.
     pub hearing: Hearing,
+    /// It has given up one of the receiver's long datagrams.
+    pub has_spoilt: bool,
+    /// One of those came late, or lost many pieces.
+    pub alarms: bool,
+    /// How long ago the newest datagram that it has taken reached its machine.
+    pub held_ms: u16,
 }
 
 /// What a receiver has seen of the packets from a site. Only it can tell when one copy of two is lost.
@@ -41,6 +47,8 @@ pub struct Opened {
     pub receipt: Receipt,
     /// Whether it is the very next of its lane.
     pub is_next: bool,
+    /// Whether none has passed it.
+    pub is_newest: bool,
     pub frames: Vec<Frame>,
 }
 
@@ -54,6 +62,8 @@ pub enum Dropped {
     /// Its sender has taken a datagram that this process has yet to send, so this process has been
     /// rolled back or cloned with its memory.
     RolledBack,
+    /// It is a piece that completes nothing.
+    Piece,
 }
 
 /// The keys of one pair, with their counters and windows. It must last as long as the keys are
@@ -94,77 +104,170 @@ impl Session {
     ) -> Bytes {
         let size = EMPTY_BYTES + frames.clone().map(packed_size).sum::<usize>();
         assert!(size <= MOST_BYTES, "a datagram of {size} bytes");
-        let header = Header { lane, sender: self.me, number: self.next(lane) };
-        self.sent[lane as usize] += 1;
-        let mut bytes = Vec::with_capacity(size);
-        bytes.extend(header.encode());
-        bytes.push(
-            u8::from(flags.wants_echo)
-                | u8::from(flags.has_copy) << 1
-                | u8::from(flags.is_padded) << 2
-                | (flags.hearing as u8) << 3,
-        );
-        let Receipt { end, taken } = self.windows[lane as usize].receipt();
-        bytes.extend(end.to_le_bytes());
-        bytes.extend(taken.to_le_bytes());
-        for Frame { head, body } in frames {
-            bytes.extend((head.len() as u16).to_le_bytes());
-            bytes.extend((body.len() as u16).to_le_bytes());
-            bytes.extend_from_slice(head);
-            bytes.extend_from_slice(body);
-        }
-        if flags.is_padded {
-            bytes.resize(MOST_BYTES - TAG_BYTES, 0);
-        }
-        let (clear, text) = bytes.split_at_mut(HEADER_BYTES);
-        let tag = self.cipher.seal(header.nonce(), clear, text);
-        bytes.extend(tag);
+        let (mut bytes, receipt) =
+            (Vec::with_capacity(size), self.windows[lane as usize].receipt());
+        self.seal_with(&mut bytes, lane, |text| {
+            write_text(text, flags, receipt, frames);
+            if flags.is_padded {
+                text.resize(MOST_BYTES - TAG_BYTES, 0);
+            }
+        });
         bytes.into()
     }
 
-    /// Takes a datagram. Only one that is returned changes the session.
-    pub fn open(&mut self, datagram: &[u8]) -> Result<Opened, Dropped> {
-        let header = Header::read(datagram).ok_or(Dropped::Unsound)?;
-        let window = &mut self.windows[header.lane as usize];
-        if window.has(header.number) {
+    /// Appends to `out` a packet with the text that `write` adds.
+    fn seal_with(&mut self, out: &mut Vec<u8>, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) {
+        let header = Header { lane, sender: self.me, number: self.take_number(lane) };
+        let start = out.len();
+        out.extend_from_slice(&header.encode());
+        write(out);
+        let (clear, text) = out[start..].split_at_mut(HEADER_BYTES);
+        let tag = self.cipher.seal(header.nonce(), clear, text);
+        out.extend_from_slice(&tag);
+    }
+
+    fn take_number(&mut self, lane: Lane) -> u64 {
+        self.sent[lane as usize] += 1;
+        self.sent[lane as usize] - 1
+    }
+
+    /// Begins a long datagram of `frames` and a `last` one. Gives its number, and its text up to
+    /// that one's body.
+    pub(super) fn begin_long<'a>(
+        &mut self,
+        flags: Flags,
+        frames: impl Iterator<Item = &'a Frame>,
+        last: &Frame,
+    ) -> (u64, Vec<u8>) {
+        assert!(last.head.len() <= super::ROOM, "a head of {} bytes", last.head.len());
+        let mut start = Vec::with_capacity(256);
+        write_text(&mut start, flags, self.windows[Lane::Data as usize].receipt(), frames);
+        write_head(&mut start, last);
+        (self.take_number(Lane::Data), start)
+    }
+
+    /// Appends to `out` the piece that `write` adds.
+    pub(super) fn seal_piece(
+        &mut self,
+        out: &mut Vec<u8>,
+        is_followed: bool,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.seal_with(out, Lane::Bulk, write);
+        out.extend_from_slice(if is_followed { &FOLLOWED } else { &[0; 2] });
+    }
+
+    /// The text of a packet that is authentic, and whose number is free.
+    fn unseal(&self, packet: &[u8]) -> Result<(Header, Vec<u8>), Dropped> {
+        let header = Header::read(packet).ok_or(Dropped::Unsound)?;
+        if self.windows[header.lane as usize].has(header.number) {
             return Err(Dropped::Repeated);
         }
-        let (clear, sealed) = datagram.split_at(HEADER_BYTES);
+        let (clear, sealed) = packet.split_at(HEADER_BYTES);
         let mut text = sealed.to_vec();
         if !self.cipher.open(header.nonce(), clear, &mut text) {
             return Err(Dropped::Unsound);
         }
-        let text = Bytes::from(text).slice(..sealed.len() - TAG_BYTES);
-        let opened = parse(&text, header.number == window.end()).ok_or(Dropped::Unsound)?;
-        if opened.receipt.end > self.sent[header.lane as usize] {
+        text.truncate(sealed.len() - TAG_BYTES);
+        Ok((header, text))
+    }
+
+    /// Takes a datagram of one packet. Only one that is returned changes the session.
+    pub fn open(&mut self, datagram: &[u8]) -> Result<Opened, Dropped> {
+        match self.unseal(datagram)? {
+            (Header { lane: Lane::Bulk, .. }, _) => Err(Dropped::Unsound),
+            (Header { lane, number, .. }, text) => self.take(lane, number, &text.into()),
+        }
+    }
+
+    /// Takes a packet of the bulk lane, and gives its text.
+    pub(super) fn open_piece(&mut self, packet: &[u8]) -> Result<Vec<u8>, Dropped> {
+        let packet = &packet[..packet.len().saturating_sub(FOLLOWED.len())];
+        let (Header { lane: Lane::Bulk, number, .. }, text) = self.unseal(packet)? else {
+            return Err(Dropped::Unsound);
+        };
+        self.windows[Lane::Bulk as usize].take(number);
+        Ok(text)
+    }
+
+    /// Whether a datagram of this number would be dropped as a repeat.
+    pub(super) fn has(&self, lane: Lane, number: u64) -> bool {
+        self.windows[lane as usize].has(number)
+    }
+
+    /// Takes the authentic text of a datagram, short or long. Every frame passes here.
+    pub(super) fn take(
+        &mut self,
+        lane: Lane,
+        number: u64,
+        text: &Bytes,
+    ) -> Result<Opened, Dropped> {
+        let window = &mut self.windows[lane as usize];
+        if window.has(number) {
+            return Err(Dropped::Repeated);
+        }
+        let (flags, receipt, frames) = parse(text).ok_or(Dropped::Unsound)?;
+        if receipt.end > self.sent[lane as usize] {
             return Err(Dropped::RolledBack);
         }
-        window.take(header.number);
-        Ok(opened)
+        let (is_next, is_newest) = (number == window.end(), number >= window.end());
+        window.take(number);
+        Ok(Opened { flags, receipt, is_next, is_newest, frames })
+    }
+
+    /// For the planted bug.
+    pub(super) fn forget(&mut self, lane: Lane) {
+        self.windows[lane as usize].forget();
     }
 }
 
-fn parse(text: &Bytes, is_next: bool) -> Option<Opened> {
-    let (&[flags @ 0..24], rest) = text.split_first_chunk()? else { return None };
-    let hearing = [Hearing::Unknown, Hearing::Lossless, Hearing::Lossy][usize::from(flags >> 3)];
-    let flags = Flags {
-        wants_echo: flags & 1 != 0,
-        has_copy: flags & 2 != 0,
-        is_padded: flags & 4 != 0,
-        hearing,
-    };
+fn write_text<'a>(
+    text: &mut Vec<u8>,
+    flags: Flags,
+    Receipt { end, taken }: Receipt,
+    frames: impl Iterator<Item = &'a Frame>,
+) {
+    let bits = [flags.alarms, flags.has_spoilt, flags.is_padded, flags.has_copy, flags.wants_echo];
+    text.push(bits.into_iter().fold(flags.hearing as u8, |byte, bit| byte << 1 | u8::from(bit)));
+    text.extend_from_slice(&end.to_le_bytes());
+    text.extend_from_slice(&taken.to_le_bytes());
+    text.extend_from_slice(&flags.held_ms.to_le_bytes());
+    for frame in frames {
+        write_head(text, frame);
+        text.extend_from_slice(&frame.body);
+    }
+}
+
+fn write_head(text: &mut Vec<u8>, Frame { head, body }: &Frame) {
+    text.extend_from_slice(&(head.len() as u16).to_le_bytes());
+    text.extend_from_slice(&(body.len() as u32).to_le_bytes());
+    text.extend_from_slice(head);
+}
+
+fn parse(text: &Bytes) -> Option<(Flags, Receipt, Vec<Frame>)> {
+    let (&byte, rest) = text.split_first()?;
+    let hearing =
+        *[Hearing::Unknown, Hearing::Lossless, Hearing::Lossy].get(usize::from(byte >> 5))?;
+    let [wants_echo, has_copy, is_padded, has_spoilt, alarms] =
+        core::array::from_fn(|bit| byte >> bit & 1 == 1);
     let (end, rest) = rest.split_first_chunk()?;
-    let (taken, mut rest) = rest.split_first_chunk()?;
+    let (taken, rest) = rest.split_first_chunk()?;
+    let (held, mut rest) = rest.split_first_chunk()?;
+    (!is_padded || text.len() <= MOST_BYTES).then_some(())?;
     let mut frames = Vec::new();
-    while !rest.iter().all(|&byte| flags.is_padded && byte == 0) {
-        let (&[a, b, c, d], both) = rest.split_first_chunk()?;
+    while !rest.iter().all(|&byte| is_padded && byte == 0) {
+        let (&[a, b, c, d, e, f], both) = rest.split_first_chunk()?;
         let (head, after) = both.split_at_checked(u16::from_le_bytes([a, b]).into())?;
-        let (body, after) = after.split_at_checked(u16::from_le_bytes([c, d]).into())?;
+        let (body, after) = after.split_at_checked(u32::from_le_bytes([c, d, e, f]) as usize)?;
+        // Only a long datagram's last frame goes past one packet.
+        (text.len() - rest.len() <= MOST_BYTES).then_some(())?;
         frames.push(Frame { head: text.slice_ref(head), body: text.slice_ref(body) });
         rest = after;
     }
+    let held_ms = u16::from_le_bytes(*held);
+    let flags = Flags { wants_echo, has_copy, is_padded, hearing, has_spoilt, alarms, held_ms };
     let receipt = Receipt { end: u64::from_le_bytes(*end), taken: u64::from_le_bytes(*taken) };
-    Some(Opened { flags, receipt, is_next, frames })
+    Some((flags, receipt, frames))
 }
 
 #[cfg(test)]
@@ -176,10 +279,10 @@ mod tests {
     fn any_text_is_refused_or_wholly_accounted_for() {
         let (mut rng, mut with_frames) = (Rng::new(1), 0);
         for _ in 0..200_000 {
-            let (length, most) = (rng.below(40), [2, 2, 8, 256][rng.below(4) as usize]);
+            let (length, most) = (rng.below(44), [1, 2, 8, 256][rng.below(4) as usize]);
             let text: Bytes = (0..length).map(|_| (rng.below(most) * rng.below(2)) as u8).collect();
-            if let Some(Opened { frames, flags, .. }) = parse(&text, true) {
-                let rest = &text[17 + frames.iter().map(packed_size).sum::<usize>()..];
+            if let Some((flags, _, frames)) = parse(&text) {
+                let rest = &text[19 + frames.iter().map(packed_size).sum::<usize>()..];
                 assert!(rest.iter().all(|&byte| flags.is_padded && byte == 0));
                 with_frames += usize::from(!frames.is_empty());
             }

@@ -29,7 +29,7 @@ impl Datagrams {
     }
 
     /// Does something with the channel to `peer`, under the keys that `view` gives.
-    fn with<T>(
+    pub fn with<T>(
         &mut self,
         view: &View,
         peer: PeerId,
@@ -71,10 +71,16 @@ impl Datagrams {
     }
 
     /// Takes a datagram from anywhere. Only its key says who sent it.
-    pub fn open(&mut self, cx: &mut Cx, view: &View, bytes: &[u8]) -> Option<(PeerId, Taken)> {
+    pub fn open(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        bytes: &[u8],
+        arrived: Time,
+    ) -> Option<(PeerId, Taken)> {
         let from = Header::read(bytes)?.sender;
         let taken = self.with(view, from, |channel, site| {
-            let taken = channel.open(cx, bytes)?;
+            let taken = channel.open(cx, bytes, arrived)?;
             site.on_heard(taken.packets, taken.has_missed);
             if site.on_settled(cx.now, taken.settled) {
                 cx.mark("losses-close-site");

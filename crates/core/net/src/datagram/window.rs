@@ -41,6 +41,11 @@ impl Window {
         }
     }
 
+    /// The planted bug: only the newest number is remembered.
+    pub fn forget(&mut self) {
+        self.taken &= 1;
+    }
+
     pub fn take(&mut self, number: u64) {
         assert!(!self.has(number), "a datagram was taken twice");
         if number >= self.end {

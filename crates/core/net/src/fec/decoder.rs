@@ -67,31 +67,40 @@ struct Equation {
 }
 
 impl Group {
-    /// Solves for the lost symbols, by Gauss-Jordan elimination. Every square part of a Cauchy
-    /// matrix can be inverted, so no pivot is zero.
     fn restore(&self, packets: u8) -> Vec<Vec<u8>> {
         let lost: Vec<u8> = (0..packets).filter(|place| self.arrived >> place & 1 == 0).collect();
         let symbols = || self.symbols.iter().map(|(place, at)| (*place, &self.bytes[at.clone()]));
-        let parity = symbols().filter(|(place, _)| *place >= GROUP_PACKETS).take(lost.len());
-        let equation = |(place, symbol): (u8, &[u8])| {
-            let (row, mut sum) = (place - GROUP_PACKETS, symbol.to_vec());
-            for (place, symbol) in symbols().filter(|(place, _)| *place < packets) {
-                add_scaled(&mut sum, weight(row, place), symbol);
-            }
-            Equation { weights: lost.iter().map(|&place| weight(row, place)).collect(), sum }
-        };
-        let mut equations: Vec<Equation> = parity.map(equation).collect();
-        for column in 0..equations.len() {
-            let unscaled = core::mem::take(&mut equations[column]);
-            let mut pivot = Equation::default();
-            pivot.add_scaled(galois_8::div(1, unscaled.weights[column]), &unscaled);
-            for other in equations.iter_mut().filter(|other| !other.weights.is_empty()) {
-                other.add_scaled(other.weights[column], &pivot);
-            }
-            equations[column] = pivot;
-        }
-        equations.into_iter().map(|equation| equation.sum).collect()
+        let parity =
+            symbols().filter_map(|(place, it)| Some((place.checked_sub(GROUP_PACKETS)?, it)));
+        restore(&lost, symbols().filter(|(place, _)| *place < packets), parity)
     }
+}
+
+/// Solves for the symbols at the `lost` places, from the `known` ones and rows of `parity`, by
+/// Gauss-Jordan elimination. Every square part of a Cauchy matrix can be inverted, so no pivot is zero.
+pub fn restore<'a>(
+    lost: &[u8],
+    known: impl Iterator<Item = (u8, &'a [u8])> + Clone,
+    parity: impl Iterator<Item = (u8, &'a [u8])>,
+) -> Vec<Vec<u8>> {
+    let equation = |(row, symbol): (u8, &[u8])| {
+        let mut sum = symbol.to_vec();
+        for (place, symbol) in known.clone() {
+            add_scaled(&mut sum, weight(row, place), symbol);
+        }
+        Equation { weights: lost.iter().map(|&place| weight(row, place)).collect(), sum }
+    };
+    let mut equations: Vec<Equation> = parity.take(lost.len()).map(equation).collect();
+    for column in 0..equations.len() {
+        let unscaled = core::mem::take(&mut equations[column]);
+        let mut pivot = Equation::default();
+        pivot.add_scaled(galois_8::div(1, unscaled.weights[column]), &unscaled);
+        for other in equations.iter_mut().filter(|other| !other.weights.is_empty()) {
+            other.add_scaled(other.weights[column], &pivot);
+        }
+        equations[column] = pivot;
+    }
+    equations.into_iter().map(|equation| equation.sum).collect()
 }
 
 impl Equation {

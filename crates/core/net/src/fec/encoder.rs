@@ -1,6 +1,6 @@
 //! Labels packets and sums their parity as they leave.
 
-use super::{GROUP_PACKETS, LABEL_BYTES, UNPROTECTED, add_scaled, parity_for, weight};
+use super::{GROUP_PACKETS, LABEL_BYTES, UNPROTECTED, add_to_parity, parity_for};
 use alloc::vec::Vec;
 
 /// The sending side of one link.
@@ -32,9 +32,7 @@ impl Encoder {
         }
         let symbol = out.len() + LABEL_BYTES;
         append([self.group, self.packets, 0], packet, out);
-        for (row, sum) in (0..).zip(&mut self.rows) {
-            add_scaled(sum, weight(row, self.packets), &out[symbol..]);
-        }
+        add_to_parity(&mut self.rows, self.packets, &out[symbol..]);
         self.packets += 1;
     }
 

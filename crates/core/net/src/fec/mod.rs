@@ -12,6 +12,7 @@ mod decoder;
 mod encoder;
 
 pub use decoder::Decoder;
+pub(crate) use decoder::restore;
 pub use encoder::Encoder;
 
 use rustfs_erasure_codec::galois_8;
@@ -23,7 +24,7 @@ pub const HEADER_BYTES: usize = 5;
 const LABEL_BYTES: usize = 3;
 /// The most packets that share their parity.
 pub const GROUP_PACKETS: u8 = 32;
-const MOST_PARITY: u8 = 4;
+pub(crate) const MOST_PARITY: u8 = 4;
 /// The place of a packet that is in no group.
 const UNPROTECTED: u8 = u8::MAX;
 /// Parity is added until a group is lost no more often than this.
@@ -55,18 +56,27 @@ fn unpad(symbol: &[u8]) -> Option<&[u8]> {
 
 /// How many parity packets a group of `packets` needs on a path that loses this share of them.
 pub fn parity_for(packets: u8, loss: f64) -> u8 {
-    let is_enough = |parity: &u8| {
-        let sent = packets + parity;
-        // The binomial chance of each number of losses, from none to `parity`.
-        let mut chance: f64 = (0..sent).map(|_| 1.0 - loss).product();
-        let mut repairable = 0.0;
-        for lost in 0..=*parity {
-            repairable += chance;
-            chance *= f64::from(sent - lost) / f64::from(lost + 1) * loss / (1.0 - loss);
-        }
-        1.0 - repairable <= RESIDUAL_LOSS
-    };
-    (0..MOST_PARITY).find(is_enough).unwrap_or(MOST_PARITY)
+    (0..MOST_PARITY).find(|&parity| is_repairable(packets, parity, loss)).unwrap_or(MOST_PARITY)
+}
+
+/// Whether so much `parity` is enough for them.
+pub(crate) fn is_repairable(packets: u8, parity: u8, loss: f64) -> bool {
+    let sent = packets + parity;
+    // The binomial chance of each number of losses, from none to `parity`.
+    let mut chance: f64 = (0..sent).map(|_| 1.0 - loss).product();
+    let mut repairable = 0.0;
+    for lost in 0..=parity {
+        repairable += chance;
+        chance *= f64::from(sent - lost) / f64::from(lost + 1) * loss / (1.0 - loss);
+    }
+    1.0 - repairable <= RESIDUAL_LOSS
+}
+
+/// Adds the symbol at `place` to each of its group's `rows` of parity.
+pub(crate) fn add_to_parity(rows: &mut [alloc::vec::Vec<u8>], place: u8, symbol: &[u8]) {
+    for (row, sum) in (0..).zip(rows) {
+        add_scaled(sum, weight(row, place), symbol);
+    }
 }
 
 /// The weight of the packet at `place` in parity `row`. The first row is a plain XOR.

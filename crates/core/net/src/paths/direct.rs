@@ -1,4 +1,4 @@
-//! Small frames that leave the trunks for datagrams.
+//! Frames that leave the trunks for datagrams.
 
 use super::sending::member_at;
 use super::{Delivery, Notice, Paths};
@@ -6,8 +6,8 @@ use crate::datagram::channel::{BUSY_SLACK, Terms};
 use crate::datagram::{Hearing, Keyring, ROOM};
 use crate::{Cause, Forward, Leg, PathMessage};
 use alloc::sync::Arc;
-use selvedge_types::net::{Access, Endpoint, Frame, Lane, Manner};
-use selvedge_types::{Cx, Duration, PeerId};
+use selvedge_types::net::{Access, Endpoint, Frame, Lane, Manner, Protocol};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
 /// The largest head that fits a datagram, with a [`Forward`] around it.
@@ -35,27 +35,60 @@ impl Paths {
         }
         if frame.head.len() > LARGEST_HEAD {
             match envelope.manner {
-                Manner::Asks => self.following.on_large_exchange(cx.now, peer),
-                _ => self.following.on_large_answer(cx.now, peer, frame.size()),
+                manner if manner.asks() => self.following.on_large_exchange(cx.now, peer, manner),
+                _ => self.following.on_large_answer(cx.now, peer, envelope.manner, frame.size()),
             }
             return false;
         }
-        lane == Lane::Data
-            && frame.body.is_empty()
-            && !self.following.keeps_to_trunk(cx.now, peer, envelope.manner)
-            && self.datagrams.reaches(cx.now, view, peer)
+        let (now, body) = (cx.now, cx.probe.size_of(&frame.body));
+        let fits = match view.member(peer) {
+            Some(member) if body > 0 => self.gates.admits(now, member.site, body),
+            _ => lane == Lane::Data && frame.body.is_empty(),
+        };
+        let goes = fits
+            && !self.following.keeps_to_trunk(now, peer, envelope.manner)
+            && self.datagrams.reaches(now, view, peer)
+            && (body == 0
+                || self.datagrams.with(view, peer, |it, _| it.has_room_for_body()) == Some(true));
+        if body > 0 {
+            self.gates.on_body(now);
+            if !goes && !envelope.manner.asks() {
+                self.following.on_large_answer(now, peer, envelope.manner, body as usize);
+            }
+        }
+        goes
+    }
+
+    /// Whether the gate had room for an answer that takes the trunk. Its receiver must then not keep
+    /// its questions there, or the two would follow each other for ever.
+    pub(super) fn only_follows(
+        &self,
+        cx: &Cx,
+        site: SiteId,
+        protocol: Protocol,
+        frame: &Frame,
+    ) -> bool {
+        protocol == Protocol::Answer
+            && !frame.body.is_empty()
+            && self.gates.admits(cx.now, site, cx.probe.size_of(&frame.body))
     }
 
     /// Sends a frame that [`Paths::goes_direct`]. No copy is kept, so it can't take a second way.
-    pub(super) fn send_direct(&mut self, cx: &mut Cx, view: &View, forward: Forward) {
+    pub(super) fn send_direct(&mut self, cx: &mut Cx, view: &View, forward: Forward, body: Bytes) {
         let Some((peer, site)) = member_at(view, forward.to) else { return };
         let inner = forward.inner(Default::default());
-        let asks = inner.open().is_ok_and(|envelope| envelope.manner == Manner::Asks);
+        let asks = inner.open().is_ok_and(|envelope| envelope.manner.asks());
         let round_trip = asks.then(|| self.trunks.distance(site).unwrap_or_default());
         let terms = Terms { round_trip, is_doubled: !self.shortcuts.is_lossless(cx.now, site) };
-        cx.mark("datagram-sent");
-        if let Some(send) = self.last_hop(cx, view, Leg::Last, forward, inner.body) {
+        let bytes = cx.probe.size_of(&body);
+        let Some(send) = self.last_hop(cx, view, Leg::Last, forward, body) else { return };
+        if bytes == 0 {
+            cx.mark("datagram-sent");
             self.datagrams.push(cx, view, peer, send, terms);
+        } else {
+            cx.mark("body-goes-direct");
+            let allowance = self.gates.pass(cx.now, site, bytes);
+            self.datagrams.with(view, peer, |it, _| it.push_body(cx, send, terms, allowance));
         }
     }
 
@@ -84,22 +117,24 @@ impl Paths {
             && let Some((peer, site)) = self.view.as_ref().and_then(|view| member_at(view, origin))
             && Some(site) != self.trunks.home
         {
-            if manner == Manner::Asks {
-                self.following.on_asked_by_link(cx.now, peer);
-            } else if frame.head.len() > LARGEST_HEAD {
-                self.following.on_large_exchange(cx.now, peer);
+            if manner.asks() {
+                self.following.on_asked_by_link(cx.now, peer, manner);
+            } else if frame.head.len() > LARGEST_HEAD || !frame.body.is_empty() {
+                self.following.on_large_exchange(cx.now, peer, manner);
             }
         }
     }
 
-    /// Takes a datagram. Gives its frames, if it is a member's and has not come before.
+    /// Takes a packet. Gives the frames of the datagram that it is or completes, if that is a
+    /// member's and has not come before.
     pub fn on_datagram(
         &mut self,
         cx: &mut Cx,
         bytes: &[u8],
+        arrived: Time,
     ) -> Option<impl Iterator<Item = Delivery> + use<>> {
         let view = self.view.as_ref()?;
-        let (peer, taken) = self.datagrams.open(cx, view, bytes)?;
+        let (peer, taken) = self.datagrams.open(cx, view, bytes, arrived)?;
         let (from, site) = (view.endpoint(peer)?, view.member(peer)?.site);
         self.is_last_a_datagram = true;
         self.is_last_link_lossless = taken.hearing == Hearing::Lossless;
@@ -108,6 +143,10 @@ impl Paths {
             Hearing::Lossy => self.shortcuts.on_lossy(site),
             Hearing::Unknown => {}
         }
+        self.gates.on_read(cx.now, arrived);
+        if taken.is_alarming {
+            self.gates.alarm(cx, site);
+        }
         if taken.needs_retry {
             self.report_loss(cx, peer, from);
         }
@@ -115,7 +154,8 @@ impl Paths {
         if taken.frames.first().is_some_and(is_overloaded) {
             self.detours.on_overload(cx.now);
         }
-        let (access, unsent) = (Access::Peer, self.following.unsent(cx.now, peer));
+        let owed = |manner| self.following.unsent(cx.now, peer, manner);
+        let (access, unsent) = (Access::Peer, owed(Manner::Tells) + owed(Manner::TellsOfChunk));
         Some(taken.frames.into_iter().map(move |frame| Delivery { from, access, unsent, frame }))
     }
 

@@ -50,6 +50,7 @@ impl Paths {
             // It may have just started, and know of no peer behind NAT.
             self.directory.send_digest(cx, link);
         }
+        self.gauge_trunk(cx.now, peer, quality);
     }
 
     /// Takes the message of a frame that came on a link. Returns the frame inside it, if that is
@@ -110,6 +111,7 @@ impl Paths {
                 }
                 self.directory.on_digest(cx, link, digest)
             }
+            (PathMessage::Gate(it), _) => self.gates.on_message(cx, link, it, view.site_count()),
             (PathMessage::Fetch, _) => self.directory.send_all(cx, link),
             (report, Endpoint::Peer(_)) => self.on_report(cx, &view, report),
             _ => {}
@@ -195,11 +197,13 @@ impl Paths {
         self.carried += 1;
         match forward.leg {
             _ if is_behind_me => {
-                self.on_linked(cx, forward.from, &forward.inner(Bytes::new()));
+                if !forward.is_following {
+                    self.on_linked(cx, forward.from, &forward.inner(frame.body.clone()));
+                }
                 self.deliver(cx, view, Leg::Last, forward, frame.body)
             }
             Leg::ToTrunk if self.carries_direct(cx, view, &forward, &frame) => {
-                self.send_direct(cx, view, forward)
+                self.send_direct(cx, view, forward, frame.body)
             }
             Leg::ToTrunk => self.cross(cx, view, Side::Remote, forward, frame.body),
             Leg::Trunk => self.land(cx, view, forward, frame.body),
@@ -242,7 +246,9 @@ impl Paths {
         }
         let envelope = frame.open().ok()?;
         if envelope.protocol != Protocol::Path {
-            self.on_linked(cx, from, &frame);
+            if !forward.is_following {
+                self.on_linked(cx, from, &frame);
+            }
             // An overloaded peer counts on each caller's packets coming on that caller's own link.
             if envelope.sender.is_overloaded()
                 && view

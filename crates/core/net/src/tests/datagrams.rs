@@ -79,7 +79,7 @@ fn questions_find_a_link_when_udp_stops() {
 #[test]
 fn questions_find_a_link_when_large_datagrams_vanish() {
     let mut mesh = open();
-    mesh.drops = Box::new(|_, datagram| datagram.bytes.len() > 548);
+    mesh.drops = Box::new(|_, datagram| datagram.stride > 548);
     ask(&mut mesh, 6, 900, 1000);
     assert_eq!(ask(&mut mesh, 20, 900, 1000), 20);
 }
@@ -88,7 +88,7 @@ fn questions_find_a_link_when_large_datagrams_vanish() {
 #[test]
 fn large_questions_find_a_link_though_small_ones_pass() {
     let mut mesh = open();
-    mesh.drops = Box::new(|_, datagram| datagram.bytes.len() > 548);
+    mesh.drops = Box::new(|_, datagram| datagram.stride > 548);
     let mut round = || ask(&mut mesh, 1, 900, 1) + ask(&mut mesh, 4, 10, 50);
     (0..15).for_each(|_| _ = round());
     assert_eq!((0..20).map(|_| round()).sum::<usize>(), 100);

@@ -202,7 +202,7 @@ impl Mesh {
             let now = self.net.now();
             self.run_until(now);
             for (_, it) in Vec::from_iter(self.datagrams.extract_if(.., |(at, _)| *at <= now)) {
-                (0..it.copies).for_each(|_| self.receive_datagram(node_at(it.to), &it.bytes));
+                it.packets().for_each(|packet| self.receive_datagram(node_at(it.to), packet));
             }
             self.breaking.retain(|&(from, to), _| self.net.is_cut(from, to));
             for ((from, to), _) in Vec::from_iter(self.breaking.extract_if(.., |_, at| *at <= now))
@@ -243,7 +243,7 @@ impl Mesh {
 
     fn receive_datagram(&mut self, to: usize, bytes: &[u8]) {
         let deliveries = self.at(to, |paths, cx| {
-            let outers = paths.on_datagram(cx, bytes)?;
+            let outers = paths.on_datagram(cx, bytes, cx.now)?;
             let take = |outer: Delivery| {
                 let frame = outer.frame.clone();
                 let envelope = frame.open().unwrap();
@@ -302,10 +302,10 @@ impl Mesh {
         self.notices.extend(core::iter::from_fn(|| paths.poll()).map(|notice| (at, notice)));
         for mut datagram in out.datagrams {
             let to = node_at(datagram.to);
-            self.traffic.datagram_bytes += datagram.bytes.len() * usize::from(datagram.copies);
-            self.traffic.doubled.extend((datagram.copies > 1).then_some((at, to)));
+            self.traffic.datagram_bytes += datagram.bytes.len();
+            self.traffic.doubled.extend((datagram.packets().len() > 1).then_some((at, to)));
             if self.drops_copies == Some((at, to)) {
-                datagram.copies = 1;
+                datagram.bytes.truncate(datagram.stride);
             }
             if !self.net.is_cut(at, to) && !(self.drops)((at, to), &datagram) {
                 self.datagrams.push((now + HOP, datagram));

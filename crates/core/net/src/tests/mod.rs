@@ -3,4 +3,5 @@
 mod datagrams;
 mod detours;
 mod mesh;
+mod pieces;
 mod trunks;

@@ -19,6 +19,7 @@ const SCENARIOS: &[&str] = &[
     include_str!("segment-skipped-unasked.toml"),
     include_str!("size-forgets-old-files.toml"),
     include_str!("checkpoint-drops-deleted.toml"),
+    include_str!("window-forgets-numbers.toml"),
 ];
 
 /// Each is played once in this many seeds.

@@ -146,6 +146,10 @@ impl Flow {
         (if is_distant { socket_bytes(window) } else { MOST_SOCKET_BYTES }) as u64 * 3 / 2
     }
 
+    pub fn congestion(&self) -> Option<&Congestion> {
+        self.transport.congestion()
+    }
+
     pub fn arrives_at(&self) -> Nanos {
         self.arrives_at
     }

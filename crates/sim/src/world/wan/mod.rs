@@ -134,16 +134,15 @@ impl Wan {
             Happening::Flight(flight) => {
                 self.take_flight(WanCx { net, mailer, now }, to, boot, *flight)
             }
-            Happening::Inbound { from, bytes, content }
-                if matches!(*content, Happening::Datagram { .. }) =>
-            {
-                match cross(self.inwards(net, now, to, from), now, bytes) {
-                    Some(at) => mailer.send(net, at, to, boot, *content),
-                    None => self.overflows += 1,
-                }
-            }
-            Happening::Inbound { from, bytes, content } => {
-                let at = pass(self.inwards(net, now, to, from), now, bytes);
+            Happening::Inbound { from, bytes, mut content } => {
+                let at = match &mut *content {
+                    Happening::Datagram { packets, .. } => packets.sift(|bytes| {
+                        let at = cross(self.inwards(net, now, to, from), now, bytes);
+                        self.overflows += u64::from(at.is_none());
+                        at
+                    })?,
+                    _ => pass(self.inwards(net, now, to, from), now, bytes),
+                };
                 mailer.send(net, at, to, boot, *content);
             }
             happening => return Some(Packet { to, boot, happening }),

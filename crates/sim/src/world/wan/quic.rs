@@ -46,6 +46,10 @@ impl Transport for Congestion {
         self.share(site);
     }
 
+    fn congestion(&self) -> Option<&Congestion> {
+        Some(self)
+    }
+
     fn parity(&self, packets: u64) -> u64 {
         if self.is_saturated() { 0 } else { parity_for(packets as u8, self.random_loss()).into() }
     }

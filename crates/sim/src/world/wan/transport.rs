@@ -34,6 +34,11 @@ pub trait Transport: Send {
     /// Trades what it has learned with its process's other links to one site.
     fn share(&mut self, _site: &mut Congestion) {}
 
+    /// The product's own controller, if it is that.
+    fn congestion(&self) -> Option<&Congestion> {
+        None
+    }
+
     /// How many parity packets follow a group of `packets`.
     fn parity(&self, _packets: u64) -> u64 {
         0

@@ -1,0 +1,76 @@
+//! What a trunk's controller has learnt, as terms for bodies that pass it by.
+
+use crate::datagram::{MOST_BYTES, MOST_PIECE_BYTES};
+use selvedge_types::Duration;
+use serde::{Deserialize, Serialize};
+
+/// In bytes a millisecond, which is 200 Mbit/s. Many senders may be at it at once.
+const FASTEST: u32 = 25_000;
+/// A burst may always take so many milliseconds of the pace, like the trunk's own.
+const BURST_MS: u32 = 4;
+/// Or one part in so many of the window, which queues for that part of a round trip at worst.
+const BURSTS: u32 = 4;
+/// A quiet trunk's few packets can hide a loss of this share, and parity is cheap.
+const LEAST_LOSS: f64 = 0.005;
+
+/// The default allows nothing. Any values are safe to use, whoever has sent them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    bytes: u32,
+    /// In bytes a millisecond.
+    pace: u32,
+    packet_bytes: u16,
+    loss_per_mille: u8,
+}
+
+impl Allowance {
+    /// No body is larger.
+    pub const MOST_BYTES: u32 = 1 << 20;
+
+    /// That of a link which sends a `window` in this `time`, and loses a share of its packets.
+    pub fn new(window: u64, time: Duration, packet_bytes: usize, loss: f64) -> Allowance {
+        Allowance {
+            bytes: window.min(Self::MOST_BYTES.into()) as u32,
+            pace: (u128::from(window) * 1000 / time.as_micros().max(1)).min(FASTEST.into()) as u32,
+            packet_bytes: packet_bytes.min(MOST_PIECE_BYTES) as u16,
+            loss_per_mille: (1000.0 * loss.max(LEAST_LOSS)) as u8,
+        }
+    }
+
+    /// The same without parity.
+    pub(crate) fn lossless(self) -> Allowance {
+        Allowance { loss_per_mille: 0, ..self }
+    }
+
+    /// The same in packets that any path carries.
+    pub(crate) fn in_small_packets(self) -> Allowance {
+        Allowance { packet_bytes: 0, ..self }
+    }
+
+    /// The most that one sender may have under way.
+    pub(crate) fn bytes(self) -> u32 {
+        self.bytes.min(Self::MOST_BYTES)
+    }
+
+    pub(crate) fn packet_bytes(self) -> usize {
+        usize::from(self.packet_bytes).clamp(MOST_BYTES, MOST_PIECE_BYTES)
+    }
+
+    pub(crate) fn loss(self) -> f64 {
+        f64::from(self.loss_per_mille) / 1000.0
+    }
+
+    pub(crate) fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_micros(1000 * bytes as u64 / u64::from(self.pace.clamp(1, FASTEST)))
+    }
+
+    /// How much leaves at once. Each burst costs its sender a timer.
+    pub(crate) fn burst_bytes(self) -> usize {
+        (self.pace.max(self.bytes() / BURSTS / BURST_MS).min(FASTEST) * BURST_MS) as usize
+    }
+
+    /// Whether those who go by `told` should hear of this at once.
+    pub(super) fn is_news(self, told: Allowance) -> bool {
+        self.bytes().abs_diff(told.bytes()) > told.bytes() / 4
+    }
+}

@@ -1,0 +1,217 @@
+//! Which bodies may pass their trunk by. `journal/direct-bodies.md` has the arguments.
+//!
+//! Direct bodies have no controller of their own. Each trunk's end reports its controller's window
+//! and pace to the site's keeper, who tells those that send bodies. A larger body takes the trunk,
+//! and so widens its window. A saturated trunk shuts its gate, and so do alarms of late or lost
+//! bodies. Without a fresh table, everything takes the trunk. A site that sends no bodies says nothing.
+
+mod allowance;
+mod keeper;
+
+pub use allowance::Allowance;
+
+use crate::PathMessage;
+use alloc::{collections::BTreeMap, vec::Vec};
+use keeper::Keeper;
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::{Cx, Duration, RateLimit, SiteId, Table, Time};
+use serde::{Deserialize, Serialize};
+
+const TABLE_INTERVAL: Duration = Duration::from_secs(1);
+const TABLE_LASTS: Duration = Duration::from_millis(2500);
+const REPORT_INTERVAL: Duration = Duration::from_secs(4);
+/// A process reports for this long after it has had a body to send.
+const ACTIVE_FOR: Duration = Duration::from_secs(10);
+/// A trunk in use is heard at least twice in this time.
+const TRUNK_BELIEVED_FOR: Duration = Duration::from_secs(60);
+/// A trunk allows nothing for this long after it was saturated.
+const SATURATED_FOR: Duration = Duration::from_secs(2);
+/// A sender keeps to the trunk for this long after an alarm, unless the keeper answers.
+const UNANSWERED_FOR: Duration = Duration::from_secs(3);
+/// A process that has kept a packet waiting this long may have done so with those that it sent.
+const STALL: Duration = Duration::from_millis(30);
+const STALL_COUNTS_FOR: Duration = Duration::from_millis(500);
+
+/// What a site's processes and its keeper tell each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GateMessage {
+    /// What the trunks that end at the sender allow. It also asks for tables.
+    Report(Vec<(SiteId, Allowance)>),
+    /// A body for this site was late, or lost many packets.
+    Alarm(SiteId),
+    /// From the keeper: the gates that are open, in the order of their sites.
+    Table(Vec<(SiteId, Allowance)>),
+}
+
+/// A trunk that ends at this process.
+#[derive(Clone, Copy, Default)]
+struct Trunk {
+    allowance: Allowance,
+    reported: Allowance,
+    heard: Time,
+    saturated_until: Time,
+}
+
+impl Trunk {
+    fn allows(&self, now: Time) -> Allowance {
+        if now < self.saturated_until { Allowance::default() } else { self.allowance }
+    }
+}
+
+/// This process's own use of a gate.
+#[derive(Clone, Copy, Default)]
+struct Use {
+    under_way: RateLimit,
+    shut_until: Time,
+}
+
+#[derive(Clone, Default)]
+pub struct Gates {
+    /// A process that has none keeps its own gates.
+    keeper: Option<Endpoint>,
+    own: Keeper,
+    trunks: BTreeMap<SiteId, Trunk>,
+    table: Vec<(SiteId, Allowance)>,
+    table_until: Time,
+    uses: Table<SiteId, Use>,
+    active_until: Time,
+    report_at: Time,
+    /// Until when this process puts alarms down to its own long rounds.
+    stalled_until: Time,
+}
+
+impl Gates {
+    pub fn set_keeper(&mut self, keeper: Option<Endpoint>) {
+        if core::mem::replace(&mut self.keeper, keeper) != keeper {
+            self.report_at = Time(0);
+        }
+    }
+
+    /// Takes the state of the trunk to `site`, which has no allowance while it is saturated.
+    pub fn on_trunk(&mut self, now: Time, site: SiteId, allowance: Option<Allowance>) {
+        let trunk = self.trunks.entry(site).or_default();
+        trunk.heard = now;
+        match allowance {
+            Some(allowance) => trunk.allowance = allowance,
+            None => trunk.saturated_until = now + SATURATED_FOR,
+        }
+        if trunk.allows(now).is_news(trunk.reported) {
+            self.report_at = now;
+        }
+    }
+
+    /// Forgets the trunks that no longer end here.
+    pub fn keep_trunks(&mut self, mut is_mine: impl FnMut(SiteId) -> bool) {
+        self.trunks.retain(|&site, _| is_mine(site));
+    }
+
+    /// This process has a body for another site.
+    pub fn on_body(&mut self, now: Time) {
+        self.active_until = now + ACTIVE_FOR;
+    }
+
+    /// The terms on which bodies go direct to `site`, if they do.
+    pub fn allowance(&self, now: Time, site: SiteId) -> Option<Allowance> {
+        if self.keeper.is_none() {
+            return self.own.allowance(now, site);
+        }
+        let place = self.table.binary_search_by_key(&site, |it| it.0).ok()?;
+        (now < self.table_until).then_some(self.table[place].1)
+    }
+
+    /// Whether a body of `bytes` fits the gate to `site`, beside this process's others.
+    pub fn admits(&self, now: Time, site: SiteId, bytes: u32) -> bool {
+        let Use { under_way, shut_until } = self.uses.get(&site).copied().unwrap_or_default();
+        let room = |it: Allowance| Some(it.time_for(it.bytes().checked_sub(bytes)? as usize));
+        now >= shut_until && self.allowance(now, site).and_then(room) >= Some(under_way.debt(now))
+    }
+
+    /// Counts a body that the gate admits as sent, and gives its terms.
+    pub fn pass(&mut self, now: Time, site: SiteId, bytes: u32) -> Allowance {
+        let allowance = self.allowance(now, site).unwrap_or_default();
+        let cost = allowance.time_for(bytes as usize);
+        self.uses.entry(site).or_default().under_way.charge(now, cost);
+        allowance
+    }
+
+    /// This process has read a packet that `arrived` then.
+    pub fn on_read(&mut self, now: Time, arrived: Time) {
+        if now - arrived >= STALL {
+            self.stalled_until = now + STALL_COUNTS_FOR;
+        }
+    }
+
+    /// A body that this process sent to `site` was late, or lost many packets.
+    pub fn alarm(&mut self, cx: &mut Cx, site: SiteId) {
+        if cx.now < self.stalled_until {
+            return;
+        }
+        cx.mark("body-alarms");
+        let Some(keeper) = self.keeper else { return self.own.on_alarm(cx, site) };
+        self.uses.entry(site).or_default().shut_until = cx.now + UNANSWERED_FOR;
+        // A client may be behind a line of its own, so it speaks for nobody else.
+        if cx.sender.peer.is_some() {
+            cx.send(keeper, Lane::Control, &PathMessage::Gate(GateMessage::Alarm(site)));
+        }
+    }
+
+    /// Takes a message, in a fabric of so many `sites`.
+    pub fn on_message(&mut self, cx: &mut Cx, from: Endpoint, message: GateMessage, sites: usize) {
+        let counts =
+            |site: SiteId| matches!(from, Endpoint::Peer(_)) && usize::from(site.0) < sites;
+        match message {
+            GateMessage::Report(trunks) => {
+                for (site, allowance) in trunks.into_iter().filter(|it| counts(it.0)) {
+                    self.own.on_report(cx.now, site, allowance);
+                }
+                self.own.listen(cx, from, false);
+                self.on_body(cx.now);
+            }
+            GateMessage::Alarm(site) if counts(site) => {
+                self.own.on_alarm(cx, site);
+                self.own.listen(cx, from, true);
+            }
+            GateMessage::Table(table) if Some(from) == self.keeper => {
+                (self.table, self.table_until) = (table, cx.now + TABLE_LASTS);
+                if cx.sender.peer.is_some() {
+                    self.uses.values_mut().for_each(|it| it.shut_until = Time(0));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Reports, if that is due. It needs no timer, as a process that has bodies keeps waking.
+    /// Gives the sites whose trunks it has spoken for.
+    pub fn report(&mut self, cx: &mut Cx) -> Vec<SiteId> {
+        let now = cx.now;
+        if !(self.report_at..self.active_until).contains(&now) {
+            return Vec::new();
+        }
+        self.report_at = now + REPORT_INTERVAL;
+        self.trunks.retain(|_, trunk| now - trunk.heard < TRUNK_BELIEVED_FOR);
+        for trunk in self.trunks.values_mut() {
+            trunk.reported = trunk.allows(now);
+            if now < trunk.saturated_until {
+                self.report_at = self.report_at.min(trunk.saturated_until);
+            }
+        }
+        let report = self.trunks.iter().map(|(&site, trunk)| (site, trunk.reported));
+        match self.keeper {
+            Some(keeper) => {
+                let report = GateMessage::Report(report.collect());
+                cx.send(keeper, Lane::Control, &PathMessage::Gate(report));
+            }
+            None => report.for_each(|(site, allowance)| self.own.on_report(now, site, allowance)),
+        }
+        self.trunks.keys().copied().collect()
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.own.tick(cx);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.own.deadline()
+    }
+}
