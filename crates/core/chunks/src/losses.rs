@@ -36,7 +36,9 @@ impl Losses {
 impl Shared {
     /// Says whether the view has what this peer has found of `name` in `epoch`, and asks if not.
     pub fn tell(&mut self, name: Hash, epoch: ViewVersion, is_held: bool) -> bool {
-        let Some(((view, me), pins)) = self.seat.as_ref().zip(self.store.pins(&name)) else {
+        let Some(((view, me), pins)) =
+            self.seat.as_ref().zip(self.store.pins(&name).ok().flatten())
+        else {
             return false;
         };
         let sighting = Sighting { name, pins: pins.clone(), epoch, is_held };
@@ -74,7 +76,7 @@ impl Shared {
             && let Some(name) = self.losses.unchecked.pop()
         {
             if let Some(config) = self.config(name.slot(self.slots))
-                && let Some(pins) = self.store.pins(&name).filter(|it| !it.is_none())
+                && let Some(pins) = self.store.pins(&name).ok().flatten().filter(|it| !it.is_none())
             {
                 let pin = pins.listed().first().copied().unwrap_or(PinId::PERMANENT);
                 self.losses.checking += 1;
@@ -100,7 +102,7 @@ impl Shared {
                 && view.slot(name.slot(self.slots)).holders.contains(&me)
         });
         let (whole, bare): (Vec<_>, Vec<_>) =
-            here.partition(|(name, lost)| self.store.covers(name, &lost.pins));
+            here.partition(|(name, lost)| self.store.covers(name, &lost.pins) == Ok(true));
         self.losses.unchecked = whole.into_iter().map(|(name, _)| *name).collect();
         let bare = batch(bare.into_iter(), |(_, lost)| lost.pins.listed().len());
         let bare: Vec<_> = bare.map(|(name, lost)| (*name, lost.pins.clone())).collect();

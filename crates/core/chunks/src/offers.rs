@@ -30,7 +30,7 @@ impl Chunks {
         giver: PeerId,
         mut names: Vec<(Hash, Pins)>,
     ) {
-        names.retain(|(name, pins)| !self.shared.store.covers(name, pins));
+        names.retain(|(name, pins)| self.shared.store.covers(name, pins) != Ok(true));
         self.add_giver(cx, slot, giver);
         if !names.is_empty() {
             let _refused = self.shared.store.want(cx, names, Ticket::Offered(slot, giver));

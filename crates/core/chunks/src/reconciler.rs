@@ -1,11 +1,11 @@
 //! Learning the names that another holder has, by narrowing the ranges whose digests differ.
 
 use crate::Notice;
-use crate::message::{Comparison, MOST_ASKED, PARTS, RangeDigest, RepairMessage};
+use crate::message::{Comparison, MOST_ASKED, RangeDigest, RepairMessage};
 use crate::shared::{Shared, Ticket};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use selvedge_store::Span;
+use selvedge_store::{Known, Loading, Span, Summary};
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Cx, PeerId, Pins, SlotId, Time, ViewVersion};
 
@@ -30,7 +30,8 @@ struct Learn {
 #[derive(Clone, Copy, Debug)]
 struct Range {
     learn: LearnId,
-    span: Option<Span>,
+    /// With the digest that it had here when it was found to differ, in case it is loading again.
+    span: Option<(Span, Summary)>,
     /// Since when it has been put off.
     put_off: Option<Time>,
 }
@@ -42,6 +43,8 @@ struct Source {
     /// How many ranges the next question holds. It grows while answers have room.
     width: usize,
     paused_until: Time,
+    /// The answers that wait for the index. Nothing more is asked meanwhile.
+    loading: Vec<(Range, Comparison)>,
 }
 
 #[derive(Clone, Debug)]
@@ -127,16 +130,29 @@ impl Reconciler {
             return self.send_at = cx.now + shared.tuning.pause;
         }
         self.send_at = Time::NEVER;
+        for (to, mut source) in
+            Vec::from_iter(self.sources.extract_if(.., |_, it| !it.loading.is_empty()))
+        {
+            for (range, comparison) in core::mem::take(&mut source.loading) {
+                self.on_comparison(cx, shared, &mut source, range, comparison);
+            }
+            self.sources.insert(to, source);
+        }
         for (&to, source) in &mut self.sources {
+            if !source.loading.is_empty() {
+                self.send_at = self.send_at.min(shared.store.retry_at(cx.now));
+                continue;
+            }
             while source.rounds < ROUNDS && !source.queue.is_empty() {
                 if cx.now < source.paused_until {
                     self.send_at = self.send_at.min(source.paused_until);
                     break;
                 }
                 let ask = |range: Range| {
-                    let (slot, span) = (range.learn.0, range.span);
+                    let (slot, span) = (range.learn.0, range.span.map(|(span, _)| span));
                     let epoch = self.learns.get(&range.learn)?.epoch;
                     let summary = shared.store.summary(span.unwrap_or(shared.store.span(slot)));
+                    let summary = summary.ok().or(range.span.map(|(_, earlier)| earlier))?;
                     Some((range, RangeDigest { slot, epoch, span, summary }))
                 };
                 let count = source.queue.len().min(source.width).min(shared.tuning.digests);
@@ -155,14 +171,16 @@ impl Reconciler {
                 }
             }
         }
-        self.sources.retain(|_, source| source.rounds > 0 || !source.queue.is_empty());
+        self.sources
+            .retain(|_, source| source.rounds + source.queue.len() + source.loading.len() > 0);
     }
 
     /// Fails everything asked of a holder that has not answered.
     fn give_up(&mut self, shared: &mut Shared, source: Endpoint) {
         let asked = self.rounds.extract_if(.., |_, round| round.source == source);
         let mut ranges: Vec<_> = asked.flat_map(|(_, round)| round.ranges).collect();
-        ranges.extend(self.sources.remove(&source).into_iter().flat_map(|source| source.queue));
+        let Source { queue, loading, .. } = self.sources.remove(&source).unwrap_or_default();
+        ranges.extend(queue.into_iter().chain(loading.into_iter().map(|(range, _)| range)));
         for range in ranges {
             self.finish(shared, range.learn, false);
         }
@@ -210,19 +228,27 @@ impl Reconciler {
     ) {
         let Some(learn) = self.learns.get_mut(&range.learn) else { return };
         let (slot, number) = range.learn;
-        let span = range.span.unwrap_or(shared.store.span(slot));
+        let span = range.span.map_or(shared.store.span(slot), |(span, _)| span);
+        if check_loaded(shared, span, &comparison).is_err() {
+            return source.loading.push((range, comparison));
+        }
         match comparison {
             Comparison::Level => return self.finish(shared, range.learn, true),
             Comparison::Again => return source.queue.push_front(range),
             Comparison::Parts(parts)
-                if span.first < span.last && parts.len() == span.split(PARTS).count() =>
+                if span.first < span.last && parts.len() == span.split(Span::PARTS).count() =>
             {
                 cx.mark("mending-range-split");
-                for (part, theirs) in span.split(PARTS).zip(parts) {
-                    if theirs.count > 0 && theirs != shared.store.summary(part) {
+                for (part, theirs) in span.split(Span::PARTS).zip(parts) {
+                    let mine = shared.store.summary(part).expect("it has been loaded");
+                    if theirs.count > 0 && theirs != mine {
                         learn.open += 1;
                         // Going deep first keeps the queue short.
-                        source.queue.push_front(Range { span: Some(part), put_off: None, ..range });
+                        source.queue.push_front(Range {
+                            span: Some((part, mine)),
+                            put_off: None,
+                            ..range
+                        });
                     }
                 }
                 return self.finish(shared, range.learn, true);
@@ -234,9 +260,11 @@ impl Reconciler {
                 names.retain(|(name, pins)| {
                     let is_skipped = match pins {
                         Pins::TakenDown => cx.bug("mending-skips-takedowns"),
-                        _ => cx.bug("mending-skips-pins") && shared.store.size(name).is_some(),
+                        _ => cx.bug("mending-skips-pins") && shared.store.size(name) != Ok(None),
                     };
-                    span.contains(name) && !shared.store.covers(name, pins) && !is_skipped
+                    span.contains(name)
+                        && shared.store.covers(name, pins) != Ok(true)
+                        && !is_skipped
                 });
                 if names.is_empty() || cx.bug("mending-learns-nothing") {
                     return self.finish(shared, range.learn, true);
@@ -256,5 +284,21 @@ impl Reconciler {
         }
         source.queue.push_back(Range { put_off: Some(since), ..range });
         source.paused_until = cx.now + shared.tuning.pause;
+    }
+}
+
+/// Asks the index for all that is needed to act on `comparison`.
+fn check_loaded(Shared { store, .. }: &Shared, span: Span, comparison: &Comparison) -> Known<()> {
+    match comparison {
+        Comparison::Parts(_) => {
+            span.split(Span::PARTS).try_for_each(|it| store.summary(it).map(drop))
+        }
+        Comparison::Names(names) => {
+            let names = names.iter().filter(|(name, _)| span.contains(name));
+            // It goes through them all, so that they are read together.
+            let loading = names.filter(|(name, _)| store.known(name).is_err()).count();
+            if loading == 0 { Ok(()) } else { Err(Loading) }
+        }
+        _ => Ok(()),
     }
 }

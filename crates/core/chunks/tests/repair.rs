@@ -191,7 +191,12 @@ impl Net {
     }
 
     fn count(&self, at: usize, numbers: Range<u64>, presence: Presence) -> usize {
-        numbers.filter(|&number| self.nodes[at].chunks.lookup(&chunk(number).0) == presence).count()
+        let Node { chunks, bench, .. } = &self.nodes[at];
+        let all = chunks.store().inspect(Span::ALL, &|op| bench.disk.peek(op)).unwrap();
+        let find = |name| {
+            all.binary_search_by_key(&name, |it| it.0).map_or(Presence::Absent, |at| all[at].1)
+        };
+        numbers.filter(|&number| find(chunk(number).0) == presence).count()
     }
 
     fn rot(&mut self, at: usize, number: u64) {
@@ -227,6 +232,9 @@ fn holders_end_up_with_every_chunk_despite_loss_and_restarts() {
             assert!((0..20).any(|_| net.learn_rest(at, source, &mut slots)), "seed {seed}");
             net.restart(at);
             net.run(SECOND / 100);
+            while !net.nodes[at].chunks.store().is_open() {
+                net.run(SECOND / 100);
+            }
         }
         for at in 0..3 {
             assert_eq!(net.count(at, 0..count, Presence::Absent), 0, "seed {seed}");

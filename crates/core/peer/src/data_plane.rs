@@ -2,9 +2,10 @@
 
 use crate::Tuning;
 use crate::disk_report::DiskReport;
+use crate::lookups::{Lookups, Waiting};
 use crate::stall::Stall;
 use alloc::string::String;
-use alloc::sync::Arc;
+use alloc::{sync::Arc, vec::Vec};
 use selvedge_chunks::Notice;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Admitted, LocalStore, Pinned};
@@ -15,7 +16,7 @@ use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
 use selvedge_owner::{OwnerCx, Owners, Report, Reported, Resource, Work};
 use selvedge_repair::anti_entropy::{self, AntiEntropy, AntiEntropyMessage, Sparing};
 use selvedge_repair::handover::Handover;
-use selvedge_repair::health::Health;
+use selvedge_repair::health::{Health, HealthMessage};
 use selvedge_role::Registry;
 use selvedge_serve::deletion::Deletion;
 use selvedge_serve::home::{Home, Reader};
@@ -25,7 +26,7 @@ use selvedge_serve::serving::{Put, Serving};
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
 use selvedge_types::request::{Refusal, RequestKind, Response, WritePart};
-use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Hash, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{Member, MemberRequest, View};
 
 pub struct DataPlane {
@@ -42,6 +43,7 @@ pub struct DataPlane {
     pulls: Pulls,
     exports: Exports,
     serving: Serving,
+    lookups: Lookups,
     pub uploads: Uploads,
     pub stall: Stall,
     deletion: Deletion,
@@ -72,6 +74,7 @@ impl DataPlane {
             pulls: Pulls::new(),
             exports: Exports::default(),
             serving: Serving::default(),
+            lookups: Lookups::default(),
             uploads: Uploads::default(),
             stall: Stall::default(),
             disk_report: DiskReport::default(),
@@ -151,6 +154,62 @@ impl DataPlane {
     }
 
     pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, kind: RequestKind, body: Bytes) {
+        let (RequestKind::Get(hash) | RequestKind::Confirm(hash) | RequestKind::Put { hash, .. }) =
+            kind
+        else {
+            return self.serve(cx, caller, kind, body);
+        };
+        if self.store.chunks.store().is_loaded(&hash) || cx.bug("holder-denies-loading") {
+            return self.serve(cx, caller, kind, body);
+        }
+        match self.serving.begin_lookup(cx.now, self.lookups.is_full()) {
+            Ok(place) => {
+                self.look_up(cx, &[hash], Waiting::Request(caller, kind.into(), place, body))
+            }
+            Err(refusal) => caller.refuse(cx, ViewVersion(0), refusal),
+        }
+    }
+
+    fn look_up(&mut self, cx: &mut Cx, names: &[Hash], waiting: Waiting) {
+        let at_once = self.lookups.hold(cx, &mut self.store.chunks, names, waiting);
+        self.resume(cx, at_once);
+    }
+
+    fn resume(&mut self, cx: &mut Cx, waiting: Option<Waiting>) {
+        let DataPlane { store, pulls, upcalls, .. } = self;
+        match waiting {
+            Some(Waiting::Request(caller, kind, place, body)) => {
+                self.serving.end_lookup(cx.now, place);
+                self.serve(cx, caller, *kind, body);
+            }
+            _ if store.me().is_none() => {}
+            Some(Waiting::Offers(from, offers)) => {
+                self.handover.on_message(cx, store, (pulls, upcalls), from, offers);
+            }
+            Some(Waiting::Health(from, message)) => self.take_health(cx, from, message),
+            None => {}
+        }
+    }
+
+    pub fn on_health(&mut self, cx: &mut Cx, from: PeerId, message: HealthMessage) {
+        self.look_up(cx, &message.asked_chunks(), Waiting::Health(from, message));
+    }
+
+    fn take_health(&mut self, cx: &mut Cx, peer: PeerId, message: HealthMessage) {
+        for slot in message.missed_logs(&self.store) {
+            self.anti_entropy.audit_later(cx, &self.store, slot);
+        }
+        // These bugs show only while a copy stays missing, so they turn this off too.
+        if !cx.bug("health-trusts-third-copy") && !cx.bug("levelling-assumes-receipts") {
+            for slot in message.missed_chunks(&self.store) {
+                self.anti_entropy.on_missed(cx, slot);
+            }
+        }
+        self.health.on_message(cx, &mut self.store, peer, message);
+    }
+
+    /// A chunk that is still loading is refused.
+    fn serve(&mut self, cx: &mut Cx, caller: Caller, kind: RequestKind, body: Bytes) {
         let DataPlane { store, serving, home, upcalls, quorum_check, deletion, .. } = self;
         if let Some(Err(refusal)) =
             kind.chunk().map(|(hash, pin)| store.view.check_not_deleted(hash, pin))
@@ -311,7 +370,12 @@ impl DataPlane {
 
     pub fn on_anti_entropy(&mut self, cx: &mut Cx, from: PeerId, message: AntiEntropyMessage) {
         let DataPlane { store, pulls, upcalls, .. } = self;
-        if let Some(other) = self.handover.on_message(cx, store, (pulls, upcalls), from, message) {
+        if let AntiEntropyMessage::Offers(offers) = &message {
+            let names = Vec::from_iter(offers.iter().flat_map(|offer| offer.chunks()));
+            self.look_up(cx, &names, Waiting::Offers(from, message));
+        } else if let Some(other) =
+            self.handover.on_message(cx, store, (pulls, upcalls), from, message)
+        {
             self.anti_entropy.on_message(cx, store, pulls, from, other);
         }
     }
@@ -425,6 +489,14 @@ impl DataPlane {
                     anti_entropy.on_stored(cx, store, Pinned { hash, pin });
                     self.health.receipts.on_stored(Pinned { hash, pin });
                 }
+            }
+            Notice::Loaded { ticket } => {
+                let waiting = self.lookups.take(ticket);
+                self.resume(cx, waiting);
+            }
+            Notice::LostNames => {
+                let slots = store.on_lost_names(cx);
+                anti_entropy.on_view(cx, store, &mut self.upcalls, &slots, true);
             }
             Notice::Learned { ticket, ok } => anti_entropy.on_learned(cx, store, ticket, ok),
             Notice::Orphaned(slot, epoch) => {

@@ -21,6 +21,7 @@ mod data_plane;
 mod describe;
 mod disk_report;
 mod listing;
+mod lookups;
 #[cfg(test)]
 mod model;
 mod orders;
@@ -35,6 +36,7 @@ mod tuning;
 use alloc::vec::Vec;
 pub use describe::describe;
 pub use peer::{Config, Input, Peer};
+pub use selvedge_chunks::{Presence, Span};
 pub use selvedge_holder::DataPlaneTuning;
 pub use selvedge_holder::local_store::{Pos, Record};
 pub use selvedge_holder::replication::{ReplicationMessage, Step};
@@ -63,6 +65,7 @@ pub fn planted() -> Vec<&'static str> {
         "move-ready-before-copy",
         "handover-deletes-unconfirmed",
         "holder-denies-wanted",
+        "holder-denies-loading",
         "holder-is-sure-before-copy",
         "any-survivor-excuses",
         "put-ignores-fence",

@@ -4,17 +4,18 @@ use crate::Peer;
 use crate::data_plane::DataPlane;
 use crate::peer::PeerState;
 use alloc::{format, string::String, vec::Vec};
+use selvedge_chunks::{Known, Loading, Presence, Span};
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Pos, Slot};
 use selvedge_repair::health::{self, Cause, Verdict};
-use selvedge_types::disk::DiskState;
+use selvedge_types::disk::{DiskOp, DiskState};
 use selvedge_types::net::Lane;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Topic;
 use selvedge_types::request::{Answer, Refusal, RequestKind, Response};
 use selvedge_types::{
-    Cx, Duration, Generation, Hash, Now, PeerId, PinId, RoleId, SlotId, SmolStr, Time, TrustLevel,
-    ViewVersion,
+    Bytes, Cx, Duration, Generation, Hash, Now, PeerId, Pins, RoleId, SlotId, SmolStr, Time,
+    TrustLevel, ViewVersion,
 };
 use selvedge_view::View;
 use serde::Serialize;
@@ -256,25 +257,29 @@ impl Peer {
         self.state.explain_role(role)
     }
 
-    /// Whether the peer has the chunk on its disk.
+    /// Whether the peer has the chunk on its disk, and knows that without reading its index.
     pub fn holds(&self, hash: &Hash) -> bool {
-        self.state.holds(hash)
+        self.lookup(hash) == Presence::Held
     }
 
-    /// The chunks of the slot that it has the names of, and no bodies.
-    pub fn wanted(&self, slot: SlotId) -> impl Iterator<Item = Hash> {
-        self.state.data_plane.iter().flat_map(move |it| it.store.chunks.store().wanted(slot, None))
+    /// What it knows of the chunk.
+    pub fn lookup(&self, hash: &Hash) -> Presence {
+        self.state.lookup(hash)
+    }
+
+    /// What it knows of each chunk in `span`, for an onlooker who can `run` reads of its files.
+    pub fn inspect(
+        &self,
+        span: Span,
+        run: &dyn Fn(DiskOp) -> Option<Bytes>,
+    ) -> Known<Vec<(Hash, Presence, Pins)>> {
+        self.state.data_plane.as_ref().ok_or(Loading)?.store.chunks.store().inspect(span, run)
     }
 
     /// Whether it has warned that a call keeps this taken-down chunk, and tells a takedown so.
     pub fn lends(&self, hash: &Hash) -> bool {
         let store = self.state.data_plane.as_ref().map(|it| &it.store);
         store.is_some_and(|it| it.replicas.lends(&it.view, hash))
-    }
-
-    /// Whether it has the chunk under this pin.
-    pub fn keeps(&self, hash: &Hash, pin: PinId) -> bool {
-        self.state.data_plane.as_ref().is_some_and(|it| it.store.chunks.keeps(hash, pin))
     }
 }
 
@@ -284,7 +289,10 @@ impl PeerState {
         let json = match topic {
             Topic::Status => serde_json::to_vec(&self.status(cx.now)),
             Topic::Health => serde_json::to_vec(&self.health(cx.now)),
-            Topic::Chunk(hash) => serde_json::to_vec(&self.holds(hash)),
+            Topic::Chunk(hash) if self.lookup(hash) == Presence::Loading => {
+                return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
+            }
+            Topic::Chunk(hash) => serde_json::to_vec(&(self.lookup(hash) == Presence::Held)),
             Topic::Replicas { kind, after } => {
                 let store =
                     self.data_plane.as_ref().map(|it| &it.store).filter(|it| it.me().is_some());
@@ -405,8 +413,8 @@ impl PeerState {
         }
     }
 
-    fn holds(&self, hash: &Hash) -> bool {
-        self.data_plane.as_ref().is_some_and(|data_plane| data_plane.store.holds(hash))
+    fn lookup(&self, hash: &Hash) -> Presence {
+        self.data_plane.as_ref().map_or(Presence::Loading, |it| it.store.chunks.lookup(hash))
     }
 }
 

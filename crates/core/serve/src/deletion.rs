@@ -5,10 +5,9 @@
 
 use crate::home::Home;
 use alloc::collections::BTreeSet;
-use selvedge_chunks::Presence;
 use selvedge_holder::local_store::{Heeded, LocalStore};
 use selvedge_types::request::Refusal;
-use selvedge_types::{Cx, Duration, Hash, Pins, SlotId, Time, TrustLevel};
+use selvedge_types::{Cx, Duration, Hash, SlotId, Time, TrustLevel};
 use selvedge_view::{MemberRequest, Recall, View};
 
 /// How often the store is asked again for the records that it has yet to write.
@@ -99,8 +98,7 @@ impl Deletion {
         };
         for slot in view.slots_of(me).filter(can_vouch).take(RECALLED_SLOTS) {
             let span = segments.span(slot);
-            let recorded =
-                segments.pinned(span).filter(|it| it.1 == Pins::TakenDown).map(|it| it.0);
+            let recorded = segments.taken_down(span);
             let unrecorded = self.unrecorded.iter().copied().filter(|hash| span.contains(hash));
             let unlisted = recorded.chain(unrecorded).filter(|hash| !view.keeps_takedown(hash));
             recall.hashes.extend(unlisted.take(RECALLED_HASHES - recall.hashes.len()));
@@ -141,7 +139,7 @@ impl Deletion {
         if me.is_some() && chunks.is_idle() && chunks.failure().is_none() {
             if !self.unrecorded.is_empty() && cx.now >= self.retry_at {
                 self.retry_at = cx.now + RETRY;
-                self.unrecorded.retain(|hash| chunks.lookup(hash) != Presence::TakenDown);
+                self.unrecorded.retain(|hash| !chunks.store().is_taken_down(hash));
                 // A body that was still held last time has left dead bytes if its slot has gone.
                 self.unrecorded.iter().for_each(|hash| chunks.erase(cx, *hash));
                 self.unrecorded.retain(|hash| slots.keeps(hash.slot(view.slot_count())));

@@ -11,7 +11,7 @@ use selvedge_load::admission::{Place, ReadQueue};
 use selvedge_net::flow::Recent;
 use selvedge_types::request::{Answer, Hints, Refusal, Response};
 use selvedge_types::{
-    Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, PinId, SlotId, Table, ViewVersion,
+    Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, PinId, SlotId, Table, Time, ViewVersion,
 };
 
 /// How many peers share a chunk's reads, until homes do.
@@ -66,6 +66,16 @@ impl Serving {
         Ok(self.issued)
     }
 
+    /// Takes a place in the disk's queue for a read of the index, unless that or another `is_full`.
+    pub fn begin_lookup(&mut self, now: Time, is_full: bool) -> Result<Place, Refusal> {
+        if is_full || self.reads.is_full() { Err(BUSY) } else { Ok(self.reads.join(now)) }
+    }
+
+    /// Gives that place up.
+    pub fn end_lookup(&mut self, now: Time, place: Place) {
+        self.reads.leave(now, place);
+    }
+
     /// Bytes that match their hash are right whoever serves them. Only absence needs a trusted
     /// copy.
     pub fn get(
@@ -80,6 +90,7 @@ impl Serving {
         let presence = match store.chunks.lookup(&hash) {
             Presence::Wanted if store.can_read(&hash) => Presence::Held,
             Presence::Wanted if cx.bug("holder-denies-wanted") => Presence::Absent,
+            Presence::Loading if cx.bug("holder-denies-loading") => Presence::Absent,
             presence => presence,
         };
         match presence {
@@ -94,7 +105,7 @@ impl Serving {
                 store.chunks.read(cx, hash, ticket);
                 Ok(())
             }
-            Presence::Wanted => Err(Refusal::CatchingUp),
+            Presence::Wanted | Presence::Loading => Err(Refusal::CatchingUp),
             Presence::Absent => {
                 let slot = slot_of(store, &hash);
                 store.slots.get(slot).ok_or(Refusal::Misdirected)?;

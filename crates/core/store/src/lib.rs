@@ -22,10 +22,11 @@ pub use journal::{Journal, JournalEnd, JournalNotice, Lsn};
 #[cfg(feature = "testing")]
 pub use segments::segment_files;
 pub use segments::{
-    Extent, IndexBudget, Presence, SegmentNotice, Segments, Span, Stats, Summary, has_segment,
+    Extent, IndexBudget, Known, Loading, Presence, SegmentNotice, Segments, Span, Stats, Summary,
+    has_segment,
 };
 pub use space::Space;
-pub use tuning::Tuning;
+pub use tuning::{IndexTuning, Tuning};
 
 use alloc::string::{String, ToString};
 use selvedge_types::Duration;
@@ -45,6 +46,8 @@ pub const PLANTED: &[&str] = &[
     "drop-frees-shared-chunks",
     "repair-pins-for-good",
     "takedown-leaves-bytes",
+    "index-skips-replay",
+    "index-hides-lost-names",
 ];
 
 /// How often a read is tried at once. A start then waits and tries again, and a body is fetched.

@@ -139,6 +139,13 @@ impl Disk {
         }
     }
 
+    /// What a read would give, with no fault.
+    pub fn peek(&self, op: DiskOp) -> Option<Bytes> {
+        let DiskOp::Read { file, offset, len } = op else { return None };
+        let Ok(DiskReply::Data(bytes)) = self.read(&file, offset, len, true) else { return None };
+        Some(bytes)
+    }
+
     /// Runs an operation to its end.
     pub fn run(&mut self, request: DiskRequest) -> DiskDone {
         DiskDone { tag: request.tag, result: self.apply(request.op) }

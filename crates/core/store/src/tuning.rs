@@ -33,6 +33,60 @@ pub struct Tuning {
     pub upkeep_bytes_per_s: u64,
     /// How many times faster compaction goes while there are no requests.
     pub quiet_haste: u64,
+    /// The index's.
+    pub index: IndexTuning,
+}
+
+/// How the index of chunks is stored. Its files may have been written under other values.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexTuning {
+    /// The table in memory becomes a run at this many names.
+    pub table_names: usize,
+    /// The most names in a shard that has just been merged.
+    pub shard_names: usize,
+    /// How many names a lookup reads.
+    pub block_names: usize,
+    /// A cell is split past this many names.
+    pub cell_names: usize,
+    /// Each shard is merged once for so many tables.
+    pub tables_per_merge: usize,
+    /// How many looked-up names are kept at least.
+    pub cached_names: usize,
+    /// The most records that are sorted at once when the index is rebuilt, however much memory there is.
+    pub sorted_names: usize,
+    /// A manifest is written once a start would have to read so many segments.
+    pub replay_segments: usize,
+}
+
+impl Default for IndexTuning {
+    fn default() -> IndexTuning {
+        IndexTuning {
+            table_names: 1 << 18,
+            shard_names: 1 << 17,
+            block_names: 64,
+            cell_names: 8192,
+            tables_per_merge: 16,
+            cached_names: 1 << 16,
+            sorted_names: 1 << 26,
+            replay_segments: 256,
+        }
+    }
+}
+
+impl IndexTuning {
+    /// Values under which a few dozen chunks reach every path.
+    pub fn draw(rng: &mut Rng) -> IndexTuning {
+        IndexTuning {
+            table_names: rng.pick(&[2, 7, 30]),
+            shard_names: rng.pick(&[8, 40, 1000]),
+            block_names: rng.pick(&[1, 3, 64]),
+            cell_names: rng.pick(&[3, 20, 8192]),
+            tables_per_merge: rng.pick(&[2, 16]),
+            cached_names: rng.pick(&[1, 30]),
+            sorted_names: rng.pick(&[40, 1 << 26]),
+            replay_segments: rng.pick(&[2, 256]),
+        }
+    }
 }
 
 impl Default for Tuning {
@@ -51,6 +105,7 @@ impl Default for Tuning {
             compact_after: Duration::from_secs(10),
             upkeep_bytes_per_s: 16 << 20,
             quiet_haste: 32,
+            index: IndexTuning::default(),
         }
     }
 }
@@ -72,6 +127,10 @@ impl Tuning {
             compact_after: Duration::from_millis(rng.pick(&[1, 300, 10_000])),
             upkeep_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
             quiet_haste: 32,
+            // From a copy, so that the seeds of recorded scenarios keep their other values.
+            index: Some(rng.clone().fork())
+                .and_then(|mut rng| rng.one_in(2).then(|| IndexTuning::draw(&mut rng)))
+                .unwrap_or_default(),
         }
     }
 }

@@ -1,10 +1,13 @@
 //! Where a role or a chunk is, and why.
 
 use super::Answer;
+use crate::error::Error;
 use crate::{Gateway, reply};
+use selvedge_peer::Presence;
 use selvedge_types::{Hash, PeerId, RoleId, SlotId};
 use selvedge_view::View;
 use serde_json::{Value, json};
+use std::time::Duration;
 
 pub async fn of_role(gateway: &Gateway, role: RoleId, explain: bool) -> Answer {
     let view = gateway.view().await?;
@@ -23,10 +26,20 @@ pub async fn of_chunk(gateway: &Gateway, hash: Hash, explain: bool) -> Answer {
         json!({ "view": view.version(), "holders": names(&view, &view.slot(slot).holders) });
     if explain {
         answer["slot"] = describe_slot(&view, slot);
-        answer["here"] =
-            json!({ "held": gateway.visit(move |host| host.peer().holds(&hash)).await? });
+        answer["here"] = json!({ "held": is_held(gateway, hash).await? });
     }
     Ok(reply::json(&answer))
+}
+
+/// `None` if the peer can't read its index for a second.
+async fn is_held(gateway: &Gateway, hash: Hash) -> Result<Option<bool>, Error> {
+    for _ in 0..50 {
+        match gateway.visit(move |host| host.peer().lookup(&hash)).await? {
+            Presence::Loading => tokio::time::sleep(Duration::from_millis(20)).await,
+            presence => return Ok(Some(presence == Presence::Held)),
+        }
+    }
+    Ok(None)
 }
 
 pub fn describe_role(view: &View, role: &RoleId) -> Value {

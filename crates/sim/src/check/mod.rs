@@ -15,6 +15,7 @@ mod fences;
 mod grace;
 pub mod health;
 mod held_reads;
+mod index;
 mod owners;
 mod polls;
 mod receipts;

@@ -2,8 +2,9 @@
 
 use super::LocalStore;
 use super::gauge::Traffic;
+use alloc::vec::Vec;
 use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
-use selvedge_types::{Cx, Hash, PeerId, RoleId, Time};
+use selvedge_types::{Cx, Hash, PeerId, RoleId, SlotId, Time};
 use selvedge_view::Condition;
 
 /// Roughly what a slot takes in a whole view.
@@ -54,7 +55,7 @@ impl LocalStore {
     /// Whether there is a body to serve. One that a full disk has yet to write again is not
     /// [held](LocalStore::holds), but its reader checks it.
     pub fn can_read(&self, hash: &Hash) -> bool {
-        self.chunks.store().size(hash).is_some()
+        self.chunks.store().size(hash).is_ok_and(|size| size.is_some())
     }
 
     /// Since when the disk has kept this peer from running roles.
@@ -123,6 +124,25 @@ impl LocalStore {
     pub fn may_skip_unreadable(&mut self, is_spare: bool) {
         self.replicas.journal.may_skip_unreadable(is_spare);
         self.chunks.store_mut().may_skip_unreadable(is_spare);
+    }
+
+    /// Does what a start does that misses segments, and returns the slots that must catch up.
+    pub fn on_lost_names(&mut self, cx: &mut Cx) -> Vec<SlotId> {
+        cx.mark("slots-lose-names");
+        cx.warn(
+            "segment files are gone or bad, and so is their part of the index; catching up".into(),
+        );
+        self.lost_segments |= self.me.is_none();
+        if self.me.is_none() && !(self.closing && self.is_open()) {
+            return Vec::new();
+        }
+        self.closed = None;
+        self.replicas.bereft.extend(self.me.iter().flat_map(|&me| self.view.slots_needing(me)));
+        self.replicas.bereft.iter().for_each(|&slot| self.chunks.mark_bereft(slot));
+        self.replicas.forget_caught_up(false);
+        self.blank_at = Some(self.replicas.journal.last());
+        self.trust.on_lost_names();
+        self.slots.doubt_all_chunks()
     }
 
     /// Takes the result of an operation on the chunk files.

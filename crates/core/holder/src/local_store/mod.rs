@@ -373,7 +373,7 @@ impl LocalStore {
 
     /// Forgets a leftover whose logs and fences have been handed over, unless it still has a chunk.
     pub fn forget_slot(&mut self, cx: &mut Cx, slot: SlotId) -> bool {
-        let is_empty = self.chunks.store().names_after(slot, None).next().is_none();
+        let is_empty = self.chunks.is_empty(slot);
         if is_empty {
             cx.mark("slots-dropped");
             self.replicas.drop_slot(slot);

@@ -154,6 +154,15 @@ impl Slots {
         self.get_mut(slot).is_some_and(|held| core::mem::replace(&mut held.may_lack_chunks, doubts))
     }
 
+    /// Makes every copy catch up again before it vouches for its chunks, and returns them all.
+    pub fn doubt_all_chunks(&mut self) -> Vec<SlotId> {
+        for held in &mut self.held {
+            (held.may_lack_chunks, held.caught_up_in) = (true, ViewVersion(0));
+            (held.merged, held.outlived) = (ViewVersion(0), ViewVersion(0));
+        }
+        self.ids.clone()
+    }
+
     /// Notes that the peer has all that the up members of an incomplete slot have.
     pub fn mark_merged(&mut self, slot: SlotId) {
         let held = self.get_mut(slot).expect("only a member catches up");

@@ -73,6 +73,13 @@ impl Trust {
         self.may_have_grown = true;
     }
 
+    /// No slot's chunks can be vouched for any more.
+    pub(super) fn on_lost_names(&mut self) {
+        (self.unsure, self.unvouched) = (self.durable.clone(), self.durable.clone());
+        (self.next, self.may_have_grown) = (None, true);
+        self.revision = self.revision.wrapping_add(1);
+    }
+
     /// Nothing is wanted in the slot any more.
     pub fn on_filled(&mut self, slot: SlotId) {
         self.may_have_grown |= self.next.is_some() || self.unsure.binary_search(&slot).is_ok();

@@ -103,15 +103,18 @@ fn peers_whose_index_fills_their_memory_are_full_until_a_pin_is_dropped() {
     let mut full = Full::with_disks_of(1 << 30);
     full.0.tuning.data_plane.total_memory_bytes = 512 << 10;
     full.0.tuning.data_plane.memory_bytes = 200 << 10;
+    // With these, a name takes over ten bytes.
+    let index = &mut full.0.tuning.chunks.store.index;
+    (index.table_names, index.shard_names, index.block_names) = (256, 200, 1);
     full.restart();
     let pin = full.pin("many");
-    for round in 0..200 {
-        let numbers = round * 64..(round + 1) * 64;
-        if full.run_all(numbers.map(|it| put(chunk(it, 32), pin))).iter().all(Result::is_err) {
-            break;
-        }
-    }
+    let mut rounds = 0..600;
+    // A restart packs the index, which makes some room.
     for _ in 0..2 {
+        assert!(rounds.any(|round| {
+            let numbers = round * 64..(round + 1) * 64;
+            full.run_all(numbers.map(|it| put(chunk(it, 32), pin))).iter().all(Result::is_err)
+        }));
         let peers = Vec::from_iter(full.0.peers.iter().flatten());
         let is_full =
             |peer: &&&selvedge_peer::Peer| peer.disk_health().unwrap().state == DiskState::Full;

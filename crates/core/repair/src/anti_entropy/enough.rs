@@ -25,7 +25,7 @@ impl CopyState {
             _ => held.caught_up_in.max(store.replicas.caught_up_in(slot)),
         };
         // Trust that is earned in an incomplete slot says nothing of what the missing holders had.
-        let has_names = held.trust_level == TrustLevel::Trusted && held.config.missing.is_empty();
+        let has_names = held.is_wholly_trusted() && held.config.missing.is_empty();
         let is_bereft = !has_names && store.replicas.is_bereft(slot);
         CopyState { trust_level: held.trust_in_all(), caught_up_in, is_bereft }
     }

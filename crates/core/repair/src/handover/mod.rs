@@ -146,7 +146,11 @@ impl Handover {
     /// Acts on the receipts that the slot's page has.
     fn conclude(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
         let mut leftover = self.remove(slot).expect("only a leftover has a page");
-        leftover.pass.conclude(cx, store, leftover.page.take().expect("it was offered"));
+        let Some(page) = leftover.page.take_if(|page| page.is_loaded(store)) else {
+            let due = store.chunks.store().retry_at(cx.now);
+            return self.insert(slot, Leftover { due, ..leftover });
+        };
+        leftover.pass.conclude(cx, store, page);
         self.insert(slot, Leftover { due: cx.now, ..leftover });
     }
 
@@ -180,7 +184,12 @@ impl Handover {
             && let Some(&(_, slot)) = self.resting.first().filter(|(due, _)| *due <= cx.now)
         {
             let mut leftover = self.remove(slot).expect("only leftovers are queued");
-            let (page, count) = leftover.pass.next_page(cx, store, slot);
+            let Ok((page, count)) = leftover.pass.next_page(cx, store, slot) else {
+                let due = store.chunks.store().retry_at(cx.now);
+                self.insert(slot, Leftover { due, ..leftover });
+                visited += PAGE_WEIGHT;
+                continue;
+            };
             visited += PAGE_WEIGHT + count;
             if let Some(page) = &page {
                 let members = store.view.slot(slot).up;

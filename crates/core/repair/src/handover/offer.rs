@@ -30,6 +30,15 @@ pub struct Offer {
     pub(super) items: Vec<Item>,
 }
 
+impl Offer {
+    /// The chunks that it offers.
+    pub fn chunks(&self) -> impl Iterator<Item = Hash> {
+        self.items
+            .iter()
+            .filter_map(|it| if let Item::Chunk(hash, _) = it { Some(*hash) } else { None })
+    }
+}
+
 /// The answer to an [`Offer`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
@@ -60,7 +69,7 @@ pub(super) fn answer(
         let (slot_count, mut lacking) = (store.view.slot_count(), Vec::new());
         let take = |item| match item {
             Item::Chunk(hash, pins) if hash.slot(slot_count) == slot => {
-                let has = store.chunks.store().has_synced(&hash, &pins)
+                let has = store.chunks.store().has_synced(&hash, &pins) == Ok(true)
                     || store.view.check_not_deleted(&hash, PinId::PERMANENT).is_err()
                     || store.holds(&hash) && cx.bug("handover-ignores-pins");
                 lacking.extend((!has).then_some((hash, pins)));

@@ -2,6 +2,7 @@
 
 use super::offer::{Item, Offer, Receipt};
 use alloc::{vec, vec::Vec};
+use selvedge_chunks::Known;
 use selvedge_holder::local_store::{LocalStore, Pos};
 use selvedge_types::{Cx, Event, Fence, Hash, PeerId, PinId, SlotConfig, SlotId, ViewVersion};
 use selvedge_view::View;
@@ -42,21 +43,24 @@ impl Pass {
         cx: &mut Cx,
         store: &mut LocalStore,
         slot: SlotId,
-    ) -> (Option<Page>, usize) {
+    ) -> Known<(Option<Page>, usize)> {
         let most = (store.tuning.page_bytes / ITEM_BYTES).max(1) as usize;
         let roles = self.roles.get_or_insert_with(|| role_items(store, slot));
         let mut items = roles.split_off(roles.len().saturating_sub(most));
         let mut count = items.len();
-        let names = store.chunks.store().names_after(slot, self.after);
-        for name in Vec::from_iter(names.take(if items.is_empty() { most } else { 0 })) {
+        let names =
+            items.is_empty().then(|| store.chunks.store().names_after(slot, self.after, most));
+        let names = names.transpose()?.unwrap_or_default();
+        names.iter().try_for_each(|name| store.chunks.store().known(name))?;
+        for name in names {
             (self.after, count) = (Some(name), count + 1);
             if store.view.check_not_deleted(&name, PinId::PERMANENT).is_err() {
                 store.chunks.erase(cx, name);
-            } else if let Some(pins) = store.chunks.store().owed(&name) {
+            } else if let Some(pins) = store.chunks.store().owed(&name)? {
                 count += pins.listed().len() / PINS_PER_ITEM;
                 items.push(Item::Chunk(name, pins));
             } else {
-                store.chunks.store_mut().forget(cx, &name);
+                store.chunks.store_mut().forget(cx, &name)?;
             }
             if count >= most {
                 break;
@@ -64,10 +68,11 @@ impl Pass {
         }
         let offer =
             (!items.is_empty()).then(|| Offer { slot, epoch: self.epoch, id: cx.rng.u64(), items });
-        (offer.map(|offer| Page { offer, receipts: Vec::new() }), count)
+        Ok((offer.map(|offer| Page { offer, receipts: Vec::new() }), count))
     }
 
-    /// Deletes what enough members have. The journal drops a slot's roles only all at once.
+    /// Deletes what enough members have, of a page that [is loaded](Page::is_loaded). The journal
+    /// drops a slot's roles only all at once.
     pub fn conclude(&mut self, cx: &mut Cx, store: &mut LocalStore, page: Page) {
         let Offer { slot, epoch, ref items, .. } = page.offer;
         let config = store.view.slot(slot);
@@ -84,13 +89,12 @@ impl Pass {
                 self.served.retain(|&peer| page.has(peer, at));
             } else if let Item::Chunk(hash, pins) = item
                 // A write that was under way may have added a pin, which the next pass offers.
-                && store.chunks.store().owed(hash).is_none_or(|owed| pins.covers(&owed))
+                && store.chunks.store().owed(hash).is_ok_and(|it| it.is_none_or(|it| pins.covers(&it)))
             {
                 if cx.probe.marks {
                     cx.emit(Event::HandedOver { slot, epoch, hash: *hash });
                 }
-                store.chunks.store_mut().forget(cx, hash);
-                self.has_freed = true;
+                self.has_freed |= store.chunks.store_mut().forget(cx, hash).is_ok();
             }
         }
         if has_roles && self.kept == 0 && self.roles.as_ref().is_some_and(Vec::is_empty) {
@@ -107,6 +111,11 @@ impl Page {
 
     pub fn len(&self) -> usize {
         self.offer.items.len()
+    }
+
+    /// Whether the index can answer for all of its chunks. It reads those that it can't.
+    pub fn is_loaded(&self, store: &LocalStore) -> bool {
+        self.offer.chunks().filter(|hash| store.chunks.store().known(hash).is_err()).count() == 0
     }
 
     /// Takes a receipt, and says whether there is no other to wait for.

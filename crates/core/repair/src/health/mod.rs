@@ -37,7 +37,7 @@ use receipts::Write;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::{Lane, Manner, Message, Protocol};
 use selvedge_types::operation::RefusedEffect;
-use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
+use selvedge_types::{Cx, Duration, Hash, PeerId, SlotId, Time};
 use selvedge_view::{Condition as DiskCondition, CopyReports};
 use serde::{Deserialize, Serialize};
 pub use summary::Cause;
@@ -79,6 +79,15 @@ impl HealthMessage {
             _ => None,
         });
         missed.collect()
+    }
+
+    /// The chunks that it asks for.
+    pub fn asked_chunks(&self) -> Vec<Hash> {
+        let HealthMessage::Check(writes) = self else { return Vec::new() };
+        writes
+            .iter()
+            .filter_map(|it| if let Write::Chunk(it) = it { Some(it.hash) } else { None })
+            .collect()
     }
 
     /// The slots of the chunks that it asks for, and that this peer could store but knows nothing of.

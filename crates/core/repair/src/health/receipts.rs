@@ -287,8 +287,8 @@ impl Receipts {
 
 /// A body that fails to read here is still owed to the others. A pin that the disk refused is not.
 fn is_owed(store: &LocalStore, Pinned { hash, pin }: &Pinned) -> bool {
-    matches!(store.chunks.lookup(hash), Presence::Held | Presence::Wanted)
-        && store.chunks.store().covers(hash, &(*pin).into())
+    !matches!(store.chunks.lookup(hash), Presence::Absent | Presence::TakenDown)
+        && store.chunks.store().covers(hash, &(*pin).into()) != Ok(false)
         && store.view.check_not_deleted(hash, *pin).is_ok()
 }
 

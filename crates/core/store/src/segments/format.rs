@@ -34,7 +34,7 @@ impl BodyRange {
 }
 
 /// The segment that records a name, and the name's body unless it is only wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Place {
     pub segment: u32,
     pub body: Option<BodyRange>,
@@ -65,6 +65,11 @@ impl Listed {
     /// empty body, under a name that is not the empty chunk's.
     pub fn is_spoiled(&self) -> bool {
         self.body.is_some_and(|body| body.len == 0) && may_be_marked(&self.name)
+    }
+
+    /// Whether it has a body that a file of this size lacks.
+    pub fn ends_after(&self, size: u64) -> bool {
+        self.real_body().is_some_and(|it| u64::from(it.offset) + u64::from(it.len) > size)
     }
 
     /// Its body, unless that is only such a mark.
@@ -216,11 +221,6 @@ pub(super) fn most_explained_by(listed: &[Listed]) -> u64 {
     let later = listed.iter().rev().take_while(|it| it.body.is_none());
     // An empty batch may end it.
     bodies + later.map(|it| OVERHEAD + cost_of_pins(&it.pins)).sum::<u64>() + HEADER as u64 + 8
-}
-
-/// The names in a segment's index file, if that is whole.
-pub(super) fn decode_index_file(segment: u32, file: &[u8]) -> Option<Vec<Listed>> {
-    decode_index(Header::decode(file, File::Index.location(segment, 0))?.payload(file)?)
 }
 
 /// The names in an index file's list.

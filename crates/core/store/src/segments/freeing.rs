@@ -1,9 +1,10 @@
 //! Forgetting the pins that have been dropped, and the chunks that have no other.
 
-use super::holdings::fingerprint;
-use super::index::{Entry, LabelId};
-use super::upkeep::{BREATH, STRIDE};
-use super::{Job, Segments};
+use super::counts::fingerprint;
+use super::holdings::Holdings;
+use super::index::{Entry, Index, LabelId, first_name};
+use super::upkeep::BREATH;
+use super::{Segments, Span};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::pin::{Dropped, PinUse};
 use selvedge_types::{Cx, Hash, PinId, Pins, SlotId, Time};
@@ -37,32 +38,43 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn has_dropped_pins(&self) -> bool {
-        let mut labels = self.holdings.index().labels().iter();
-        labels.any(|it| self.holdings.dropped.touches(&it.label.pins))
+        let (labels, dropped) = (&self.holdings.index.labels, &self.holdings.dropped);
+        self.holdings.counts.tally.uses().any(|(id, _)| dropped.touches(&labels.get(id).pins))
     }
 
     /// Takes a step if one is due. A body with no pin left is forgotten only if `may_free` its
     /// slot, and is looked at again a little later. Call this with each flush.
     pub fn free(&mut self, cx: &mut Cx, may_free: impl Fn(SlotId) -> bool) {
-        let has_unpinned = self.holdings.index().labels().get(LabelId::UNPINNED).names > 0;
+        let has_unpinned = self.holdings.counts.tally.has(LabelId::UNPINNED);
         if self.freeing.due == Time::NEVER && has_unpinned {
             self.freeing.due = cx.now + self.tuning.retry * 64;
         }
-        if cx.now < self.freeing.due {
+        if cx.now < self.freeing.due || self.recovery.is_some() {
             return;
+        } else if self.is_index_behind() {
+            return self.freeing.due = cx.now + self.tuning.retry;
         }
-        let (index, dropped, slots) = (self.holdings.index(), &self.holdings.dropped, self.slots);
-        let needs_work = |entry: &&Entry| match entry.label() {
+        let (has_dropped, retry_at, slots) =
+            (self.has_dropped_pins(), self.retry_at(cx.now), self.slots);
+        let Holdings { index, counts, dropped, .. } = &mut self.holdings;
+        let from = self.freeing.cursor.unwrap_or_default();
+        let mut cells = counts.tally.cells.of(Span { last: u64::MAX, ..Span::at(&from) });
+        let next = cells.find_map(|(span, cell)| {
+            let first = first_name(span.first);
+            (has_dropped || cell.unpinned > 0 && may_free(first.slot(slots))).then_some(first)
+        });
+        let needs_work = |index: &Index, entry: &Entry| match entry.label() {
             LabelId::UNPINNED => may_free(entry.name.slot(slots)),
             _ => dropped.touches(&index.label_of(entry).pins),
         };
-        let mut cursor = None;
-        let stride = index.after(self.freeing.cursor).take(STRIDE);
-        let found = stride.inspect(|entry| cursor = Some(entry.name)).filter(needs_work);
-        let found: Vec<_> = found
-            .take(CHANGES)
-            .map(|it| (it.name, it.place(), index.label_of(it).clone()))
-            .collect();
+        let step = next.map(|next| index.walk(next.max(from), CHANGES, needs_work)).transpose();
+        let Ok((found, cursor)) = step.map(Option::unwrap_or_default) else {
+            return self.freeing.due = retry_at;
+        };
+        drop(cells);
+        let found = Vec::from_iter(
+            found.iter().map(|it| (it.name, it.place(), index.label_of(it).clone())),
+        );
         for (name, place, label) in found {
             let is_unpinned = self.holdings.dropped.strip(label.pins.clone()).is_none()
                 || cx.bug("drop-frees-shared-chunks");
@@ -104,8 +116,7 @@ impl<T> Segments<T> {
 
     /// Whether some segment no longer counts in the store's figures, but still takes space.
     pub fn is_removing(&self) -> bool {
-        let mut jobs = self.jobs.running.values();
-        jobs.any(|job| matches!(job, Job::Unmark(_) | Job::Remove(_) | Job::RemoveData(_)))
+        self.upkeep.is_removing()
     }
 
     /// Marks the segments that the takedowns since the last call concern.
@@ -127,8 +138,8 @@ impl<T> Segments<T> {
     /// What each pin keeps here. A permanent chunk counts for no other pin.
     pub fn use_by_pin(&self) -> BTreeMap<PinId, PinUse> {
         let mut uses = BTreeMap::<PinId, PinUse>::new();
-        for it in self.holdings.index().labels().iter() {
-            let live = self.holdings.dropped.strip(it.label.pins.clone());
+        for (id, it) in self.holdings.counts.tally.uses() {
+            let live = self.holdings.dropped.strip(self.holdings.index.labels.get(id).pins.clone());
             let pins = if live == Pins::Permanent { &[PinId::PERMANENT] } else { live.listed() };
             for &pin in pins {
                 let unshared_bytes = if pins.len() == 1 { it.bytes } else { 0 };

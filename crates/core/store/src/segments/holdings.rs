@@ -1,175 +1,50 @@
-//! The index, and the counts that must stay in step with it.
+//! What the store has: the index, its counts, and the places that can't be relied on.
 //!
 //! Every record of a name lists all the pins that the name had when it was written. So a name
 //! needs at most two segments: the one with its body, and the one with its newest record.
+//!
+//! Whatever takes a name here needs it to be [known](Holdings::known).
 
-use super::format::{Listed, OVERHEAD, Place, cost_of_pins};
-use super::index::{Index, Label};
-use super::span::{Span, word};
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::vec::Vec;
+use super::counts::{Counts, Fingerprint, fingerprint};
+use super::format::Place;
+use super::index::{Entry, Finding, Index, Known, Label, Loading, Recorded, combine};
+use alloc::collections::BTreeSet;
+use alloc::{vec, vec::Vec};
 use selvedge_types::pin::Dropped;
-use selvedge_types::{Hash, Pins, SlotId};
-
-/// How far a segment is from having an index file.
-#[derive(Clone, Debug, Default)]
-pub(super) enum Finalising {
-    /// These names are not in one yet.
-    Due(Vec<Listed>),
-    Writing(Vec<Listed>),
-    #[default]
-    Done,
-    /// The segment could not be read at the start, so it is left as it is until a takedown.
-    Unreadable,
-}
-
-/// Enough of a name to find its dead bytes. A false match costs one needless compaction.
-pub(super) type Fingerprint = u32;
-
-pub(super) fn fingerprint(name: &Hash) -> Fingerprint {
-    word(name, 1) as Fingerprint
-}
-
-/// One segment's use.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Segment {
-    /// How much of it is known to list its names: all, if the start found its index.
-    pub sound: u32,
-    pub size: u64,
-    /// The names whose place or pins are here, and the space that they take.
-    pub names: u64,
-    pub live: u64,
-    pub finalising: Finalising,
-    /// The names that may have left bytes here which nothing points at.
-    pub dead: Vec<Fingerprint>,
-    /// How many of those no other record has replaced, so that a start would bring them back.
-    pub forgotten: u64,
-    /// The size of its index file, once it has one.
-    pub index_size: u32,
-    /// Whether a torn or failed write may have left bytes of any name at all.
-    pub has_unlisted_bytes: bool,
-    /// Whether one of those has been taken down, so that the segment must go.
-    pub is_condemned: bool,
-}
-
-impl Segment {
-    /// How far a later start must find it, which it can do by a scan if the index is lost.
-    pub fn durable_end(&self) -> u64 {
-        let is_all_listed = self.sound == u32::MAX && self.size > 0 && !self.has_unlisted_bytes;
-        if is_all_listed { self.size } else { self.sound.into() }
-    }
-}
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Counts {
-    slots: u32,
-    pub segments: BTreeMap<u32, Segment>,
-    /// How many names lack a body that they should have, for the slots that have any.
-    pub wanted: BTreeMap<SlotId, u64>,
-    pub names: u64,
-    pub live: u64,
-    /// The sums of the segments' figures.
-    pub dead: u64,
-    pub forgotten: u64,
-    /// Slots whose last want has ended.
-    pub filled: VecDeque<SlotId>,
-}
-
-/// The space that a name takes in each of its segments.
-pub(super) fn costs(place: Place, label: &Label) -> impl Iterator<Item = (u32, u64)> + use<> {
-    let pins = cost_of_pins(&label.pins);
-    let apart = label.segment.map(|segment| (segment, OVERHEAD + pins));
-    let own = (place.segment, place.cost() + if apart.is_none() { pins } else { 0 });
-    core::iter::once(own).chain(apart)
-}
-
-fn is_wanted(place: Place, label: &Label) -> bool {
-    place.body.is_none() && label.pins != Pins::TakenDown
-}
-
-impl Counts {
-    pub fn new(slots: u32) -> Counts {
-        Counts { slots, ..Counts::default() }
-    }
-
-    fn add(&mut self, name: &Hash, place: Place, label: &Label) {
-        for (number, cost) in costs(place, label) {
-            let segment = self.segments.entry(number).or_default();
-            segment.names += 1;
-            segment.live += cost;
-            self.live += cost;
-        }
-        self.add_name(name, place, label);
-    }
-
-    /// Counts a name, but not the space that it takes.
-    pub fn add_name(&mut self, name: &Hash, place: Place, label: &Label) {
-        self.names += 1;
-        if is_wanted(place, label) {
-            *self.wanted.entry(name.slot(self.slots)).or_default() += 1;
-        }
-    }
-
-    fn subtract(&mut self, name: &Hash, place: Place, label: &Label) {
-        for (number, cost) in costs(place, label) {
-            let segment = self.segments.entry(number).or_default();
-            segment.names -= 1;
-            segment.live -= cost;
-            self.live -= cost;
-        }
-        self.names -= 1;
-        let slot = name.slot(self.slots);
-        if let (true, Some(wanted)) = (is_wanted(place, label), self.wanted.get_mut(&slot)) {
-            *wanted -= 1;
-            if *wanted == 0 {
-                self.wanted.remove(&slot);
-                self.filled.push_back(slot);
-            }
-        }
-    }
-
-    pub fn bury(&mut self, name: &Hash, segment: u32) {
-        self.segments.entry(segment).or_default().dead.push(fingerprint(name));
-        self.dead += 1;
-    }
-
-    pub fn bury_forgotten(&mut self, name: &Hash, segment: u32) {
-        self.bury(name, segment);
-        self.segments.entry(segment).or_default().forgotten += 1;
-        self.forgotten += 1;
-    }
-
-    fn forget(&mut self, name: &Hash, place: Place, label: &Label) {
-        self.subtract(name, place, label);
-        self.bury_forgotten(name, place.segment);
-    }
-}
+use selvedge_types::{Hash, Pins};
 
 /// What the store has.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holdings {
-    index: Index,
+    pub index: Index,
     pub counts: Counts,
     /// Places that may hold a good body or a pin but can't be relied on: the last batch before a
     /// restart, and bodies whose read failed. Each is checked and written again.
     pub salvage: BTreeSet<(Hash, Place)>,
     /// The bodies of those last batches, which may be only in the page cache.
     pub unproven: BTreeSet<Place>,
-    /// The wanted names whose bodies were durable here.
-    pub spoiled: BTreeSet<Hash>,
+    /// The names that are taken down. Each start asks about them all.
+    pub taken_down: BTreeSet<Hash>,
+    /// The segments that were deleted, until no entry is left that does not show it.
+    pub gone: BTreeSet<u32>,
     pub dropped: Dropped,
     /// The takedowns whose dead bytes have yet to be looked for.
     pub erasing: BTreeSet<Fingerprint>,
 }
 
 impl Holdings {
-    /// Completes those of a start, which has counted all that is in `index`.
-    pub fn with_index(self, index: Index, dropped: Dropped) -> Holdings {
-        Holdings { index, dropped, ..self }
+    pub fn new(slots: u32, tuning: &crate::Tuning) -> Holdings {
+        Holdings { counts: Counts::new(slots, &tuning.index), ..Holdings::default() }
     }
 
-    pub fn index(&self) -> &Index {
-        &self.index
+    /// Whether the name's entry is in memory, and true.
+    pub fn known(&self, name: &Hash) -> Known<()> {
+        if self.index.runs.is_empty() && self.gone.is_empty() {
+            return Ok(());
+        }
+        let gone = self.index.entry(name)?.and_then(|it| self.index.place_in(&it, &self.gone));
+        let is_stale = |place| !self.salvage.contains(&(*name, place)) || place.body.is_some();
+        if gone.is_some_and(is_stale) { Err(Loading) } else { Ok(()) }
     }
 
     /// Every change to one name comes through here. It strips the dropped pins, keeps no body
@@ -180,20 +55,58 @@ impl Holdings {
             place = Place { segment: segment.unwrap_or(place.segment), body: None };
             self.stop_salvaging(name, |place| place.body.is_some());
             self.erasing.insert(fingerprint(&name));
+            self.taken_down.insert(name);
         } else if pins.is_none() && place.body.is_none() {
             return self.remove(&name);
         }
-        if place.body.is_some() || pins == Pins::TakenDown {
-            self.spoiled.remove(&name);
-        }
         segment.take_if(|segment| *segment == place.segment || pins.is_none());
-        let label = Label { pins, segment };
-        self.counts.add(&name, place, &label);
-        if let Some((old, label)) = self.index.insert(name, place, label) {
-            self.counts.subtract(&name, old, &label);
-            if old != place {
-                self.counts.bury(&name, old.segment);
-            }
+        let (old, label) = (self.index.loaded(&name), Label { pins, segment });
+        let was_held = old.is_some_and(|old| old.was_held()) && label.pins != Pins::TakenDown;
+        let new = Entry::new(name, place, self.index.labels.intern(label), was_held);
+        self.counts.count(&new, &self.index.labels, 1);
+        self.replace(old, new);
+    }
+
+    fn replace(&mut self, old: Option<Entry>, new: Entry) {
+        self.index.set(new);
+        let Some(old) = old else { return };
+        self.counts.count(&old, &self.index.labels, -1);
+        if old.size().is_some() && old.place() != new.place() {
+            self.counts.bury(&old.name, old.place().segment);
+        }
+        // A rebuilt entry that has yet to be counted may have it.
+        if !self.counts.tally.has(old.label()) && !self.index.runs.has_lost {
+            self.index.labels.release(old.label());
+        }
+    }
+
+    /// Notes that the name's body was durable here, if it is wanted.
+    pub fn spoil(&mut self, name: &Hash) {
+        if let Some(entry) = self.index.loaded(name).filter(Entry::is_wanted) {
+            self.index.set(Entry::new(*name, entry.place(), entry.label(), true));
+        }
+    }
+
+    /// Takes a record that a start has found, and that the index may or may not reflect already.
+    pub fn replay(&mut self, name: Hash, record: Recorded) {
+        let (mut records, old) = (vec![record], self.index.loaded(&name));
+        if let Some(old) = old {
+            let (place, Label { pins, segment }) = (old.place(), self.index.label_of(&old).clone());
+            let apart = segment.map(|segment| Place { segment, body: None });
+            records.push(Recorded { place: apart.unwrap_or(place), pins, was_held: false });
+            let body = apart.and(place.body);
+            records.extend(body.map(|_| Recorded { place, pins: Pins::none(), was_held: false }));
+        }
+        let held = old.map(|old| old.place()).filter(|place| place.body.is_some());
+        let combined = combine(&mut records, &self.dropped, |place, finding| match finding {
+            Finding::Dead if Some(place) == held => {}
+            Finding::Dead => self.counts.bury(&name, place.segment),
+            Finding::Needed => drop(self.salvage.insert((name, Place { body: None, ..place }))),
+        });
+        let Some((place, label, was_held)) = combined else { return self.remove(&name) };
+        self.set(name, place, label);
+        if was_held {
+            self.spoil(&name);
         }
     }
 
@@ -215,26 +128,18 @@ impl Holdings {
         self.set(name, place, Label { pins, segment: Some(at.segment) });
     }
 
-    /// Notes that `segment` may have bytes of `name` that nothing points at.
+    /// Notes that `segment` may have bytes of `name`, known or not, that nothing points at.
     pub fn bury(&mut self, name: &Hash, segment: u32) {
         self.counts.bury(name, segment);
-        if self.pins(name) == Some(&Pins::TakenDown) {
+        if self.taken_down.contains(name) {
             self.erasing.insert(fingerprint(name));
         }
     }
 
     pub fn remove(&mut self, name: &Hash) {
         self.stop_salvaging(*name, |_| true);
-        self.spoiled.remove(name);
-        if let Some((place, label)) = self.index.take(name) {
-            self.counts.forget(name, place, &label);
-        }
-    }
-
-    pub fn remove_span(&mut self, span: Span) {
-        self.salvage.retain(|(name, _)| !span.contains(name));
-        self.spoiled.retain(|name| !span.contains(name));
-        self.index.remove(span, |name, place, label| self.counts.forget(name, place, label));
+        self.taken_down.remove(name);
+        self.replace(self.index.loaded(name), Entry::forgotten(*name));
     }
 
     pub fn pins(&self, name: &Hash) -> Option<&Pins> {
@@ -281,11 +186,7 @@ impl Holdings {
     pub fn durable_at(&self, name: Hash, from: Place) -> Option<Place> {
         let is_salvaged = from.body.is_some() && self.salvage.contains(&(name, from));
         let own = self.index.get(&name).filter(|_| is_salvaged)?;
-        if own.body.is_some() {
-            Some(own)
-        } else {
-            (!self.unproven.contains(&from)).then_some(from)
-        }
+        Some(if own.body.is_some() { own } else { from }).filter(|it| !self.unproven.contains(it))
     }
 
     /// Ends its salvage with no copy, once the disk itself has given it back from there.
@@ -306,13 +207,13 @@ impl Holdings {
     pub fn lose(&mut self, name: Hash, place: Place) {
         self.salvage.remove(&(name, place));
         if let Some((_, label)) = self.index.find(&name).filter(|(own, _)| *own == place) {
-            self.spoiled.extend(place.body.map(|_| name));
             self.set(name, Place { body: None, ..place }, label.clone());
+            place.body.into_iter().for_each(|_| self.spoil(&name));
         }
     }
 
     /// The place of `name`, if it is wanted.
     pub fn wanted_at(&self, name: &Hash) -> Option<Place> {
-        self.index.find(name).filter(|(place, label)| is_wanted(*place, label)).map(|it| it.0)
+        self.index.loaded(name).filter(Entry::is_wanted).map(|entry| entry.place())
     }
 }

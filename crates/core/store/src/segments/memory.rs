@@ -1,16 +1,15 @@
 //! Whether more names fit in the memory that the index is allowed.
 
 use super::Segments;
+use super::holdings::Holdings;
+use super::index::TABLE_BYTES;
+use selvedge_types::Cx;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Cx, Time};
 
-/// About what a name takes in the index.
-const NAME_BYTES: u64 = 50;
+/// About what a name takes once it is in a run.
+const NAME_BYTES: u64 = 3;
 
-/// The same for the fingerprint of a dead record, in a list that grows by doubling.
-const DEAD_BYTES: u64 = 8;
-
-/// The same for a member of the sets of names to salvage and of lost bodies.
+/// The same for a name that is to be salvaged.
 const LISTED_BYTES: u64 = 96;
 
 /// Enough names for several group commits.
@@ -40,11 +39,7 @@ impl<T> Segments<T> {
         self.budget = budget;
         let (used, limit) = (self.index_memory(), budget.for_new);
         // It stays short until there is room for more than a few names.
-        let is_short = used >= if self.lacks_memory { limit - limit / 32 } else { limit };
-        if is_short && !self.lacks_memory && self.is_open() {
-            self.upkeep.review_by(Time(0));
-        }
-        self.lacks_memory = is_short;
+        self.lacks_memory = used >= if self.lacks_memory { limit - limit / 32 } else { limit };
     }
 
     /// Whether the index had come up to its budget, when that was last set.
@@ -52,25 +47,25 @@ impl<T> Segments<T> {
         self.lacks_memory
     }
 
-    /// The memory that the index takes, with the names that are on their way into it. A name that
-    /// was forgotten counts until its segment is gone, since a start would read it again.
+    /// The memory that the index takes, with the names that are on their way into it. What is being read
+    /// from its runs or written to them is bounded, and counts as working memory.
     pub fn index_memory(&self) -> u64 {
-        let (holdings, counts) = (&self.holdings, &self.holdings.counts);
-        self.index_bytes() as u64
-            + (counts.forgotten + self.writer.names as u64) * NAME_BYTES
-            + counts.dead * DEAD_BYTES
-            + (holdings.salvage.len() + holdings.spoiled.len()) as u64 * LISTED_BYTES
+        let Holdings { index, counts, salvage, .. } = &self.holdings;
+        (index.memory() + counts.memory() + self.storing.starved + self.writer.names * TABLE_BYTES)
+            as u64
+            + salvage.len() as u64 * LISTED_BYTES
     }
 
     /// Whether so many names wait for the disk that no more should be asked for.
     pub fn has_many_names_queued(&self) -> bool {
-        self.writer.names >= QUEUED_NAMES
+        self.writer.names >= QUEUED_NAMES || self.is_index_behind()
     }
 
     /// How many more bytes of chunks the index has room for, if they are as large as those so far.
     pub fn room_in_index(&self) -> u64 {
         let names = self.budget.for_new.saturating_sub(self.index_memory()) / NAME_BYTES;
-        let (stats, is_telling) = (self.stats(), self.index_memory() > self.budget.for_new / 8);
+        let (stats, is_telling) =
+            (self.holdings.counts.tally.total, self.index_memory() > self.budget.for_new / 2);
         // A few small chunks say little of those to come.
         let average = stats.bytes.checked_div(stats.chunks).filter(|_| is_telling);
         average.map_or(u64::MAX, |average| names.saturating_mul(average))
@@ -84,9 +79,11 @@ impl<T> Segments<T> {
         limit: u64,
     ) -> Result<(), Refusal> {
         // The last name that is let in passes the limit, so a store that refuses says it is short.
-        if names > 0 && self.index_memory() + (names as u64 - 1) * NAME_BYTES >= limit {
+        if names > 0 && self.index_memory() + ((names - 1) * TABLE_BYTES) as u64 >= limit {
             cx.mark("segment-index-full");
             return Err(Refusal::Disk);
+        } else if names > 0 && self.is_index_behind() {
+            return Err(Refusal::Busy { retry_after_ms: 50 });
         }
         Ok(())
     }

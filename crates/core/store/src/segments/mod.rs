@@ -1,22 +1,29 @@
-//! Chunks packed into append-only segments, with an index in memory.
+//! Chunks packed into append-only segments, with an index of their names.
 //!
 //! Pins and takedowns are recorded, and deletion never is. Freeing names only forgets them, and a
 //! segment is removed once the index points at nothing in it. So a restart may bring freed chunks
 //! back, under pins that are still dropped, but no deletion can outrun a later put.
 
+mod cells;
+mod counts;
 mod format;
 mod freeing;
 mod holdings;
 mod index;
-mod leftovers;
 mod loading;
+mod manifest;
 mod markers;
 mod memory;
+mod mending;
+mod opening;
+mod questions;
 mod reading;
 mod recovery;
 mod room;
+mod scan;
 mod scrub;
 mod span;
+mod storing;
 mod tour;
 mod upkeep;
 mod vanishing;
@@ -24,6 +31,7 @@ mod writing;
 
 #[cfg(feature = "testing")]
 pub use format::segment_files;
+pub use index::{Known, Loading};
 pub use memory::IndexBudget;
 pub use span::{Span, Summary};
 pub use vanishing::has_segment;
@@ -34,19 +42,33 @@ use alloc::{boxed::Box, format, vec::Vec};
 use format::{File, Place};
 use freeing::Freeing;
 use holdings::Holdings;
+use loading::Loads;
 use markers::Unmarked;
+use mending::Mending;
 use reading::{Purpose, Read, Unreadable};
-use recovery::{Recovery, Scan};
+use recovery::Recovery;
+use scan::{Scan, Visitor};
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskTag};
 use selvedge_types::request::Refusal;
-use selvedge_types::{Bytes, Cx, Hash, MAX_CHUNK_BYTES, PinId, Pins, SlotId, Table, Time};
+use selvedge_types::{
+    Bytes, Cx, Duration, Hash, MAX_CHUNK_BYTES, PinId, Pins, SlotId, Table, Time,
+};
 use serde::{Deserialize, Serialize};
-use tour::Visitor;
+use storing::Storing;
 use upkeep::Upkeep;
 use writing::{Waiter, Write, Writer};
 
 /// The most rechecks that run at once. The scrubber finds what is left out.
 const RECHECKS: usize = 64;
+
+/// How many files a start reads at once.
+const AT_ONCE: usize = 8;
+
+/// The pause between two steps, in which the process does its other work.
+const PAUSE: Duration = Duration::from_micros(1);
+
+/// How many records one step takes in, give or take a segment.
+const STEP: usize = 32_768;
 
 /// What a store knows of a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +81,8 @@ pub enum Presence {
     Absent,
     /// It has been taken down.
     TakenDown,
+    /// It may be any of those. See [`Loading`].
+    Loading,
 }
 
 /// What a store tells its user. Tickets are the user's own.
@@ -75,6 +99,12 @@ pub enum SegmentNotice<T> {
     Rotten(Hash),
     /// Nothing is wanted in the slot any more.
     Filled(SlotId),
+    /// The end of a load.
+    Loaded(T),
+    /// A lost part of the index has been made again. Forgotten names may be back, and bodies may
+    /// have become wanted with no notice. If segments were lost too, so may names be, and then no
+    /// space is reclaimed until [`Segments::accept_damage`].
+    Mended { has_lost_names: bool },
 }
 
 /// The first `size` bytes of a segment, and all earlier segments.
@@ -121,7 +151,11 @@ enum Job<T> {
     Read(Read<T>),
     /// One read of several bodies, which begins at this offset.
     Run(u32, Vec<Read<T>>),
-    Tour(Visitor),
+    /// A read for a start, and how often it has been tried.
+    Opening(Box<(opening::Part, DiskOp, u8)>),
+    /// The same for one part of a gathering.
+    Blocks(u64, usize, u8),
+    Storing,
     Finalising(u32),
     /// The removal of a segment's marker, then of its index, and then of the segment.
     Unmark(u32),
@@ -155,7 +189,7 @@ pub struct Segments<T> {
     /// The size of the last wanted body, if it did not fit.
     unfit: u64,
     jobs: Jobs<T>,
-    recovery: Option<Recovery>,
+    recovery: Option<Box<Recovery>>,
     /// Until the store opens: whether it is damaged.
     opening: Option<bool>,
     /// The sound part of each segment that ended in unreadable bytes.
@@ -170,6 +204,13 @@ pub struct Segments<T> {
     /// Nothing is written until it is known which numbers are free.
     awaits_numbers: bool,
     holdings: Holdings,
+    loads: Loads<T>,
+    storing: Storing,
+    mending: Option<Box<Mending>>,
+    /// When the walk for the names of deleted segments goes on, and from where.
+    vanishing: (Time, Hash),
+    /// When a large cell is next tried.
+    split_at: Time,
     writer: Writer<T>,
     upkeep: Upkeep,
     freeing: Freeing,
@@ -190,7 +231,8 @@ impl<T> Segments<T> {
     /// Starts to recover the store of a fabric with `slots` slots.
     pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Segments<T> {
         let mut jobs = Jobs { running: Table::default(), started: 0 };
-        let recovery = Some(Recovery::start(cx, &mut jobs, slots, &tuning));
+        let recovery = Some(Recovery::start(cx, &mut jobs, tuning.retry).into());
+        let holdings = Holdings::new(slots, &tuning);
         Segments {
             tuning,
             slots,
@@ -208,7 +250,12 @@ impl<T> Segments<T> {
             keeps_evidence: false,
             keeps_segments: false,
             awaits_numbers: false,
-            holdings: Holdings::default(),
+            holdings,
+            loads: Loads::new(),
+            storing: Storing::new(),
+            mending: None,
+            vanishing: (Time::NEVER, Hash::default()),
+            split_at: Time(0),
             writer: Writer::new(),
             upkeep: Upkeep::new(),
             freeing: Freeing::IDLE,
@@ -291,7 +338,8 @@ impl<T> Segments<T> {
 
     /// How far each segment is durable, in order. Only the last one's end moves.
     pub fn ends(&self) -> impl DoubleEndedIterator<Item = Extent> + ExactSizeIterator {
-        let segments = self.holdings.counts.segments.iter();
+        let count = if self.recovery.is_some() { 0 } else { usize::MAX };
+        let segments = self.holdings.counts.segments.iter().take(count);
         segments.map(|(&segment, it)| Extent { segment, size: it.durable_end() })
     }
 
@@ -336,35 +384,10 @@ impl<T> Segments<T> {
         self.upkeep.review_by(now);
     }
 
-    /// What is known of `name`.
-    pub fn lookup(&self, name: &Hash) -> Presence {
-        match self.holdings.index().find(name) {
-            Some((place, _)) if place.body.is_some() => Presence::Held,
-            Some((_, label)) if label.pins == Pins::TakenDown => Presence::TakenDown,
-            Some(_) => Presence::Wanted,
-            None => Presence::Absent,
-        }
-    }
-
-    /// The pins that `name` has here.
-    pub fn pins(&self, name: &Hash) -> Option<&Pins> {
-        self.holdings.pins(name)
-    }
-
-    /// Whether `name` is wanted, and its body was durable here. That outlasts compaction and restarts.
-    pub fn was_held(&self, name: &Hash) -> bool {
-        self.holdings.spoiled.contains(name)
-    }
-
     /// Says how far the last process left its last segment durable, as a record elsewhere shows.
     pub fn was_left_at(&mut self, cx: &mut Cx, durable: Extent) {
         self.left_durable = Some(durable);
         self.judge_torn_bodies(cx);
-    }
-
-    /// Whether `pins` would add nothing to what is known of `name`.
-    pub fn covers(&self, name: &Hash, pins: &Pins) -> bool {
-        self.holdings.covers(name, pins)
     }
 
     /// Whether a body for `name` is on its way to the disk.
@@ -372,14 +395,9 @@ impl<T> Segments<T> {
         self.writer.waiting.contains_key(name)
     }
 
-    /// The length that a read of `name` would give, if there is a body to read.
-    pub fn size(&self, name: &Hash) -> Option<u32> {
-        Some(self.holdings.readable(name)?.body?.len)
-    }
-
     /// Stores a body whose hash the caller has checked, and says `Stored` once both it and `pin`
     /// are durable. One that is held already is compared with the disk, and written again only if
-    /// that differs.
+    /// that differs. A name that is loading is refused.
     pub fn put(
         &mut self,
         cx: &mut Cx,
@@ -413,7 +431,8 @@ impl<T> Segments<T> {
         if body.len() > MAX_CHUNK_BYTES {
             return Err(Refusal::Invalid(format!("a chunk holds at most {MAX_CHUNK_BYTES} bytes")));
         }
-        match self.holdings.index().find(&name) {
+        self.known(&name).or(Err(Refusal::CatchingUp))?;
+        match self.holdings.index.find(&name) {
             Some((_, label)) if label.pins == Pins::TakenDown => return Err(Refusal::TakenDown),
             Some((place, _)) if place.body.is_some() => {
                 self.admit(Time::NEVER)?;
@@ -447,9 +466,13 @@ impl<T> Segments<T> {
         let room = if deletes { self.space.for_deletion } else { self.space.for_names };
         let bytes = names.iter().map(|(name, pins)| self.cost_of_record(name, pins)).sum();
         self.check_fit(cx, bytes, room)?;
-        let is_new = |(name, pins): &&_| *pins != Pins::TakenDown && self.pins(name).is_none();
+        let is_new = |(name, pins): &&_| {
+            *pins != Pins::TakenDown
+                && self.holdings.index.knows(name)
+                && self.holdings.pins(name).is_none()
+        };
         self.check_memory(cx, names.iter().filter(is_new).count(), self.budget.for_known)?;
-        self.writer.push(Write::Want(names, ticket));
+        self.write_names(cx, names, ticket);
         Ok(())
     }
 
@@ -489,60 +512,28 @@ impl<T> Segments<T> {
 
     /// Stops wanting `name`, unless its body may still be salvaged here.
     pub fn give_up(&mut self, cx: &mut Cx, name: &Hash) {
-        if self.holdings.readable(name).is_none() && self.lookup(name) == Presence::Wanted {
+        if self.lookup(name) == Presence::Wanted && self.holdings.readable(name).is_none() {
+            self.forget(cx, name).expect("it has just been looked up");
+        }
+    }
+
+    /// Forgets one name. A put in flight still lands, and a restart may bring the name back.
+    pub fn forget(&mut self, cx: &mut Cx, name: &Hash) -> Known<()> {
+        if self.pins(name)?.is_some() {
             self.holdings.remove(name);
             self.upkeep.review_by(cx.now + self.tuning.compact_after);
         }
+        Ok(())
     }
 
-    /// Forgets a slot's names. Puts in flight still land, and a restart may bring names back.
+    /// Forgets what is left of a slot that has no name: bodies that wait to be tried again.
     pub fn drop_slot(&mut self, cx: &mut Cx, slot: SlotId) {
-        let span = self.span(slot);
-        // A body that could not be read may be waiting to be tried again under no name.
-        if self.names(span).next().is_some()
-            || self.holdings.salvage.iter().any(|(name, _)| span.contains(name))
-        {
-            self.holdings.remove_span(span);
+        let (span, before) = (self.span(slot), self.holdings.salvage.len());
+        assert!(self.count(span) == 0, "a slot's names are handed over one by one");
+        self.holdings.salvage.retain(|(name, _)| !span.contains(name));
+        if self.holdings.salvage.len() < before {
             self.upkeep.review_by(cx.now + self.tuning.compact_after);
         }
-    }
-
-    /// The names that belong to `slot`.
-    pub fn span(&self, slot: SlotId) -> Span {
-        Span::of_slot(slot, self.slots)
-    }
-
-    /// A digest of what [`pinned`](Segments::pinned) lists.
-    pub fn summary(&self, span: Span) -> Summary {
-        self.holdings.index().summary(span)
-    }
-
-    /// The names in `span` that have a pin or are taken down, in order.
-    pub fn pinned(&self, span: Span) -> impl Iterator<Item = (Hash, Pins)> {
-        let index = self.holdings.index();
-        let all = index.within(span).map(|entry| (entry.name, index.label_of(entry).pins.clone()));
-        all.filter(|(_, pins)| !pins.is_none())
-    }
-
-    /// All names in `span`, in order.
-    pub fn names(&self, span: Span) -> impl Iterator<Item = Hash> {
-        self.holdings.index().within(span).map(|entry| entry.name)
-    }
-
-    /// The wanted names in `slot` that come after `name`, in order.
-    pub fn wanted(&self, slot: SlotId, name: Option<Hash>) -> impl Iterator<Item = Hash> {
-        self.holdings.index().wanted(self.span(slot), name)
-    }
-
-    /// The first slot from `slot` on that wants anything.
-    pub fn next_unfilled(&self, slot: SlotId) -> Option<SlotId> {
-        self.holdings.counts.wanted.range(slot..).next().map(|(slot, _)| *slot)
-    }
-
-    /// The slots that have any name, in order.
-    pub fn occupied(&self) -> impl Iterator<Item = SlotId> {
-        let from = |first| Some(self.names(Span { first, ..Span::ALL }).next()?.slot(self.slots));
-        core::iter::successors(from(0), move |&slot| from(self.span(slot).last.checked_add(1)?))
     }
 
     /// When the group commit in flight began.
@@ -563,7 +554,8 @@ impl<T> Segments<T> {
     /// Why the last write, recovery or a run of reads failed, if any did.
     pub fn failure(&self) -> Option<&DiskError> {
         let backoff = self.recovery.as_ref().map_or(&self.writer.backoff, |it| &it.backoff);
-        self.unreadable.failure.as_ref().or(backoff.error.as_ref())
+        let mending = || self.mending.as_ref()?.backoff.error.as_ref();
+        self.unreadable.failure.as_ref().or(backoff.error.as_ref()).or_else(mending)
     }
 
     /// Whether a wanted body would be taken now with most of the queue to spare.
@@ -581,20 +573,17 @@ impl<T> Segments<T> {
     /// The store's figures.
     pub fn stats(&self) -> Stats {
         let counts = &self.holdings.counts;
-        let labels = || self.holdings.index().labels().iter();
+        if self.recovery.is_some() {
+            return Stats::default();
+        }
         Stats {
-            chunks: labels().map(|it| it.chunks).sum(),
-            bytes: labels().map(|it| it.bytes).sum(),
-            wanted: counts.wanted.values().sum(),
+            chunks: counts.tally.total.chunks,
+            bytes: counts.tally.total.bytes,
+            wanted: counts.tally.wanted.values().sum(),
             rotten: self.rotten,
             segments: counts.segments.len() as u64,
             disk_bytes: counts.segments.values().map(|segment| segment.size).sum(),
         }
-    }
-
-    /// The memory that the index's pages and labels take.
-    pub fn index_bytes(&self) -> usize {
-        self.holdings.index().memory()
     }
 
     /// Takes the result of a file operation.
@@ -609,7 +598,10 @@ impl<T> Segments<T> {
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
-            (Job::Tour(visitor), result) => self.upkeep.on_toured(visitor, result),
+            (Job::Blocks(number, part, tries), result) => {
+                self.on_blocks(cx, (number, part, tries), result);
+            }
+            (Job::Storing, result) => self.on_stored(cx, result.err()),
             (Job::Begin, Ok(_)) => {
                 self.jobs.start(cx, Job::Commit, markers::make(self.writer.segment));
             }
@@ -626,34 +618,35 @@ impl<T> Segments<T> {
                 self.jobs.start(cx, Job::RemoveData(segment), DiskOp::Remove { file });
             }
             (Job::Unmark(segment) | Job::Remove(segment) | Job::RemoveData(segment), Err(_)) => {
+                self.upkeep.on_removed();
                 // It is empty, so a later review removes it again. Until then the file may have
                 // bytes that were taken down.
                 self.holdings.counts.segments.entry(segment).or_default().is_condemned = true;
                 self.upkeep.review_by(cx.now + self.tuning.retry * 32);
             }
-            (Job::RemoveData(_), Ok(_)) => self.removed += 1,
+            (Job::RemoveData(_), Ok(_)) => {
+                self.upkeep.on_removed();
+                self.removed += 1;
+            }
             (Job::Ignore, _) => {}
             (Job::List, result) => {
                 let recovery = self.recovery.as_mut().expect("only recovery lists");
                 recovery.on_listed(cx, &mut self.jobs, result);
             }
+            (Job::Opening(read), result) => {
+                let it = self.recovery.as_mut().expect("only recovery opens");
+                it.opening.on_read(cx, (&mut self.jobs, &it.folder, self.slots), *read, result);
+            }
             (Job::Scan(scan), result) => {
-                let recovery = self.recovery.as_mut().expect("only recovery scans");
-                recovery.on_read(cx, &mut self.jobs, *scan, result);
+                let Some((scan, error)) = scan.on_read(cx, &mut self.jobs, result) else { return };
+                match (scan.visitor, &mut self.recovery, &mut self.mending) {
+                    (Visitor::Start, Some(recovery), _) => recovery.on_scanned(cx, scan, error),
+                    (Visitor::Mending, _, Some(mending)) => mending.on_scanned(cx, scan, error),
+                    _ => self.on_toured(cx, scan, error.is_none()),
+                }
             }
         }
         self.recover(cx);
-    }
-
-    fn recover(&mut self, cx: &mut Cx) {
-        let Some(recovery) = &mut self.recovery else { return };
-        if let Some(holdings) =
-            recovery.step(cx, &mut self.jobs, self.budget, &self.holdings.dropped)
-        {
-            self.holdings = holdings;
-            let recovery = self.recovery.take().expect("it has just taken a step");
-            self.on_recovered(cx, recovery);
-        }
     }
 
     /// The store opens after one pass of salvage, whether or not the disk takes the copies.
@@ -686,24 +679,42 @@ impl<T> Segments<T> {
 
     /// Runs what is due, and starts a group commit if there is anything to write.
     pub fn flush(&mut self, cx: &mut Cx) {
+        self.flush_keeping(cx, core::iter::empty());
+    }
+
+    /// The same for a user that is working on `names`, and wants them to stay known.
+    pub fn flush_keeping(&mut self, cx: &mut Cx, names: impl Iterator<Item = Hash>) {
+        self.shed(cx.now, names);
+        if self.mending.as_ref().is_some_and(|it| !it.is_fresh()) {
+            self.mend(cx);
+        }
         if let Some(recovery) = &mut self.recovery {
             recovery.retry(cx, &mut self.jobs);
-            return self.recover(cx);
-        } else if self.awaits_numbers {
-            return;
+            self.recover(cx);
+        } else if !self.awaits_numbers {
+            self.keep_up(cx);
+            self.commit(cx);
+            self.mark_next(cx);
+            self.split_cells(cx);
         }
-        self.keep_up(cx);
-        self.commit(cx);
-        self.mark_next(cx);
+        self.store_index(cx);
+        self.load_missed(cx);
     }
 
     /// When [`flush`](Segments::flush) is next needed.
     pub fn deadline(&self) -> Time {
         let due = || match self.awaits_numbers {
-            false => self.upkeep.deadline().min(self.freeing.due),
+            false => self
+                .upkeep
+                .deadline()
+                .min(self.freeing.due)
+                .min(self.vanishing.0)
+                .min(self.split_due()),
             true => Time::NEVER,
         };
-        self.recovery.as_ref().map_or_else(due, Recovery::deadline)
+        let mending = self.mending.as_ref().map_or(Time::NEVER, |it| it.due);
+        let index = self.storing.deadline().min(self.loads_due()).min(mending);
+        self.recovery.as_deref().map_or_else(due, Recovery::deadline).min(index)
     }
 
     /// The next notice.
@@ -711,8 +722,8 @@ impl<T> Segments<T> {
         self.notices.pop_front().or_else(|| {
             let counts = &mut self.holdings.counts;
             let mut filled = core::iter::from_fn(|| counts.filled.pop_front());
-            let slot =
-                filled.find(|slot| self.opening.is_none() && !counts.wanted.contains_key(slot));
+            let slot = filled
+                .find(|slot| self.opening.is_none() && !counts.tally.wanted.contains_key(slot));
             slot.map(SegmentNotice::Filled)
         })
     }

@@ -1,12 +1,15 @@
 //! Reading bodies, and what follows when one is bad.
 
+use super::cells::Cell;
 use super::format::{File, Place};
+use super::index::{Entry, Known, Loading};
+use super::loading::Then;
 use super::writing::Waiter;
-use super::{Job, SegmentNotice, Segments};
+use super::{Job, SegmentNotice, Segments, Span};
 use alloc::{format, vec::Vec};
 use core::ops::Range;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Bytes, Cx, Duration, Hash, Pins, Time};
+use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
 
 /// The disk counts as failing once this many bodies in a row could not be read.
 const UNREADABLE_BODIES: u32 = 8;
@@ -20,6 +23,15 @@ pub(super) struct Unreadable {
     bodies: u32,
     /// Why, once there are enough of them.
     pub failure: Option<DiskError>,
+}
+
+impl Unreadable {
+    pub fn fail(&mut self, why: &str) {
+        self.bodies += 1;
+        if self.bodies >= UNREADABLE_BODIES {
+            self.failure = Some(DiskError::Failed(format!("can't read chunks: {why}")));
+        }
+    }
 }
 
 /// Why a body is read. All but `Serve` check it.
@@ -50,7 +62,7 @@ impl<T> Purpose<T> {
 
 #[derive(Clone, Debug)]
 pub(super) struct Read<T> {
-    name: Hash,
+    pub name: Hash,
     place: Place,
     purpose: Purpose<T>,
     failures: u8,
@@ -60,6 +72,11 @@ pub(super) struct Read<T> {
 impl<T> Segments<T> {
     /// Reads from wherever the body is now.
     pub(super) fn read_for(&mut self, cx: &mut Cx, name: Hash, purpose: Purpose<T>) {
+        if self.recovery.is_some() {
+            return self.conclude(cx, name, None, purpose);
+        } else if !self.holdings.index.knows(&name) {
+            return self.wait_for(cx, [name].into(), Then::Read(purpose));
+        }
         match self.holdings.readable(&name) {
             Some(place) => self.read_at(cx, name, place, purpose),
             None => self.conclude(cx, name, None, purpose),
@@ -69,9 +86,12 @@ impl<T> Segments<T> {
     /// Reads some body, to see whether a run of failed reads is over. Salvage does the same.
     pub(super) fn try_reading(&mut self, cx: &mut Cx) {
         if self.unreadable.failure.is_some() && self.holdings.salvage.is_empty() {
-            let held = self.holdings.index().after(None).find(|it| it.place().body.is_some());
-            match held.map(|entry| entry.name) {
-                Some(name) => self.recheck(cx, name),
+            let has_bodies = |cell: &Cell| cell.names() > cell.wanted.into();
+            let held = |it: &Known<Entry>| it.ok().is_none_or(|entry| entry.size().is_some());
+            let held = self.entries(Span::ALL, has_bodies).find(held);
+            match held {
+                Some(Ok(entry)) => self.recheck(cx, entry.name),
+                Some(Err(Loading)) => {}
                 None => self.unreadable = Unreadable::default(),
             }
         }
@@ -153,11 +173,12 @@ impl<T> Segments<T> {
         };
         let body = match result {
             Ok(DiskReply::Data(bytes)) if is_good(&bytes) => Some((place, bytes)),
-            result if self.holdings.relies_on(&name, place) => {
+            result if self.holdings.index.knows(&name) && self.holdings.relies_on(&name, place) => {
                 self.on_bad(cx, name, place, result.err());
                 None
             }
-            // Compaction moved it and removed the file while the read waited.
+            // Compaction moved it and removed the file while the read waited, or the scrubber had
+            // not looked its name up.
             _ if !matches!(purpose, Purpose::Copy) => {
                 cx.mark("segment-read-overtaken");
                 return self.read_for(cx, name, purpose);
@@ -176,15 +197,13 @@ impl<T> Segments<T> {
     }
 
     fn on_bad(&mut self, cx: &mut Cx, name: Hash, place: Place, error: Option<DiskError>) {
-        let held = self.holdings.index().get(&name) == Some(place);
+        let held = self.holdings.index.get(&name) == Some(place);
         self.holdings.lose(name, place);
         match &error {
             // The fault may pass, and this may be the only copy.
             Some(DiskError::Failed(why)) => {
-                self.unreadable.bodies += u32::from(held);
-                if self.unreadable.bodies >= UNREADABLE_BODIES {
-                    self.unreadable.failure =
-                        Some(DiskError::Failed(format!("can't read chunks: {why}")));
+                if held {
+                    self.unreadable.fail(why);
                 }
                 self.holdings.salvage.insert((name, place));
                 self.upkeep.salvage_by(cx.now + self.tuning.retry * 32);
@@ -223,14 +242,14 @@ impl<T> Segments<T> {
             let end = place.body.map_or(0, |body| u64::from(body.offset + body.len));
             let is_within = place.segment == durable.segment && end <= durable.size;
             if is_within && let Some(listing) = self.holdings.wanted_at(&name) {
-                self.holdings.spoiled.insert(name);
+                self.holdings.spoil(&name);
                 self.holdings.salvage.insert((name, listing));
                 self.upkeep.salvage_by(cx.now);
             }
         }
     }
 
-    fn conclude(
+    pub(super) fn conclude(
         &mut self,
         cx: &mut Cx,
         name: Hash,
@@ -239,12 +258,12 @@ impl<T> Segments<T> {
     ) {
         // Its slot may have been dropped during the read, and a salvaged body is not durable.
         let is_held = |(place, _): &(Place, Bytes)| {
-            let now = self.holdings.index().get(&name);
+            let now = self.holdings.index.get(&name);
             now.is_some_and(|now| now.body.is_some() && now >= *place)
         };
         match purpose {
             Purpose::Serve(ticket) => {
-                let is_forbidden = self.holdings.pins(&name) == Some(&Pins::TakenDown);
+                let is_forbidden = self.holdings.taken_down.contains(&name);
                 let bytes = body.map(|(_, bytes)| bytes).filter(|_| !is_forbidden);
                 self.notices.push_back(SegmentNotice::Read { ticket, bytes });
             }

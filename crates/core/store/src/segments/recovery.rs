@@ -1,95 +1,82 @@
-//! Finding every name again at a start: from index files, or else from the segments themselves.
+//! Finding every name again at a start: from a manifest, and from the segments that it does not cover.
 
-use super::format::{self, Batch, BodyRange, File, Listed, Place};
-use super::holdings::{Finalising, Holdings, Segment};
-use super::index::Label;
-use super::loading::Loading;
-use super::memory::IndexBudget;
-use super::{Extent, Job, Jobs, markers};
-use crate::Tuning;
-use crate::block::{HEADER, Header};
+use super::counts::Finalising;
+use super::format::{self, File, Listed, Place};
+use super::holdings::Holdings;
+use super::index::{Label, Piece, Recorded};
+use super::loading::Loads;
+use super::mending::Mending;
+use super::opening::{Folder, Opening};
+use super::scan::{Scan, Visitor, recorded};
+use super::storing::{Stored, Storing};
+use super::{AT_ONCE, Extent, Job, Jobs, PAUSE, STEP, Segments, Span, markers};
 use crate::failures::Failures;
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::pin::Dropped;
 use selvedge_types::{Cx, Duration, Event, Hash, Pins, SmolStr, Time};
 
-/// How many segments are read at once.
-const AT_ONCE: usize = 8;
-
-/// The pause between two steps, in which the process does its other work.
-const PAUSE: Duration = Duration::from_micros(1);
-
-/// How many records one step takes in, give or take a segment.
-const STEP: usize = 32_768;
-
-/// The reading of one segment.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Scan {
-    segment: u32,
-    data_size: Option<u64>,
-    /// Set until the index file has been tried.
-    index_size: Option<u64>,
-    /// The read in flight.
-    offset: u64,
-    len: u32,
-    failures: u8,
-    /// Names in batches that another followed, which proves that they were synced.
-    proven: Vec<Listed>,
-    last: Vec<Listed>,
-    /// Whether there have been unreadable bytes since the last good batch.
-    gap: bool,
-    /// Whether there have been any before that.
-    has_unlisted_bytes: bool,
-    /// Where that batch ends.
-    sound: u64,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    #[default]
+    ListingMarkers,
+    Listing,
+    /// The names of the files are gone through.
+    Sorting,
+    Opening,
+    Reading,
+    /// All segments have been read, and the index is being made of them.
+    Building,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Recovery {
-    scan_bytes: u32,
+    stage: Stage,
     retry: Duration,
-    /// The segments that have markers, which are listed first.
-    marked: Option<BTreeSet<u32>>,
+    /// Whether a manifest has turned out to have names that the segments lack.
+    shuns_manifests: bool,
+    files: Vec<(SmolStr, u64)>,
+    /// Its segments are those that have yet to be read.
+    pub folder: Folder,
+    pub opening: Opening,
+    has_manifest: bool,
+    /// The segments that it does not cover.
+    pub uncovered: BTreeSet<u32>,
     pub unmarked: BTreeSet<u32>,
     pub misses_segments: bool,
-    /// Whether the segments have been listed too.
-    is_listed: bool,
     /// The scans whose reads have failed. With no listing, that is what failed.
     stuck: Vec<Scan>,
     retries: bool,
     pub backoff: Failures,
     pub may_skip_unreadable: bool,
-    /// The files that were deleted meanwhile.
+    /// The files that were deleted meanwhile, or since the manifest.
     pub vanished: Vec<SmolStr>,
-    waiting: BTreeMap<u32, Scan>,
     running: usize,
-    /// The segments that have been read, and wait for a step. They count as running.
-    read: VecDeque<(Scan, Finalising)>,
+    /// The segments that have been read, or given up, and wait for a step. They count as running.
+    read: VecDeque<(Scan, bool)>,
     /// How many records the step at this time has taken in.
     step: (Time, usize),
     /// When the next step is due, if there is work for one.
     step_at: Option<Time>,
-    loading: Loading,
-    unproven: Vec<(Hash, Place, Pins)>,
-    /// The names of which some record shows a durable body that is gone.
-    spoiled: Vec<Hash>,
+    /// The records that have yet to be added to the manifest's index.
+    replay: VecDeque<(Hash, Recorded)>,
+    /// How many names the segments with no index file keep in memory.
+    unfinalised: usize,
+    unproven: Vec<(Hash, Recorded)>,
     pub highest: u32,
     pub damaged: bool,
     pub torn: Vec<Extent>,
 }
 
 impl Recovery {
-    pub fn start<T>(cx: &mut Cx, jobs: &mut Jobs<T>, slots: u32, tuning: &Tuning) -> Recovery {
-        let (scan_bytes, retry, loading) = (tuning.scan_bytes, tuning.retry, Loading::new(slots));
-        let recovery = Recovery { scan_bytes, retry, loading, ..Recovery::default() };
+    pub fn start<T>(cx: &mut Cx, jobs: &mut Jobs<T>, retry: Duration) -> Recovery {
+        let recovery = Recovery { retry, ..Recovery::default() };
         recovery.list(cx, jobs);
         recovery
     }
 
     fn list<T>(&self, cx: &mut Cx, jobs: &mut Jobs<T>) {
-        let prefix = if self.marked.is_some() { format::PREFIX } else { markers::PREFIX };
+        let prefix = if self.stage == Stage::Listing { format::PREFIX } else { markers::PREFIX };
         jobs.start(cx, Job::List, DiskOp::List { prefix: prefix.into() });
     }
 
@@ -99,62 +86,27 @@ impl Recovery {
         jobs: &mut Jobs<T>,
         result: Result<DiskReply, DiskError>,
     ) {
-        let listing = match result {
-            Ok(DiskReply::Files(listing)) => listing,
-            Err(error @ DiskError::Failed(_)) => return self.wait(cx, "the data folder", &error),
+        match result {
+            Ok(DiskReply::Files(files)) if self.stage == Stage::ListingMarkers => {
+                self.folder.marked = files.iter().filter_map(|it| markers::parse(&it.0)).collect();
+                self.folder.segments =
+                    self.folder.marked.iter().map(|&it| (it, [None; 2])).collect();
+                self.folder
+                    .stored
+                    .extend(files.iter().filter_map(|it| Some((Stored::parse(&it.0)?, 0))));
+                self.stage = Stage::Listing;
+                self.list(cx, jobs);
+            }
+            Ok(DiskReply::Files(files)) => {
+                (self.stage, self.files) = (Stage::Sorting, files);
+                self.backoff.succeed();
+            }
+            Err(error @ DiskError::Failed(_)) => self.wait(cx, "the data folder", &error),
             result => {
                 let why = crate::cause(result);
-                return cx.emit(Event::Fatal(format!("can't list the segments: {why}")));
+                cx.emit(Event::Fatal(format!("can't list the segments: {why}")));
             }
-        };
-        let Some(marked) = &self.marked else {
-            self.marked = Some(listing.iter().filter_map(|it| markers::parse(&it.0)).collect());
-            return self.list(cx, jobs);
-        };
-        self.waiting.extend(marked.iter().map(|&it| (it, Scan { segment: it, ..Scan::default() })));
-        self.highest = marked.last().copied().unwrap_or(0);
-        self.is_listed = true;
-        self.backoff.succeed();
-        for (name, size) in listing {
-            let Some((segment, file)) = File::parse(&name) else { continue };
-            self.highest = self.highest.max(segment);
-            let scan = self.waiting.entry(segment).or_insert(Scan { segment, ..Scan::default() });
-            *(if file == File::Data { &mut scan.data_size } else { &mut scan.index_size }) =
-                Some(size);
         }
-        self.start_more(cx, jobs);
-    }
-
-    /// Takes in what has been read, and then builds the index, as far as one step goes. The last
-    /// step gives the holdings.
-    pub fn step<T>(
-        &mut self,
-        cx: &mut Cx,
-        jobs: &mut Jobs<T>,
-        budget: IndexBudget,
-        dropped: &Dropped,
-    ) -> Option<Holdings> {
-        if self.step_at.is_some_and(|due| cx.now < due) {
-            return None;
-        } else if self.step.0 != cx.now {
-            self.step = (cx.now, 0);
-        }
-        self.step_at = Some(cx.now + PAUSE);
-        loop {
-            if !self.loading.make_room(cx, budget) {
-                return None;
-            }
-            let is_due = self.step.1 < STEP;
-            let Some((scan, finalising)) = self.read.pop_front_if(|_| is_due) else { break };
-            self.step.1 += scan.proven.len();
-            self.keep(cx, jobs, scan, finalising);
-        }
-        if self.is_listed && self.running == 0 {
-            let holdings = self.loading.finish(dropped)?;
-            return Some(self.add_unproven(holdings));
-        }
-        self.step_at.take_if(|_| self.read.is_empty());
-        None
     }
 
     fn wait(&mut self, cx: &mut Cx, what: &str, error: &DiskError) {
@@ -176,27 +128,46 @@ impl Recovery {
         if self.retries && cx.now >= self.backoff.until {
             self.retries = false;
             self.stuck.drain(..).for_each(|scan| scan.read(cx, jobs));
-            if !self.is_listed {
+            if self.stage <= Stage::Listing {
                 self.list(cx, jobs);
             }
         }
     }
 
-    fn add_unproven(&mut self, mut holdings: Holdings) -> Holdings {
+    pub fn on_scanned(&mut self, cx: &mut Cx, scan: Scan, error: Option<DiskError>) {
+        let may_skip = (self.may_skip_unreadable || cx.bug("segment-skipped-unasked"))
+            && self.backoff.is_hopeless(cx.now);
+        match &error {
+            Some(error @ DiskError::Failed(_)) if !may_skip => {
+                self.wait(cx, &scan.file(), error);
+                return self.stuck.push(scan);
+            }
+            Some(error) => cx.warn(format!("going on without {}: {error}", scan.file())),
+            None => {}
+        }
+        self.read.push_back((scan, error.is_some()));
+    }
+
+    /// The names that must all be known before it can end.
+    pub fn names(&self) -> impl Iterator<Item = Hash> {
+        self.unproven.iter().map(|(name, _)| *name)
+    }
+
+    fn add_unproven(&mut self, holdings: &mut Holdings) {
         // Any of these records may be the only durable one, so each that differs from what is
         // proven stays, with the proven ones, until the name has been written again.
-        for (name, place, pins) in &self.unproven {
+        for (name, Recorded { place, pins, .. }) in &self.unproven {
+            let listing = (*name, Place { body: None, ..*place });
             if holdings.pins(name) != Some(&holdings.dropped.strip(pins.clone())) {
                 let is_new_body = place.body.is_some() && holdings.pins(name).is_none();
-                let listing = (*name, Place { body: None, ..*place });
                 holdings
                     .salvage
                     .extend((!is_new_body || *pins == Pins::TakenDown).then_some(listing));
             }
         }
-        for (name, place, pins) in &self.unproven {
+        for (name, Recorded { place, pins, .. }) in &self.unproven {
             let is_moot = holdings.dropped.strip(pins.clone()).is_none();
-            match holdings.index().find(name).map(|(own, label)| (own, label.clone())) {
+            match holdings.index.find(name).map(|(own, label)| (own, label.clone())) {
                 _ if is_moot => {}
                 Some((own, label)) if *pins != Pins::TakenDown || label.pins == *pins => {
                     holdings.set(*name, own, Label { pins: label.pins.join(pins), ..label });
@@ -205,200 +176,259 @@ impl Recovery {
             }
             holdings.bury(name, place.segment);
         }
-        // A body whose own pin is dropped may have another, in any segment's last batch.
-        for (name, place, _) in self.unproven.drain(..).filter(|it| it.1.body.is_some()) {
-            if holdings.pins(&name).is_some_and(|pins| *pins != Pins::TakenDown) {
+        for (name, Recorded { place, was_held, .. }) in self.unproven.drain(..) {
+            // A body whose own pin is dropped may have another, in any segment's last batch.
+            let is_kept = holdings.pins(&name).is_some_and(|pins| *pins != Pins::TakenDown);
+            if is_kept && place.body.is_some() {
                 holdings.salvage.insert((name, place));
                 holdings.unproven.insert(place);
+            } else if was_held {
+                holdings.spoil(&name);
             }
         }
-        self.spoiled.retain(|name| holdings.wanted_at(name).is_some());
-        holdings.spoiled.extend(self.spoiled.drain(..));
-        holdings
+    }
+}
+
+/// How a step has ended.
+enum Step {
+    /// It goes on at this time, or else when a file operation ends.
+    Rests(Option<Time>),
+    /// The manifest is of no use after all.
+    Again,
+    Done,
+}
+
+impl<T> Segments<T> {
+    /// Takes a step, if one is due.
+    pub(super) fn recover(&mut self, cx: &mut Cx) {
+        let is_due = |it: &mut Recovery| it.step_at.is_none_or(|due| cx.now >= due);
+        let Some(mut recovery) = self.recovery.take_if(|it| is_due(it)) else { return };
+        if recovery.step.0 != cx.now {
+            recovery.step = (cx.now, 0);
+        }
+        match self.take_step(cx, &mut recovery) {
+            Step::Done => return self.on_recovered(cx, *recovery),
+            Step::Rests(until) => recovery.step_at = until,
+            Step::Again => {
+                cx.mark("index-outlived-its-segments");
+                self.jobs.running.clear();
+                (self.mending, self.loads, self.storing) = (None, Loads::new(), Storing::new());
+                let fresh = Holdings::new(self.slots, &self.tuning);
+                let Holdings { index, dropped, erasing, .. } =
+                    core::mem::replace(&mut self.holdings, fresh);
+                (self.holdings.dropped, self.holdings.erasing) = (dropped, erasing);
+                self.holdings.index.runs.last = index.runs.last;
+                let Recovery { retry, vanished, highest, .. } = *recovery;
+                let again = Recovery::start(cx, &mut self.jobs, retry);
+                *recovery = Recovery { shuns_manifests: true, vanished, highest, ..again };
+            }
+        }
+        self.recovery = Some(recovery);
     }
 
-    fn start_more<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>) {
-        while self.running < AT_ONCE
-            && let Some((_, scan)) = self.waiting.pop_first()
+    fn take_step(&mut self, cx: &mut Cx, recovery: &mut Recovery) -> Step {
+        let soon = Step::Rests(Some(cx.now + PAUSE));
+        if recovery.stage == Stage::Sorting {
+            let Recovery { files, folder, .. } = recovery;
+            for (name, size) in files.drain(files.len().saturating_sub(STEP)..) {
+                folder.stored.extend(Stored::parse(&name).map(|file| (file, size)));
+                if let Some((segment, file)) = File::parse(&name) {
+                    folder.segments.entry(segment).or_default()[file as usize] = Some(size);
+                }
+            }
+            if !files.is_empty() {
+                return soon;
+            } else if !recovery.shuns_manifests {
+                recovery.opening = Opening::begin(cx, &mut self.jobs, folder);
+            }
+            recovery.stage = Stage::Opening;
+        }
+        if recovery.stage == Stage::Opening && recovery.opening.is_over() {
+            recovery.stage = Stage::Reading;
+            self.take_manifest(cx, recovery);
+            if recovery.has_manifest {
+                return soon;
+            }
+        }
+        if recovery.stage == Stage::Reading
+            && let Some(step) = self.read_segments(cx, recovery)
         {
-            self.running += 1;
-            if scan.data_size.or(scan.index_size).is_none() {
-                // It counts as an empty segment, so its marker goes once the loss is recorded.
-                self.read.push_back((scan, Finalising::Done));
-                continue;
+            return step;
+        }
+        if recovery.stage == Stage::Building && !recovery.has_manifest {
+            recovery.damaged |= self.mending.as_ref().is_some_and(|it| it.is_damaged);
+            self.mend(cx);
+        }
+        if recovery.stage != Stage::Building || self.mending.is_some() && !recovery.has_manifest {
+            return Step::Rests(None);
+        }
+        let names = recovery.names().chain(self.holdings.salvage.iter().map(|it| it.0));
+        if names.filter(|name| self.holdings.known(name).is_err()).count() > 0 {
+            return Step::Rests(Some(self.retry_at(cx.now)));
+        }
+        recovery.add_unproven(&mut self.holdings);
+        Step::Done
+    }
+
+    /// Goes on from the manifest if there is one, and leaves only the segments that it does not cover.
+    fn take_manifest(&mut self, cx: &mut Cx, recovery: &mut Recovery) {
+        let Recovery { folder, opening, highest, .. } = recovery;
+        let (manifest, number) = (opening.manifest.take(), opening.number);
+        let is_used = |(kind, file): &(Stored, u32)| match (&manifest, kind) {
+            (Some(manifest), Stored::Run) => manifest.runs.guides.contains_key(file),
+            (Some(manifest), Stored::Lineage) => manifest.lineage == *file,
+            _ => manifest.is_some() && *file == number,
+        };
+        let unused = folder.stored.keys().copied().filter(|file| !is_used(file));
+        self.storing.begin(manifest.as_ref().map(|it| (number, it.lineage)), unused.rev());
+        self.holdings.index.runs.last = folder
+            .stored
+            .range((Stored::Run, 0)..)
+            .map(|(it, _)| it.1)
+            .fold(self.holdings.index.runs.last, u32::max);
+        *highest = folder.segments.keys().copied().fold(*highest, u32::max);
+        let Some(manifest) = manifest else {
+            self.storing.segments = folder.segments.len();
+            return self.mending = Some(Mending::fresh(&self.holdings).into());
+        };
+        cx.mark("index-starts-from-manifest");
+        let is_done = Vec::from_iter(manifest.segments.iter().map(|row| row.is_done));
+        (recovery.has_manifest, self.storing.witness) = (true, manifest.witness);
+        manifest.install(&mut self.holdings);
+        let Holdings { index, counts, salvage, .. } = &mut self.holdings;
+        let sizes = |folder: &Folder, it| folder.segments.get(&it).copied().unwrap_or_default();
+        salvage.retain(|(_, at)| at.body.is_none() || sizes(folder, at.segment)[0].is_some());
+        let mut is_done = is_done.into_iter();
+        counts.segments.retain(|&at, segment| {
+            let [size, index_size] = sizes(folder, at);
+            let is_done = is_done.next() == Some(true) && size == Some(segment.size);
+            *highest = at.max(*highest);
+            segment.index_size = index_size.unwrap_or(0).min(1 << 28) as u32;
+            if segment.names > 0 {
+                segment.named_in = number;
+                recovery.vanished.extend(size.is_none().then(|| File::Data.name(at)));
             }
-            let len = scan.index_size.map_or(self.scan_bytes, |size| size.min(1 << 28) as u32);
-            Scan { len, ..scan }.read(cx, jobs);
+            if (is_done || size.is_some() && cx.bug("index-skips-replay")) && segment.sound > 0 {
+                folder.segments.remove(&at);
+                recovery.unmarked.extend(Some(at).filter(|at| !folder.marked.contains(at)));
+                index_size.into_iter().for_each(|_| segment.sound = u32::MAX);
+                return true;
+            }
+            segment.sound = segment.size.min(segment.sound.into()) as u32;
+            segment.size = size.unwrap_or(0);
+            segment.names > 0 || folder.segments.contains_key(&at)
+        });
+        self.storing.segments = folder.segments.len();
+        recovery.uncovered = folder.segments.keys().copied().collect();
+        let pieces = index.runs.shards.values().flat_map(|shard| &shard.pieces);
+        let unread =
+            BTreeSet::from_iter(pieces.filter(|it| !Piece::has_guide(it)).map(|it| it.run));
+        self.lose_runs(cx, &unread, Span::ALL);
+    }
+
+    /// Takes in what has been read, as far as one step goes. Gives nothing once that is all.
+    fn read_segments(&mut self, cx: &mut Cx, recovery: &mut Recovery) -> Option<Step> {
+        loop {
+            while recovery.running < AT_ONCE
+                && let Some((segment, sizes)) = recovery.folder.segments.pop_first()
+            {
+                recovery.running += 1;
+                let mut scan = Scan::new(Visitor::Start, segment, sizes, self.tuning.scan_bytes);
+                scan.synced = self.holdings.counts.segments.get(&segment).map_or(0, |it| it.synced);
+                scan.proves_last = recovery.unfinalised > self.tuning.index.table_names;
+                match sizes {
+                    // It counts as an empty segment, so its marker goes once the loss is recorded.
+                    [None, None] => recovery.read.push_back((scan, false)),
+                    _ => scan.read(cx, &mut self.jobs),
+                }
+            }
+            let is_due = recovery.step.1.max(recovery.replay.len()) < STEP;
+            let Some((scan, is_unread)) = recovery.read.pop_front_if(|_| is_due) else { break };
+            recovery.step.1 += scan.proven.len();
+            recovery.running -= 1;
+            if !self.take_scan(cx, recovery, scan, is_unread) {
+                return Some(Step::Again);
+            }
+        }
+        let before = recovery.replay.len();
+        recovery.replay.retain(|(name, record)| {
+            let known = self.holdings.known(name);
+            known.map(|()| self.holdings.replay(*name, record.clone())).is_err()
+        });
+        if !recovery.replay.is_empty() && recovery.replay.len() * 2 > before {
+            Some(Step::Rests(Some(self.retry_at(cx.now))))
+        } else if !recovery.replay.is_empty() || !recovery.read.is_empty() {
+            Some(Step::Rests(Some(cx.now + PAUSE)))
+        } else if recovery.running > 0 {
+            Some(Step::Rests(None))
+        } else {
+            recovery.stage = Stage::Building;
+            self.mending
+                .iter_mut()
+                .filter(|_| !recovery.has_manifest)
+                .for_each(|it| it.due = cx.now);
+            None
         }
     }
 
-    pub fn on_read<T>(
+    /// Says whether the segment still lists all that the manifest has in it.
+    fn take_scan(
         &mut self,
         cx: &mut Cx,
-        jobs: &mut Jobs<T>,
+        it: &mut Recovery,
         mut scan: Scan,
-        result: Result<DiskReply, DiskError>,
-    ) {
-        let finalising = match result {
-            Ok(DiskReply::Data(bytes)) if scan.index_size.is_some() => {
-                let header = Header::decode(&bytes, File::Index.location(scan.segment, 0));
-                if header.is_some_and(|header| header.is_foreign(cx, &scan.file())) {
-                    return;
-                }
-                match header.and_then(|header| format::decode_index(header.payload(&bytes)?)) {
-                    Some(listed) => scan.proven = listed,
-                    None => return self.without_index(cx, jobs, scan),
-                }
-                scan.has_unlisted_bytes = header.is_some_and(|header| header.words[0] != 0)
-                    || scan.data_size > Some(format::most_explained_by(&scan.proven));
-                Finalising::Done
-            }
-            Ok(DiskReply::Data(bytes)) => match self.parse(cx, &mut scan, &bytes) {
-                Step::Foreign => return,
-                Step::Read => return Scan { failures: 0, ..scan }.read(cx, jobs),
-                Step::End => {
-                    if cx.bug("segment-trusts-page-cache") {
-                        scan.proven.append(&mut scan.last);
-                    }
-                    // The last batch may not be on the disk, so nothing may come to rest on it
-                    // through the index. That only says whose bytes may be there.
-                    let bare =
-                        |it: &Listed| Listed { name: it.name, body: None, pins: Pins::none() };
-                    let names = scan.last.iter().map(bare);
-                    Finalising::Due(scan.proven.iter().cloned().chain(names).collect())
-                }
-            },
-            _ if scan.failures + 1 < crate::READ_TRIES => {
-                return Scan { failures: scan.failures + 1, ..scan }.read(cx, jobs);
-            }
-            Err(DiskError::NotFound) if scan.index_size.is_some() => {
-                return self.without_index(cx, jobs, scan);
-            }
-            // An index says nothing that its segment does not.
-            _ if scan.index_size.is_some() && scan.data_size.is_some() => {
-                return self.without_index(cx, jobs, scan);
-            }
-            Err(error @ DiskError::Failed(_))
-                if !((self.may_skip_unreadable || cx.bug("segment-skipped-unasked"))
-                    && self.backoff.is_hopeless(cx.now)) =>
-            {
-                self.wait(cx, &scan.file(), &error);
-                return self.stuck.push(scan);
-            }
-            result => {
-                cx.warn(format!("going on without {}: {}", scan.file(), crate::cause(result)));
-                self.damaged = true;
-                Finalising::Unreadable
-            }
-        };
-        self.read.push_back((scan, finalising));
-    }
-
-    fn without_index<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan) {
-        cx.mark("segment-index-bad");
-        if scan.data_size.is_some() {
-            Scan { index_size: None, len: self.scan_bytes, failures: 0, ..scan }.read(cx, jobs);
-        } else {
-            // A power cut leaves this of a segment that was never synced.
-            self.read.push_back((Scan { gap: true, ..scan }, Finalising::Done));
+        is_unread: bool,
+    ) -> bool {
+        if cx.bug("segment-trusts-page-cache") {
+            scan.proven.append(&mut scan.last);
         }
-    }
-
-    fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, finalising: Finalising) {
-        let is_unread = matches!(finalising, Finalising::Unreadable);
-        let has_unlisted_bytes = scan.has_unlisted_bytes || scan.gap || is_unread;
-        let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
-        let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
-        let (mut is_cut, is_durable) = (false, !proven.is_empty());
-        for listed in proven {
-            let (mut body, had_body) = (listed.real_body(), listed.body.is_some());
-            let Listed { name, pins, .. } = listed;
-            let is_past = |size, it: &BodyRange| u64::from(it.offset) + u64::from(it.len) > size;
-            is_cut |= body.take_if(|it| data_size.is_some_and(|size| is_past(size, it))).is_some();
-            self.spoiled.extend((had_body && place(body).body.is_none()).then_some(name));
-            self.loading.push(name, place(body), pins);
+        let Scan { segment: number, data_size, index_size, gap, sound, .. } = scan;
+        let (most, mut is_cut) = (self.most_sorted(), false);
+        for listed in &scan.proven {
+            let record = || recorded(listed, number, data_size);
+            is_cut |= data_size.is_some_and(|size| listed.ends_after(size));
+            match self.mending.as_mut().filter(|_| !it.has_manifest) {
+                Some(mending) => mending.push(listed.name, record, most),
+                None => it.replay.push_back((listed.name, record())),
+            }
         }
-        self.spoiled.extend(last.iter().filter(|it| it.is_spoiled()).map(|it| it.name));
-        self.unproven.extend(last.into_iter().map(|it| (it.name, place(it.real_body()), it.pins)));
+        it.damaged |= scan.is_damaged || is_unread;
         if gap {
             cx.mark("segment-torn-tail");
-            self.torn.push(Extent { segment, size: sound });
+            it.torn.push(Extent { segment: number, size: sound });
         }
-        let size = data_size.unwrap_or(0);
-        let is_indexed = index_size.is_some() && matches!(finalising, Finalising::Done) && !gap;
-        if self.marked.as_ref().is_some_and(|marked| marked.contains(&segment)) {
-            self.misses_segments |= !is_indexed && !is_unread && sound == 0;
-        } else if is_durable {
-            self.unmarked.insert(segment);
+        let is_indexed = index_size.is_some() && !is_unread && !gap;
+        if it.folder.marked.contains(&number) {
+            it.misses_segments |= !is_indexed && !is_unread && sound == 0;
+        } else if !scan.proven.is_empty() {
+            it.unmarked.insert(number);
         }
-        let sound = if is_indexed && !is_cut { u32::MAX } else { sound.min(size) as u32 };
-        let index_size = index_size.unwrap_or(0).min(1 << 28) as u32;
-        self.loading.add_segment(
-            segment,
-            Segment {
-                size,
-                sound,
-                finalising,
-                has_unlisted_bytes,
-                index_size,
-                ..Segment::default()
-            },
-        );
-        self.running -= 1;
-        self.start_more(cx, jobs);
-    }
-
-    /// Takes the batches whose lists are in `window`, and hops over their bodies.
-    fn parse(&mut self, cx: &mut Cx, scan: &mut Scan, window: &[u8]) -> Step {
-        let (start, end) = (scan.offset, scan.offset + window.len() as u64);
-        let size = if window.len() < scan.len as usize { end } else { scan.data_size.unwrap_or(0) };
-        scan.len = self.scan_bytes;
-        while scan.offset < end {
-            let rest = &window[(scan.offset - start) as usize..];
-            let location = File::Data.location(scan.segment, scan.offset);
-            let Some((skipped, header)) = Header::find(rest, location) else {
-                // A header may straddle the window's end.
-                let junk = rest.len().saturating_sub(if end < size { HEADER - 1 } else { 0 });
-                scan.gap |= junk > 0;
-                scan.offset += junk as u64;
-                break;
-            };
-            if header.is_foreign(cx, &scan.file()) {
-                return Step::Foreign;
-            }
-            let follows_gap = core::mem::take(&mut scan.gap) || skipped > 0;
-            self.damaged |= follows_gap;
-            scan.has_unlisted_bytes |= follows_gap;
-            scan.proven.append(&mut scan.last);
-            scan.offset += skipped as u64;
-            let bodies = scan.offset + HEADER as u64 + u64::from(header.len);
-            if bodies > end && bodies <= size {
-                scan.len = scan.len.max(header.len.saturating_add(HEADER as u32));
-                break;
-            }
-            scan.offset = bodies.saturating_add(header.words[0]);
-            match header.payload(&rest[skipped..]).and_then(|list| Batch::decode(list, bodies)) {
-                Some(listed) => (scan.last, scan.sound) = (listed, scan.offset),
-                None => scan.gap = true,
-            }
-        }
-        if scan.offset < size { Step::Read } else { Step::End }
-    }
-}
-
-enum Step {
-    Read,
-    End,
-    Foreign,
-}
-
-impl Scan {
-    fn file(&self) -> SmolStr {
-        (if self.index_size.is_some() { File::Index } else { File::Data }).name(self.segment)
-    }
-
-    fn read<T>(self, cx: &mut Cx, jobs: &mut Jobs<T>) {
-        let op = DiskOp::Read { file: self.file(), offset: self.offset, len: self.len };
-        jobs.start(cx, Job::Scan(self.into()), op);
+        let segment = self.holdings.counts.segments.entry(number).or_default();
+        segment.size = data_size.unwrap_or(0);
+        let sound = if is_indexed && !is_cut { u32::MAX } else { sound.min(segment.size) as u32 };
+        let is_short = sound < core::mem::replace(&mut segment.sound, sound) && data_size.is_some();
+        let lacks_names = segment.named_in > 0 && (is_short || scan.is_damaged || is_unread);
+        let proven = if scan.last.is_empty() { scan.sound } else { scan.last_at };
+        segment.synced = segment.synced.max(proven.min(segment.size) as u32);
+        segment.index_size = index_size.unwrap_or(0).min(1 << 28) as u32;
+        segment.has_unlisted_bytes |= scan.has_unlisted_bytes || gap || is_unread;
+        let is_all_proven = scan.proves_last && scan.last.is_empty() && !segment.has_unlisted_bytes;
+        segment.finalising = if is_unread {
+            Finalising::Unreadable
+        } else if index_size.is_some() || data_size.is_none() || is_all_proven {
+            Finalising::Done
+        } else {
+            // The last batch may not be on the disk, so nothing may come to rest on it through the
+            // index file. That only says whose bytes may be there.
+            let bare = |it: &Listed| Listed { name: it.name, body: None, pins: Pins::none() };
+            scan.proven.extend(scan.last.iter().map(bare));
+            it.unfinalised += scan.proven.len();
+            Finalising::Due(scan.proven)
+        };
+        it.unproven.extend(scan.last.into_iter().map(|listed| {
+            let place = Place { segment: number, body: listed.real_body() };
+            (listed.name, Recorded { place, was_held: listed.is_spoiled(), pins: listed.pins })
+        }));
+        !lacks_names || cx.bug("index-trusts-stale-manifest")
     }
 }

@@ -1,8 +1,8 @@
 //! Whether a write fits in the space that the store is allowed.
 
 use super::Segments;
+use super::counts::{Finalising, Segment};
 use super::format::{OVERHEAD, cost_of_pins};
-use super::holdings::{Finalising, Segment};
 use crate::Space;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Cx, Hash, Pins, Time};
@@ -52,7 +52,7 @@ impl<T> Segments<T> {
 
     /// Refuses a pin for a chunk that is held, if it is new and its record does not fit.
     pub fn check_pin(&self, cx: &mut Cx, name: &Hash, pins: &Pins) -> Result<(), Refusal> {
-        if self.covers(name, pins) {
+        if self.covers(name, pins).or(Err(Refusal::CatchingUp))? {
             return Ok(());
         }
         self.check_memory(cx, 1, self.budget.for_new)?;
@@ -61,7 +61,8 @@ impl<T> Segments<T> {
 
     /// What a record with no body takes, which lists the name's earlier pins too.
     pub(super) fn cost_of_record(&self, name: &Hash, pins: &Pins) -> u64 {
-        OVERHEAD + cost_of_pins(pins) + self.holdings.pins(name).map_or(0, cost_of_pins)
+        let earlier = self.holdings.index.knows(name).then(|| self.holdings.pins(name)).flatten();
+        OVERHEAD + cost_of_pins(pins) + earlier.map_or(0, cost_of_pins)
     }
 
     /// Refuses `bytes` unless they fit in `room`, beside all that is still to be written.
@@ -74,7 +75,8 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn fits(&self, bytes: u64, room: u64) -> bool {
-        let index = self.open_segment().map_or(0, Segment::index_bytes);
+        let index =
+            self.open_segment().map_or(0, Segment::index_bytes) + self.index_bytes_in_flight();
         self.writer.unsynced as u64 + index + bytes <= room
     }
 

@@ -3,8 +3,9 @@
 use super::Jobs;
 use super::format::Place;
 use super::holdings::Holdings;
+use super::scan::Visitor;
 use super::span::word;
-use super::tour::{Tour, Visitor};
+use super::tour::Tour;
 use crate::Tuning;
 use alloc::{collections::BTreeSet, vec::Vec};
 use selvedge_types::{Cx, Duration, Hash, Time};
@@ -34,7 +35,7 @@ pub(super) struct Scrub {
 
 impl Scrub {
     pub fn new() -> Scrub {
-        let tour = Tour::default();
+        let tour = Tour::new(Visitor::Scrub);
         Scrub { wake_at: Time::NEVER, tour, reading: 0, bytes: 0, segments: 0, hurry: 0 }
     }
 
@@ -45,7 +46,7 @@ impl Scrub {
 
     /// Sets the first wake, once there is anything to check.
     pub fn begin(&mut self, cx: &mut Cx, holdings: &Holdings, tuning: &Tuning) {
-        if self.wake_at == Time::NEVER && holdings.counts.names > 0 {
+        if self.wake_at == Time::NEVER && holdings.counts.names() > 0 {
             // A random start means that frequent restarts starve no part of the store.
             let (mut start, segments) = (Hash::default(), &holdings.counts.segments);
             cx.rng.fill(&mut start.0);
@@ -72,8 +73,9 @@ impl Scrub {
         &mut self,
         cx: &mut Cx,
         jobs: &mut Jobs<T>,
-        holdings: &Holdings,
+        holdings: &mut Holdings,
         tuning: &Tuning,
+        retry_at: Time,
     ) -> Vec<(Hash, Place)> {
         if cx.now >= self.wake_at {
             self.wake(cx.now, holdings, tuning);
@@ -84,9 +86,9 @@ impl Scrub {
                 let next = segments.range(self.tour.segment + 1..).chain(segments).next();
                 let Some((&next, _)) = next.filter(|_| self.segments > 0) else { break };
                 (self.segments, self.hurry) = (self.segments - 1, self.hurry.saturating_sub(1));
-                self.tour.begin(cx, jobs, holdings, next, Visitor::Scrub);
+                self.tour.begin(cx, jobs, holdings, next, tuning);
             }
-            if !self.tour.prepare(cx, holdings, &BTreeSet::from([self.tour.segment])) {
+            if !self.tour.prepare(cx, holdings, &BTreeSet::from([self.tour.segment]), retry_at) {
                 break;
             }
             let mut run = self.tour.next_run(holdings, self.bytes.min(RUN_BYTES));
@@ -103,12 +105,12 @@ impl Scrub {
 
     fn wake(&mut self, now: Time, Holdings { counts, .. }: &Holdings, tuning: &Tuning) {
         let (bytes, per, every) = match self.hurry {
-            0 => (counts.live + counts.names * PER_NAME, tuning.scrub_period, tuning.scrub_every),
+            0 => (counts.live + counts.names() * PER_NAME, tuning.scrub_period, tuning.scrub_every),
             _ => (tuning.upkeep_bytes_per_s, Duration::from_secs(1), HURRY),
         };
         let share = (u128::from(bytes) * every.as_nanos() / per.as_nanos().max(1)) as u64;
         self.bytes = if self.hurry > 0 { share } else { share.max(RUN_BYTES) };
         self.segments = counts.segments.len();
-        self.wake_at = if counts.names > 0 { now + every } else { Time::NEVER };
+        self.wake_at = if counts.names() > 0 { now + every } else { Time::NEVER };
     }
 }

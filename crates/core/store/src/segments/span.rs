@@ -17,6 +17,23 @@ impl Span {
     /// Every name.
     pub const ALL: Span = Span { first: 0, last: u64::MAX };
 
+    /// How many parts a span is split into, when two holders disagree on it.
+    pub const PARTS: u64 = 16;
+
+    /// The narrowest span with `name`.
+    pub fn at(name: &Hash) -> Span {
+        Span { first: word(name, 0), last: word(name, 0) }
+    }
+
+    pub(super) fn covers(self, other: Span) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+
+    /// What it has in common with `other`.
+    pub(super) fn clip(self, other: Span) -> Span {
+        Span { first: self.first.max(other.first), last: self.last.min(other.last) }
+    }
+
     /// The names in `slot`, in a fabric of `slots` slots. Empty if there is no such slot.
     pub fn of_slot(slot: SlotId, slots: u32) -> Span {
         if slot.0 >= slots {

@@ -1,12 +1,15 @@
 //! What one segment has that is still needed, in the order in which it lies on the disk.
 
-use super::format::{self, File, Listed, Place};
-use super::holdings::{Finalising, Holdings};
-use super::upkeep::{BREATH, STRIDE};
-use super::{Job, Jobs};
+use super::Jobs;
+use super::counts::Finalising;
+use super::format::{Listed, Place};
+use super::holdings::Holdings;
+use super::index::{Index, Loading, STRIDE};
+use super::scan::{Scan, Visitor};
+use super::upkeep::BREATH;
+use crate::Tuning;
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::vec::Vec;
-use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Cx, Hash, Time};
 
 /// A run reads across a gap of up to this size, which takes less time than a seek.
@@ -15,40 +18,46 @@ const GAP_BYTES: u32 = 512 << 10;
 /// The most names in a run.
 const RUN_NAMES: usize = 1024;
 
-/// Whose tour it is.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Visitor {
-    Scrub,
-    Compaction,
-}
+/// How many of a segment's names are asked for at once.
+const ASKED: usize = 128;
 
 #[derive(Clone, Debug, Default)]
 enum Stage {
     #[default]
     Ready,
-    /// The segment's index file is being read.
+    /// The segment's list is being read.
     Reading,
-    /// It has been, and lists these.
-    Read(Vec<Listed>),
-    /// It was of no use, so all names in memory are looked through, from this one on.
-    Searching(Option<Hash>, Time),
+    /// These of its names have yet to be looked up. It says whether any other is still there.
+    Listed(Vec<Listed>, bool),
+    /// The list was of no use, so all names are looked through, from this one on.
+    Searching(Hash),
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Tour {
+    visitor: Visitor,
     pub segment: u32,
     stage: Stage,
+    due: Time,
     places: VecDeque<(Place, Hash)>,
 }
 
 impl Tour {
+    pub fn new(visitor: Visitor) -> Tour {
+        Tour { visitor, segment: 0, stage: Stage::Ready, due: Time::NEVER, places: VecDeque::new() }
+    }
+
     pub fn is_over(&self) -> bool {
         matches!(self.stage, Stage::Ready) && self.places.is_empty()
     }
 
     /// When [`prepare`](Tour::prepare) is next needed, unless a read ends first.
     pub fn deadline(&self) -> Time {
-        if let Stage::Searching(_, due) = self.stage { due } else { Time::NEVER }
+        self.due
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = Hash> {
+        self.places.iter().map(|(_, name)| *name)
     }
 
     /// Goes on to `segment`. The last tour must be over.
@@ -58,80 +67,107 @@ impl Tour {
         jobs: &mut Jobs<T>,
         holdings: &Holdings,
         segment: u32,
-        visitor: Visitor,
+        tuning: &Tuning,
     ) {
-        assert!(self.is_over(), "one index file is read at a time");
+        assert!(self.is_over(), "one list is read at a time");
         self.segment = segment;
         let Some(it) = holdings.counts.segments.get(&segment).filter(|it| it.names > 0) else {
             return;
         };
         if let Finalising::Due(listed) | Finalising::Writing(listed) = &it.finalising {
-            self.stage = Stage::Read(listed.clone());
-        } else {
-            let (file, len) = (File::Index.name(segment), it.index_size);
-            jobs.start(cx, Job::Tour(visitor), DiskOp::Read { file, offset: 0, len });
+            self.stage = Stage::Listed(listed.clone(), false);
+        } else if it.size > 0 || self.visitor != Visitor::Scrub {
+            it.scan(self.visitor, segment, tuning).read(cx, jobs);
             self.stage = Stage::Reading;
         }
     }
 
-    pub fn on_read(&mut self, result: Result<DiskReply, DiskError>) {
-        let listed = match result {
-            Ok(DiskReply::Data(bytes)) => format::decode_index_file(self.segment, &bytes),
-            _ => None,
-        };
-        self.stage = Stage::Read(listed.unwrap_or_default());
+    pub fn on_scanned(&mut self, mut scan: Scan, is_whole: bool) {
+        scan.proven.append(&mut scan.last);
+        self.stage = Stage::Listed(if is_whole { scan.proven } else { Vec::new() }, false);
     }
 
     /// Takes a step in finding the places, and says whether they are known. A name that has both
-    /// its body and its pins in `segments` is visited only at its body.
-    pub fn prepare(&mut self, cx: &mut Cx, holdings: &Holdings, segments: &BTreeSet<u32>) -> bool {
-        let (index, segment) = (holdings.index(), self.segment);
-        let visit = |entry| index.place_in(entry, segments).filter(|it| it.segment == segment);
-        match core::mem::take(&mut self.stage) {
+    /// its body and its pins in `segments` is visited only at its body. `retry_at` is when to ask
+    /// again for what is loading.
+    pub fn prepare(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &mut Holdings,
+        segments: &BTreeSet<u32>,
+        retry_at: Time,
+    ) -> bool {
+        if self.due != Time::NEVER && cx.now < self.due {
+            return false;
+        }
+        let (index, segment) = (&mut holdings.index, self.segment);
+        let visit = |index: &Index, entry: &_| {
+            index.place_in(entry, segments).filter(|it: &Place| it.segment == segment)
+        };
+        match &mut self.stage {
             Stage::Ready => return true,
-            Stage::Read(listed) => {
-                let own = BTreeSet::from([segment]);
-                let entries = listed.iter().filter_map(|it| index.entry(&it.name));
-                let entries: Vec<_> =
-                    entries.filter(|it| index.place_in(it, &own).is_some()).collect();
+            Stage::Reading => return false,
+            Stage::Listed(listed, has_any) => {
+                let (own, mut loading) = (BTreeSet::from([segment]), Vec::new());
+                while let Some(next) = listed.pop_if(|_| loading.len() < ASKED) {
+                    // It costs less to check a dead body than to look its name up.
+                    if self.visitor == Visitor::Scrub && !index.knows(&next.name) {
+                        self.places
+                            .push_back((Place { segment, body: next.real_body() }, next.name));
+                        *has_any = true;
+                    } else if let Ok(entry) = index.entry(&next.name) {
+                        let entry = entry.filter(|it| index.place_in(it, &own).is_some());
+                        self.places
+                            .extend(entry.and_then(|it| Some((visit(index, &it)?, it.name))));
+                        *has_any |= entry.is_some();
+                    } else {
+                        loading.push(next);
+                    }
+                }
+                listed.extend(loading.into_iter().rev());
                 let has_names =
                     holdings.counts.segments.get(&segment).is_some_and(|it| it.names > 0);
-                if entries.is_empty() && has_names {
-                    cx.mark("segment-tour-searches");
-                    self.stage = Stage::Searching(None, cx.now);
-                    return self.prepare(cx, holdings, segments);
-                }
-                self.places
-                    .extend(entries.into_iter().filter_map(|it| Some((visit(it)?, it.name))));
-            }
-            Stage::Searching(mut cursor, due) if cx.now >= due => {
-                let mut entries = index.after(cursor);
-                let stride = entries.by_ref().take(STRIDE).inspect(|it| cursor = Some(it.name));
-                self.places.extend(stride.filter_map(|it| Some((visit(it)?, it.name))));
-                if entries.next().is_some() {
-                    self.stage = Stage::Searching(cursor, cx.now + BREATH);
+                if !listed.is_empty() {
+                    self.due = retry_at;
                     return false;
+                } else if !*has_any && has_names {
+                    cx.mark("segment-tour-searches");
+                    (self.stage, self.due) = (Stage::Searching(Hash::default()), cx.now);
+                    return self.prepare(cx, holdings, segments, retry_at);
                 }
             }
-            waiting => {
-                self.stage = waiting;
-                return false;
+            Stage::Searching(cursor) => {
+                match index.walk(*cursor, STRIDE, |index, it| visit(index, it).is_some()) {
+                    Ok((found, next)) => {
+                        let places =
+                            found.iter().filter_map(|it| Some((visit(index, it)?, it.name)));
+                        self.places.extend(places);
+                        if let Some(next) = next {
+                            (*cursor, self.due) = (next, cx.now + BREATH);
+                            return false;
+                        }
+                    }
+                    Err(Loading) => {
+                        self.due = retry_at;
+                        return false;
+                    }
+                }
             }
         }
         let mut places = Vec::from(core::mem::take(&mut self.places));
         places.sort_unstable();
         places.dedup();
-        self.places = places.into();
+        (self.places, self.stage, self.due) = (places.into(), Stage::Ready, Time::NEVER);
         true
     }
 
-    /// The next places that are still needed, and that one read of about `bytes` covers.
+    /// The next places that may still be needed, and that one read of about `bytes` covers.
     pub fn next_run(&mut self, holdings: &Holdings, bytes: u64) -> Vec<(Hash, Place)> {
         let (mut run, mut extent) = (Vec::new(), None);
         while run.len() < RUN_NAMES
             && let Some(&(place, name)) = self.places.front()
         {
-            if holdings.relies_on(&name, place) {
+            if !holdings.index.knows(&name) || holdings.relies_on(&name, place) {
                 if let Some(body) = place.body {
                     let (start, end) = extent.unwrap_or((body.offset, body.offset));
                     let is_far = body.offset > end + GAP_BYTES

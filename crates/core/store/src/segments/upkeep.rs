@@ -1,16 +1,20 @@
 //! Background work: finalising, removing, compacting and salvaging. It also drives the scrubber.
 
+use super::counts::Finalising;
 use super::format::{self, File, Place};
-use super::holdings::Finalising;
 use super::reading::Purpose;
+use super::scan::{Scan, Visitor};
 use super::scrub::Scrub;
-use super::tour::{Tour, Visitor};
+use super::tour::Tour;
 use super::writing::Write;
 use super::{Job, SegmentNotice, Segments};
 use crate::Bandwidth;
-use alloc::{collections::BTreeSet, vec::Vec};
+use alloc::{
+    collections::{BTreeSet, VecDeque},
+    vec::Vec,
+};
 use core::ops::Bound;
-use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
+use selvedge_types::disk::DiskOp;
 use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
 
 /// Copies keep few reads in the disk's queue, so that requests never wait long behind them.
@@ -22,8 +26,9 @@ const COPY_BYTES: u64 = 4 << 20;
 /// The most that one read for compaction takes. The next begins while that is being written.
 const RUN_BYTES: u64 = COPY_BYTES / 2;
 
-/// How many names one step of a walk looks at.
-pub(super) const STRIDE: usize = 16_384;
+/// How many segments are being removed at most, and how many finalised. Each of those operations
+/// syncs, ahead of any write that comes after it.
+const CHORES: usize = 2;
 
 /// A pass frees nothing until it ends, so it takes no more segments once it has this much to copy.
 const PASS_BYTES: u64 = 256 << 20;
@@ -65,7 +70,13 @@ pub(super) struct Upkeep {
     /// Whether the disk has no request to serve, so that compaction may take more of its time.
     pub is_quiet: bool,
     pass: Pass,
-    tour: Tour,
+    pub tour: Tour,
+    /// The segments that are empty, and how many of them are being removed.
+    doomed: VecDeque<u32>,
+    removing: usize,
+    /// The same for those that have no index file yet.
+    unfinalised: VecDeque<u32>,
+    finalising: usize,
     bandwidth: Bandwidth,
     copy_reads: usize,
     copy_bytes: u64,
@@ -85,7 +96,11 @@ impl Upkeep {
             stirred: false,
             is_quiet: false,
             pass: Pass::Idle,
-            tour: Tour::default(),
+            tour: Tour::new(Visitor::Compaction),
+            doomed: VecDeque::new(),
+            removing: 0,
+            unfinalised: VecDeque::new(),
+            finalising: 0,
             bandwidth: Bandwidth::default(),
             copy_reads: 0,
             copy_bytes: 0,
@@ -119,12 +134,12 @@ impl Upkeep {
         self.stirred = true;
     }
 
-    pub fn on_toured(&mut self, visitor: Visitor, result: Result<DiskReply, DiskError>) {
-        match visitor {
-            Visitor::Scrub => self.scrub.tour.on_read(result),
-            Visitor::Compaction => self.tour.on_read(result),
-        }
-        self.stirred = true;
+    pub fn on_removed(&mut self) {
+        self.removing -= 1;
+    }
+
+    pub fn is_removing(&self) -> bool {
+        self.removing > 0 || !self.doomed.is_empty()
     }
 
     pub fn scrubbed(&mut self) {
@@ -137,6 +152,8 @@ impl<T> Segments<T> {
     pub(super) fn keep_up(&mut self, cx: &mut Cx) {
         self.upkeep.scrub.begin(cx, &self.holdings, &self.tuning);
         self.condemn(cx);
+        self.walk_for_gone(cx);
+        self.do_chores(cx);
         if !core::mem::take(&mut self.upkeep.stirred) && cx.now < self.upkeep.deadline() {
             return;
         }
@@ -148,10 +165,56 @@ impl<T> Segments<T> {
         }
         if cx.now >= self.upkeep.review_at {
             self.review(cx);
+            self.do_chores(cx);
         }
         self.copy(cx);
-        let run = self.upkeep.scrub.next(cx, &mut self.jobs, &self.holdings, &self.tuning);
+        let (retry_at, scrub) = (self.retry_at(cx.now), &mut self.upkeep.scrub);
+        let run = scrub.next(cx, &mut self.jobs, &mut self.holdings, &self.tuning, retry_at);
         self.read_run(cx, &run, || Purpose::Scrub);
+    }
+
+    fn do_chores(&mut self, cx: &mut Cx) {
+        let (upkeep, segments) = (&mut self.upkeep, &mut self.holdings.counts.segments);
+        while let Some(number) = upkeep.doomed.pop_front_if(|_| upkeep.removing < CHORES) {
+            upkeep.removing += 1;
+            // Segment numbers are not reused while a process lives, so this can't touch a chunk that
+            // is put again. The marker and the index go first, since either could look like damage
+            // if it were left alone.
+            self.jobs.start(cx, Job::Unmark(number), super::markers::remove(number));
+        }
+        while let Some(number) = upkeep.unfinalised.pop_front_if(|_| upkeep.finalising < CHORES) {
+            let segment = segments.get_mut(&number).expect("it stays until it is finalised");
+            let Finalising::Writing(listed) = &segment.finalising else { continue };
+            let parts = format::index_file(number, listed, segment.has_unlisted_bytes);
+            let file = File::Index.name(number);
+            segment.index_size = parts.iter().map(Bytes::len).sum::<usize>() as u32;
+            upkeep.finalising += 1;
+            self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file: file.clone() });
+            self.jobs.start(
+                cx,
+                Job::Finalising(number),
+                DiskOp::Append { file, parts, sync: true },
+            );
+        }
+    }
+
+    /// Takes the list of a segment that is to be scrubbed or compacted.
+    pub(super) fn on_toured(&mut self, cx: &mut Cx, scan: Scan, ok: bool) {
+        let (upkeep, is_whole) = (&mut self.upkeep, ok && !scan.is_damaged);
+        upkeep.stirred = true;
+        if scan.visitor == Visitor::Compaction {
+            return upkeep.tour.on_scanned(scan, is_whole);
+        }
+        if let Some(segment) = self.holdings.counts.segments.get_mut(&scan.segment)
+            && matches!(segment.finalising, Finalising::Done)
+            && (is_whole && scan.index_size.is_none() && scan.last.is_empty())
+            && segment.is_covered_by(&scan)
+        {
+            cx.mark("segment-is-listed-again");
+            segment.finalising = Finalising::Due(scan.proven.clone());
+            upkeep.review_by(cx.now);
+        }
+        upkeep.scrub.tour.on_scanned(scan, is_whole);
     }
 
     /// Whether compaction is using the [room](Segments::room_to_compact) that is kept for it.
@@ -185,7 +248,6 @@ impl<T> Segments<T> {
             let is_sparse = segment.is_condemned
                 || is_below(if self.upkeep.is_quiet { 15 } else { busy })
                 || is_starved && segment.live + LEAST_GAIN.max(segment.size / 64) < segment.size
-                || self.lacks_memory && segment.forgotten * 16 > segment.names
                 || lacks_room && segment.live + LEAST_GAIN < segment.size
                 || segment.copy_bytes(&space).min(segment.size) / 2 > space.segment_bytes;
             if !is_sparse && is_below(15) {
@@ -195,7 +257,7 @@ impl<T> Segments<T> {
                 if !is_sparse {
                     return true;
                 } else if self.writer.since.is_some() {
-                    self.upkeep.review_by(cx.now + self.tuning.compact_after);
+                    self.writer.ends_segment = true;
                     return true;
                 }
                 self.writer.roll();
@@ -208,28 +270,18 @@ impl<T> Segments<T> {
             }
             if segment.names == 0 {
                 assert_eq!(segment.live, 0, "a segment is removed only when nothing lies in it");
-                // Segment numbers are not reused while a process lives, so this can't touch a
-                // chunk that is put again. The marker and the index go first, since either could
-                // look like damage if it were left alone.
-                self.jobs.start(cx, Job::Unmark(number), super::markers::remove(number));
+                // A name that a mended shard brings back may lie in it.
+                if self.mending.is_some() || !self.storing.lets_go(segment) {
+                    return true;
+                }
+                self.upkeep.doomed.push_back(number);
                 counts.dead -= segment.dead.len() as u64;
-                counts.forgotten -= segment.forgotten;
                 return false;
             }
             if segment.index_bytes() > space.for_deletion {
                 self.upkeep.review_by(cx.now + self.tuning.retry * 32);
             } else if let Finalising::Due(listed) = &mut segment.finalising {
-                let (file, parts) = (
-                    File::Index.name(number),
-                    format::index_file(number, listed, segment.has_unlisted_bytes),
-                );
-                segment.index_size = parts.iter().map(Bytes::len).sum::<usize>() as u32;
-                self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file: file.clone() });
-                self.jobs.start(
-                    cx,
-                    Job::Finalising(number),
-                    DiskOp::Append { file, parts, sync: true },
-                );
+                self.upkeep.unfinalised.push_back(number);
                 segment.finalising = Finalising::Writing(core::mem::take(listed));
             }
             if is_sparse {
@@ -269,6 +321,8 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn on_finalised(&mut self, cx: &mut Cx, number: u32, ok: bool) {
+        self.upkeep.finalising -= 1;
+        self.storing.segments += 1;
         let Some(segment) = self.holdings.counts.segments.get_mut(&number) else { return };
         if let (Finalising::Writing(listed), false) = (core::mem::take(&mut segment.finalising), ok)
         {
@@ -340,17 +394,25 @@ impl<T> Segments<T> {
 
     /// Places in one segment, in order.
     fn next_copies(&mut self, cx: &mut Cx) -> Option<Vec<(Hash, Place)>> {
-        let (upkeep, now) = (&mut self.upkeep, cx.now);
+        let (retry_at, upkeep, now) = (self.retry_at(cx.now), &mut self.upkeep, cx.now);
         let next = match &mut upkeep.pass {
             Pass::Idle | Pass::Ending => return None,
-            Pass::Compact(_, victims) if !upkeep.tour.prepare(cx, &self.holdings, victims) => {
+            Pass::Compact(_, victims)
+                if !upkeep.tour.prepare(cx, &mut self.holdings, victims, retry_at) =>
+            {
                 upkeep.resume_at = upkeep.tour.deadline();
                 return None;
             }
             _ if now < self.writer.backoff.until => None,
             Pass::Salvage(cursor) => {
                 let from = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-                *cursor = self.holdings.salvage.range((from, Bound::Unbounded)).next().copied();
+                let rest = self.holdings.salvage.range((from, Bound::Unbounded));
+                let is_loading = |(name, _): &&_| self.holdings.index.entry(name).is_err();
+                if rest.clone().take(64).take_while(is_loading).count() > 0 {
+                    upkeep.resume_at = retry_at;
+                    return None;
+                }
+                *cursor = rest.copied().next();
                 cursor.map(|it| alloc::vec![it])
             }
             Pass::Compact(..) if !upkeep.bandwidth.allows(now) => {
@@ -361,13 +423,7 @@ impl<T> Segments<T> {
                 let from = last.map_or(Bound::Unbounded, Bound::Excluded);
                 *last = victims.range((from, Bound::Unbounded)).next().copied();
                 last.map(|next| {
-                    upkeep.tour.begin(
-                        cx,
-                        &mut self.jobs,
-                        &self.holdings,
-                        next,
-                        Visitor::Compaction,
-                    );
+                    upkeep.tour.begin(cx, &mut self.jobs, &self.holdings, next, &self.tuning);
                     Vec::new()
                 })
             }
@@ -380,7 +436,7 @@ impl<T> Segments<T> {
             }
         };
         if next.is_none() {
-            (upkeep.pass, upkeep.tour) = (Pass::Ending, Tour::default());
+            (upkeep.pass, upkeep.tour) = (Pass::Ending, Tour::new(Visitor::Compaction));
         }
         next
     }

@@ -1,7 +1,8 @@
 //! Group commit into the open segment.
 
+use super::counts::Finalising;
 use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place, Record, may_be_marked};
-use super::holdings::Finalising;
+use super::loading::Then;
 use super::{Job, Presence, SegmentNotice, Segments};
 use crate::failures::Failures;
 use alloc::{collections::VecDeque, format, vec::Vec};
@@ -82,6 +83,8 @@ pub(super) struct Writer<T> {
     pub size: u32,
     /// Whether that segment was deleted under the batch in flight.
     is_void: bool,
+    /// Whether that batch is to be the segment's last, so that the segment can be compacted.
+    pub ends_segment: bool,
     /// All that this process has added to segments.
     pub written: u64,
     pub backoff: Failures,
@@ -101,15 +104,29 @@ impl<T> Writer<T> {
             segment: 0,
             size: 0,
             is_void: false,
+            ends_segment: false,
             written: 0,
             backoff: Failures::default(),
         }
     }
 
     pub fn push(&mut self, write: Write<T>) {
+        self.expect(&write);
+        self.queue.push_back(write);
+    }
+
+    fn expect(&mut self, write: &Write<T>) {
         self.unsynced += write.cost();
         self.names += write.new_names();
-        self.queue.push_back(write);
+    }
+
+    fn end(&mut self, write: &Write<T>) {
+        self.unsynced -= write.cost();
+        self.names -= write.new_names();
+    }
+
+    pub fn names_in_use(&self) -> impl Iterator<Item = Hash> {
+        self.queue.iter().chain(&self.batch).flat_map(Write::records).map(|record| record.name)
     }
 
     /// Queues a body, unless the same one is on its way already.
@@ -135,6 +152,24 @@ impl<T> Writer<T> {
 }
 
 impl<T> Segments<T> {
+    /// Queues the record of `names`, once they are all known.
+    pub(super) fn write_names(&mut self, cx: &mut Cx, names: Vec<(Hash, Pins)>, ticket: T) {
+        let bare = names.iter().map(|(name, _)| *name).collect();
+        let write = Write::Want(names, ticket);
+        self.writer.expect(&write);
+        self.wait_for(cx, bare, Then::Write(write));
+    }
+
+    pub(super) fn on_names_loaded(&mut self, write: Write<T>, ok: bool) {
+        self.writer.end(&write);
+        match write {
+            Write::Want(_, ticket) if !ok => {
+                self.notices.push_back(SegmentNotice::Stored { ticket, ok });
+            }
+            write => self.writer.push(write),
+        }
+    }
+
     pub(super) fn commit(&mut self, cx: &mut Cx) {
         let writer = &mut self.writer;
         if writer.queue.is_empty() || writer.since.is_some() {
@@ -171,10 +206,9 @@ impl<T> Segments<T> {
         // Only a batch adds pins to the index, and none is in flight, so these are all of them.
         let mut records: Vec<_> = writer.batch.iter().flat_map(Write::records).collect();
         for record in &mut records {
-            if let Some(known) = self.holdings.pins(&record.name) {
-                record.pins = known.join(&record.pins);
-            }
-            if self.holdings.spoiled.contains(&record.name) && may_be_marked(&record.name) {
+            let Some(known) = self.holdings.index.loaded(&record.name) else { continue };
+            record.pins = self.holdings.index.label_of(&known).pins.join(&record.pins);
+            if known.was_held() && may_be_marked(&record.name) {
                 record.body.get_or_insert(&NO_BYTES);
             }
         }
@@ -202,10 +236,11 @@ impl<T> Segments<T> {
         segment.size = self.writer.end.into();
         segment.has_unlisted_bytes |= !ok;
         if ok {
-            segment.sound = self.writer.end;
+            (segment.sound, segment.synced) = (self.writer.end, self.writer.end);
         }
         (self.writer.size, self.writer.since) = (self.writer.end, None);
-        let mut ends = !ok
+        let mut ends = core::mem::take(&mut self.writer.ends_segment)
+            || !ok
             || u64::from(self.writer.size)
                 >= self.space.segment_bytes.min(self.tuning.segment_bytes.into());
         if let (true, Finalising::Due(all)) = (ok, &mut segment.finalising) {
@@ -228,8 +263,7 @@ impl<T> Segments<T> {
         let mut bodies = listed.iter().map(Listed::real_body);
         let mut batch = core::mem::take(&mut self.writer.batch);
         for write in batch.drain(..) {
-            self.writer.unsynced -= write.cost();
-            self.writer.names -= write.new_names();
+            self.writer.end(&write);
             let body = bodies.by_ref().take(write.records().count()).last().flatten();
             self.on_written(cx, write, Place { segment: number, body }, ok);
         }
@@ -264,15 +298,18 @@ impl<T> Segments<T> {
                     return self.notices.extend(waiters.map(fail));
                 }
                 assert!(place.body.is_some(), "a body is acknowledged only with its place");
-                if holdings.index().get(&name).is_some() {
+                if holdings.index.get(&name).is_some() {
                     self.upkeep.review_by(cx.now + self.tuning.compact_after);
                 }
                 holdings.record(name, place, &pins);
+                self.storing.witness = Some((name, place));
                 waiters.for_each(|waiter| self.confirm(cx, name, waiter));
             }
             Write::Pin(name, Waiter { pins, ticket }) => {
                 // The body may have been freed meanwhile, and then the writer must send it again.
-                let ok = ok && holdings.index().get(&name).is_some_and(|it| it.body.is_some());
+                let ok = ok
+                    && holdings.known(&name).is_ok()
+                    && holdings.index.get(&name).is_some_and(|it| it.body.is_some());
                 if ok {
                     holdings.record(name, place, &pins);
                 }

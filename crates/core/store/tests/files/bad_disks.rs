@@ -50,7 +50,8 @@ fn a_segment_that_was_skipped_is_left_as_it_is() {
 #[test]
 fn deleted_segments_are_wanted_again_even_after_a_power_cut() {
     for seed in 0..50 {
-        let mut rig = filled(seed, Tuning::draw(&mut Rng::new(seed)));
+        let tuning = Tuning { index: Default::default(), ..Tuning::draw(&mut Rng::new(seed)) };
+        let mut rig = filled(seed, tuning);
         rig.notices.clear();
         assert!(rig.put(40));
         rig.store.flush(&mut rig.bench.cx());
@@ -92,7 +93,7 @@ fn a_short_disk_compacts_only_what_fits_and_gets_its_space_back() {
     assert!(!rig.put(400) && rig.keep(1));
     let before = rig.bench.disk.bytes();
     rig.bench.disk.size = before + 30_000;
-    (0..2).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+    (0..2).for_each(|slot| rig.drop_slot(SlotId(slot)));
     rig.wait(MINUTE);
     assert!(rig.bench.disk.bytes() < before * 5 / 6);
     assert!(rig.bench.out.events.is_empty(), "{:?}", rig.bench.out.events);
@@ -110,7 +111,7 @@ fn a_full_disk_holds_its_bodies_again_once_it_can_read_them() {
     rig.wait(MINUTE);
     assert_eq!((rig.store.stats().chunks, rig.store.stats().wanted), (39, 0));
     assert!(rig.bench.disk.bytes() < before + 4000, "nothing is copied");
-    (0..SLOTS).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+    (0..SLOTS).for_each(|slot| rig.drop_slot(SlotId(slot)));
     rig.wait(MINUTE);
     assert_eq!(rig.bench.disk.bytes(), 0);
 }
@@ -122,7 +123,7 @@ fn a_full_disk_gets_back_the_room_of_copies_that_a_kill_cut_short() {
     for steps in 0..30 {
         let mut rig = Rig::new(1, Tuning::default());
         assert!((1..200).all(|number| rig.keep(number)));
-        (1..SLOTS).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+        (1..SLOTS).for_each(|slot| rig.drop_slot(SlotId(slot)));
         for _ in 0..steps {
             if !rig.step() {
                 rig.bench.now = rig.store.deadline().min(rig.bench.now + MINUTE);
@@ -132,7 +133,7 @@ fn a_full_disk_gets_back_the_room_of_copies_that_a_kill_cut_short() {
         rig.store = selvedge_store::Segments::open(&mut rig.bench.cx(), SLOTS, Tuning::default());
         rig.store.set_space(full);
         rig.wait(MINUTE);
-        (1..SLOTS).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+        (1..SLOTS).for_each(|slot| rig.drop_slot(SlotId(slot)));
         rig.wait(10 * MINUTE);
         let live: usize = kept.iter().map(|it| chunk(*it).1.len() + 100).sum();
         assert!(rig.bench.disk.bytes() < live * 3 / 2, "killed after {steps} steps");

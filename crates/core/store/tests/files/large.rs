@@ -1,7 +1,7 @@
 //! Stores with many chunks: their memory, their starts, and the order of their upkeep.
 
 use crate::common::{Rig, SLOTS, permanent};
-use selvedge_store::{IndexBudget, Presence, Segments, Tuning};
+use selvedge_store::{IndexBudget, IndexTuning, Presence, Segments, Space, Tuning};
 use selvedge_types::disk::DiskOp;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Duration, Event, Hash, PinId, Pins, SlotId};
@@ -23,6 +23,7 @@ fn names(numbers: Range<u64>) -> Vec<Hash> {
 
 fn put(rig: &mut Rig, number: u64) -> Result<(), Refusal> {
     let (name, body) = tiny(number);
+    rig.ask(|store| store.known(&name));
     rig.store.put(&mut rig.bench.cx(), name, PinId::PERMANENT, body, number)
 }
 
@@ -30,6 +31,22 @@ fn holding(count: u64) -> Rig {
     let mut rig = Rig::new(1, Tuning::default());
     (0..count).for_each(|number| put(&mut rig, number).unwrap());
     rig.settle();
+    rig
+}
+
+fn many_segments() -> Tuning {
+    let (table_names, shard_names, replay_segments) = (2000, 4000, 8);
+    let index = IndexTuning { table_names, shard_names, replay_segments, ..IndexTuning::default() };
+    Tuning { index, segment_names: 200, ..Tuning::default() }
+}
+
+fn holding_with(count: u64, tuning: Tuning) -> Rig {
+    let mut rig = Rig::new(1, tuning);
+    for first in (0..count).step_by(200) {
+        (first..first + 200).for_each(|number| put(&mut rig, number).unwrap());
+        rig.wait(Duration::from_millis(50));
+    }
+    rig.wait(MINUTE / 60);
     rig
 }
 
@@ -76,9 +93,11 @@ fn reads_during(rig: &mut Rig, span: Duration) -> BTreeMap<String, Vec<u64>> {
 fn a_full_index_refuses_new_names_and_takes_bodies_and_takedowns() {
     let mut rig = holding(0);
     rig.store.set_index_budget(BUDGET);
+    // With no room for its runs, the index stays in memory.
+    rig.store.set_space(Space { is_measured: false, ..Space::AMPLE });
     // All are queued at once, so those that are on their way must count.
     let taken = (0..).take_while(|&number| put(&mut rig, number).is_ok()).count() as u64;
-    assert!((MIB / 52..MIB / 48).contains(&taken), "{taken}");
+    assert!((MIB / 80..MIB / 48).contains(&taken), "{taken}");
     rig.settle();
     let taken = (taken..).find(|&number| put(&mut rig, number).is_err()).unwrap();
     rig.store.set_index_budget(BUDGET);
@@ -101,17 +120,82 @@ fn a_full_index_refuses_new_names_and_takes_bodies_and_takedowns() {
 }
 
 #[test]
-fn forgotten_names_take_memory_until_a_start_would_not_find_them() {
-    let mut rig = holding(20_000);
-    let full = rig.store.index_memory();
-    (0..4).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
-    assert!(rig.store.index_memory() >= full);
-    // Too few of their bytes are dead to be worth a compaction, until memory is short.
+fn a_budget_holds_a_name_for_every_few_bytes() {
+    let mut rig = holding(0);
+    rig.store.set_index_budget(BUDGET);
+    for number in 0..MIB / 8 {
+        put(&mut rig, number).unwrap();
+        if number % 1000 == 0 {
+            rig.wait(MINUTE / 60);
+        }
+    }
     rig.wait(MINUTE);
-    assert!(rig.store.index_memory() >= full);
-    rig.store.set_index_budget(IndexBudget { for_new: full, ..BUDGET });
+    let full = rig.store.index_memory();
+    (0..SLOTS).for_each(|slot| rig.drop_slot(SlotId(slot)));
     rig.wait(MINUTE);
     assert!(rig.store.index_memory() < full / 2);
+}
+
+#[test]
+fn a_start_reads_only_the_last_segments_and_a_chunk_takes_two_reads() {
+    let mut rig = holding_with(40_000, many_segments());
+    rig.bench.crash();
+    rig.restart();
+    let reads = reads_during(&mut rig, MINUTE / 60);
+    assert!(rig.store.is_open() && rig.store.stats().chunks == 40_000);
+    assert!(reads.keys().filter(|file| !file.contains("index")).count() < 20, "{reads:?}");
+    for name in names(0..1000) {
+        rig.store.read(&mut rig.bench.cx(), name, 0);
+    }
+    for name in names(50_000..51_000) {
+        rig.store.read(&mut rig.bench.cx(), name, 0);
+    }
+    let count = reads_during(&mut rig, MINUTE / 60).values().map(Vec::len).sum::<usize>();
+    assert!((2000..2030).contains(&count), "{count}");
+}
+
+#[test]
+fn losing_all_segments_or_all_their_index_files_keeps_to_the_budget() {
+    for (lost, restarts) in [(".seg", false), (".seg", true), (".idx", true), (".idx .top", true)] {
+        let mut rig = holding_with(100_000, many_segments());
+        let files = rig.bench.disk.files().map(|(name, _)| name.clone());
+        let gone =
+            Vec::from_iter(files.filter(|name| lost.split(' ').any(|it| name.ends_with(it))));
+        gone.iter().for_each(|name| rig.bench.disk.remove(name));
+        if restarts {
+            rig.restart()
+        } else {
+            rig.report_vanished(gone)
+        }
+        let (end, written) = (rig.bench.now + MINUTE / 6, rig.store.traffic().0);
+        while rig.bench.now < end {
+            assert!(rig.store.index_memory() < 7 * MIB, "{lost}: {}", rig.store.index_memory());
+            if !rig.step() {
+                rig.bench.now = rig.store.deadline().max(rig.bench.now);
+            }
+        }
+        let stats = rig.store.stats();
+        assert_eq!(if lost == ".seg" { stats.wanted } else { stats.chunks }, 100_000, "{lost}");
+        assert!(
+            lost == ".seg" || rig.store.traffic().0 - written < 7 * MIB,
+            "it has copied the bodies"
+        );
+    }
+}
+
+#[test]
+fn a_write_never_waits_behind_many_removals_or_index_files() {
+    let mut rig = Rig::new(1, Tuning { segment_names: 1, ..Tuning::default() });
+    rig.store.keep_segments(rig.bench.now, true);
+    assert!((1..500).all(|number| rig.keep(number)));
+    rig.tuning = Tuning::default();
+    rig.reopen();
+    while rig.store.stats().segments > 20 || rig.store.is_removing() {
+        assert!(rig.bench.out.disk.iter().filter_map(|it| it.op.changed_file()).count() <= 10);
+        if !rig.step() {
+            rig.bench.now = rig.store.deadline().max(rig.bench.now);
+        }
+    }
 }
 
 #[test]
@@ -131,6 +215,9 @@ fn a_start_keeps_to_the_budget_when_each_name_has_many_records() {
     start(&mut rig, BUDGET).unwrap();
     assert_eq!(rig.store.summary(selvedge_store::Span::ALL), summary);
     assert_eq!((rig.store.stats().chunks, rig.store.stats().bytes), (stats.chunks, stats.bytes));
+    // Only on a full disk does the index have to fit in memory.
+    let mut rig = holding(100_000);
+    (rig.tuning.index.shard_names, rig.bench.disk.full) = (4000, true);
     let refusal = start(&mut rig, IndexBudget { at_most: MIB / 2, ..BUDGET }).unwrap_err();
     assert!(refusal.contains("--memory-mib"), "{refusal}");
 }
@@ -139,9 +226,16 @@ fn a_start_keeps_to_the_budget_when_each_name_has_many_records() {
 fn a_large_start_goes_in_steps() {
     let mut rig = holding(300_000);
     let stats = rig.store.stats();
+    let files = Vec::from_iter(rig.bench.disk.files().map(|(name, _)| name.clone()));
+    files.iter().filter(|name| name.contains("index")).for_each(|name| rig.bench.disk.remove(name));
     assert!(start(&mut rig, IndexBudget::AMPLE).unwrap() >= 10);
     assert_eq!((rig.store.stats().chunks, rig.store.stats().bytes), (stats.chunks, stats.bytes));
-    assert!(names(0..300_000).iter().all(|name| rig.store.lookup(name) == Presence::Held));
+    let held = rig
+        .entries(selvedge_store::Span::ALL)
+        .unwrap()
+        .into_iter()
+        .filter(|it| it.1 == Presence::Held);
+    assert!(held.map(|it| it.0).eq(std::collections::BTreeSet::from_iter(names(0..300_000))));
 }
 
 #[test]
@@ -156,7 +250,7 @@ fn scrubbing_and_compaction_read_long_runs_in_the_order_of_the_disk() {
     };
     check(reads_during(&mut rig, MINUTE + Duration::from_secs(1)), 35);
     let before = rig.store.stats().disk_bytes;
-    (0..5).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+    (0..5).for_each(|slot| rig.drop_slot(SlotId(slot)));
     check(reads_during(&mut rig, Duration::from_secs(15)), 10);
     assert!(rig.store.stats().disk_bytes < before / 3);
 }
@@ -175,7 +269,7 @@ fn segments_whose_index_files_go_bad_are_still_scrubbed_and_compacted() {
     rig.wait(MINUTE * 3);
     assert_eq!(rig.store.stats().rotten, 2);
     let before = rig.store.stats().disk_bytes;
-    (0..5).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+    (0..5).for_each(|slot| rig.drop_slot(SlotId(slot)));
     let kept = rig.store.stats().chunks;
     rig.wait(MINUTE);
     assert!(rig.store.stats().disk_bytes < before / 3 && rig.store.stats().chunks == kept);

@@ -3,6 +3,7 @@
 mod bad_disks;
 mod common;
 mod formats;
+mod index;
 mod journal;
 mod large;
 mod pins;

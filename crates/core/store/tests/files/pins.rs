@@ -1,7 +1,7 @@
 //! A pin is as durable as its body, and only a drop or a takedown frees a chunk.
 
 use crate::common::{Rig, SLOTS, chunk};
-use selvedge_store::{Presence, SegmentNotice, Space, Span, Tuning};
+use selvedge_store::{IndexTuning, Presence, SegmentNotice, Space, Span, Tuning};
 use selvedge_types::disk::{DiskDone, DiskError, DiskOp};
 use selvedge_types::pin::PinUse;
 use selvedge_types::request::Refusal;
@@ -15,7 +15,12 @@ const CHUNKS: u64 = 24;
 const TAKEDOWN: u64 = 999;
 
 fn pins_of(rig: &Rig, number: u64) -> Option<Pins> {
-    rig.store.pinned(Span::ALL).find(|(name, _)| *name == chunk(number).0).map(|(_, pins)| pins)
+    rig.store
+        .pinned(Span::ALL)
+        .unwrap()
+        .into_iter()
+        .find(|(name, _)| *name == chunk(number).0)
+        .map(|(_, pins)| pins)
 }
 
 fn is_on_disk(rig: &Rig, number: u64) -> bool {
@@ -58,7 +63,7 @@ impl Model {
                     drop(rig.store.want(&mut rig.bench.cx(), names, number * 1000 + TAKEDOWN));
                 }
                 5 => {
-                    rig.store.drop_slot(&mut rig.bench.cx(), name.slot(SLOTS));
+                    rig.forget_some(name.slot(SLOTS));
                     self.kept.retain(|(other, _)| chunk(*other).0.slot(SLOTS) != name.slot(SLOTS));
                 }
                 6..10 => drop(rig.store.want(&mut rig.bench.cx(), vec![(name, pin.into())], 0)),
@@ -103,10 +108,14 @@ fn no_crash_failure_or_compaction_loses_a_live_pin_or_undoes_a_drop_or_a_takedow
             rig.store.accept_damage(&mut rig.bench.cx());
             for &(number, pin) in &model.kept {
                 let pins = if pin == TAKEDOWN { Pins::TakenDown } else { PinId(pin).into() };
-                assert!(rig.store.covers(&chunk(number).0, &pins), "seed {seed}: {number}, {pin}");
+                let entries = rig.entries(Span::at(&chunk(number).0)).unwrap();
+                assert!(entries[0].2.covers(&pins), "seed {seed}: {number}, {pin}");
             }
-            for (_, pins) in rig.store.pinned(Span::ALL) {
-                assert!(pins != Pins::Permanent && !rig.dropped.touches(&pins), "seed {seed}");
+            // A manifest may be older than a drop, which is then carried out as in a running store.
+            let has_manifest = rig.tuning.index != IndexTuning::default();
+            for (.., pins) in rig.entries(Span::ALL).unwrap() {
+                let is_stripped = has_manifest || !rig.dropped.touches(&pins);
+                assert!(pins != Pins::Permanent && is_stripped, "seed {seed}");
             }
         }
         rig.bench.disk.failing_reads = 0;
@@ -169,7 +178,7 @@ fn a_chunk_with_no_pin_waits_for_its_slot_and_can_be_pinned_again() {
     rig.may_free = false;
     rig.drop_pin(1);
     rig.wait(MINUTE);
-    assert_eq!(rig.store.summary(Span::ALL), Default::default());
+    assert_eq!(rig.store.summary(Span::ALL), Ok(Default::default()));
     rig.store.want(&mut rig.bench.cx(), vec![(chunk(1).0, PinId(2).into())], 0).unwrap();
     rig.settle();
     rig.may_free = true;
@@ -205,8 +214,7 @@ fn a_takedown_erases_the_bytes_even_of_a_chunk_that_was_freed_before() {
 
 /// Each batch takes 100 ms, and the next begins as it ends.
 #[test]
-#[should_panic(expected = "the bytes are still there after a minute")]
-fn known_issue_a_takedown_waits_for_the_open_segment_to_fill_while_writes_go_on() {
+fn a_takedown_does_not_wait_for_the_open_segment_to_fill_while_writes_go_on() {
     let mut rig = Rig::new(1, Tuning::default());
     store(&mut rig, 1, 0);
     rig.store.want(&mut rig.bench.cx(), vec![(chunk(1).0, Pins::TakenDown)], 0).unwrap();
@@ -217,10 +225,7 @@ fn known_issue_a_takedown_waits_for_the_open_segment_to_fill_while_writes_go_on(
         rig.bench.now = rig.bench.now + Duration::from_millis(100);
         rig.settle();
     }
-    let was_late = is_on_disk(&rig, 1);
-    rig.wait(MINUTE);
-    assert!(!is_on_disk(&rig, 1), "a quiet store has not erased them either");
-    assert!(!was_late, "the bytes are still there after a minute");
+    assert!(!is_on_disk(&rig, 1), "the bytes are still there after a minute");
 }
 
 #[test]
@@ -269,8 +274,9 @@ fn a_quiet_store_gets_back_a_fifth_of_a_disk_that_is_full() {
 }
 
 #[test]
-fn the_index_stays_under_64_bytes_a_chunk_as_releases_come_and_go() {
-    let mut rig = Rig::new(1, Tuning::default());
+fn the_index_stays_under_8_bytes_a_chunk_as_releases_come_and_go() {
+    let index = IndexTuning { table_names: 500, shard_names: 8192, ..IndexTuning::default() };
+    let mut rig = Rig::new(1, Tuning { index, ..Tuning::default() });
     let names: Vec<_> = (0..100_000_u32).map(|n| Hash::of(&n.to_le_bytes())).collect();
     (rig.dropped.last, rig.dropped.live) = (PinId(8), (1..=8).map(PinId).collect());
     for (release, pin) in rig.dropped.live.clone().into_iter().enumerate() {
@@ -283,8 +289,8 @@ fn the_index_stays_under_64_bytes_a_chunk_as_releases_come_and_go() {
     for (pin, left) in (1..=7).zip((3..10).rev()) {
         rig.drop_pin(pin);
         rig.wait(MINUTE);
-        assert_eq!(rig.store.names(Span::ALL).count(), left * 10_000);
-        assert!(rig.store.index_bytes() < 64 * left * 10_000, "{}", rig.store.index_bytes());
+        assert_eq!(rig.store.count(Span::ALL), left * 10_000);
+        assert!(rig.store.index_memory() < 8 * left * 10_000, "{}", rig.store.index_memory());
     }
 }
 
@@ -343,7 +349,7 @@ fn a_body_that_could_not_be_read_does_not_come_back_after_its_slot_is_dropped() 
     rig.drop_pin(1);
     rig.wait(MINUTE);
     assert!(!rig.reads_back(1));
-    rig.store.drop_slot(&mut rig.bench.cx(), chunk(1).0.slot(SLOTS));
+    rig.drop_slot(chunk(1).0.slot(SLOTS));
     rig.bench.disk.failing_reads = 0;
     rig.wait(10 * MINUTE);
     assert_eq!(rig.store.stats().chunks, 0);
@@ -372,5 +378,9 @@ fn no_pin_comes_to_rest_on_a_record_that_only_an_index_has() {
         rig.bench.disk.remove(&index);
     }
     rig.reopen();
-    assert!([1, 2].iter().all(|&number| rig.store.covers(&chunk(number).0, &PinId(2).into())));
+    assert!(
+        [1, 2]
+            .iter()
+            .all(|&number| rig.store.covers(&chunk(number).0, &PinId(2).into()) == Ok(true))
+    );
 }

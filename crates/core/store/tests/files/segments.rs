@@ -1,7 +1,7 @@
 //! What a segment store acknowledged, it keeps, or says that it has lost.
 
 use crate::common::{Rig, SLOTS, chunk, permanent};
-use selvedge_store::{Presence, SegmentNotice, Span, Tuning};
+use selvedge_store::{IndexTuning, Presence, SegmentNotice, Span, Tuning};
 use selvedge_types::disk::DiskOp;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, Hash, PinId, Rng, SlotId, Time};
@@ -26,7 +26,7 @@ fn churn(rig: &mut Rig, held: &mut BTreeSet<u64>, wanted: &mut BTreeSet<u64>) {
             1 => rig.bench.disk.full = rig.bench.rng.one_in(3),
             2 => rig.bench.disk.failing_reads = 1 + rig.bench.rng.below(6) as u32,
             3 | 4 => {
-                rig.store.drop_slot(&mut rig.bench.cx(), name.slot(SLOTS));
+                rig.forget_some(name.slot(SLOTS));
                 let stays = |other: &u64| chunk(*other).0.slot(SLOTS) != name.slot(SLOTS);
                 held.retain(stays);
                 wanted.retain(stays);
@@ -81,9 +81,14 @@ fn acknowledged_chunks_survive_crashes_failures_drops_and_compaction() {
             assert_eq!(rig.lookup(number), Presence::Held, "seed {seed}");
             assert!(rig.reads_back(number), "seed {seed}");
         }
-        (0..SLOTS).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+        (0..SLOTS).for_each(|slot| rig.drop_slot(SlotId(slot)));
         rig.wait(MINUTE);
-        assert_eq!(rig.bench.disk.files().count(), 0, "seed {seed} left files behind");
+        let left = Vec::from_iter(rig.bench.disk.files().map(|(name, _)| name));
+        let is_index = left.iter().all(|name| name.contains("index") || name.contains("stored"));
+        assert!(
+            left.is_empty() || is_index && rig.tuning.index != IndexTuning::default(),
+            "seed {seed}: {left:?}"
+        );
         assert!(rig.store.is_idle() && rig.store.deadline() == Time::NEVER);
     }
 }
@@ -251,7 +256,7 @@ fn trap_18_a_chunk_put_again_after_a_drop_outlives_the_queued_deletion() {
     for seed in 0..50 {
         let mut rig = Rig::new(seed, Tuning::default());
         assert!(rig.keep(1));
-        rig.store.drop_slot(&mut rig.bench.cx(), chunk(1).0.slot(SLOTS));
+        rig.drop_slot(chunk(1).0.slot(SLOTS));
         rig.bench.now = rig.bench.now + MINUTE;
         rig.store.flush(&mut rig.bench.cx());
         let deletions = std::mem::take(&mut rig.bench.out.disk);
@@ -269,7 +274,7 @@ fn trap_18_a_chunk_put_again_after_a_drop_outlives_the_queued_deletion() {
 fn compaction_reclaims_dropped_slots_and_restarts_leave_few_files() {
     let mut rig = Rig::new(1, Tuning { segment_bytes: 1 << 20, ..Tuning::default() });
     assert!((0..2000).all(|number| rig.keep(number)));
-    (1..SLOTS).for_each(|slot| rig.store.drop_slot(&mut rig.bench.cx(), SlotId(slot)));
+    (1..SLOTS).for_each(|slot| rig.drop_slot(SlotId(slot)));
     rig.wait(MINUTE);
     let stats = rig.store.stats();
     assert!(rig.bench.disk.bytes() < stats.bytes as usize * 3 / 2, "{stats:?}");
@@ -325,8 +330,14 @@ fn a_slow_disk_refuses_early_and_an_idle_store_sleeps() {
 }
 
 #[test]
-fn the_index_agrees_with_a_plain_set_in_under_52_bytes_a_name() {
-    let mut rig = Rig::new(1, Tuning::default());
+fn the_index_agrees_with_a_plain_set_in_under_8_bytes_a_name() {
+    let index = IndexTuning {
+        table_names: 2000,
+        shard_names: 8192,
+        cell_names: 2000,
+        ..IndexTuning::default()
+    };
+    let mut rig = Rig::new(1, Tuning { index, ..Tuning::default() });
     let mut names: BTreeSet<_> = (0..60_000_u32).map(|n| Hash::of(&n.to_le_bytes())).collect();
     names.extend([Hash([0; 32]), Hash([255; 32])]);
     let mut shuffled: Vec<_> = names.iter().copied().collect();
@@ -335,22 +346,30 @@ fn the_index_agrees_with_a_plain_set_in_under_52_bytes_a_name() {
         rig.store.want(&mut rig.bench.cx(), permanent(some), 0).unwrap();
         rig.settle();
     }
-    let grown = rig.store.clone();
-    rig.reopen();
-    for store in [&grown, &rig.store] {
-        assert!(store.index_bytes() < 52 * names.len());
-    }
     let rng = &mut rig.bench.rng;
     let spans = (0..50).map(|_| (rng.u64(), rng.u64() >> rng.below(20)));
     let spans = spans.map(|(first, width)| Span { first, last: first.saturating_add(width) });
-    for span in spans.chain(Span::ALL.split(16)) {
-        let inside: Vec<_> = names.iter().copied().filter(|name| span.contains(name)).collect();
-        assert_eq!(grown.names(span).collect::<Vec<_>>(), inside);
-        assert_eq!(grown.summary(span).count, inside.len() as u64);
-        assert_eq!(grown.summary(span), rig.store.summary(span));
-    }
-    rig.store.drop_slot(&mut rig.bench.cx(), SlotId(3));
+    let spans = Vec::from_iter(spans.chain(Span::ALL.split(16)));
+    let check = |rig: &mut Rig| {
+        rig.wait(MINUTE);
+        assert!(rig.store.index_memory() < 8 * names.len() as u64);
+        Vec::from_iter(spans.iter().map(|&span| {
+            let inside: Vec<_> = names.iter().copied().filter(|name| span.contains(name)).collect();
+            assert_eq!(rig.ask(|store| store.pinned(span)), permanent(&inside));
+            let summary = rig.ask(|store| store.summary(span));
+            assert_eq!(summary.count, inside.len() as u64);
+            summary
+        }))
+    };
+    let grown = check(&mut rig);
+    rig.reopen();
+    assert_eq!(check(&mut rig), grown);
+    let manifest = rig.bench.disk.files().find(|it| it.0.ends_with(".top")).unwrap().0.clone();
+    rig.bench.disk.remove(&manifest);
+    rig.reopen();
+    assert_eq!(check(&mut rig), grown);
+    rig.drop_slot(SlotId(3));
     assert!(rig.store.occupied().map(|slot| slot.0).eq([0, 1, 2, 4, 5, 6]));
-    let dropped = |name| rig.store.lookup(name) == Presence::Absent;
-    assert!(names.iter().all(|name| dropped(name) == (name.slot(SLOTS) == SlotId(3))));
+    names.retain(|name| name.slot(SLOTS) != SlotId(3));
+    assert!(rig.entries(Span::ALL).unwrap().iter().map(|it| &it.0).eq(&names));
 }

@@ -20,6 +20,7 @@ const SCENARIOS: &[&str] = &[
     include_str!("size-forgets-old-files.toml"),
     include_str!("checkpoint-drops-deleted.toml"),
     include_str!("window-forgets-numbers.toml"),
+    include_str!("index-hides-lost-names.toml"),
 ];
 
 /// Each is played once in this many seeds.

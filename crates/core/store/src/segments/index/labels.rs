@@ -2,10 +2,11 @@
 
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::Pins;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A name's pins, and where they are recorded.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Label {
     pub pins: Pins,
     /// The segment that lists them all, if that is not the segment of the name's place.
@@ -18,109 +19,104 @@ impl From<Pins> for Label {
     }
 }
 
-/// What an entry has in place of its label.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct LabelId(pub u32);
-
-impl LabelId {
-    pub const PERMANENT: LabelId = LabelId(0);
-    pub const TAKEN_DOWN: LabelId = LabelId(1);
-    pub const UNPINNED: LabelId = LabelId(2);
-}
-
-/// A label, and what has it.
-#[derive(Clone, Debug)]
-pub(crate) struct Use {
-    pub label: Label,
-    /// Of the pins alone. It is 0 for the permanent pin.
-    pub digest: u64,
-    pub names: u64,
-    /// The names that have a body, and its size.
-    pub chunks: u64,
-    pub bytes: u64,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) struct Labels {
-    uses: Vec<Use>,
-    ids: BTreeMap<Label, LabelId>,
-    spare: Vec<LabelId>,
-    /// The memory that their lists of pins take.
-    pin_bytes: usize,
-}
-
-fn pin_bytes(label: &Label) -> usize {
-    16 + size_of_val(label.pins.listed())
-}
-
-impl Default for Labels {
-    fn default() -> Labels {
-        let mut labels =
-            Labels { uses: Vec::new(), ids: BTreeMap::new(), spare: Vec::new(), pin_bytes: 0 };
-        for pins in [Pins::Permanent, Pins::TakenDown, Pins::none()] {
-            labels.intern(pins.into());
-        }
-        labels
-    }
-}
-
-impl Labels {
-    pub fn get(&self, id: LabelId) -> &Use {
-        &self.uses[id.0 as usize]
-    }
-
-    /// The labels that some name has.
-    pub fn iter(&self) -> impl Iterator<Item = &Use> {
-        self.uses.iter().filter(|it| it.names > 0)
-    }
-
-    /// The id lasts until the last name that is [added](Labels::add) under it is subtracted.
-    pub fn intern(&mut self, label: Label) -> LabelId {
-        if let Some(&id) = self.ids.get(&label) {
-            return id;
-        }
-        let digest = match &label.pins {
+impl Label {
+    fn digest(&self) -> u64 {
+        match &self.pins {
             Pins::Permanent => 0,
             Pins::TakenDown => 1,
             Pins::Listed(pins) => {
                 pins.iter().fold(2, |seed, pin| xxh3_64_with_seed(&pin.0.to_le_bytes(), seed)) | 2
             }
-        };
-        let fresh = Use { label: label.clone(), digest, names: 0, chunks: 0, bytes: 0 };
-        let id = self.spare.pop().unwrap_or(LabelId(self.uses.len() as u32));
-        match self.uses.get_mut(id.0 as usize) {
-            Some(spare) => *spare = fresh,
-            None => self.uses.push(fresh),
         }
-        self.pin_bytes += pin_bytes(&label);
+    }
+
+    /// What it takes in a table of labels, with the tree's nodes half full.
+    fn memory(&self) -> usize {
+        16 + size_of_val(self.pins.listed()) + 4 * size_of::<(Label, u64)>()
+    }
+}
+
+/// What an entry has in place of its label. One that a newer entry hides may have a stale id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LabelId(pub u32);
+
+impl LabelId {
+    pub const TAKEN_DOWN: LabelId = LabelId(1);
+    pub const UNPINNED: LabelId = LabelId(2);
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Labels {
+    /// Each with the digest of its pins.
+    labels: Vec<Option<(Label, u64)>>,
+    ids: BTreeMap<Label, LabelId>,
+    spare: Vec<LabelId>,
+    pub memory: usize,
+}
+
+impl Default for Labels {
+    fn default() -> Labels {
+        Labels::of(
+            [Pins::Permanent, Pins::TakenDown, Pins::none()].map(|it| Some(it.into())).into(),
+        )
+    }
+}
+
+impl Labels {
+    /// The opposite of [`all`](Labels::all).
+    pub fn of(all: Vec<Option<Label>>) -> Labels {
+        let numbered = || all.iter().zip((0..).map(LabelId));
+        Labels {
+            ids: numbered().filter_map(|(label, id)| Some((label.clone()?, id))).collect(),
+            spare: numbered().filter(|it| it.0.is_none()).map(|it| it.1).collect(),
+            memory: all.iter().flatten().map(Label::memory).sum(),
+            labels: all.iter().map(|it| it.clone().zip(it.as_ref().map(Label::digest))).collect(),
+        }
+    }
+
+    /// The label of each id.
+    pub fn all(&self) -> Vec<Option<Label>> {
+        self.labels.iter().map(|it| Some(it.as_ref()?.0.clone())).collect()
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = LabelId> + use<> {
+        (0..self.labels.len() as u32).map(LabelId)
+    }
+
+    fn find(&self, id: LabelId) -> &(Label, u64) {
+        self.labels[id.0 as usize].as_ref().expect("a label outlives its entries")
+    }
+
+    pub fn get(&self, id: LabelId) -> &Label {
+        &self.find(id).0
+    }
+
+    /// Of the pins alone. It is 0 for the permanent pin.
+    pub fn digest(&self, id: LabelId) -> u64 {
+        self.find(id).1
+    }
+
+    pub fn intern(&mut self, label: Label) -> LabelId {
+        if let Some(&id) = self.ids.get(&label) {
+            return id;
+        }
+        let id = self.spare.pop().unwrap_or_else(|| {
+            self.labels.push(None);
+            LabelId(self.labels.len() as u32 - 1)
+        });
+        self.labels[id.0 as usize] = Some((label.clone(), label.digest()));
+        self.memory += label.memory();
         self.ids.insert(label, id);
         id
     }
 
-    /// Counts a name, whose body has this size if it has one.
-    pub fn add(&mut self, id: LabelId, size: Option<u32>) {
-        let it = &mut self.uses[id.0 as usize];
-        it.names += 1;
-        it.chunks += u64::from(size.is_some());
-        it.bytes += u64::from(size.unwrap_or(0));
-    }
-
-    pub fn subtract(&mut self, id: LabelId, size: Option<u32>) {
-        let it = &mut self.uses[id.0 as usize];
-        it.names -= 1;
-        it.chunks -= u64::from(size.is_some());
-        it.bytes -= u64::from(size.unwrap_or(0));
-        if it.names == 0 && id.0 > LabelId::UNPINNED.0 {
-            self.pin_bytes -= pin_bytes(&it.label);
-            self.ids.remove(&core::mem::replace(&mut it.label, Pins::none().into()));
+    /// Frees an id that no name has.
+    pub fn release(&mut self, id: LabelId) {
+        if let Some((label, _)) = self.labels[id.0 as usize].take_if(|_| id.0 > LabelId::UNPINNED.0)
+        {
+            self.memory -= label.memory();
+            self.ids.remove(&label);
             self.spare.push(id);
         }
-    }
-
-    /// The memory in use, taking the tree's nodes to be half full.
-    pub fn memory(&self) -> usize {
-        self.pin_bytes
-            + self.uses.capacity() * size_of::<Use>()
-            + self.ids.len() * 2 * size_of::<(Label, LabelId)>()
     }
 }

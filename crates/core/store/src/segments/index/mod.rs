@@ -1,121 +1,105 @@
-//! Every name in order, in about 50 bytes each.
+//! Every name in order: the latest changes in a table in memory, and the rest in runs on the disk.
 //!
-//! A slot is a range of names, so one sorted list serves lookups, slots and range digests alike,
-//! and an empty slot costs nothing. The list is cut into pages that carry their own digests.
-//! Pages have one size and are kept nearly full, so no allocator can waste much on them.
+//! A slot is a range of names, so one order serves lookups, slots and range digests alike. A small
+//! store has only the table.
 
 mod build;
+mod cache;
 mod entry;
 mod labels;
+mod piece;
+mod runs;
 
-pub(super) use build::{Builder, Finding};
-pub(super) use entry::Entry;
+pub(super) use build::{Builder, Finding, Recorded, combine};
+pub(super) use entry::{ENTRY, Entry, merge, overlay, part_of};
 pub(super) use labels::{Label, LabelId, Labels};
+pub(super) use piece::{Blocks, Piece};
+pub(super) use runs::{Runs, Shard};
 
 use super::format::Place;
-use super::span::{Span, Summary, word};
+use super::span::{Span, word};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
+use cache::Cache;
+use entry::{Key, Value, key, name_of};
 use selvedge_types::Hash;
 
-const PAGE_BYTES: usize = 8192;
+/// About what a name takes in the table.
+pub(super) const TABLE_BYTES: usize = 72;
 
-/// How many entries a page has room for.
-const PAGE: usize = PAGE_BYTES / size_of::<Entry>();
+/// How many names one step of a walk looks at.
+pub(super) const STRIDE: usize = 16_384;
 
-/// How many it is given at most, so that the next few inserts find room.
-const FILL: usize = PAGE - 5;
+/// The answer is on the disk, and says nothing of whether a name is there. Asking has set the
+/// store to read it, so ask again later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loading;
 
-/// A page that removals leave with fewer takes entries from its neighbours.
-const SPARSE: usize = PAGE * 13 / 16;
+/// An answer from the index, if it has that in memory.
+pub type Known<T> = Result<T, Loading>;
 
-/// A full page shares its entries evenly among this many neighbours, and one more if need be.
-const NEIGHBOURS: usize = 24;
-
-/// A name as numbers, which compare faster than bytes.
-type Key = [u64; 4];
-
-fn key(name: &Hash) -> Key {
-    [0, 1, 2, 3].map(|at| word(name, at))
+/// The least name that begins with `word`.
+pub(super) fn first_name(word: u64) -> Hash {
+    name_of([word, 0, 0, 0])
 }
 
-#[derive(Clone, Debug, Default)]
-struct Page {
-    entries: Vec<Entry>,
-    summary: Summary,
-    wanted: usize,
-}
-
-impl Page {
-    fn of(entries: Vec<Entry>, labels: &Labels) -> Page {
-        let wanted = entries.iter().filter(|entry| entry.is_wanted()).count();
-        Page { summary: summarise(&entries, labels), entries, wanted }
-    }
-
-    /// Stops counting an entry that has left the page, and gives its place and label.
-    fn release(&mut self, entry: &Entry, labels: &mut Labels) -> (Place, Label) {
-        self.wanted -= usize::from(entry.is_wanted());
-        self.summary -= summary_of(entry, labels);
-        let label = labels.get(entry.label()).label.clone();
-        labels.subtract(entry.label(), entry.size());
-        (entry.place(), label)
-    }
-
-    fn find(&self, name: &Hash) -> Result<usize, usize> {
-        let sought = key(name);
-        self.entries.binary_search_by(|entry| key(&entry.name).cmp(&sought))
-    }
-
-    fn within(&self, span: Span) -> &[Entry] {
-        let rest = &self.entries[self.entries.partition_point(|e| word(&e.name, 0) < span.first)..];
-        &rest[..rest.partition_point(|entry| word(&entry.name, 0) <= span.last)]
-    }
-}
-
-fn page_of(entries: &[Entry]) -> Vec<Entry> {
-    let mut page = Vec::with_capacity(PAGE);
-    page.extend_from_slice(entries);
-    page
-}
-
-/// A body that no pin keeps is nothing to another holder.
-fn summary_of(entry: &Entry, labels: &Labels) -> Summary {
-    match entry.label() {
-        LabelId::PERMANENT => Summary::of(&entry.name, 0),
-        LabelId::UNPINNED => Summary::default(),
-        label => Summary::of(&entry.name, labels.get(label).digest),
-    }
-}
-
-fn summarise(entries: &[Entry], labels: &Labels) -> Summary {
-    let mut summary = Summary::default();
-    entries.iter().for_each(|entry| summary += summary_of(entry, labels));
-    summary
-}
-
-/// Pages by the lowest name that each may hold.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Index {
-    pages: BTreeMap<Key, Page>,
-    labels: Labels,
+    table: BTreeMap<Key, Value>,
+    pub labels: Labels,
+    pub runs: Runs,
+    pub cache: Cache,
+    /// The last words of the shards that a walk has read, and is done with.
+    pub walked: Vec<u64>,
+    /// How many names have come into the table that a start would have to look for in the runs.
+    pub probes: usize,
 }
 
 impl Index {
-    pub fn entry(&self, name: &Hash) -> Option<&Entry> {
-        let (_, page) = self.pages.range(..=key(name)).next_back()?;
-        Some(&page.entries[page.find(name).ok()?])
+    pub fn of(table: impl Iterator<Item = Entry>, labels: Labels, runs: Runs) -> Index {
+        let table = table.map(|entry| (key(&entry.name), entry.value)).collect();
+        Index { table, labels, runs, ..Index::default() }
     }
 
+    fn peek(&self, name: &Hash) -> Known<Option<Entry>> {
+        let entry = match self.table.get(&key(name)) {
+            Some(&value) => Some(Entry { name: *name, value }),
+            None if self.runs.is_empty() => None,
+            None if let Some(entry) = self.cache.name(name) => Some(entry),
+            None => self.runs.find(name).or_else(|Loading| {
+                let near = self.cache.span(Span::at(name)).ok_or(Loading)?;
+                Ok(near.iter().find(|it| it.name == *name).copied())
+            })?,
+        };
+        Ok(entry.filter(Entry::is_live))
+    }
+
+    /// Whether [`entry`](Index::entry) would answer. This asks for no read.
+    pub fn knows(&self, name: &Hash) -> bool {
+        self.runs.is_empty() || self.peek(name).is_ok()
+    }
+
+    pub fn entry(&self, name: &Hash) -> Known<Option<Entry>> {
+        self.peek(name).inspect_err(|_| self.cache.miss_name(name))
+    }
+
+    /// The entry of a name that is known.
+    pub fn loaded(&self, name: &Hash) -> Option<Entry> {
+        self.peek(name).expect("a name stays loaded while it is in use")
+    }
+
+    /// The place of a name that is known.
     pub fn get(&self, name: &Hash) -> Option<Place> {
-        self.entry(name).map(Entry::place)
+        self.loaded(name).map(|entry| entry.place())
     }
 
+    /// The same, with its label.
     pub fn find(&self, name: &Hash) -> Option<(Place, &Label)> {
-        self.entry(name).map(|entry| (entry.place(), self.label_of(entry)))
+        self.loaded(name).map(|entry| (entry.place(), self.label_of(&entry)))
     }
 
     pub fn label_of(&self, entry: &Entry) -> &Label {
-        &self.labels.get(entry.label()).label
+        self.labels.get(entry.label())
     }
 
     /// What the entry has in any of `segments`: its place, or else the record of its pins.
@@ -124,116 +108,94 @@ impl Index {
         core::iter::once(entry.place()).chain(listing).find(|it| segments.contains(&it.segment))
     }
 
-    pub fn labels(&self) -> &Labels {
-        &self.labels
+    /// Replaces or forgets a name's entry.
+    pub fn set(&mut self, entry: Entry) {
+        let is_stored = self.runs.pieces_for(&entry.name).next().is_some();
+        self.cache.update(entry);
+        if !entry.is_live() && !is_stored {
+            self.table.remove(&key(&entry.name));
+        } else if self.table.insert(key(&entry.name), entry.value).is_none() {
+            self.probes += usize::from(is_stored);
+        }
     }
 
-    /// Gives the name's place and label before.
-    pub fn insert(&mut self, name: Hash, place: Place, label: Label) -> Option<(Place, Label)> {
-        let entry = Entry::new(name, place, self.labels.intern(label));
-        self.labels.add(entry.label(), entry.size());
-        let Some((_, page)) = self.pages.range_mut(..=key(&name)).next_back() else {
-            self.pages.insert(Key::default(), Page::of(page_of(&[entry]), &self.labels));
-            return None;
+    /// If the name is known, it stays so through any change to the runs, and through one sweep.
+    pub fn keep(&mut self, name: &Hash) {
+        if let Ok(entry) = self.peek(name) {
+            self.cache.add_name(entry.unwrap_or(Entry::forgotten(*name)));
+        }
+    }
+
+    pub fn table_len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// The table's entries in `span`, with those of forgotten names.
+    pub fn table(&self, span: Span) -> impl Iterator<Item = Entry> {
+        let all = self.table.range([span.first, 0, 0, 0]..);
+        let all = all.take_while(move |(key, _)| key[0] <= span.last);
+        all.map(|(&key, &value)| Entry { name: name_of(key), value })
+    }
+
+    /// Empties the table. Its entries must become a run at once.
+    pub fn take_table(&mut self) -> Vec<Entry> {
+        let table = core::mem::take(&mut self.table).into_iter();
+        let entries = Vec::from_iter(table.map(|(key, value)| Entry { name: name_of(key), value }));
+        self.cache.on_run(&entries);
+        entries
+    }
+
+    /// Gives up all pieces of the shards that have a bad one, within `span`, and returns those
+    /// shards. What is known of their names goes into the table, and outranks what is rebuilt.
+    pub fn lose(&mut self, is_bad: impl Fn(&Piece) -> bool, span: Span) -> Vec<u64> {
+        let shards = self.runs.shards.range_mut(self.runs.span_at(span.first).first..=span.last);
+        let mut lost = Vec::new();
+        for (&first, shard) in shards.filter(|(_, shard)| shard.mended().any(&is_bad)) {
+            shard.pieces.iter_mut().for_each(Piece::lose);
+            shard.rebuilt = None;
+            lost.push(first);
+        }
+        self.runs.take_stock();
+        self.cache.drop_spans(|span| self.runs.is_lost(span));
+        let known = self.cache.entries().filter(|it| self.runs.is_lost(Span::at(&it.name)));
+        self.table.extend(known.map(|entry| (key(&entry.name), entry.value)));
+        lost
+    }
+
+    /// The entries in `span`. If they must be read, so is all else in `around`, which covers it.
+    pub fn within(&self, span: Span, around: Span) -> Known<impl Iterator<Item = Entry>> {
+        let stored = match self.cache.span(span) {
+            Some(stored) => stored,
+            None if !self.runs.is_lost(span) && self.runs.blocks_in(span).next().is_none() => &[],
+            None => {
+                self.cache.miss_span(around);
+                return Err(Loading);
+            }
         };
-        page.wanted += usize::from(entry.is_wanted());
-        page.summary += summary_of(&entry, &self.labels);
-        match page.find(&name) {
-            Ok(at) => {
-                let old = core::mem::replace(&mut page.entries[at], entry);
-                return Some(page.release(&old, &mut self.labels));
+        Ok(overlay(self.table(span), stored.iter().copied()).filter(Entry::is_live))
+    }
+
+    /// One step of a walk over all names: up to `most` that are sought, and where to go on.
+    pub fn walk(
+        &mut self,
+        from: Hash,
+        most: usize,
+        is_sought: impl Fn(&Index, &Entry) -> bool,
+    ) -> Known<(Vec<Entry>, Option<Hash>)> {
+        let shard = self.runs.span_at(word(&from, 0));
+        let (rest, mut found) = (Span { first: word(&from, 0), ..shard }, Vec::new());
+        for (seen, entry) in self.within(rest, rest)?.skip_while(|it| it.name < from).enumerate() {
+            if seen == STRIDE || found.len() == most {
+                return Ok((found, Some(entry.name)));
             }
-            Err(at) => page.entries.insert(at, entry),
+            found.extend(is_sought(self, &entry).then_some(entry));
         }
-        if page.entries.len() == PAGE {
-            self.spread(key(&name));
-        }
-        None
+        self.walked.extend(self.cache.span(rest).map(|_| shard.last));
+        Ok((found, shard.last.checked_add(1).map(first_name)))
     }
 
-    /// Removes one name, and gives its place and label.
-    pub fn take(&mut self, name: &Hash) -> Option<(Place, Label)> {
-        let (_, page) = self.pages.range_mut(..=key(name)).next_back()?;
-        let old = page.entries.remove(page.find(name).ok()?);
-        let taken = page.release(&old, &mut self.labels);
-        if page.entries.len() < SPARSE {
-            self.spread(key(name));
-        }
-        Some(taken)
-    }
-
-    fn spread(&mut self, around: Key) {
-        let before = self.pages.range(..=around).rev().take(NEIGHBOURS / 2).last();
-        let first = before.map_or(around, |(key, _)| *key);
-        let mut entries = Vec::with_capacity(NEIGHBOURS * PAGE);
-        for (_, page) in self.pages.extract_if(first.., |_, _| true).take(NEIGHBOURS) {
-            entries.extend_from_slice(&page.entries);
-        }
-        let pages = entries.len().div_ceil(FILL).max(1);
-        for (at, part) in entries.chunks(entries.len().div_ceil(pages).max(1)).enumerate() {
-            let lowest = if at == 0 { first } else { key(&part[0].name) };
-            self.pages.insert(lowest, Page::of(page_of(part), &self.labels));
-        }
-    }
-
-    /// Removes the names in `span`, and shows each to `removed`.
-    pub fn remove(&mut self, span: Span, mut removed: impl FnMut(&Hash, Place, &Label)) {
-        let keys: Vec<Key> = self.pages_of(span).map(|(key, _)| *key).collect();
-        for key in keys {
-            let Some(Page { mut entries, .. }) = self.pages.remove(&key) else { continue };
-            for entry in entries.extract_if(.., |entry| span.contains(&entry.name)) {
-                removed(&entry.name, entry.place(), &self.labels.get(entry.label()).label);
-                self.labels.subtract(entry.label(), entry.size());
-            }
-            if !entries.is_empty() {
-                self.pages.insert(key, Page::of(entries, &self.labels));
-            }
-        }
-    }
-
-    fn pages_from(&self, from: Key) -> impl Iterator<Item = (&Key, &Page)> {
-        let first = self.pages.range(..=from).next_back().map_or(from, |(key, _)| *key);
-        self.pages.range(first..)
-    }
-
-    fn pages_of(&self, span: Span) -> impl Iterator<Item = (&Key, &Page)> {
-        self.pages_from([span.first, 0, 0, 0]).take_while(move |(key, _)| key[0] <= span.last)
-    }
-
-    pub fn within(&self, span: Span) -> impl Iterator<Item = &Entry> {
-        self.pages_of(span).flat_map(move |(_, page)| page.within(span))
-    }
-
-    /// The entries after `name`, or all of them.
-    pub fn after(&self, name: Option<Hash>) -> impl Iterator<Item = &Entry> {
-        self.pages_from(name.as_ref().map(key).unwrap_or_default()).flat_map(move |(_, page)| {
-            &page.entries[page.entries.partition_point(|entry| Some(entry.name) <= name)..]
-        })
-    }
-
-    /// The names in `span` and after `name` that are wanted.
-    pub fn wanted(&self, span: Span, name: Option<Hash>) -> impl Iterator<Item = Hash> {
-        let first = span.first.max(name.map_or(0, |name| word(&name, 0)));
-        let span = Span { first, ..span };
-        let pages = self.pages_of(span).filter(|(_, page)| page.wanted > 0);
-        let entries = pages.flat_map(move |(_, page)| page.within(span));
-        entries.filter(move |e| e.is_wanted() && Some(e.name) > name).map(|entry| entry.name)
-    }
-
-    /// Only the two pages at the span's ends are looked into.
-    pub fn summary(&self, span: Span) -> Summary {
-        let mut summary = Summary::default();
-        let mut pages = self.pages_of(span).peekable();
-        while let Some((key, page)) = pages.next() {
-            let inside = key[0] >= span.first && pages.peek().is_some();
-            summary +=
-                if inside { page.summary } else { summarise(page.within(span), &self.labels) };
-        }
-        summary
-    }
-
-    /// The memory in use, taking the tree's nodes to be half full.
+    /// The memory in use, but for the cache.
     pub fn memory(&self) -> usize {
-        self.pages.len() * (PAGE_BYTES + 2 * size_of::<(Key, Page)>()) + self.labels.memory()
+        self.table.len() * TABLE_BYTES + self.labels.memory + self.runs.memory
     }
 }
