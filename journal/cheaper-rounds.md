@@ -1,0 +1,38 @@
+# What a wake-up costs, once frames go direct
+
+## The problem
+
+With bodies and clients on datagrams, a request of the main job still took the peers 630 µs and 3.4 rounds of the event loop.
+The minimal program of [the roofline](direct-datagrams.md#the-roofline) needs 298. This profile is of 48 peers, with 37 requests a second each, on the ordinary network.
+
+| Share | Work |
+|---|---|
+| 62% | The event loop outside the kernel, in 1,011 functions, of which none has 2.5% |
+| 13% | Sending. Two fifths of that wakes the emulated network |
+| 10% | The disk threads, half of it in syncs |
+| 8% | Waiting and receiving |
+
+A function that only pops an empty queue has 0.2%, or a third of a microsecond in each round. So a round pays for each function and each line of memory
+that it touches at all, and hardly for touching them again. The machine, an EPYC VM, has no counters to say which cache is cold.
+
+## Trials
+
+Fabrics of 20 peers ran at the same moment, on four cores of a busy machine. Each figure is one run unless more are given, and 3% is noise.
+
+| Trial | Peers' CPU | Verdict |
+|---|---|---|
+| Link-time optimisation of the whole program | −12% | Kept, for the installed program |
+| Code at a fixed address | −10%, −8% | Dropped. A program that parses strangers' packets should keep its random layout |
+| The sampled functions linked side by side | −4% | Dropped: a list of mangled names goes stale with each edit |
+| Code in huge pages | 0% | Dropped |
+| The heap in huge pages | −5% | Dropped: 22 MB more for each peer |
+| mimalloc never gives memory back | +2%, with 1.0 page faults a request for 2.7 | Dropped |
+| glibc's allocator, with high thresholds | −1%, with 0.4 faults | Dropped |
+| Prefetching the whole peer's struct as a round begins | +4% | Dropped |
+
+The first guess was that misses of the TLB led, since a VM makes them dear. Huge pages say otherwise.
+
+Without link-time optimisation, 57% of the program's calls go through a table that is private to each process. That may be why it and a fixed address gain alike.
+It took 12.3 CPU-minutes for one program against 10.9, and 6 minutes of the clock against 3 on four cores, since its last step has one thread.
+Each further program would repeat that step, which is why [it left `release`](quick-builds.md). So it is set in `crates/selvedge/.cargo/config.toml`, which
+`cargo install --path` reads. `cargo build --release` at the root does not get it, and `--profile dist` does.
