@@ -152,6 +152,8 @@ impl Fabric {
         self.signal(peer, "TERM");
         let folder = std::fs::File::open(self.peer(peer)["dir"].as_str().unwrap()).unwrap();
         eventually("the peer's end", || folder.try_lock().is_ok());
+        // Closing would not do, since a child that another test is starting has a copy of the handle.
+        folder.unlock().unwrap();
     }
 
     /// Restarts the last of three peers while the others are paused, so that it keeps its old view.
