@@ -360,8 +360,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "repair stayed at its floor")]
-    fn known_issue_the_window_opens_again_on_a_longer_route_whose_delay_wanders() {
+    fn the_window_opens_again_on_a_longer_route_whose_delay_wanders() {
         let wander = |number| Duration::from_millis(u64::from(number / 25 % 3));
         let trip = |number| if number < 6 { ROUND_TRIP } else { 2 * ROUND_TRIP + wander(number) };
         let taken = 2 * ROUND_TRIP * round_trips_of(trip, 64, 1 << 20, None);

@@ -78,11 +78,9 @@ fn known_issue_eight_peers_behind_one_line_yield_to_a_download() {
     assert!(shares.iter().any(|&share| share < 0.25), "repair crowded the download: {shares:?}");
 }
 
-/// QUIC's congestion controller takes delay that wanders this slowly for a queue.
 /// The steady path is as long as the other is at its worst.
 #[test]
-#[should_panic(expected = "jitter throttled the writes")]
-fn known_issue_writes_keep_their_speed_when_delay_wanders_by_several_round_trips() {
+fn writes_keep_their_speed_when_delay_wanders_by_several_round_trips() {
     let mean_seconds = |round_trip: &str, jitter: &str| {
         let text = format!(
             "name = 'x'

@@ -20,6 +20,7 @@ const REFERENCE_TARGET: Duration = Duration::from_millis(30);
 const REFERENCE_RATE: u64 = 1_250_000;
 const LEAST_TARGET: Duration = Duration::from_millis(12);
 const LONGEST_TARGET: Duration = Duration::from_millis(60);
+const LONGEST_WANDER: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub(super) struct Delay {
@@ -40,6 +41,10 @@ pub(super) struct Delay {
     last_sent: Time,
     /// The shortest sample of the last round trip, and of the present one.
     floor: [Duration; 2],
+    /// How far the round trip has lately fallen, over any time, while the sender sent no less. And
+    /// the longest that it has been since the sender came down to its least window.
+    wander: Duration,
+    crest: Duration,
     /// Until when the sender holds back, to see the path without its own queue.
     draining_until: Option<Time>,
 }
@@ -57,6 +62,8 @@ impl Delay {
             steepest: Duration::ZERO,
             last_sent: now,
             floor: [Duration::MAX; 2],
+            wander: Duration::ZERO,
+            crest: Duration::ZERO,
             draining_until: None,
         }
     }
@@ -78,9 +85,18 @@ impl Delay {
             if self.least[0] - self.base() > LEAST_TARGET / 2 {
                 self.draining_until = Some(now + self.current());
             }
+            self.wander -= self.wander / 8;
             self.least.rotate_right(1);
             (self.least[0], self.period_began) = (round_trip, now);
         }
+    }
+
+    /// Says of the last sample whether the sender had `kept_up` its rate, and whether that `is_least`.
+    /// Delay that stayed when it sent less, and then falls although it does not, was no queue of its own.
+    pub fn follow_wander(&mut self, kept_up: bool, is_least: bool) {
+        self.crest = self.crest.max(self.current() * is_least.into()) * kept_up.into();
+        self.wander =
+            self.wander.max(self.crest.saturating_sub(self.current()).min(LONGEST_WANDER));
     }
 
     /// Ends a round trip. Its swing counts only if the sender `was_steady`.
@@ -128,7 +144,10 @@ impl Delay {
     pub fn queue(&self) -> Duration {
         let floor =
             if self.is_erratic() { self.floor[0].min(self.floor[1]) } else { Duration::MAX };
-        self.current().min(floor).saturating_sub(self.base()).saturating_sub(self.jitter * 5 / 4)
+        self.current()
+            .min(floor)
+            .saturating_sub(self.base())
+            .saturating_sub(self.wander.max(self.jitter * 5 / 4))
     }
 
     pub fn target(&self, window: u64) -> Duration {

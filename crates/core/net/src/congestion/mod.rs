@@ -87,6 +87,8 @@ pub struct Congestion {
     /// Rises with each round trip that used most of the window, and falls with any other.
     full_rounds: u8,
     backed_off: Time,
+    /// When that last made the window smaller.
+    shrunk: Time,
     /// When the path last changed the window.
     learned: Time,
     /// The most that a round trip has lately carried, and since when.
@@ -110,6 +112,7 @@ impl Congestion {
             calm_rounds: GROWTH_STEPS,
             full_rounds: 0,
             backed_off: Time(0),
+            shrunk: Time(0),
             learned: Time(0),
             proof: (0, now),
         }
@@ -206,6 +209,7 @@ impl Congestion {
             self.proof = (self.round.acked, now);
         }
         let was_held_back = self.follow_train(now, sent, bytes);
+        self.delay.follow_wander(was_held_back && sent > self.shrunk, self.window == LEAST_WINDOW);
         let queue = self.delay.queue();
         let target = self.rivals.target(now, self.delay.target(self.window));
         self.round.queued |= queue > target / 2;
@@ -302,6 +306,7 @@ impl Congestion {
         });
         // A receiver that stalls for a moment makes the path look far slower than it is.
         let from = delivered.clamp(self.window / 2, self.window);
+        self.shrunk = if self.window > LEAST_WINDOW { now } else { self.shrunk };
         self.window = ((from as f64 * factor) as u64).max(LEAST_WINDOW);
         (self.backed_off, self.learned, self.calm_rounds) = (now, now, 0);
     }

@@ -56,6 +56,10 @@ impl Baseline {
         }
     }
 
+    pub(super) fn get(&self) -> Duration {
+        self.recent.least.into_iter().chain(self.confirmed.least).fold(Duration::MAX, Duration::min)
+    }
+
     /// Forgets the times below `distance`, which were of another route.
     pub(super) fn raise(&mut self, distance: Duration) {
         let all = [&mut self.recent.least[..], &mut self.confirmed.least, &mut self.rounds];

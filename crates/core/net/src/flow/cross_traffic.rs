@@ -82,7 +82,7 @@ impl CrossTraffic {
 
     /// Gives the length of the route, if the answer to a probe that was `sent` then settles it.
     pub fn find_distance(&mut self, now: Time, sent: Time) -> Option<Duration> {
-        let distance = self.plateau.update(now, now - sent)?;
+        let distance = self.plateau.update(now, now - sent, self.standing_queue.quickest.get())?;
         self.baseline.raise(distance);
         self.standing_queue.raise(distance);
         Some(distance)

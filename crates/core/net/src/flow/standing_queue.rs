@@ -18,7 +18,7 @@ const LONGEST_EXCUSED: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug)]
 pub(super) struct StandingQueue {
-    quickest: Baseline,
+    pub quickest: Baseline,
     /// How many probes `average_jitter` is of.
     averaged: u32,
     average_jitter: Duration,
