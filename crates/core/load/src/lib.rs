@@ -8,4 +8,5 @@ pub mod delay;
 mod delay_probe;
 pub mod ingress_pacer;
 pub mod lobby;
+pub mod transfers;
 pub mod window;

@@ -12,6 +12,7 @@ use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
 use selvedge_load::lobby::Lobby;
+use selvedge_load::transfers::Transfers;
 use selvedge_load::window::{Served, Window};
 use selvedge_net::flow::Place;
 use selvedge_net::throttle::RetryBudget;
@@ -72,6 +73,7 @@ pub struct Router {
     flows: Flows,
     window: Window,
     lobby: Lobby,
+    transfers: Transfers,
     /// How many of the operations were offered to the window.
     offered: usize,
     /// The answer that is being heard.
@@ -113,6 +115,7 @@ impl Router {
             flows: Flows::new(tuning.unit),
             window: Window::default(),
             lobby: Lobby::default(),
+            transfers: Transfers::default(),
             offered: 0,
             hearing: None,
             queued_for_peers: 0,
@@ -236,6 +239,7 @@ impl Router {
         let (caller, wake, reservations) = (Some(op), Time::NEVER, Reservations::default());
         let mut op = Box::new(Op {
             standing,
+            transfer_began: None,
             caller,
             reservations,
             wake,
@@ -563,6 +567,7 @@ impl Router {
                     return self.finish(cx, id, outcome);
                 }
                 self.lingering_bytes += op.bytes;
+                op.transfer_began.take().inspect(|&began| self.transfers.end(Some(cx.now - began)));
                 self.outcomes.extend(op.caller.take().map(|caller| (caller, outcome)));
             }
             let reservations = op.caller.map(|_| op.task.reservations(cx.probe, is_queued));
@@ -586,11 +591,17 @@ impl Router {
         if let Some(mut op) = self.ops.remove(&id) {
             self.bytes -= op.bytes;
             self.result_bytes -= op.result_bytes;
+            if let Some(began) = op.transfer_began {
+                self.transfers.end(outcome.is_ok().then(|| cx.now - began));
+            }
             self.offered -= usize::from(!matches!(op.standing, Standing::Exempt));
             match (op.standing, self.hearing.filter(|_| outcome.is_ok())) {
                 (Standing::Admitted(ticket), Some(served)) => {
                     let has_worked = !matches!(op.task, Task::Get(_));
                     self.window.on_served(cx.now, ticket, Served { has_worked, ..served })
+                }
+                (Standing::Admitted(ticket), None) if op.contacts.precedence.is_surplus => {
+                    self.window.withdraw(ticket)
                 }
                 (Standing::Admitted(ticket), None) => self.window.leave(ticket),
                 _ => {}

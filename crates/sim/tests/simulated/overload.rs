@@ -57,3 +57,26 @@ fn below_capacity_neither_a_pause_nor_a_sites_loss_has_the_window_refuse() {
         }
     }
 }
+
+#[test]
+fn chunks_are_served_within_3_s_when_the_sites_lines_are_offered_twice_what_they_carry() {
+    for run in passing_runs(
+        "name = 'x'
+        duration = '24s'
+        fabric = { peers = 10, sites = 5, roles = 10, slots = 256, wan_rtt = ['20ms', '100ms'] }
+        network = { profile = 'thin', line = '20Mbit/s' }
+        phase = [{ at = '3s', rate = 1200 }, { at = '13s', rate = 1200 }, \
+            { at = '19s', rate = 200 }, { at = '21s', rate = 200 }]
+        sim = { cache_kib = 512 }
+        [load]
+        rate = 200
+        preload_chunks = 300
+        mix = { chunk_get = 9, role_write = 1 }
+        chunk_sizes = { 64KiB = 1 }",
+    ) {
+        let [_, _, during, _, after] = &run.report.goodput.phases[..] else { panic!() };
+        assert!(during.all.refused > 0 && during.all.served_p99_ms < Some(3000.0), "{during:?}");
+        assert_eq!(after.all.served, after.all.sent, "{after:?}");
+        assert_eq!(run.marks.get("router-window-refuses"), None, "calls go before chunks");
+    }
+}

@@ -5,6 +5,8 @@ use selvedge_types::{Duration, Time};
 
 /// Each period, the distance moves by one part in this many.
 const PARTS: u32 = 16;
+/// A few stragglers must not pass for it.
+const LONGEST_STEP: Duration = Duration::from_millis(150);
 /// A queue gets this long to fall, besides the time that operations take.
 const TRIAL: Duration = Duration::from_secs(1);
 
@@ -30,7 +32,7 @@ impl Distance {
 
     /// Takes a period's `lateness`. The first is distance, and so is what lasts while the caller keeps up.
     pub fn follow(&mut self, lateness: Duration, is_behind: bool) {
-        let goal = if is_behind { Duration::ZERO } else { lateness };
+        let goal = if is_behind { Duration::ZERO } else { lateness.min(self.get() + LONGEST_STEP) };
         self.lateness =
             Some(self.lateness.map_or(lateness, |it| (it * (PARTS - 1) + goal) / PARTS));
     }

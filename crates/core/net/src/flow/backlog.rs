@@ -10,11 +10,8 @@ const OUTAGE: Duration = Duration::from_secs(3);
 const DRAINS_IN: Duration = Duration::from_secs(10);
 /// A transfer that has waited this long in a queue that moves is in a standing one, and no burst.
 const LONGEST_QUEUEING: Duration = Duration::from_secs(2);
-/// An overloaded caller lets as many wait as began in the last span of this length. A line may also
-/// have been back for this long before a link is, since TCP repeats a dial no sooner.
+/// A line may have been back for this long before a link is, since TCP repeats a dial no sooner.
 const SPAN: Duration = Duration::from_secs(1);
-/// It never lets fewer wait than this.
-const LEAST_WAITING: usize = 8;
 
 /// A transfer that has nothing but a place in a queue.
 #[derive(Clone, Copy, Debug)]
@@ -23,15 +20,8 @@ pub struct Waiter {
     pub id: u64,
     /// When it got that place.
     pub since: Time,
-    /// Whether it is part of a file, whose reader can't do without any.
-    pub is_patient: bool,
-}
-
-/// The transfers that began in one span.
-#[derive(Clone, Copy, Debug, Default)]
-struct Span {
-    first_id: u64,
-    admitted: usize,
+    /// Whether its caller has as many transfers without it as it may.
+    pub is_surplus: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -46,22 +36,20 @@ pub(super) struct Backlog {
     drains_until: Time,
     full_until: Time,
     overloaded_until: Time,
-    /// The last span and the present one, and when that began.
-    spans: [Span; 2],
+    /// The first ids of the last span and of the present one, and when that began.
+    spans: [u64; 2],
     span_began: Time,
     next_id: u64,
 }
 
 impl Backlog {
-    /// Notes that transfer `id` wants to begin, and whether it may.
-    pub fn on_opening(&mut self, now: Time, id: u64, is_admitted: bool) {
+    /// Notes that transfer `id` wants to begin.
+    pub fn on_opening(&mut self, now: Time, id: u64) {
         if now - self.span_began >= SPAN {
-            let fresh = Span { first_id: self.next_id, admitted: 0 };
-            let last = if now - self.span_began < 2 * SPAN { self.spans[1] } else { fresh };
-            (self.spans, self.span_began) = ([last, fresh], now);
+            let last = if now - self.span_began < 2 * SPAN { self.spans[1] } else { self.next_id };
+            (self.spans, self.span_began) = ([last, self.next_id], now);
         }
         self.next_id = self.next_id.max(id + 1);
-        self.spans[1].admitted += usize::from(is_admitted);
     }
 
     /// A `line` that had no queue has one. An idle caller has had no answers since it asked nothing.
@@ -77,7 +65,7 @@ impl Backlog {
         }
         if silence > OUTAGE {
             let is_idle = now - self.span_began >= 2 * SPAN;
-            self.first_fresh = if is_idle { self.next_id } else { self.spans[0].first_id };
+            self.first_fresh = if is_idle { self.next_id } else { self.spans[0] };
             self.expect(now);
         }
         silence > OUTAGE
@@ -113,18 +101,11 @@ impl Backlog {
     }
 
     /// Whether to refuse `waiter`, while `others` wait too. Up to `limit` may wait however long, so a
-    /// caller that keeps to that is only slowed down. Past it, the queue is kept short until it is
-    /// offered no more than it serves.
+    /// caller that keeps to that is only slowed down.
     pub fn sheds(&mut self, now: Time, waiter: Waiter, others: usize, limit: usize) -> bool {
-        if now < self.drains_until || waiter.id < self.first_fresh {
-            return false;
-        }
-        let sheds = if waiter.since == now && self.is_overloaded(now) {
-            let served = self.spans[0].admitted.clamp(LEAST_WAITING.min(limit), limit);
-            others >= if waiter.is_patient { limit } else { served }
-        } else {
-            others >= limit && now - waiter.since.max(self.moving_since) > LONGEST_QUEUEING
-        };
+        let is_left_over = now < self.drains_until || waiter.id < self.first_fresh;
+        let is_standing = now - waiter.since.max(self.moving_since) > LONGEST_QUEUEING;
+        let sheds = waiter.is_surplus || !is_left_over && others >= limit && is_standing;
         if sheds {
             self.overloaded_until = now + LONGEST_QUEUEING;
         }

@@ -13,9 +13,6 @@ use selvedge_types::{Backoff, Duration, Time};
 /// The first wait of an operation that is kept back. It doubles three times.
 const FIRST_WAIT: Duration = Duration::from_millis(40);
 
-/// A queue of writes is standing when its oldest is this old.
-const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
-
 /// One operation's place among those that compete for overloaded peers.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Precedence {
@@ -28,8 +25,8 @@ pub(crate) struct Precedence {
     pub met_busy: bool,
     /// Whether it has been given to a gatherer.
     pub is_consigned: bool,
-    /// Whether it has had a place in a window or its queue.
-    pub is_in_line: bool,
+    /// Whether its caller has as many chunks waiting for lines as it may.
+    pub is_surplus: bool,
     /// Whether it is a file's part that waits for a peer of its own site, however many others do.
     pub awaits_own_site: bool,
 }
@@ -55,7 +52,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     if !run.reached(run.contacts.precedence.held_until) {
         return Ok(false);
     }
-    if run.is_full() && !run.contacts.precedence.is_in_line && is_backlogged(task, run) {
+    if run.contacts.precedence.is_surplus && matches!(task, Task::Put(_)) {
         return Err(shed_backlog(task, run));
     }
     let suspect = run.contacts.precedence.met_busy || run.health.knows_of_overload(run.cx.now);
@@ -104,17 +101,6 @@ fn shed_backlog(task: &Task, run: &mut Run) -> Failure {
         false => Failure::LINE_IS_FULL.into(),
     };
     shed(run, cause)
-}
-
-/// Whether a write would join a standing queue, whichever holders it used. It can't be refused
-/// later, once it may have run.
-fn is_backlogged(task: &Task, run: &Run) -> bool {
-    let Task::Put(put) = task else { return false };
-    let config = run.view.slot(put.hash.slot(run.view.slot_count()));
-    run.contacts.is_untried()
-        && !run.is_small(&put.bytes)
-        && config.is_quorum(|_| true)
-        && !config.is_quorum(|peer| run.backlog(peer) <= LONGEST_BACKLOG)
 }
 
 /// Whether the operation can't succeed without a peer that would refuse it.

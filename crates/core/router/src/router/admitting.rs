@@ -3,6 +3,7 @@
 use super::Router;
 use crate::op::{OVERLOADED, Standing, Task};
 use selvedge_load::window::Served;
+use selvedge_types::file::PART_BYTES;
 use selvedge_types::net::Sender;
 use selvedge_types::operation::Failure;
 use selvedge_types::{Cx, Duration, PeerId};
@@ -13,6 +14,17 @@ const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(240), Duration::from_m
 impl Router {
     /// Begins operation `id`, or has it wait for the window.
     pub(super) fn offer(&mut self, cx: &mut Cx, id: u64) {
+        if let Some(op) = self.ops.get_mut(&id) {
+            let is_file = match &op.task {
+                Task::Get(_) => Some(self.homes.reads_files()),
+                Task::Put(put) => Some(cx.probe.size_of(&put.bytes) as usize >= PART_BYTES),
+                _ => None,
+            };
+            let begin = |is_file| self.transfers.begin(cx.now, self.tuning.max_queued, is_file);
+            let is_counted = is_file.map(begin);
+            op.transfer_began = (is_counted == Some(true)).then_some(cx.now);
+            op.contacts.precedence.is_surplus = is_counted == Some(false);
+        }
         self.window.on_offered();
         self.offered += 1;
         self.lobby.push(

@@ -55,7 +55,7 @@ impl Flow {
             self.enqueue(now, to, stage, id, began);
         }
         if stage == Stage::Opening {
-            self.backlog.on_opening(now, id, is_admitted);
+            self.backlog.on_opening(now, id);
         }
         is_admitted
     }
@@ -144,7 +144,7 @@ impl Flow {
         let is_still = |line| self.backlog.is_still(now, line);
         // The two lines begin as one, so the queue of either may be what holds up the other.
         let is_full = |line| !is_still(line) && self.lines[line].window.is_congested(now);
-        if queued().any(is_still) && !queued().any(is_full) {
+        if !waiter.is_surplus && queued().any(is_still) && !queued().any(is_full) {
             return false;
         }
         if others >= limit {

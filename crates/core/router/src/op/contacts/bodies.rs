@@ -95,20 +95,13 @@ impl Run<'_, '_> {
         self.flows.down.delay(self.cx.now, self.destination(peer))
     }
 
-    /// How long the oldest write that waits for `peer`'s window has waited, unless that window is
-    /// only still growing.
-    pub fn backlog(&self, peer: PeerId) -> Duration {
-        let (flow, now, to) = (&self.flows.up, self.cx.now, self.destination(peer));
-        if flow.is_congested(now, to) { flow.wait(now, to) } else { Duration::ZERO }
-    }
-
     /// Whether the read has nothing but a place in a queue that is too long.
     pub fn is_shed_by_queue(&mut self) -> bool {
         let Contacts { precedence, list, queued_since, .. } = &*self.contacts;
-        let is_idle = list.iter().all(|it| it.heard != Heard::Nothing);
+        let is_idle = precedence.is_surplus || list.iter().all(|it| it.heard != Heard::Nothing);
         let is_waiting = self.is_queued && is_idle && !self.contacts.is_under_way();
         queued_since.filter(|_| is_waiting && !precedence.awaits_own_site).is_some_and(|since| {
-            let waiter = Waiter { id: self.id, since, is_patient: self.homes.reads_files() };
+            let waiter = Waiter { id: self.id, since, is_surplus: precedence.is_surplus };
             let others = self.flows.waiting - usize::from(self.was_queued);
             self.flows.down.sheds(self.cx.now, waiter, others, self.tuning.max_queued)
         })
@@ -137,16 +130,10 @@ impl Run<'_, '_> {
         self.flows.up.has_queue_for(self.destination(peer))
     }
 
-    /// Whether as many operations wait for lines as may.
-    pub fn is_full(&self) -> bool {
-        self.flows.waiting >= self.tuning.max_queued
-    }
-
     /// Whether there is room for a part. If not, the operation gets a pass when there is.
     fn has_room(&mut self, peer: PeerId, stage: Stage) -> bool {
         let (now, to) = (self.cx.now, self.destination(peer));
         let (id, began) = (self.id, *self.contacts.queued_since.get_or_insert(now));
-        self.contacts.precedence.is_in_line = true;
         if self.flow().admit(now, to, stage, id, began) {
             self.contacts.queued_since.take_if(|_| stage == Stage::Opening);
             self.contacts.had_turn = now;
@@ -173,6 +160,15 @@ impl Run<'_, '_> {
     /// they have filled.
     pub fn may_read(&mut self, peer: PeerId) -> bool {
         let (down, now, to) = (&self.flows.down, self.cx.now, self.destination(peer));
+        if self.contacts.precedence.is_surplus
+            && !matches!(to, Destination::Local(_))
+            && !self.contacts.is_under_way()
+            && !self.contacts.precedence.awaits_own_site
+        {
+            (self.is_queued, self.contacts.queued_since) = (true, Some(now));
+            self.wake = self.wake.min(now + LOOK_AGAIN);
+            return false;
+        }
         down.is_small(self.flows.usual_bytes) && !self.is_far(peer) && !down.is_congested(now, to)
             || self.has_room(peer, Stage::Opening)
     }

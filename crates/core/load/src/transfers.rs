@@ -1,0 +1,120 @@
+//! How many chunks a caller may have waiting for lines.
+//!
+//! A chunk may take minutes on a thin line and be wanted still, so time alone refuses none. But once a
+//! caller has gone past its limit, and keeps offering more than moves, it is held to a second's worth.
+
+use selvedge_types::{Duration, Time};
+
+/// The time that a transfer should then take. The size is adjusted as often.
+const SPAN: Duration = Duration::from_secs(1);
+/// One that is quicker has met no queue, and probably no line.
+const SLOW: Duration = Duration::from_millis(200);
+/// A burst, or the backlog of an outage, leaves a caller behind for fewer spans in a row.
+const SPANS_BEHIND: u8 = 2;
+const LEAST: f64 = 4.0;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Span {
+    began: Time,
+    offered: u32,
+    served: u32,
+    /// Those of them that were slow, and the sum of their times.
+    slow: u32,
+    taken: Duration,
+    has_surplus: bool,
+}
+
+/// One caller's reads and writes of chunks.
+#[derive(Clone, Debug, Default)]
+pub struct Transfers {
+    unfinished: usize,
+    /// How many may be, while the caller is held to that.
+    size: Option<f64>,
+    span: Span,
+    spans_behind: u8,
+    /// How many slow ones have lately been served in a span.
+    moved: f64,
+}
+
+impl Transfers {
+    /// Counts a transfer, unless it is surplus: one that should be served only if it needs no line.
+    /// A caller that keeps within `limit` has none, nor has one that `is_patient`, up to that limit.
+    pub fn begin(&mut self, now: Time, limit: usize, is_patient: bool) -> bool {
+        if now - self.span.began >= SPAN {
+            self.adjust(now);
+        }
+        if self.spans_behind >= SPANS_BEHIND && self.unfinished >= limit {
+            self.size.get_or_insert(self.moved.max(LEAST));
+        }
+        let is_surplus = self.size.is_some_and(|size| self.unfinished as f64 >= size)
+            && (!is_patient || self.unfinished >= limit);
+        self.span.offered += 1;
+        self.span.has_surplus |= is_surplus;
+        self.unfinished += usize::from(!is_surplus);
+        !is_surplus
+    }
+
+    /// A transfer that was counted has ended, and has `taken` so long if it was served.
+    pub fn end(&mut self, taken: Option<Duration>) {
+        self.unfinished -= 1;
+        self.span.served += u32::from(taken.is_some());
+        if let Some(taken) = taken.filter(|&taken| taken > SLOW) {
+            (self.span.slow, self.span.taken) = (self.span.slow + 1, self.span.taken + taken);
+        }
+    }
+
+    fn adjust(&mut self, now: Time) {
+        let span = core::mem::replace(&mut self.span, Span { began: now, ..Span::default() });
+        let taken = span.taken.checked_div(span.slow).unwrap_or(SLOW);
+        let is_behind = span.offered > span.served && taken > SPAN / 2;
+        self.spans_behind = if is_behind { self.spans_behind.saturating_add(1) } else { 0 };
+        let moved = f64::from(span.slow) * SPAN.div_duration_f64(now - span.began);
+        self.moved = (self.moved + moved) / 2.0;
+        self.size = self.size.filter(|_| span.has_surplus).map(|size| {
+            let fits =
+                if taken < SPAN { size * SPAN.div_duration_f64(taken).min(3.0) } else { moved };
+            ((size + fits) / 2.0).max(LEAST)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloc::collections::VecDeque;
+
+    /// A line moves 50 chunks a second for 30 s, and `offers` is asked each 20 ms with the step and
+    /// the number unfinished. Gives the last step that had a surplus, and the longest time from 15 s on.
+    fn run(offers: impl Fn(u64, usize) -> usize) -> (Option<u64>, Duration) {
+        let (mut transfers, mut line) = (Transfers::default(), VecDeque::new());
+        let (mut refused_at, mut longest) = (None, Duration::ZERO);
+        for step in 0..1500 {
+            let now = Time(step * 20_000_000);
+            for _ in 0..offers(step, line.len()) {
+                match transfers.begin(now, 128, false) {
+                    true => line.push_back(now),
+                    false => refused_at = Some(step),
+                }
+            }
+            assert!(!line.is_empty() || step > 1000, "the line is idle at {step}");
+            if let Some(began) = line.pop_front() {
+                transfers.end(Some(now - began));
+                longest = longest.max((now - began) * (step >= 750).into());
+            }
+        }
+        (refused_at, longest)
+    }
+
+    #[test]
+    fn twice_what_a_line_carries_waits_a_second_and_refusals_end_with_it() {
+        let (refused_at, longest) = run(|step, _| if step < 1000 { 2 } else { step as usize % 2 });
+        assert!((Some(990)..Some(1050)).contains(&refused_at) && longest < SPAN * 3 / 2);
+    }
+
+    #[test]
+    fn neither_a_burst_nor_a_caller_that_limits_itself_has_a_surplus() {
+        assert_eq!(run(|step, _| if step == 0 { 1400 } else { step as usize % 2 }).0, None);
+        assert_eq!(run(|_, unfinished| (128 - unfinished).min(2)).0, None);
+        assert_eq!(run(|_, unfinished| 1000 - unfinished).0, None);
+    }
+}
