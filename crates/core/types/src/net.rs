@@ -169,7 +169,7 @@ impl Manner {
         matches!(self, Manner::Asks | Manner::AsksOfChunk)
     }
 
-    /// Whether it belongs to a read or write of a chunk.
+    /// Whether it belongs to reading, writing or comparing chunks.
     pub fn is_of_chunk(self) -> bool {
         matches!(self, Manner::AsksOfChunk | Manner::TellsOfChunk)
     }

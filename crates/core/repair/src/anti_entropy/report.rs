@@ -6,7 +6,7 @@ use crate::handover::{Offer, Receipt};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
 use selvedge_holder::local_store::{LocalStore, Pos, Slot};
-use selvedge_types::net::{Lane, Message, Protocol};
+use selvedge_types::net::{Lane, Manner, Message, Protocol};
 use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,14 @@ pub enum AntiEntropyMessage {
 
 impl Message for AntiEntropyMessage {
     const PROTOCOL: Protocol = Protocol::AntiEntropy;
+
+    fn manner(&self) -> Manner {
+        match self {
+            AntiEntropyMessage::Questions(..) => Manner::AsksOfChunk,
+            AntiEntropyMessage::Reports(..) => Manner::TellsOfChunk,
+            _ => Manner::Ordered,
+        }
+    }
 }
 
 /// One slot, with digests of what the asker has.
