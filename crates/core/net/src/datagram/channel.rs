@@ -153,6 +153,11 @@ impl Channel {
         }
     }
 
+    /// Says whether this process has lately lost datagrams, to anybody.
+    pub(super) fn set_hasty(&mut self, is_hasty: bool) {
+        self.ledger.is_hasty = is_hasty && !self.is_busy;
+    }
+
     /// Adds a frame that fits [`ROOM`] to the next datagram of its lane.
     pub fn push(&mut self, cx: &mut Cx, send: Outgoing, terms: Terms) {
         let size = packed_size(&send.frame);

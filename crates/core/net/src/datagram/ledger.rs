@@ -8,6 +8,9 @@ use selvedge_types::{Duration, Time};
 
 /// What an answer, or the echo of a ping, may take beyond the round trip.
 pub const PATIENCE: Duration = Duration::from_millis(250);
+/// A ping follows this much sooner where datagrams are being lost. Elsewhere that would only cost the
+/// slower calls two more wake-ups.
+const HASTE: Duration = Duration::from_millis(170);
 /// A datagram is lost once it has been passed, and is this old or this far behind.
 const REORDERED_FOR: Duration = Duration::from_millis(500);
 const REORDERED_BY: u64 = 32;
@@ -62,6 +65,7 @@ pub struct Ledger {
     ping: Option<Ping>,
     /// The numbers below this were sent before the other was last found silent.
     silenced: u64,
+    pub is_hasty: bool,
 }
 
 impl Ledger {
@@ -122,7 +126,7 @@ impl Ledger {
     pub fn poll(&mut self, now: Time, next: u64, slack: Duration) -> Option<Overdue> {
         (self.deadline() <= now).then_some(())?;
         if let (None, Some((sent, patience))) = (self.ping, self.question()) {
-            let due = now + patience + slack;
+            let due = now + patience + slack + HASTE * self.is_hasty.into();
             self.ping = Some(Ping { number: next, question: sent.number, at: now, due });
             return Some(Overdue::Ping);
         }
@@ -132,7 +136,8 @@ impl Ledger {
     }
 
     pub fn deadline(&self) -> Time {
-        let question = || self.question().map(|(sent, patience)| sent.at + patience);
+        let haste = HASTE * self.is_hasty.into();
+        let question = || self.question().map(|(sent, patience)| sent.at + (patience - haste));
         self.ping.map(|ping| ping.due).or_else(question).unwrap_or(Time::NEVER)
     }
 }

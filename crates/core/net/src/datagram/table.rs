@@ -9,11 +9,16 @@ use selvedge_types::net::Outgoing;
 use selvedge_types::{Cx, Duration, Event, PeerId, SiteId, Table, Time};
 use selvedge_view::View;
 
+/// A process that loses more than one datagram in so many, with its copy, looks for losses sooner.
+const HASTY_SHARE: u32 = 400;
+
 #[derive(Clone, Default)]
 pub struct Datagrams {
     pub members: Members,
     channels: Channels<PeerId>,
     sites: Table<SiteId, Site>,
+    /// Rises by [`HASTY_SHARE`] with each loss, and falls by one with each arrival.
+    losses: u32,
 }
 
 impl Datagrams {
@@ -44,6 +49,7 @@ impl Datagrams {
         let site = self.sites.entry(member.site).or_default();
         self.channels.with(peer, |channel| {
             (channel.address, channel.hearing) = (member.address, site.hearing());
+            channel.set_hasty(self.losses > HASTY_SHARE);
             action(channel, site)
         })
     }
@@ -93,7 +99,11 @@ impl Datagrams {
             cx.emit(Event::Fatal("this process was rolled back or cloned with its memory".into()));
             *self = Datagrams::default();
         }
-        Some((from, taken.ok()?))
+        let taken = taken.ok()?;
+        let rise = HASTY_SHARE * u32::from(taken.needs_retry || taken.settled.lost > 0);
+        self.losses =
+            (self.losses + rise).saturating_sub(taken.settled.arrived).min(4 * HASTY_SHARE);
+        Some((from, taken))
     }
 
     /// Keeps frames for `peer` off datagrams until it has echoed another ping.

@@ -151,3 +151,18 @@ fn second_copies_go_only_the_way_that_loses_packets() {
     mesh.send(TO, endpoint(FROM), question(10), Bytes::new());
     assert_eq!(mesh.run(10).doubled, [(FROM, TO)].into());
 }
+
+#[test]
+fn a_process_that_has_been_losing_datagrams_reports_the_next_loss_sooner() {
+    let mut mesh = open();
+    let mut is_reported_soon = || {
+        mesh.drops = Box::new(|_, datagram| !datagram.frames.is_empty());
+        mesh.notices.clear();
+        assert_eq!(ask(&mut mesh, 1, 10, 0), 0);
+        let is_reported = !mesh.notices.is_empty();
+        mesh.drops = Box::new(|_, _| false);
+        ask(&mut mesh, 3, 10, 500);
+        is_reported
+    };
+    assert_eq!([(); 3].map(|()| is_reported_soon()), [false, false, true]);
+}
