@@ -388,13 +388,12 @@ impl Activation {
         let Some(nearest) = replicas().map(|(_, round_trip)| round_trip).min() else { return pos };
         // A read waits for a record that is already on its way. One that is late may stay so.
         let commit = nearest.checked_sub(cx.now - self.gate.recorded).unwrap_or(nearest);
-        // A second would seldom be sooner than the first and the owner, and wakes two processes.
-        let ways = replicas().filter_map(|(it, trip)| Some((trip / 2 + to_caller(it)?, it)));
-        let soonest = ways.min().filter(|&(time, _)| {
-            nearest > WORTH_A_MESSAGE && time + WORTH_A_MESSAGE < commit + direct
-        });
-        for (replica, _) in replicas() {
-            if soonest.is_some_and(|(_, it)| it == replica) || cx.rare("owner-hands-over") {
+        for (replica, round_trip) in replicas() {
+            let sooner = |last: Duration| {
+                nearest > WORTH_A_MESSAGE
+                    && round_trip / 2 + last + WORTH_A_MESSAGE < commit + direct
+            };
+            if to_caller(replica).is_some_and(sooner) || cx.rare("owner-hands-over") {
                 let (Caller { to, op, .. }, generation) = (caller, *generation);
                 self.gate.offer(
                     replica,
