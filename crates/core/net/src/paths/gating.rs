@@ -40,6 +40,9 @@ impl Paths {
 
     /// Tells the keeper what the trunks allow, and has them heard again before that is too old.
     pub(super) fn report_trunks(&mut self, cx: &mut Cx) {
+        if !self.datagrams.members.is_party() {
+            return;
+        }
         for site in self.gates.report(cx) {
             if let Some(view) = self.view.clone() {
                 self.keep_warm(cx, &view, site, Side::Remote);

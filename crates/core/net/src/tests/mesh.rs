@@ -37,6 +37,7 @@ pub struct Mesh {
     pub peers: Vec<Paths>,
     pub blocks_udp: bool,
     pub is_lossless: bool,
+    pub allowance: Option<crate::Allowance>,
     pub probe: Probe,
     /// Whether a peer that is asked to dial another back finds that it can't.
     pub dials_fail: bool,
@@ -116,6 +117,7 @@ impl Mesh {
             peers,
             blocks_udp: false,
             is_lossless: false,
+            allowance: None,
             probe: Probe::default(),
             dials_fail: false,
             overloaded: BTreeSet::new(),
@@ -270,6 +272,7 @@ impl Mesh {
             lacks_quic,
             is_lossless: self.is_lossless,
             first_window: FIRST_WINDOW,
+            allowance: self.allowance,
             ..Quality::default()
         };
         self.at(to, |paths, cx| {

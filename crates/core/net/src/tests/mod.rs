@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod detours;
+mod gates;
 mod mesh;
 mod pieces;
 mod trunks;

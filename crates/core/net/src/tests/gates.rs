@@ -1,0 +1,89 @@
+//! When a site's gates open and shut.
+
+use super::mesh::{Mesh, endpoint};
+use crate::{Allowance, GateMessage, PathMessage, trunks};
+use alloc::vec;
+use selvedge_types::net::Lane;
+use selvedge_types::request::RequestKind;
+use selvedge_types::{Duration, Hash, SiteId, Time};
+
+const WINDOW: usize = 100_000;
+
+/// The gate from the first site to the second, and a peer in each with no other duty.
+struct Gate {
+    mesh: Mesh,
+    keeper: usize,
+    from: usize,
+    to: usize,
+}
+
+impl Gate {
+    fn open() -> Gate {
+        let mut mesh = Mesh::wide(18);
+        mesh.give_keys();
+        mesh.allowance = Some(Allowance::new(WINDOW as u64, Duration::from_millis(40), 1452, 0.0));
+        let end = |site, other| trunks::ends(&mesh.view, SiteId(site), SiteId(other))[0].0 as usize;
+        let duties = [end(0, 0), end(0, 1), end(1, 0)];
+        let [from, to] =
+            [0, 1].map(|site| (site..).step_by(3).find(|it| !duties.contains(it)).unwrap());
+        let mut gate = Gate { mesh, keeper: duties[0], from, to };
+        assert!(!gate.passes(5000));
+        assert!((0..30).any(|_| gate.passes(5000)));
+        gate
+    }
+
+    /// Whether a body goes direct. It arrives either way, within 200 ms.
+    fn passes(&mut self, bytes: usize) -> bool {
+        let (hash, pin) = (Hash::of(b""), Default::default());
+        let put = RequestKind::Put { hash, pin, fence: None, has_body: true };
+        self.mesh.delivered.clear();
+        self.mesh.send(self.from, endpoint(self.to), put, vec![1; bytes].into());
+        let traffic = self.mesh.run(200);
+        assert_eq!(self.mesh.delivered.len(), 1);
+        traffic.by_datagram == 1
+    }
+
+    fn alarm(&mut self) {
+        let (keeper, alarm) = (endpoint(self.keeper), GateMessage::Alarm(SiteId(1)));
+        self.mesh.at(self.from, |_, cx| cx.send(keeper, Lane::Control, &PathMessage::Gate(alarm)));
+        self.mesh.run(5);
+    }
+}
+
+#[test]
+fn a_body_must_fit_the_trunks_window_and_a_saturated_trunk_shuts_the_gate_for_two_seconds() {
+    let mut gate = Gate::open();
+    assert!(gate.passes(WINDOW) && !gate.passes(WINDOW + 1));
+    let allowance = gate.mesh.allowance.take();
+    assert!(!gate.passes(WINDOW + 1));
+    gate.mesh.allowance = allowance;
+    assert!((0..8).all(|_| !gate.passes(5000)));
+    assert!((0..10).any(|_| gate.passes(5000)));
+}
+
+#[test]
+fn the_third_alarm_in_a_second_shuts_the_gate_for_two_or_three() {
+    let mut gate = Gate::open();
+    (0..2).for_each(|_| gate.alarm());
+    assert!(gate.passes(5000));
+    gate.alarm();
+    assert!((0..9).all(|_| !gate.passes(5000)));
+    assert!((0..12).any(|_| gate.passes(5000)));
+}
+
+#[test]
+fn without_tables_bodies_take_the_trunk() {
+    let mut gate = Gate::open();
+    gate.mesh.net.pause(gate.keeper, Duration::MAX);
+    gate.mesh.run(1400);
+    assert!(gate.passes(5000), "one table may be lost");
+    gate.mesh.run(1000);
+    assert!(!gate.passes(5000));
+}
+
+#[test]
+fn a_site_that_sends_no_more_bodies_falls_silent() {
+    let mut gate = Gate::open();
+    gate.mesh.run(22_000);
+    assert!(gate.mesh.peers.iter().all(|peer| peer.deadline() == Time::NEVER));
+}
