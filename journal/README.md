@@ -17,6 +17,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [What an operator's orders give up](declaring-losses.md)
 - [Releases no longer work together](ending-mixed-operation.md)
 - [Small frames go direct, as authenticated datagrams](direct-datagrams.md)
+- [Native clients send datagrams, with passes](passes.md)
 - [Rotating credentials](rotating-credentials.md)
 - [Fabrics on machines that are far too slow](slow-fabrics.md)
 

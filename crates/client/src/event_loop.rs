@@ -3,7 +3,7 @@
 use crate::Options;
 use anyhow::Result;
 use selvedge_links::{
-    Arrival, Clock, Command, Handle, Limits, Links, Mailbox, Next, drive, random,
+    Arrival, ClientKeyring, Clock, Command, Handle, Limits, Links, Mailbox, Next, drive, random,
 };
 use selvedge_router::{Client as Core, ClientConfig, ClientInput, Pressure, Tuning};
 use selvedge_types::net::SocketAddr;
@@ -45,7 +45,8 @@ pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Connect
     let (probe, tuning) = (Probe::default(), Tuning { keep_links, ..Tuning::default() });
     let config = ClientConfig { seeds, site, seed: random(), views, probe, tuning };
     let (clock, mut out) = (Clock::default(), Outputs::default());
-    let core = Core::new(clock.now(), config, &mut out);
+    let keyring = Arc::new(ClientKeyring::draw(&credentials, links.client_id())?);
+    let core = Core::new(clock.now(), config, &mut out).with_pass(keyring);
     let ((connecting, watcher), (handle, mut mailbox)) =
         (watch::channel(Connecting::default()), Mailbox::new());
     let (arrivals, next_tick) = (Vec::new(), Time::NEVER);
@@ -74,6 +75,7 @@ impl State {
         }
         self.next_tick = self.core.flush(self.clock.now(), &mut self.out);
         self.out.sends.drain(..).for_each(|outgoing| self.links.send(outgoing));
+        self.out.datagrams.drain(..).for_each(|datagram| self.links.send_datagram(datagram));
         self.links.flush();
         self.publish_view();
         for event in self.out.events.drain(..) {
@@ -105,7 +107,11 @@ impl State {
                     self.handle(ClientInput::Frame { from, frame, pressure })
                 }
                 Arrival::Link { to, event } => self.handle(ClientInput::Link { to, event }),
-                Arrival::Removed | Arrival::AddressTaken(_) | Arrival::Datagram { .. } => {}
+                Arrival::Datagram { from, bytes, stride, arrived } => {
+                    let arrived = self.clock.time_of(arrived);
+                    self.handle(ClientInput::Datagram { from, bytes, stride, arrived })
+                }
+                Arrival::Removed | Arrival::AddressTaken(_) => {}
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     self.connecting
@@ -121,6 +127,7 @@ impl State {
         if self.connecting.borrow().view.as_ref().is_none_or(|known| !Arc::ptr_eq(known, view)) {
             self.connecting.send_modify(|connecting| connecting.view = Some(view.clone()));
             let view = view.clone();
+            self.links.locate(view.clone());
             self.links.ban(move |name| view.was_removed(name));
         }
     }

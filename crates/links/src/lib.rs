@@ -26,5 +26,7 @@ pub use mailbox::{Command, Handle, Mailbox};
 pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;
 pub use socket::delivery;
-pub use trust::{Authority, ClientCredentials, Credentials, ProcessKeyring, TokenDigests};
+pub use trust::{
+    Authority, ClientCredentials, ClientKeyring, Credentials, ProcessKeyring, TokenDigests,
+};
 pub use wire::KNOWN_RULES;

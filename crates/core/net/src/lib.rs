@@ -35,4 +35,5 @@ pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] = &["trunk-repeats-writes", "window-forgets-numbers"];
+pub const PLANTED: &[&str] =
+    &["trunk-repeats-writes", "window-forgets-numbers", "ended-visit-returns"];

@@ -29,7 +29,7 @@ pub enum Endpoint {
     Peer(SocketAddr),
     /// A native client.
     Client(ClientId),
-    /// A native client whose frames came through `via`. Only the core sees these, never the port.
+    /// A native client that has a link to `via`. Only the core sees these, never the port.
     #[allow(missing_docs)]
     Relayed { client: ClientId, via: PeerId },
 }
@@ -116,10 +116,10 @@ pub struct Outgoing {
     pub frame: Frame,
 }
 
-/// Sealed frames for a member, which need no link.
+/// Sealed frames, which need no link.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram {
-    /// The member's address, for UDP.
+    /// The receiver's address, for UDP.
     pub to: SocketAddr,
     /// The payloads of its packets, which leave together: a datagram and its copy, or some of the
     /// pieces of a long one.

@@ -5,7 +5,7 @@
 
 use super::{Cut, Faults};
 use crate::pool::Arrival;
-use selvedge_types::net::{Endpoint, Outgoing};
+use selvedge_types::net::{Datagram, Endpoint, Outgoing};
 use selvedge_types::{Backoff, Duration, Rng, SmolStr};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,14 +40,18 @@ pub struct Shaper {
     rng: Rng,
     delayed: BTreeMap<(Instant, u64), Arrival>,
     unsent: BTreeMap<(Instant, u64), Outgoing>,
+    datagrams: BTreeMap<(Instant, u64), Datagram>,
     count: u64,
 }
+
+/// A process and its site.
+type Place<'a> = (Endpoint, Option<&'a SmolStr>);
 
 impl Shaper {
     pub fn new(me: Endpoint, site: Option<SmolStr>) -> Shaper {
         let rng = Rng::new(crate::random());
-        let (delayed, unsent) = (BTreeMap::new(), BTreeMap::new());
-        Shaper { faults: Arc::default(), me, site, rng, delayed, unsent, count: 0 }
+        let (delayed, unsent, datagrams) = Default::default();
+        Shaper { faults: Arc::default(), me, site, rng, delayed, unsent, datagrams, count: 0 }
     }
 
     pub fn set(&mut self, faults: Arc<Faults>) {
@@ -56,18 +60,26 @@ impl Shaper {
 
     /// The way from `from`, which is at `site`.
     pub fn path(&self, from: Endpoint, site: Option<&SmolStr>) -> Path {
+        self.between((from, site), (self.me, self.site.as_ref()))
+    }
+
+    /// The way there.
+    pub fn path_to(&self, to: Endpoint, site: Option<&SmolStr>) -> Path {
+        self.between((self.me, self.site.as_ref()), (to, site))
+    }
+
+    fn between(&self, (from, site): Place, (to, to_site): Place) -> Path {
         let faults = &self.faults;
         let index = |site: Option<&SmolStr>| faults.sites.iter().position(|s| Some(s) == site);
-        let round_trip =
-            || faults.round_trip_us.get(index(site)?)?.get(index(self.site.as_ref())?).copied();
+        let round_trip = || faults.round_trip_us.get(index(site)?)?.get(index(to_site)?).copied();
         let inside = |cut: &Cut, who, site: Option<&SmolStr>| match who {
             Endpoint::Peer(address) => cut.peers.contains(&address),
             _ => site.is_some_and(|site| cut.client_sites.contains(site)),
         };
         let cuts = |cut: &Cut| {
             let sender = inside(cut, from, site);
-            let (other, at) = if sender { (self.me, self.site.as_ref()) } else { (from, site) };
-            sender != inside(cut, self.me, self.site.as_ref())
+            let (other, at) = if sender { (to, to_site) } else { (from, site) };
+            sender != inside(cut, to, to_site)
                 && (sender || !cut.one_way)
                 && cut.from.as_ref().is_none_or(|from| inside(from, other, at))
         };
@@ -78,7 +90,7 @@ impl Shaper {
         Path {
             one_way: Duration::from_micros(round_trip().unwrap_or(0).into()) / 2,
             cut: faults.cuts.iter().any(cuts),
-            loss_ppm: loss(from).max(loss(self.me)),
+            loss_ppm: loss(from).max(loss(to)),
         }
     }
 
@@ -103,9 +115,21 @@ impl Shaper {
         Fate::Reset
     }
 
-    /// Whether one packet that nothing sends again is lost.
-    pub fn loses_packet(&mut self, path: Path) -> bool {
-        path.cut || self.rng.below(1_000_000) < path.loss_ppm.into()
+    /// Those of `packets` that are not lost. Nothing sends the others again.
+    pub fn sift(&mut self, path: Path, packets: &[u8], stride: usize) -> Vec<u8> {
+        let passes = |_: &&[u8]| !path.cut && self.rng.below(1_000_000) >= path.loss_ppm.into();
+        Vec::from_iter(packets.chunks(stride).filter(passes)).concat()
+    }
+
+    /// Holds a client's datagram until it would have reached the peer.
+    pub fn hold_datagram(&mut self, due: Instant, datagram: Datagram) {
+        self.count += 1;
+        self.datagrams.insert((due, self.count), datagram);
+    }
+
+    /// The next datagram that it is time to send.
+    pub fn release_datagram(&mut self, now: Instant) -> Option<Datagram> {
+        Some(self.datagrams.first_entry().filter(|first| first.key().0 <= now)?.remove())
     }
 
     /// Holds `arrival` back until `due`.
@@ -133,6 +157,10 @@ impl Shaper {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.delayed.keys().take(1).chain(self.unsent.keys().take(1)).map(|&(due, _)| due).min()
+        [self.delayed.keys().next(), self.unsent.keys().next(), self.datagrams.keys().next()]
+            .into_iter()
+            .flatten()
+            .map(|&(due, _)| due)
+            .min()
     }
 }

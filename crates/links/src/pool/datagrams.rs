@@ -4,9 +4,8 @@ use super::{Arrival, Links};
 use crate::quic::Run;
 use selvedge_types::net::{Datagram, Endpoint};
 use selvedge_types::{PeerId, SmolStr};
-
-/// Gives a member's address and site.
-pub type Whereabouts = Box<dyn Fn(PeerId) -> Option<(Endpoint, SmolStr)> + Send>;
+use selvedge_view::View;
+use std::{sync::Arc, time::Instant};
 
 impl Links {
     /// Queues a datagram for the next flush.
@@ -15,32 +14,49 @@ impl Links {
         self.traffic.frames_sent += datagram.frames.len() as u64;
         self.traffic.bytes_sent += bytes;
         self.traffic.wan_bytes_sent += bytes;
+        // A peer can't tell where a client's datagram is from, so the client makes both ways' faults.
+        if let (Some(shaper), None) = (&mut self.shaper, &self.listening)
+            && let Some(view) = &self.view
+            && let Some(peer) = view.peer_at(Endpoint::Peer(datagram.to))
+            && let Some((to, site)) = whereabouts(view, peer)
+        {
+            let path = shaper.path_to(to, Some(&site));
+            let bytes = shaper.sift(path, &datagram.bytes, datagram.stride).into();
+            return shaper
+                .hold_datagram(Instant::now() + path.one_way, Datagram { bytes, ..datagram });
+        }
         self.datagrams.push(datagram);
     }
 
     /// Says where members are, which the fault switch can't tell from a datagram.
-    pub fn locate(
-        &mut self,
-        whereabouts: impl Fn(PeerId) -> Option<(Endpoint, SmolStr)> + Send + 'static,
-    ) {
-        self.whereabouts = Box::new(whereabouts);
+    pub fn locate(&mut self, view: Arc<View>) {
+        self.view = Some(view);
     }
 
-    pub(super) fn deliver_datagrams(&mut self, Run { header, bytes, stride, arrived }: Run) {
+    pub(super) fn deliver_datagrams(&mut self, Run { header, from, bytes, stride, arrived }: Run) {
         self.traffic.bytes_received += bytes.len() as u64;
         self.traffic.wan_bytes += bytes.len() as u64;
-        let arrival =
-            |bytes: Vec<u8>, arrived| Arrival::Datagram { bytes: bytes.into(), stride, arrived };
-        let Some(shaper) = &mut self.shaper else {
+        let arrival = |bytes: Vec<u8>, arrived| Arrival::Datagram {
+            from,
+            bytes: bytes.into(),
+            stride,
+            arrived,
+        };
+        let Some(shaper) = self.shaper.as_mut().filter(|_| !header.is_clients()) else {
             return self.arrivals.push(arrival(bytes, arrived));
         };
-        if let Some((from, site)) = (self.whereabouts)(header.sender) {
+        if let Some((from, site)) = self.view.as_ref().and_then(|it| whereabouts(it, header.sender))
+        {
             let path = shaper.path(from, Some(&site));
-            let kept: Vec<_> =
-                bytes.chunks(stride).filter(|_| !shaper.loses_packet(path)).collect();
+            let kept = shaper.sift(path, &bytes, stride);
             if !kept.is_empty() {
-                shaper.hold(arrived + path.one_way, arrival(kept.concat(), arrived + path.one_way));
+                shaper.hold(arrived + path.one_way, arrival(kept, arrived + path.one_way));
             }
         }
     }
+}
+
+/// A member's address and site.
+fn whereabouts(view: &View, peer: PeerId) -> Option<(Endpoint, SmolStr)> {
+    Some((view.endpoint(peer)?, view.site_name(view.member(peer)?.site).into()))
 }

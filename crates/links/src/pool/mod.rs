@@ -39,7 +39,7 @@ pub enum Arrival {
     /// A frame for the core, and when it reached the kernel.
     Frame { from: Endpoint, access: Access, frame: Frame, arrived: Instant },
     /// What may be a member's packets, of `stride` bytes each, for the core.
-    Datagram { bytes: selvedge_types::Bytes, stride: usize, arrived: Instant },
+    Datagram { from: SocketAddr, bytes: selvedge_types::Bytes, stride: usize, arrived: Instant },
     /// What became of a link, for the core.
     Link { to: Endpoint, event: LinkEvent },
     /// One end of a dial would not accept the other, for people. A `Link` event comes too.
@@ -167,7 +167,7 @@ pub struct Links {
     limits: Limits,
     is_removed: IsRemoved,
     rival: Rival,
-    whereabouts: datagrams::Whereabouts,
+    view: Option<Arc<selvedge_view::View>>,
     /// Those that leave at the next flush.
     datagrams: Vec<Datagram>,
     links: SlotMap<Key, Box<Link>>,
@@ -270,7 +270,7 @@ impl Links {
             limits,
             is_removed: Box::new(|_| false),
             rival: Box::new(|_, _| None),
-            whereabouts: Box::new(|_| None),
+            view: None,
             datagrams: Vec::new(),
             links: SlotMap::with_key(),
             routes: Table::default(),
@@ -358,6 +358,10 @@ impl Links {
 
     /// Writes to each link that has something to send.
     pub fn flush(&mut self) {
+        while let Some(due) = self.shaper.as_mut().and_then(|s| s.release_datagram(Instant::now()))
+        {
+            self.datagrams.push(due);
+        }
         self.datagrams.drain(..).for_each(|datagram| self.quic.send_datagram(&datagram));
         while let Some(due) = self.shaper.as_mut().and_then(|s| s.release_unsent(Instant::now())) {
             self.enqueue(due);
@@ -390,6 +394,11 @@ impl Links {
             .into_iter()
             .flatten()
             .fold(self.next_sweep, Instant::min)
+    }
+
+    /// What peers call this process, if it is a client.
+    pub fn client_id(&self) -> ClientId {
+        ClientId(self.hello.instance)
     }
 
     /// The counters.

@@ -124,6 +124,19 @@ impl Quic {
         sockets.chain(self.timers.first().map(|&(at, _)| at)).min()
     }
 
+    /// The place of the socket for `to`. A client's datagrams use it too.
+    fn dialling_socket(&mut self, to: SocketAddr) -> std::io::Result<usize> {
+        let (socket, any) = match to {
+            SocketAddr::V4(_) => (1, Ipv4Addr::UNSPECIFIED.into()),
+            SocketAddr::V6(_) => (2, Ipv6Addr::UNSPECIFIED.into()),
+        };
+        if self.sockets[socket].is_none() {
+            let bind = if self.is_listening() { Udp::bind } else { Udp::listen };
+            self.sockets[socket] = Some(bind(SocketAddr::new(any, 0))?);
+        }
+        Ok(socket)
+    }
+
     pub fn dial(
         &mut self,
         now: Instant,
@@ -131,15 +144,7 @@ impl Quic {
         to: SocketAddr,
         ticket: Ticket,
     ) -> Result<Connection> {
-        let socket = if to.is_ipv4() { 1 } else { 2 };
-        if self.sockets[socket].is_none() {
-            let any = if to.is_ipv4() {
-                Ipv4Addr::UNSPECIFIED.into()
-            } else {
-                Ipv6Addr::UNSPECIFIED.into()
-            };
-            self.sockets[socket] = Some(Udp::bind(SocketAddr::new(any, 0))?);
-        }
+        let socket = self.dialling_socket(to)?;
         let (control, mut config) = (Control::new(self.epoch), self.dial.clone());
         config.transport_config(settings::transport(control.clone(), Origin::Dialled));
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket.id)));
@@ -161,8 +166,8 @@ impl Quic {
         for (socket, udp) in sockets.iter_mut().enumerate() {
             let Some(udp) = udp else { continue };
             udp.poll(cx, &mut buffer, |arrived, meta, datagram| {
-                if let Some(header) = Header::read(datagram).filter(|_| socket == LISTENER) {
-                    Run::add(datagrams, header, datagram, arrived);
+                if let Some(header) = Header::read(datagram) {
+                    Run::add(datagrams, header, meta.addr, datagram, arrived);
                     return None;
                 }
                 let (now, held) = (Instant::now(), fec::held(datagram));
@@ -173,10 +178,10 @@ impl Quic {
             });
             if udp.has_followed(datagrams.iter().any(|run| run.header.lane == Lane::Bulk)) {
                 let later = take(datagrams);
-                udp.read_followed(&mut buffer, |arrived, piece| {
+                udp.read_followed(&mut buffer, |arrived, meta, piece| {
                     Header::read(piece)
                         .into_iter()
-                        .for_each(|it| Run::add(datagrams, it, piece, arrived));
+                        .for_each(|it| Run::add(datagrams, it, meta.addr, piece, arrived));
                 });
                 later.into_iter().for_each(|run| run.join(datagrams));
             }
@@ -258,9 +263,12 @@ impl Quic {
         Some(key)
     }
 
-    /// Sends packets of the core's from the listening port.
+    /// Sends packets of the core's from the listening port, if there is one.
     pub fn send_datagram(&mut self, Datagram { to, bytes, stride, .. }: &Datagram) {
-        self.sockets[LISTENER].iter().for_each(|udp| udp.send_all((*to, None), bytes, *stride));
+        let socket = if self.is_listening() { Ok(LISTENER) } else { self.dialling_socket(*to) };
+        if let Ok(Some(udp)) = socket.map(|socket| &self.sockets[socket]) {
+            udp.send_all((*to, None), bytes, *stride);
+        }
     }
 
     /// Lets a connection to a peer of `site` learn from the others, and they from it.

@@ -126,9 +126,13 @@ impl Udp {
     }
 
     /// Gives `take` the pieces that have been put aside.
-    pub fn read_followed(&mut self, buffer: &mut [u8], mut take: impl FnMut(Instant, &[u8])) {
+    pub fn read_followed(
+        &mut self,
+        buffer: &mut [u8],
+        take: impl FnMut(Instant, &RecvMeta, &[u8]),
+    ) {
         if let Some(followed) = &mut self.followed {
-            followed.read(buffer, |arrived, _, piece| take(arrived, piece));
+            followed.read(buffer, take);
         }
     }
 
@@ -230,7 +234,7 @@ mod tests {
             let (mut counts, buffer) = ([0; 2], &mut vec![0; READS * READ_BYTES]);
             while counts[0] + counts[1] < bytes.len().div_ceil(100) {
                 to.read(buffer, |_, _, _| counts[0] += 1);
-                to.read_followed(buffer, |_, _| counts[1] += 1);
+                to.read_followed(buffer, |_, _, _| counts[1] += 1);
             }
             counts
         };

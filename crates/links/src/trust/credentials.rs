@@ -24,10 +24,13 @@ impl TokenDigests {
     pub fn access(&self, token: &[u8]) -> Option<Access> {
         // BLAKE3's hash type compares in constant time.
         let digest = blake3::hash(token);
-        [(self.read, Access::Read), (self.write, Access::Write), (self.admin, Access::Admin)]
-            .into_iter()
-            .find_map(|(known, access)| (known == digest).then_some(access))
-            .or_else(|| self.retiring.as_ref()?.access(token))
+        self.all().find_map(|(known, access)| (known == digest).then_some(access))
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = (blake3::Hash, Access)> {
+        std::iter::successors(Some(self), |it| it.retiring.as_deref()).flat_map(|it| {
+            [(it.read, Access::Read), (it.write, Access::Write), (it.admin, Access::Admin)]
+        })
     }
 }
 

@@ -9,4 +9,4 @@ pub(crate) mod tls;
 
 pub use authority::Authority;
 pub use credentials::{ClientCredentials, Credentials, TokenDigests};
-pub use keyring::ProcessKeyring;
+pub use keyring::{ClientKeyring, ProcessKeyring};

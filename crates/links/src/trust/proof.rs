@@ -14,7 +14,7 @@ pub struct Proof {
     signature: Vec<u8>,
 }
 
-fn key_of(token: &str) -> Ed25519KeyPair {
+pub(super) fn key_of(token: &str) -> Ed25519KeyPair {
     let seed = blake3::derive_key("selvedge token signing key 1", token.as_bytes());
     Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed")
 }

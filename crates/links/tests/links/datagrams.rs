@@ -1,9 +1,11 @@
 //! Sessions under the real cipher: only what the other end sealed is taken, and only once.
 
-use selvedge_links::{Authority, ProcessKeyring};
-use selvedge_net::datagram::{Dropped, Flags, Keyring, MOST_BYTES, Party, ROOM, Session};
-use selvedge_types::net::{Card, Frame, Lane};
-use selvedge_types::{Bytes, FabricId, Incarnation, PeerId, Rng, ViewVersion};
+use selvedge_links::{Authority, ClientKeyring, ProcessKeyring};
+use selvedge_net::datagram::{
+    Bearer, Dropped, Flags, Keyring, MOST_BYTES, Party, Pass, ROOM, Session, Visit,
+};
+use selvedge_types::net::{Access, Card, Frame, Lane};
+use selvedge_types::{Bytes, ClientId, FabricId, Incarnation, PeerId, Rng, ViewVersion};
 
 const FABRIC: FabricId = FabricId(1);
 
@@ -130,4 +132,67 @@ fn a_process_that_was_rolled_back_finds_out() {
     let answer = seal(&mut b);
     assert_eq!(earlier.open(&answer), Err(Dropped::RolledBack));
     assert_eq!(b.open(&seal(&mut earlier)), Err(Dropped::Repeated));
+}
+
+fn client(authority: &Authority, access: Access) -> ClientKeyring {
+    ClientKeyring::draw(&authority.client(access), ClientId(1)).unwrap()
+}
+
+fn visit(client: &ClientKeyring, pass: Pass, host: &ProcessKeyring) -> Session {
+    Session::visit(client, FABRIC, &Visit::new(5, 1000, pass), party(1, host.card())).unwrap()
+}
+
+/// The host's end of the visit that `packet` begins, if it takes that.
+fn admit(host: &ProcessKeyring, packet: &[u8]) -> Option<Session> {
+    let mut session = Session::host(host, FABRIC, &Visit::read(packet)?, party(1, host.card()))?;
+    session.open(packet).ok().map(|_| session)
+}
+
+#[test]
+fn a_visit_begins_only_at_its_member_and_only_with_its_whole_packet() {
+    let authority = Authority::generate().unwrap();
+    let (host, client) = (start(&authority), client(&authority, Access::Write));
+    let mut session = visit(&client, *client.pass(), &host);
+    let sealed = seal(&mut session);
+    assert!(admit(&start(&authority), &sealed).is_none());
+    assert_eq!(session.open(&sealed), Err(Dropped::Unsound));
+    assert!((0..sealed.len()).all(|length| admit(&host, &sealed[..length]).is_none()));
+    for bit in 0..8 * sealed.len() {
+        let mut altered = sealed.to_vec();
+        altered[bit / 8] ^= 1 << (bit % 8);
+        assert!(admit(&host, &altered).is_none(), "bit {bit}");
+    }
+    let mut hosted = admit(&host, &sealed).unwrap();
+    assert_eq!(session.open(&seal(&mut hosted)).unwrap().frames, [frame()]);
+    let later = seal(&mut session);
+    assert!(Visit::read(&later).is_none() && hosted.open(&later).is_ok());
+}
+
+#[test]
+fn a_pass_has_the_access_of_the_token_that_signed_it() {
+    let authority = Authority::generate().unwrap();
+    let host = start(&authority);
+    for access in [Access::Read, Access::Write, Access::Admin] {
+        assert_eq!(host.access(&client(&authority, access).pass().token), Some(access));
+    }
+    // Like a removed peer, this one has every secret but the one that signs, and has seen a pass.
+    let [forger, seen] = [(); 2].map(|()| client(&authority, Access::Admin));
+    let forged = Pass { key: forger.pass().key, ..*seen.pass() };
+    assert!(admit(&host, &seal(&mut visit(&forger, forged, &host))).is_none());
+    assert!(admit(&host, &seal(&mut visit(&forger, *seen.pass(), &host))).is_none());
+}
+
+#[test]
+fn a_pass_ends_with_its_token_and_is_useless_to_a_host_that_missed_the_rotation() {
+    let mut authority = Authority::generate().unwrap();
+    let (old_host, old) = (start(&authority), client(&authority, Access::Read));
+    authority.begin_rotation().unwrap();
+    let (host, new) = (start(&authority), client(&authority, Access::Read));
+    let takes =
+        |host, it: &ClientKeyring| admit(host, &seal(&mut visit(it, *it.pass(), host))).is_some();
+    assert!(takes(&host, &old) && takes(&host, &new) && !takes(&old_host, &new));
+    authority.finish_rotation().unwrap();
+    host.renew(&authority.issue("p").unwrap());
+    assert!(!takes(&host, &old) && takes(&host, &new));
+    assert_eq!(host.access(&old.pass().token), None);
 }

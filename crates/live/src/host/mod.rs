@@ -98,6 +98,7 @@ pub struct Host {
     is_parting: watch::Sender<bool>,
     clock: Clock,
     links: Links,
+    keyring: Arc<ProcessKeyring>,
     probes: ProbeLinks,
     disk: Disk,
     boot_record: BootRecord,
@@ -165,7 +166,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let peer = Peer::boot(clock.now(), config, &mut out)
         .with_build(crate::build::build())
-        .with_keyring(keyring);
+        .with_keyring(keyring.clone());
     let fault_switch = settings.fault_switch;
     let mut host = Host {
         peer,
@@ -175,6 +176,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         is_parting: watch::Sender::new(false),
         clock,
         links,
+        keyring,
         probes: ProbeLinks::default(),
         disk,
         boot_record,
@@ -237,6 +239,7 @@ impl Host {
     /// Takes the credentials with which a fabric of one peer grows.
     pub fn renew(&mut self, credentials: Credentials) -> Result<()> {
         self.links.renew(&credentials)?;
+        self.keyring.renew(&credentials);
         if let Some(name) = credentials.first_joiner.clone() {
             self.handle(Input::FirstJoiner(name));
         }

@@ -107,9 +107,9 @@ impl EventLoop {
                     // The next frame's pressure must count these. None leaves before the flush.
                     host.out.sends.drain(..).for_each(|outgoing| host.links.send(outgoing));
                 }
-                Arrival::Datagram { bytes, stride, arrived } => {
+                Arrival::Datagram { from, bytes, stride, arrived } => {
                     let arrived = host.clock.time_of(arrived).min(backlog);
-                    host.handle(Input::Datagram { bytes, stride, arrived })
+                    host.handle(Input::Datagram { from, bytes, stride, arrived })
                 }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
                 Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),
@@ -203,12 +203,7 @@ impl EventLoop {
                     view.iter()
                         .filter(|view| view.version() == *version)
                         .for_each(|view| logbook.describe(view));
-                    let listed = view.clone();
-                    links.locate(move |peer| {
-                        let view = listed.as_ref()?;
-                        let site = view.site_name(view.member(peer)?.site);
-                        Some((view.endpoint(peer)?, site.into()))
-                    });
+                    view.iter().for_each(|view| links.locate(view.clone()));
                     links.ban(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
                 }
                 _ => {}

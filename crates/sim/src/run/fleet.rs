@@ -5,7 +5,7 @@ use super::racks::Racks;
 use crate::trace::{Names, Recorder};
 use crate::world::{
     Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Mailer, Node, NodeId, Shards,
-    Shared, SharedViews, Site, StandInKeyring, Wan, World, address, nanos,
+    Shared, SharedViews, Site, StandInBearer, StandInKeyring, Wan, World, address, nanos,
 };
 use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, SoleRights, Tuning, founding_files};
@@ -188,7 +188,8 @@ impl Fleet {
                     let period = shared.settings.host.keep_links_s;
                     tuning.keep_links = period.map(|period| Duration::from_secs(period.into()));
                     let config = ClientConfig { seeds, site, seed, views, probe, tuning };
-                    return Machine::Client(Box::new(Client::new(now, config, out)));
+                    let bearer = Arc::new(StandInBearer::new(id, seed));
+                    return Machine::Client(Client::new(now, config, out).with_pass(bearer).into());
                 }
                 let identity = Identity {
                     fabric: view.fabric(),

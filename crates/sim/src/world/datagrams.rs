@@ -1,14 +1,14 @@
 //! Datagrams, which are lost, repeated and overtaken, and a cheap stand-in for their cipher.
 
 use super::clock::{MICROSECOND, MILLISECOND, Nanos};
-use super::conditions::Life;
+use super::conditions::{Conditions, Life, NodeId, node_at};
 use super::links::Wire;
 use super::mailer::Happening;
 use super::process::Process;
-use selvedge_net::datagram::{Cipher, FOLLOWED, Keyring, Nonce, TAG_BYTES};
+use selvedge_net::datagram::{Bearer, Cipher, FOLLOWED, Keyring, Nonce, Pass, TAG_BYTES};
 use selvedge_peer::Input;
-use selvedge_types::net::{Card, Datagram, Endpoint, Lane};
-use selvedge_types::{Bytes, Hash, Time};
+use selvedge_types::net::{Access, Card, Datagram, Endpoint, Lane, SocketAddr};
+use selvedge_types::{Bytes, ClientId, Hash, Table, Time};
 use std::sync::Arc;
 
 /// IP's and UDP's.
@@ -22,9 +22,37 @@ const LATEST: Nanos = 700 * MILLISECOND;
 const PASSED: u64 = 64;
 const PASSED_BY: Nanos = 2 * MILLISECOND;
 
+/// What a client's NAT remembers. It is the strictest kind: each peer sees a port of its own, which
+/// lets only that peer in, and another after a silence.
+#[derive(Default)]
+pub struct Mappings(Table<NodeId, (u16, Nanos)>);
+
+impl Mappings {
+    /// Where a packet from `me` seems to come from.
+    fn source(&mut self, net: &Conditions, now: Nanos, me: NodeId, to: NodeId) -> SocketAddr {
+        let mut address = net.address(me);
+        if let Some(life) = net.nat(me, to).filter(|_| me >= net.peers) {
+            let (port, until) = self.0.entry(to).or_default();
+            (*port, *until) = (port.wrapping_add((now >= *until).into()), now + life);
+            address.set_port(*port);
+        }
+        address
+    }
+
+    pub fn lets_in(&self, net: &Conditions, now: Nanos, me: NodeId, packets: &Packets) -> bool {
+        let is_outside = |&from: &NodeId| me >= net.peers && net.nat(me, from).is_some();
+        node_at(packets.from).filter(is_outside).is_none_or(|from| {
+            self.0.get(&from).is_some_and(|&(port, until)| port == packets.port && now < until)
+        })
+    }
+}
+
 /// Packets that leave in one write, and are read together.
 #[derive(Clone, Debug)]
 pub struct Packets {
+    from: SocketAddr,
+    /// The receiver's.
+    port: u16,
     bytes: Bytes,
     stride: usize,
     /// What each takes of a line.
@@ -56,7 +84,7 @@ impl Packets {
     }
 
     fn input(self, arrived: Time) -> Input {
-        Input::Datagram { bytes: self.bytes, stride: self.stride, arrived }
+        Input::Datagram { from: self.from, bytes: self.bytes, stride: self.stride, arrived }
     }
 }
 
@@ -64,14 +92,21 @@ pub fn read_followed(now: Time, process: &mut Process) {
     process.inbox.extend(process.followed.drain(..).map(|packets| packets.input(now)));
 }
 
-pub fn send(wire: &mut Wire, Datagram { to, bytes, stride, weight, .. }: Datagram) {
+pub fn send(
+    wire: &mut Wire,
+    mappings: &mut Mappings,
+    Datagram { to, bytes, stride, weight, .. }: Datagram,
+) {
     let (net, me, count) = (wire.net, wire.me, (bytes.len() / stride) as u64);
-    let mut packets = Packets { bytes, stride, size: weight as u64 + HEADER_BYTES };
-    let total = count * packets.size;
+    let (port, size) = (to.port(), weight as u64 + HEADER_BYTES);
+    let total = count * size;
     let toll = wire.host.packet_us + (total * u64::from(wire.host.megabyte_us) / 1_000_000) as u32;
     wire.now += u64::from(toll) * MICROSECOND * wire.slowness / 100;
     wire.mailer.packets += count;
-    let Some(to) = net.node(Endpoint::Peer(to)) else { return };
+    let client = node_at(to).filter(|it| (net.peers..net.hosts.len() as NodeId).contains(it));
+    let Some(to) = client.or_else(|| net.node(Endpoint::Peer(to))) else { return };
+    let from = mappings.source(net, wire.now, me, to);
+    let mut packets = Packets { from, port, bytes, stride, size };
     let (here, there) = (net.host(me), net.host(to));
     let is_blocked =
         [net.gateway(me, to), net.gateway(to, me)].into_iter().flatten().any(|it| !it.udp)
@@ -83,9 +118,9 @@ pub fn send(wire: &mut Wire, Datagram { to, bytes, stride, weight, .. }: Datagra
         delay += wire.rng.below(LATEST);
     }
     // Without lines, a peer's own card is the limit. A client stands for many, so it has none.
-    let card = &mut wire.card_free_at[usize::from(packets.bytes[0])];
     let mut sent = wire.now;
     if wire.wan.is_none() && me < net.peers {
+        let card = &mut wire.card_free_at[usize::from(packets.bytes[0])];
         sent = sent.max(*card) + total * 8000 / u64::from(wire.host.card_mbit_s);
         *card = sent;
     }
@@ -138,9 +173,49 @@ impl Keyring for StandInKeyring {
     }
 
     fn agree(&self, _: &Card, sealing: &[u8], opening: &[u8]) -> Option<Arc<dyn Cipher>> {
-        let tag = |label| *Hash::of(label).0.first_chunk().expect("a hash is longer than a tag");
-        Some(Arc::new(Tags { sealing: tag(sealing), opening: tag(opening) }))
+        Some(tags(sealing, opening))
     }
+
+    fn access(&self, _: &[u8; 32]) -> Option<Access> {
+        Some(Access::Admin)
+    }
+
+    fn admit(&self, _: &Pass, sealing: &[u8], opening: &[u8]) -> Option<Arc<dyn Cipher>> {
+        Some(tags(sealing, opening))
+    }
+
+    fn draw(&self) -> u32 {
+        self.0.key[0].into()
+    }
+}
+
+/// The same for a client.
+pub struct StandInBearer(ClientId, Pass);
+
+impl StandInBearer {
+    pub fn new(node: NodeId, seed: u64) -> StandInBearer {
+        let key = Hash::of(&seed.to_le_bytes()).0;
+        StandInBearer(ClientId(node.into()), Pass { key, token: [0; 32], signature: [0; 64] })
+    }
+}
+
+impl Bearer for StandInBearer {
+    fn client(&self) -> ClientId {
+        self.0
+    }
+
+    fn pass(&self) -> &Pass {
+        &self.1
+    }
+
+    fn agree(&self, _: &Card, sealing: &[u8], opening: &[u8]) -> Option<Arc<dyn Cipher>> {
+        Some(tags(sealing, opening))
+    }
+}
+
+fn tags(sealing: &[u8], opening: &[u8]) -> Arc<dyn Cipher> {
+    let tag = |label| *Hash::of(label).0.first_chunk().expect("a hash is longer than a tag");
+    Arc::new(Tags { sealing: tag(sealing), opening: tag(opening) })
 }
 
 struct Tags {

@@ -30,7 +30,7 @@ mod window_threads;
 
 pub use clock::{Clock, MILLISECOND, NEVER, Nanos, SECOND, nanos};
 pub use conditions::{Conditions, Cut, Host, LOCAL_LATENCY, Life, NodeId, address, node_at};
-pub use datagrams::StandInKeyring;
+pub use datagrams::{StandInBearer, StandInKeyring};
 pub use disk::Disk;
 pub use files::Files;
 pub use hardware::Hardware;

@@ -253,7 +253,9 @@ impl Node {
             Happening::Datagram { toll, packets } => {
                 process.tolls += u64::from(toll) * MICROSECOND;
                 let arrived = self.clock.read(now).time;
-                packets.deliver(arrived, process);
+                if process.mappings.lets_in(net, now, self.id, &packets) {
+                    packets.deliver(arrived, process);
+                }
             }
             Happening::Reset { from, boot } => {
                 let broke = process.links.on_reset(from, boot);
@@ -471,7 +473,7 @@ impl Node {
         for datagram in out.datagrams.drain(..) {
             let wire = local.wire(shared, id, self.boot, self.hardware);
             let mut wire = Wire { now: process.busy_until, ..wire };
-            datagrams::send(&mut wire, datagram);
+            datagrams::send(&mut wire, &mut process.mappings, datagram);
             process.busy_until = wire.now;
         }
         for send in out.sends.drain(..) {

@@ -26,6 +26,9 @@ impl Machine {
             Input::Frame { from, frame, pressure, .. } => {
                 ClientInput::Frame { from, frame, pressure }
             }
+            Input::Datagram { from, bytes, stride, arrived } => {
+                ClientInput::Datagram { from, bytes, stride, arrived }
+            }
             Input::Link { to, event } => ClientInput::Link { to, event },
             Input::Submit { op, operation } => ClientInput::Submit { op, operation },
             Input::Seeds(seeds) => ClientInput::Seeds(seeds),
@@ -52,6 +55,7 @@ impl Machine {
 pub struct Process {
     pub machine: Machine,
     pub links: Links,
+    pub mappings: super::datagrams::Mappings,
     pub probes: ProbeLinks,
     pub losses: Losses,
     /// What has arrived while it was busy or paused.
@@ -78,6 +82,7 @@ impl Process {
         Process {
             machine,
             links: Links::default(),
+            mappings: Default::default(),
             probes: ProbeLinks::default(),
             losses: Losses::default(),
             inbox: VecDeque::new(),

@@ -33,15 +33,15 @@ fn of_a_chunk_read() {
 
 #[test]
 fn of_a_chunk_write() {
-    holds("chunk_put", [12.1, 49.0, 15.5]);
+    holds("chunk_put", [7.3, 45.0, 10.7]);
 }
 
 #[test]
 fn of_a_role_read() {
-    holds("role_read", [6.6, 11.2, 6.9]);
+    holds("role_read", [3.9, 8.7, 4.3]);
 }
 
 #[test]
 fn of_a_role_write() {
-    holds("role_write", [11.8, 22.7, 15.7]);
+    holds("role_write", [9.2, 20.2, 13.2]);
 }

@@ -87,7 +87,7 @@ fn misses_go_round_the_cache_only_while_its_site_is_short_of_cpu() {
         assert_eq!(all.served + refused.unwrap_or(&0), all.sent);
         (marks.contains_key("router-spares-busy-cache"), refused.is_some())
     };
-    assert!(on(40_000).0 && on(1000) == (false, false));
+    assert!(on(60_000).0 && on(1000) == (false, false));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::ledger::{Ledger, Overdue, Settled};
 use super::passage::Passage;
 use super::pieces::{Cutting, Joined, Joining};
-use super::{Dropped, Flags, Header, Hearing, Opened, ROOM, Session, packed_size};
+use super::{Dropped, EMPTY_BYTES, Flags, Header, Hearing, Opened, ROOM, Session, packed_size};
 use crate::Allowance;
 use alloc::{collections::VecDeque, vec::Vec};
 use selvedge_types::net::{Datagram, Frame, Lane, Outgoing, SocketAddr};
@@ -48,6 +48,15 @@ struct Long {
     cutting: Option<Cutting>,
 }
 
+/// An address that has yet to show that it receives.
+#[derive(Clone, Copy)]
+struct Unproven {
+    /// The first number that is sent there. Only who receives it can acknowledge it.
+    challenge: u64,
+    /// The bytes that have come from there, less those that were sent.
+    credit: usize,
+}
+
 /// What a datagram has brought.
 pub struct Taken {
     pub frames: Vec<Frame>,
@@ -56,6 +65,8 @@ pub struct Taken {
     /// How many packets it was sent in, and whether one before it has been missed.
     pub packets: u32,
     pub has_missed: bool,
+    /// Whether none has passed it.
+    pub is_newest: bool,
     /// Whether it is the echo of a full-sized ping.
     pub has_passed: bool,
     /// The fate of what was sent, without the losses of a busy receiver, which are not the path's.
@@ -71,6 +82,7 @@ pub struct Channel {
     session: Session,
     /// Where its datagrams go.
     pub address: SocketAddr,
+    unproven: Option<Unproven>,
     /// What they say of the way from there.
     pub hearing: Hearing,
     passage: Passage,
@@ -103,6 +115,7 @@ impl Channel {
         Channel {
             session,
             address,
+            unproven: None,
             hearing: Hearing::Unknown,
             passage: Passage::OPEN,
             trial: None,
@@ -120,6 +133,32 @@ impl Channel {
             lagged: None,
             newest_arrived: Time(0),
         }
+    }
+
+    /// Sends its address no more than it [earns](Channel::earn), until that has shown that it receives.
+    /// If this fails, the channel must end.
+    #[must_use]
+    pub fn challenge(&mut self, secret: u32) -> bool {
+        self.longs.clear();
+        self.unproven = self.session.skip(secret).map(|it| Unproven { challenge: it, credit: 0 });
+        self.unproven.is_some()
+    }
+
+    /// So many `bytes` have come from its address.
+    pub fn earn(&mut self, bytes: usize) {
+        self.unproven.iter_mut().for_each(|it| it.credit = it.credit.saturating_add(bytes));
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.unproven.is_none()
+    }
+
+    /// Whether a short `frame` would be sent.
+    pub fn affords(&self, frame: &Frame) -> bool {
+        self.unproven.is_none_or(|Unproven { credit, .. }| {
+            let drafted: usize = self.drafts.iter().map(|it| 2 * (EMPTY_BYTES + it.1.bytes)).sum();
+            drafted + EMPTY_BYTES + packed_size(frame) <= credit
+        })
     }
 
     fn draft(&mut self, lane: Lane) -> &mut Draft {
@@ -161,7 +200,7 @@ impl Channel {
     /// Adds a frame that fits [`ROOM`] to the next datagram of its lane.
     pub fn push(&mut self, cx: &mut Cx, send: Outgoing, terms: Terms) {
         let size = packed_size(&send.frame);
-        if self.draft(send.lane).bytes + size > ROOM {
+        if self.draft(send.lane).bytes + size > self.session.room() {
             self.seal(cx);
         }
         let draft = self.draft(send.lane);
@@ -184,6 +223,7 @@ impl Channel {
         if packed_size(&send.frame) <= ROOM && body as usize <= ROOM {
             return self.push(cx, send, terms);
         }
+        assert!(self.is_proven(), "a body for an address that may not want it");
         if !terms.is_doubled {
             allowance = allowance.lossless();
         }
@@ -195,8 +235,12 @@ impl Channel {
     }
 
     /// Whether a long datagram would arrive before short ones have pushed it out of the window.
-    pub fn has_room_for_body(&self) -> bool {
-        !self.ledger.is_crowded()
+    pub fn has_room_for_body(&mut self) -> bool {
+        if self.session.room() < ROOM {
+            self.ping(false);
+        }
+        // A piece has no preface, and no credit counts it.
+        !self.ledger.is_crowded() && self.session.room() == ROOM && self.is_proven()
     }
 
     /// Sends the bursts that are due.
@@ -268,7 +312,16 @@ impl Channel {
             let flags = self.complete(cx.now, flags);
             let one = self.session.seal(lane, flags, frames.iter().map(|send| &send.frame));
             let stride = one.len();
-            let bytes = if flags.has_copy { one.repeat(2).into() } else { one };
+            let mut copies = 1 + usize::from(flags.has_copy);
+            if let Some(Unproven { credit, .. }) = &mut self.unproven {
+                copies = copies.min(*credit / stride);
+                *credit -= copies * stride;
+            }
+            let bytes = match copies {
+                0 => continue,
+                1 => one,
+                _ => one.repeat(copies).into(),
+            };
             cx.out.datagrams.push(Datagram {
                 to: self.address,
                 bytes,
@@ -340,6 +393,7 @@ impl Channel {
         let (mut settled, mut has_passed) = (Settled::default(), false);
         if lane == Lane::Data {
             settled = self.ledger.on_receipt(cx.now, receipt);
+            self.unproven.take_if(|it| it.challenge < receipt.end);
             // Only a padded ping has a padded echo.
             let is_echo = flags.is_padded && !flags.wants_echo;
             has_passed = self.trial.take_if(|&mut it| is_echo && it < receipt.end).is_some();
@@ -384,6 +438,7 @@ impl Channel {
             hearing: flags.hearing,
             packets: 1 + u32::from(flags.has_copy),
             has_missed: is_gap,
+            is_newest: opened.is_newest,
             has_passed,
             settled,
             needs_retry: settled.lost_question || settled.was_late && is_gap || flags.has_spoilt,

@@ -1,8 +1,9 @@
 //! What the core needs of a cryptographic library. No secret passes this interface.
 
+use super::Pass;
 use alloc::{sync::Arc, vec::Vec};
-use selvedge_types::net::{Card, WIRE_VERSION};
-use selvedge_types::{FabricId, Incarnation, PeerId, ViewVersion};
+use selvedge_types::net::{Access, Card, WIRE_VERSION};
+use selvedge_types::{ClientId, FabricId, Incarnation, PeerId, ViewVersion};
 
 /// The size of a tag.
 pub const TAG_BYTES: usize = 16;
@@ -17,6 +18,27 @@ pub trait Keyring: Send + Sync {
 
     /// The keys shared with the holder of `theirs`, bound to these labels. There are none if the two
     /// have no credentials in common, or the card is unsound.
+    fn agree(&self, theirs: &Card, sealing: &[u8], opening: &[u8]) -> Option<Arc<dyn Cipher>>;
+
+    /// What the token with this public key allows, for as long as it is one of the fabric's.
+    fn access(&self, token: &[u8; 32]) -> Option<Access>;
+
+    /// The keys shared with the bearer of `pass`, if such a token has signed it.
+    fn admit(&self, pass: &Pass, sealing: &[u8], opening: &[u8]) -> Option<Arc<dyn Cipher>>;
+
+    /// A number that nobody can foretell.
+    fn draw(&self) -> u32;
+}
+
+/// One native client's secret key, and its token.
+pub trait Bearer: Send + Sync {
+    /// What its links call it.
+    fn client(&self) -> ClientId;
+
+    /// What it shows members.
+    fn pass(&self) -> &Pass;
+
+    /// The keys shared with the holder of `theirs`, who has them only if it knows the token.
     fn agree(&self, theirs: &Card, sealing: &[u8], opening: &[u8]) -> Option<Arc<dyn Cipher>>;
 }
 
@@ -45,11 +67,14 @@ pub(super) fn label(fabric: FabricId, from: Party, to: Party) -> Vec<u8> {
     let mut label = Vec::from(*b"selvedge datagram between members");
     label.push(WIRE_VERSION);
     label.extend(fabric.0.to_le_bytes());
-    for Party { peer, incarnation, admitted, card } in [from, to] {
-        label.extend(peer.0.to_le_bytes());
-        label.extend(incarnation.0.to_le_bytes());
-        label.extend(admitted.0.to_le_bytes());
-        label.extend(card.key);
-    }
+    name(&mut label, from);
+    name(&mut label, to);
     label
+}
+
+pub(super) fn name(label: &mut Vec<u8>, Party { peer, incarnation, admitted, card }: Party) {
+    label.extend(peer.0.to_le_bytes());
+    label.extend(incarnation.0.to_le_bytes());
+    label.extend(admitted.0.to_le_bytes());
+    label.extend(card.key);
 }

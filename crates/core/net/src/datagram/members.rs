@@ -1,12 +1,16 @@
 //! Which keys this process has for each member, by the view.
 
-use super::{Keyring, Party, Session};
+use super::pass::{Rebuff, Visit};
+use super::{Bearer, Keyring, Party, Session};
 use alloc::{collections::VecDeque, sync::Arc};
+use selvedge_types::net::Access;
 use selvedge_types::{Duration, PeerId, Table, Time, ViewVersion};
 use selvedge_view::View;
 
 /// By this time after an admission, nearly every member has a view with its key.
 const SPREAD: Duration = Duration::from_secs(2);
+/// For how long a client keeps to links after a member has rebuffed it.
+const REBUFFED_FOR: Duration = Duration::from_secs(2);
 
 /// What a session was made for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,11 +26,20 @@ pub enum Keys {
     Same,
     /// Those in use have ended. There is no session if the two can agree on no key.
     New(Option<Session>),
+    /// A client's next visit to a member that has rebuffed it, and may do so again.
+    Doubtful(Session),
 }
 
 #[derive(Clone, Default)]
 pub struct Members {
     pub keyring: Option<Arc<dyn Keyring>>,
+    /// A client has this instead.
+    pub bearer: Option<Arc<dyn Bearer>>,
+    /// The serial and the stamp of its next visit.
+    pub serial: u32,
+    pub wall_ms: u64,
+    tickets: Table<PeerId, PeerId>,
+    rebuffed_until: Table<PeerId, Time>,
     /// This process, while the view lists its card.
     me: Option<PeerId>,
     known: Table<PeerId, Admissions>,
@@ -44,8 +57,8 @@ fn party(view: &View, peer: PeerId) -> Option<Party<'_>> {
 impl Members {
     /// `me` is the member at this process's address.
     pub fn on_view(&mut self, now: Time, view: &View, me: Option<PeerId>) {
-        let Some(keyring) = &self.keyring else { return };
-        self.me = me.filter(|&me| party(view, me).is_some_and(|it| it.card == keyring.card()));
+        let card = self.keyring.as_ref().map(|keyring| keyring.card());
+        self.me = me.filter(|&me| party(view, me).is_some_and(|it| Some(it.card) == card));
         self.catch_up(now);
         self.spreading.push_back((now + SPREAD, view.version()));
     }
@@ -58,31 +71,71 @@ impl Members {
 
     /// Whether this process can have keys at all.
     pub fn is_party(&self) -> bool {
-        self.me.is_some()
+        self.me.is_some() || self.bearer.is_some()
     }
 
-    /// Forgets a member that has been removed.
+    /// Whether `peer` can have sealed anything for this process. A client always speaks first.
+    pub fn may_send(&self, peer: PeerId) -> bool {
+        self.bearer.is_none() || self.tickets.contains_key(&peer)
+    }
+
+    /// What the token with this public key allows, while this process is a member.
+    pub fn access(&self, token: &[u8; 32]) -> Option<Access> {
+        self.me.and(self.keyring.as_ref())?.access(token)
+    }
+
+    /// This member's end of a visit.
+    pub fn host(&self, view: &View, visit: &Visit) -> Option<Session> {
+        Session::host(self.keyring.as_deref()?, view.fabric(), visit, party(view, self.me?)?)
+    }
+
+    pub fn draw(&self) -> Option<u32> {
+        Some(self.keyring.as_ref()?.draw())
+    }
+
+    /// Says whether `rebuff` names a visit of this client's.
+    pub fn on_rebuff(&mut self, now: Time, Rebuff { member, ticket }: Rebuff) -> bool {
+        let is_meant = self.tickets.get(&member) == Some(&ticket);
+        self.rebuffed_until.extend(is_meant.then_some((member, now + REBUFFED_FOR)));
+        is_meant
+    }
+
+    /// Forgets a member that has been removed, or a visit. Neither's keys come back.
     pub fn forget(&mut self, peer: PeerId) {
         self.known.remove(&peer);
+        self.tickets.remove(&peer);
     }
 
     /// Whether `peer` can be expected to have the keys too.
     pub fn is_mutual(&mut self, now: Time, view: &View, peer: PeerId) -> bool {
         self.catch_up(now);
         let is_known = |peer| view.member(peer).is_some_and(|it| it.admitted <= self.spread);
-        self.me.is_some_and(is_known) && is_known(peer)
+        let may_visit = || self.rebuffed_until.get(&peer).is_none_or(|&until| now >= until);
+        (self.me.is_some_and(is_known) || self.bearer.is_some() && may_visit()) && is_known(peer)
     }
 
     /// The keys that `view` gives for `peer`, if any. Keys make way only for those of later
     /// admissions, so none is ever used with fresh counters and windows.
     pub fn keys(&mut self, view: &View, peer: PeerId) -> Option<Keys> {
-        let (me, other) = (party(view, self.me?)?, party(view, peer)?);
-        let listed = Admissions { versions: [me.admitted, other.admitted], key: other.card.key };
+        let (me, other) = (self.me.and_then(|me| party(view, me)), party(view, peer)?);
+        let admitted = if self.bearer.is_some() { ViewVersion(0) } else { me?.admitted };
+        let listed = Admissions { versions: [admitted, other.admitted], key: other.card.key };
         if let Some(known) = self.known.get(&peer).filter(|it| it.versions >= listed.versions) {
             return (*known == listed).then_some(Keys::Same);
         }
-        let session = Session::new(self.keyring.as_deref()?, view.fabric(), me, other);
+        let session = match self.bearer.as_deref() {
+            Some(bearer) => {
+                let visit = Visit::new(self.serial, self.wall_ms, *bearer.pass());
+                self.serial = self.serial.wrapping_add(1);
+                self.tickets.insert(peer, visit.ticket);
+                Session::visit(bearer, view.fabric(), &visit, other)
+            }
+            None => Session::new(self.keyring.as_deref()?, view.fabric(), me?, other),
+        };
         self.known.insert(peer, listed);
-        Some(Keys::New(session))
+        Some(match (session, self.rebuffed_until.remove(&peer)) {
+            (Some(session), Some(_)) => Keys::Doubtful(session),
+            (session, _) => Keys::New(session),
+        })
     }
 }

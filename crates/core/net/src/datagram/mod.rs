@@ -1,10 +1,10 @@
-//! Authenticated datagrams between two members. `journal/direct-datagrams.md` has the arguments.
+//! Authenticated datagrams between a member and another process. `journal/direct-datagrams.md` has the arguments.
 //!
 //! | Bytes | In the clear, and authenticated |
 //! |---|---|
 //! | 1 | The lane, so that an adapter can put control first without a key |
 //! | 1 | [`MARK`], which tells it from QUIC on the same port |
-//! | 4 | The sender's id |
+//! | 4 | The sender's id, or a client's ticket |
 //! | 8 | Its number in that lane. The lane and the number are the nonce |
 //! | | **Sealed** |
 //! | 1 | Flags |
@@ -21,16 +21,19 @@
 pub(crate) mod channel;
 pub(crate) mod channels;
 pub(crate) mod following;
+pub(crate) mod guests;
 mod keys;
 mod ledger;
 mod members;
+pub(crate) mod pass;
 pub(crate) mod passage;
 mod pieces;
 mod session;
 pub(crate) mod table;
 mod window;
 
-pub use keys::{Cipher, Keyring, Nonce, Party, TAG_BYTES};
+pub use keys::{Bearer, Cipher, Keyring, Nonce, Party, TAG_BYTES};
+pub use pass::{Pass, Visit};
 pub use session::{Dropped, Flags, Hearing, Opened, Session};
 pub use window::Receipt;
 
@@ -69,8 +72,9 @@ pub struct Header {
 }
 
 impl Header {
-    /// Reads the header, if `bytes` have the form of a datagram.
-    pub fn read(bytes: &[u8]) -> Option<Header> {
+    /// Reads the header, if `packet` has the form of a datagram.
+    pub fn read(packet: &[u8]) -> Option<Header> {
+        let bytes = pass::past_preface(packet);
         let (&[first, MARK], rest) = bytes.split_first_chunk()? else { return None };
         let lane = *[Lane::Control, Lane::Data, Lane::Bulk].get(usize::from(first))?;
         let most = if lane == Lane::Bulk { MOST_PIECE_BYTES } else { MOST_BYTES };

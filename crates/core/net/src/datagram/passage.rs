@@ -5,9 +5,10 @@
 //! a site, for longer each time.
 
 use super::Hearing;
+use super::channel::{Channel, Taken};
 use super::ledger::{PATIENCE, Settled};
 use crate::transport::LOSSLESS_PACKETS;
-use selvedge_types::{Backoff, Duration, Time};
+use selvedge_types::{Backoff, Cx, Duration, Time};
 
 /// The waits between pings that nobody answers. The longest is half a minute.
 const PINGS: Backoff = Backoff::new(PATIENCE, 7);
@@ -73,8 +74,27 @@ pub struct Site {
 }
 
 impl Site {
+    /// Whether datagrams get through on a `channel` to there. Finds out if that is in doubt.
+    pub fn passes(&mut self, now: Time, channel: &mut Channel) -> bool {
+        let passes = channel.passes(now);
+        if passes && self.passage.take_ping(now) {
+            channel.ping(true);
+        }
+        passes && self.passage.is_open()
+    }
+
+    /// Learns from a datagram that has come from there.
+    pub fn on_taken(&mut self, cx: &mut Cx, taken: &Taken) {
+        self.on_heard(taken.packets, taken.has_missed);
+        if self.on_settled(cx.now, taken.settled) {
+            cx.mark("losses-close-site");
+        } else if taken.has_passed {
+            self.on_echo(cx.now);
+        }
+    }
+
     /// Takes the fate of datagrams that were sent there. Says whether that closes it.
-    pub fn on_settled(&mut self, now: Time, Settled { arrived, lost, .. }: Settled) -> bool {
+    fn on_settled(&mut self, now: Time, Settled { arrived, lost, .. }: Settled) -> bool {
         let round = &mut self.round;
         if round.settled == 0 || !self.passage.is_open {
             *round = Round { began: now, ..Round::default() };
@@ -97,7 +117,7 @@ impl Site {
     }
 
     /// One of its peers has echoed a full-sized ping.
-    pub fn on_echo(&mut self, now: Time) {
+    fn on_echo(&mut self, now: Time) {
         if now >= self.closed_until {
             self.passage = Passage::OPEN;
         }
@@ -111,7 +131,7 @@ impl Site {
     }
 
     /// So many `packets` have come from it, perhaps after one that was missed.
-    pub fn on_heard(&mut self, packets: u32, has_missed: bool) {
+    fn on_heard(&mut self, packets: u32, has_missed: bool) {
         self.clean = if has_missed { 0 } else { self.clean.saturating_add(packets) };
         (self.has_missed, self.silent_peers) = (self.has_missed || has_missed, 0);
     }

@@ -1,11 +1,15 @@
 //! Sealing and opening, for one pair of admissions.
 
-use super::keys::{Cipher, Keyring, Party, TAG_BYTES, label};
+use super::keys::{Bearer, Cipher, Keyring, Party, TAG_BYTES, label};
+use super::pass::{Visit, past_preface};
 use super::window::{Receipt, Window};
-use super::{EMPTY_BYTES, FOLLOWED, HEADER_BYTES, Header, MOST_BYTES, packed_size};
+use super::{EMPTY_BYTES, FOLLOWED, HEADER_BYTES, Header, MOST_BYTES, ROOM, packed_size};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::{Frame, Lane};
 use selvedge_types::{Bytes, FabricId, PeerId};
+
+/// A sender that skips numbers goes on at a multiple of this, so that it passes for no loss.
+const SKIP: u64 = 1 << 16;
 
 /// What a sender says of one datagram.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,6 +78,8 @@ pub struct Session {
     me: PeerId,
     sent: [u64; 3],
     windows: [Window; 3],
+    /// What a client puts before each datagram until it has taken one.
+    preface: Vec<u8>,
 }
 
 impl Session {
@@ -86,8 +92,47 @@ impl Session {
     ) -> Option<Session> {
         (me.card == keyring.card() && me.peer != other.peer).then_some(())?;
         let (sealing, opening) = (label(fabric, me, other), label(fabric, other, me));
-        let cipher = keyring.agree(other.card, &sealing, &opening)?;
-        Some(Session { cipher, me: me.peer, sent: [0; 3], windows: Default::default() })
+        Some(Session::with(keyring.agree(other.card, &sealing, &opening)?, me.peer))
+    }
+
+    /// A client's end of its `visit` to `member`.
+    pub fn visit(
+        bearer: &dyn Bearer,
+        fabric: FabricId,
+        visit: &Visit,
+        member: Party,
+    ) -> Option<Session> {
+        let [sealing, opening] = visit.labels(fabric, member);
+        let cipher = bearer.agree(member.card, &sealing, &opening)?;
+        Some(Session { preface: visit.preface(), ..Session::with(cipher, visit.ticket) })
+    }
+
+    /// The member's end, if the pass is good.
+    pub fn host(
+        keyring: &dyn Keyring,
+        fabric: FabricId,
+        visit: &Visit,
+        me: Party,
+    ) -> Option<Session> {
+        (me.card == keyring.card()).then_some(())?;
+        let [opening, sealing] = visit.labels(fabric, me);
+        Some(Session::with(keyring.admit(&visit.pass, &sealing, &opening)?, me.peer))
+    }
+
+    fn with(cipher: Arc<dyn Cipher>, me: PeerId) -> Session {
+        Session { cipher, me, sent: [0; 3], windows: Default::default(), preface: Vec::new() }
+    }
+
+    /// What the frames of its next datagram may take. That never shrinks.
+    pub(super) fn room(&self) -> usize {
+        ROOM - self.preface.len()
+    }
+
+    /// Skips a `secret` amount of the data lane's numbers, unless half of them are spent. Gives the next.
+    pub(super) fn skip(&mut self, secret: u32) -> Option<u64> {
+        let sent = Some(&mut self.sent[Lane::Data as usize]).filter(|it| **it < u64::MAX / 2)?;
+        *sent = (*sent / SKIP + 1 + u64::from(secret)) * SKIP;
+        Some(*sent)
     }
 
     /// The number that the next datagram of `lane` will have.
@@ -102,10 +147,12 @@ impl Session {
         flags: Flags,
         frames: impl Iterator<Item = &'a Frame> + Clone,
     ) -> Bytes {
-        let size = EMPTY_BYTES + frames.clone().map(packed_size).sum::<usize>();
+        let size =
+            self.preface.len() + EMPTY_BYTES + frames.clone().map(packed_size).sum::<usize>();
         assert!(size <= MOST_BYTES, "a datagram of {size} bytes");
         let (mut bytes, receipt) =
             (Vec::with_capacity(size), self.windows[lane as usize].receipt());
+        bytes.extend_from_slice(&self.preface);
         self.seal_with(&mut bytes, lane, |text| {
             write_text(text, flags, receipt, frames);
             if flags.is_padded {
@@ -163,7 +210,7 @@ impl Session {
         if self.windows[header.lane as usize].has(header.number) {
             return Err(Dropped::Repeated);
         }
-        let (clear, sealed) = packet.split_at(HEADER_BYTES);
+        let (clear, sealed) = past_preface(packet).split_at(HEADER_BYTES);
         let mut text = sealed.to_vec();
         if !self.cipher.open(header.nonce(), clear, &mut text) {
             return Err(Dropped::Unsound);
@@ -210,8 +257,10 @@ impl Session {
         if receipt.end > self.sent[lane as usize] {
             return Err(Dropped::RolledBack);
         }
-        let (is_next, is_newest) = (number == window.end(), number >= window.end());
+        let is_newest = number >= window.end();
+        let is_next = number == window.end() || is_newest && number.is_multiple_of(SKIP);
         window.take(number);
+        self.preface = Vec::new();
         Ok(Opened { flags, receipt, is_next, is_newest, frames })
     }
 

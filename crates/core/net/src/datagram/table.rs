@@ -3,6 +3,7 @@
 use super::channel::{Channel, Taken, Terms};
 use super::channels::Channels;
 use super::members::{Keys, Members};
+use super::pass::Rebuff;
 use super::passage::Site;
 use super::{Dropped, Header};
 use selvedge_types::net::Outgoing;
@@ -27,10 +28,23 @@ impl Datagrams {
         self.members.on_view(now, view, me);
         for &peer in view.changed_members().unwrap_or_default() {
             if view.member(peer).is_some_and(|member| !member.is_listed()) {
-                self.members.forget(peer);
-                self.channels.remove(peer);
+                self.forget(peer);
             }
         }
+    }
+
+    fn forget(&mut self, peer: PeerId) {
+        self.members.forget(peer);
+        self.channels.remove(peer);
+    }
+
+    /// Ends the visit that `rebuff` names, if this client has it. Says whether it did.
+    pub fn on_rebuff(&mut self, now: Time, rebuff: Rebuff) -> bool {
+        let is_meant = self.members.on_rebuff(now, rebuff);
+        if is_meant {
+            self.forget(rebuff.member);
+        }
+        is_meant
     }
 
     /// Does something with the channel to `peer`, under the keys that `view` gives.
@@ -44,6 +58,10 @@ impl Datagrams {
         match self.members.keys(view, peer)? {
             Keys::Same => {}
             Keys::New(Some(it)) => self.channels.insert(peer, Channel::new(it, member.address)),
+            Keys::Doubtful(it) => {
+                self.channels.insert(peer, Channel::new(it, member.address));
+                self.doubt(peer);
+            }
             Keys::New(None) => self.channels.remove(peer),
         }
         let site = self.sites.entry(member.site).or_default();
@@ -56,13 +74,7 @@ impl Datagrams {
 
     /// Whether datagrams get through to `peer`. Finds out if that is in doubt.
     pub fn reaches(&mut self, now: Time, view: &View, peer: PeerId) -> bool {
-        let passes = |channel: &mut Channel, site: &mut Site| {
-            let passes = channel.passes(now);
-            if passes && site.passage.take_ping(now) {
-                channel.ping(true);
-            }
-            passes && site.passage.is_open()
-        };
+        let passes = |channel: &mut Channel, site: &mut Site| site.passes(now, channel);
         self.members.is_mutual(now, view, peer) && self.with(view, peer, passes) == Some(true)
     }
 
@@ -84,18 +96,15 @@ impl Datagrams {
         bytes: &[u8],
         arrived: Time,
     ) -> Option<(PeerId, Taken)> {
-        let from = Header::read(bytes)?.sender;
+        let from = Some(Header::read(bytes)?.sender).filter(|&it| self.members.may_send(it))?;
         let taken = self.with(view, from, |channel, site| {
             let taken = channel.open(cx, bytes, arrived)?;
-            site.on_heard(taken.packets, taken.has_missed);
-            if site.on_settled(cx.now, taken.settled) {
-                cx.mark("losses-close-site");
-            } else if taken.has_passed {
-                site.on_echo(cx.now);
-            }
+            site.on_taken(cx, &taken);
             Ok(taken)
         })?;
-        if let Err(Dropped::RolledBack) = taken {
+        if matches!(taken, Err(Dropped::RolledBack)) && self.members.bearer.is_some() {
+            self.forget(from);
+        } else if let Err(Dropped::RolledBack) = taken {
             cx.emit(Event::Fatal("this process was rolled back or cloned with its memory".into()));
             *self = Datagrams::default();
         }

@@ -3,20 +3,28 @@
 use super::sending::member_at;
 use super::{Delivery, Notice, Paths};
 use crate::datagram::channel::{BUSY_SLACK, Terms};
-use crate::datagram::{Hearing, Keyring, ROOM};
+use crate::datagram::guests::Packet;
+use crate::datagram::pass::{PREFACE_BYTES, Rebuff};
+use crate::datagram::{Bearer, Header, Hearing, Keyring, ROOM};
 use crate::{Cause, Forward, Leg, PathMessage};
-use alloc::sync::Arc;
-use selvedge_types::net::{Access, Endpoint, Frame, Lane, Manner, Protocol};
-use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId, Time};
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::net::{Access, Endpoint, Frame, Lane, Manner, Protocol, SocketAddr};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Rng, SiteId, Time};
 use selvedge_view::View;
 
 /// The largest head that fits a datagram, with a [`Forward`] around it.
-const LARGEST_HEAD: usize = ROOM - 128;
+pub(super) const LARGEST_HEAD: usize = ROOM - 128;
 
 impl Paths {
     /// Lets this peer use datagrams, once a view lists the keyring's card.
     pub fn set_keyring(&mut self, keyring: Arc<dyn Keyring>) {
         self.datagrams.members.keyring = Some(keyring);
+    }
+
+    /// Lets this client use datagrams.
+    pub fn set_bearer(&mut self, rng: &mut Rng, bearer: Arc<dyn Bearer>) {
+        let members = &mut self.datagrams.members;
+        (members.bearer, members.serial) = (Some(bearer), rng.u64() as u32);
     }
 
     /// Whether a frame that would cross a trunk to `peer` goes as a datagram instead.
@@ -30,10 +38,11 @@ impl Paths {
     ) -> bool {
         let Ok(envelope) = frame.open() else { return false };
         let is_hidden = |peer| self.directory.hidden(peer).is_some();
-        if envelope.manner == Manner::Ordered || self.me.is_none_or(is_hidden) || is_hidden(peer) {
+        if envelope.manner == Manner::Ordered || self.me.is_some_and(is_hidden) || is_hidden(peer) {
             return false;
         }
-        if frame.head.len() > LARGEST_HEAD {
+        self.datagrams.members.wall_ms = cx.wall_ms;
+        if frame.head.len() + PREFACE_BYTES * usize::from(self.me.is_none()) > LARGEST_HEAD {
             match envelope.manner {
                 manner if manner.asks() => self.following.on_large_exchange(cx.now, peer, manner),
                 _ => self.following.on_large_answer(cx.now, peer, envelope.manner, frame.size()),
@@ -110,6 +119,9 @@ impl Paths {
 
     /// Notes a frame from `origin` that has come by a link, which later ones may have to follow.
     pub fn on_linked(&mut self, cx: &Cx, origin: Endpoint, frame: &Frame) {
+        if let Endpoint::Relayed { client, .. } = origin {
+            self.guests.on_asked_by_link(client);
+        }
         let manner = frame.open().map_or(Manner::Ordered, |envelope| envelope.manner);
         if manner != Manner::Ordered
             && !self.is_last_a_datagram
@@ -125,15 +137,26 @@ impl Paths {
         }
     }
 
-    /// Takes a packet. Gives the frames of the datagram that it is or completes, if that is a
-    /// member's and has not come before.
+    /// Takes a packet. Gives the frames of the datagram that it is or completes, if that is
+    /// authentic and has not come before.
     pub fn on_datagram(
         &mut self,
         cx: &mut Cx,
+        from: SocketAddr,
         bytes: &[u8],
         arrived: Time,
-    ) -> Option<impl Iterator<Item = Delivery> + use<>> {
+    ) -> Option<Vec<Delivery>> {
         let view = self.view.as_ref()?;
+        if Header::read(bytes)?.is_clients() {
+            return self.on_guests_packet(cx, &view.clone(), Packet { from, bytes, arrived });
+        } else if let Some(rebuff) = Rebuff::read(bytes) {
+            if let Some(at) = view.endpoint(rebuff.member)
+                && self.datagrams.on_rebuff(cx.now, rebuff)
+            {
+                self.report_loss(cx, rebuff.member, at);
+            }
+            return None;
+        }
         let (peer, taken) = self.datagrams.open(cx, view, bytes, arrived)?;
         let (from, site) = (view.endpoint(peer)?, view.member(peer)?.site);
         self.is_last_a_datagram = true;
@@ -154,18 +177,32 @@ impl Paths {
         if taken.frames.first().is_some_and(is_overloaded) {
             self.detours.on_overload(cx.now);
         }
-        let owed = |manner| self.following.unsent(cx.now, peer, manner);
-        let (access, unsent) = (Access::Peer, owed(Manner::Tells) + owed(Manner::TellsOfChunk));
-        Some(taken.frames.into_iter().map(move |frame| Delivery { from, access, unsent, frame }))
+        let (access, unsent) = (Access::Peer, self.owed(cx.now, peer));
+        Some(
+            taken
+                .frames
+                .into_iter()
+                .map(|frame| Delivery { from, access, unsent, frame })
+                .collect(),
+        )
+    }
+
+    /// The most that may wait for `peer` on the trunk.
+    pub(super) fn owed(&self, now: Time, peer: PeerId) -> usize {
+        let owed = |manner| self.following.unsent(now, peer, manner);
+        owed(Manner::Tells) + owed(Manner::TellsOfChunk)
     }
 
     /// Seals the datagrams of a batch of inputs.
     pub fn flush(&mut self, cx: &mut Cx) {
         self.datagrams.flush(cx);
+        self.guests.channels.flush(cx);
     }
 
     pub(super) fn tick_datagrams(&mut self, cx: &mut Cx, view: &View, timeout_slack: Duration) {
         let slack = timeout_slack + BUSY_SLACK * self.is_strained(cx).into();
+        // A guest is told of its own spoilt bodies, and asks again by itself.
+        while self.guests.channels.poll_silent(cx.now, slack).is_some() {}
         while let Some(peer) = self.datagrams.poll_silent(cx.now, view, slack) {
             view.endpoint(peer).into_iter().for_each(|to| self.report_loss(cx, peer, to));
         }

@@ -1,12 +1,12 @@
 //! Datagrams on paths that carry some of them, and not others.
 
 use super::mesh::{Mesh, endpoint};
-use crate::datagram::{Cipher, Keyring, Nonce, TAG_BYTES};
+use crate::datagram::{Bearer, Cipher, Keyring, Nonce, Pass, TAG_BYTES};
 use alloc::{boxed::Box, sync::Arc, vec};
-use selvedge_types::net::Card;
+use selvedge_types::net::{Access, Card};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::RequestKind;
-use selvedge_types::{Bytes, Rng};
+use selvedge_types::{Bytes, ClientId, Rng};
 
 /// Hides and checks nothing.
 pub struct PlainKeyring(Card);
@@ -20,6 +20,32 @@ impl PlainKeyring {
 impl Keyring for PlainKeyring {
     fn card(&self) -> &Card {
         &self.0
+    }
+
+    fn agree(&self, _: &Card, _: &[u8], _: &[u8]) -> Option<Arc<dyn Cipher>> {
+        Some(Arc::new(PlainKeyring::new(0)))
+    }
+
+    fn access(&self, token: &[u8; 32]) -> Option<Access> {
+        (token[0] == 0).then_some(Access::Read)
+    }
+
+    fn admit(&self, _: &Pass, _: &[u8], _: &[u8]) -> Option<Arc<dyn Cipher>> {
+        Some(Arc::new(PlainKeyring::new(0)))
+    }
+
+    fn draw(&self) -> u32 {
+        77
+    }
+}
+
+impl Bearer for Pass {
+    fn client(&self) -> ClientId {
+        ClientId(7)
+    }
+
+    fn pass(&self) -> &Pass {
+        self
     }
 
     fn agree(&self, _: &Card, _: &[u8], _: &[u8]) -> Option<Arc<dyn Cipher>> {
@@ -41,7 +67,7 @@ impl Cipher for PlainKeyring {
 const FROM: usize = 0;
 const TO: usize = 1;
 
-fn question(bytes: usize) -> RequestKind {
+pub fn question(bytes: usize) -> RequestKind {
     let (role, args) = ("list/0".parse().unwrap(), vec![0; bytes].into());
     let invocation = Invocation { role, method: "read".into(), args };
     RequestKind::QueryReplica { invocation, ahead: None }

@@ -54,8 +54,8 @@ pub struct Mesh {
     pub drops: Drops,
     /// Between whom it drops every second copy.
     pub drops_copies: Option<Pair>,
-    /// The datagrams that are on their way, and when they arrive.
-    datagrams: Vec<(Time, Datagram)>,
+    /// The datagrams that are on their way, when they arrive, and from whom.
+    datagrams: Vec<(Time, usize, Datagram)>,
 }
 
 /// What happened during one [`Mesh::run`].
@@ -203,8 +203,11 @@ impl Mesh {
             self.net.advance(self.step);
             let now = self.net.now();
             self.run_until(now);
-            for (_, it) in Vec::from_iter(self.datagrams.extract_if(.., |(at, _)| *at <= now)) {
-                it.packets().for_each(|packet| self.receive_datagram(node_at(it.to), packet));
+            for (_, from, it) in
+                Vec::from_iter(self.datagrams.extract_if(.., |(at, ..)| *at <= now))
+            {
+                it.packets()
+                    .for_each(|packet| self.receive_datagram((from, node_at(it.to)), packet));
             }
             self.breaking.retain(|&(from, to), _| self.net.is_cut(from, to));
             for ((from, to), _) in Vec::from_iter(self.breaking.extract_if(.., |_, at| *at <= now))
@@ -243,9 +246,9 @@ impl Mesh {
         }
     }
 
-    fn receive_datagram(&mut self, to: usize, bytes: &[u8]) {
+    pub fn receive_datagram(&mut self, (from, to): Pair, bytes: &[u8]) {
         let deliveries = self.at(to, |paths, cx| {
-            let outers = paths.on_datagram(cx, bytes, cx.now)?;
+            let outers = paths.on_datagram(cx, address(from), bytes, cx.now)?;
             let take = |outer: Delivery| {
                 let frame = outer.frame.clone();
                 let envelope = frame.open().unwrap();
@@ -254,7 +257,7 @@ impl Mesh {
                     _ => Some(outer),
                 }
             };
-            Some(Vec::from_iter(outers.filter_map(take)))
+            Some(Vec::from_iter(outers.into_iter().filter_map(take)))
         });
         for delivery in deliveries.into_iter().flatten() {
             self.traffic.by_datagram += 1;
@@ -293,7 +296,8 @@ impl Mesh {
             ((at != CLIENT).then_some(PeerId(at as u32)), self.overloaded.contains(&at));
         let sender = Sender { peer, shed_below: shed_below.into(), ..Sender::default() };
         let (now, rng, index) = (self.net.now(), &mut self.rng, at.min(self.peers.len() - 1));
-        let cx = &mut Cx { now, wall_ms: 0, sender, rng, probe: &probe, out: &mut out };
+        let cx =
+            &mut Cx { now, wall_ms: now.0 / 1_000_000, sender, rng, probe: &probe, out: &mut out };
         let paths = &mut self.peers[index];
         paths.on_view(cx, &self.view);
         let result = input(paths, cx);
@@ -311,7 +315,7 @@ impl Mesh {
                 datagram.bytes.truncate(datagram.stride);
             }
             if !self.net.is_cut(at, to) && !(self.drops)((at, to), &datagram) {
-                self.datagrams.push((now + HOP, datagram));
+                self.datagrams.push((now + HOP, at, datagram));
             }
         }
         for send in out.sends {

@@ -3,6 +3,7 @@
 mod datagrams;
 mod detours;
 mod gates;
+mod guests;
 mod mesh;
 mod pieces;
 mod trunks;

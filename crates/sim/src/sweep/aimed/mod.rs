@@ -21,6 +21,7 @@ const SCENARIOS: &[&str] = &[
     include_str!("checkpoint-drops-deleted.toml"),
     include_str!("window-forgets-numbers.toml"),
     include_str!("index-hides-lost-names.toml"),
+    include_str!("ended-visit-returns.toml"),
 ];
 
 /// Each is played once in this many seeds.

@@ -1,0 +1,116 @@
+//! Native clients' requests and their answers, as datagrams.
+//!
+//! A request names a peer to which its client has a link. Whatever can't go back as a datagram goes
+//! through that peer, as if the request had come that way.
+
+use super::direct::LARGEST_HEAD;
+use super::sending::member_at;
+use super::{Delivery, Paths};
+use crate::datagram::Hearing;
+use crate::datagram::channel::Terms;
+use crate::datagram::guests::{Brought, Packet};
+use crate::trunks::{Side, WIDE_AREA};
+use crate::{Forward, PathMessage};
+use alloc::vec::Vec;
+use selvedge_types::net::{Endpoint, Envelope, Frame, Lane, Manner, Outgoing, Protocol};
+use selvedge_types::request::{Answer, Response};
+use selvedge_types::{Cx, Duration, SiteId};
+use selvedge_view::View;
+
+/// For how long a guest's bodies keep to the trunk after one was late or lost. The fault may be its
+/// own line's, so it shuts no gate for others.
+const ALARMED_FOR: Duration = Duration::from_secs(10);
+
+impl Paths {
+    /// What this client calls itself in a datagram for `site`. It needs a link to an end of that trunk.
+    pub(super) fn return_address(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        site: SiteId,
+    ) -> Option<Endpoint> {
+        let client = self.datagrams.members.bearer.as_ref()?.client();
+        let half = self.trunks.distance(site)? / 2;
+        for (side, nearer) in [(Side::Local, half.max(WIDE_AREA)), (Side::Remote, Duration::MAX)] {
+            self.keep_warm(cx, view, site, side);
+            for via in self.pair(cx.now, view, site, side) {
+                if self.links.is_open(cx.now, via) && self.ends.is_fit(cx, view, via, nearer) {
+                    return Some(Endpoint::Relayed { client, via });
+                }
+            }
+        }
+        None
+    }
+
+    /// Takes a packet that claims to be a client's, and gives its requests.
+    pub(super) fn on_guests_packet(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        packet: Packet,
+    ) -> Option<Vec<Delivery>> {
+        let Brought { ticket, access, taken } =
+            self.guests.open(cx, view, &self.datagrams.members, self.me?, packet)?;
+        if taken.is_alarming {
+            self.guests.with(ticket, |_, guest| guest.no_bodies_until = cx.now + ALARMED_FOR);
+        }
+        let request = |outer: Frame| {
+            let envelope = outer.open().ok().filter(|it| it.protocol == Protocol::Path)?;
+            let PathMessage::Forward(Forward { from, head, .. }) = envelope.message().ok()? else {
+                return None;
+            };
+            let Endpoint::Relayed { client, via } = from else { return None };
+            let (frame, unsent) = (Frame { head, ..outer }, self.owed(cx.now, via));
+            let is_request = frame.open().ok()?.protocol == Protocol::Request;
+            (is_request && view.member(via).is_some() && self.guests.on_asked(ticket, client))
+                .then_some(Delivery { from, access, unsent, frame })
+        };
+        Some(taken.frames.into_iter().filter_map(request).collect())
+    }
+
+    /// Sends an answer to a guest as a datagram, or else gives it back.
+    pub(super) fn answer_guest(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        send: Outgoing,
+    ) -> Option<Outgoing> {
+        let Endpoint::Relayed { client, .. } = send.to else { return Some(send) };
+        let Some(ticket) = self.guests.reach(cx.now, client) else { return Some(send) };
+        let (now, bytes) = (cx.now, cx.probe.size_of(&send.frame.body));
+        let fits = send.frame.open().is_ok_and(may_be_lost)
+            && send.frame.head.len() <= LARGEST_HEAD
+            && (bytes > 0 || send.lane == Lane::Data);
+        // Only a client beside a trunk's end shares that trunk's way.
+        let site = member_at(view, send.to).map(|(_, site)| site);
+        let gate = site.filter(|&site| bytes > 0 && self.gates.admits(now, site, bytes));
+        if bytes > 0 {
+            self.gates.on_body(now);
+        }
+        self.guests.with(ticket, |channel, guest| {
+            let terms = Terms { round_trip: None, is_doubled: guest.hears != Hearing::Lossless };
+            let takes_bodies = channel.has_room_for_body() && now >= guest.no_bodies_until;
+            if fits && bytes == 0 && channel.affords(&send.frame) {
+                cx.mark("guest-answered");
+                channel.push(cx, send, terms);
+            } else if let Some(site) = gate.filter(|_| fits && takes_bodies) {
+                cx.mark("body-goes-direct");
+                channel.push_body(cx, send, terms, self.gates.pass(now, site, bytes));
+            } else {
+                // The echo will show that the address receives.
+                if fits && !channel.is_proven() {
+                    channel.ping(false);
+                }
+                return Some(send);
+            }
+            None
+        })?
+    }
+}
+
+/// Whether a guest asks again if it misses this. Its last request was a datagram, so it hears refusals too.
+fn may_be_lost(envelope: Envelope) -> bool {
+    envelope.manner != Manner::Ordered
+        || envelope.protocol == Protocol::Answer
+            && matches!(envelope.message(), Ok(Answer { response: Response::Refused(_), .. }))
+}
