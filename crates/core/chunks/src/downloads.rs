@@ -5,7 +5,7 @@ use crate::message::{RepairMessage, Wanted};
 use crate::shared::PER_BODY;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use selvedge_net::flow::{Arrival, Assembly, Class, Destination, Flow, Stage};
+use selvedge_flow::{Arrival, Assembly, Class, Destination, Flow, Stage};
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, Time};
 
@@ -263,7 +263,7 @@ impl Download {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use selvedge_net::flow::UNIT_BYTES;
+    use selvedge_flow::UNIT_BYTES;
     use selvedge_types::net::Sender;
     use selvedge_types::{Outputs, Probe, Rng};
 

@@ -1,6 +1,6 @@
 //! Limits and timeouts.
 
-use selvedge_net::flow::UNIT_BYTES;
+use selvedge_flow::UNIT_BYTES;
 use selvedge_types::{Duration, Rng};
 
 /// How a holder compares and fetches chunks.

@@ -6,13 +6,11 @@ extern crate alloc;
 pub mod congestion;
 pub mod datagram;
 pub mod fec;
-pub mod throttle;
 pub mod transport;
 
 mod custody;
 mod detour;
 mod ends;
-pub mod flow;
 mod gates;
 mod links;
 mod message;

@@ -1,9 +1,9 @@
 //! Which links add a QUIC connection to their TCP one, what they drop from a standing queue, and
 //! what is known of a link's path.
 
-use crate::flow::LONGEST_STALL;
 use crate::{Allowance, PathMessage};
 use selvedge_types::Duration;
+use selvedge_types::net::LONGEST_STALL;
 use selvedge_types::net::{Frame, Protocol};
 
 /// Over a shorter round trip, TCP learns the path and mends a loss quickly, and takes less CPU.

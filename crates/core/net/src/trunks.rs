@@ -2,11 +2,9 @@
 
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
+pub use selvedge_types::net::WIDE_AREA;
 use selvedge_types::{Duration, PeerId, Rng, SiteId, Time};
 use selvedge_view::View;
-
-/// Shorter round trips are not worth going through another peer.
-pub const WIDE_AREA: Duration = Duration::from_millis(5);
 
 /// The time between pings to the ends of a trunk in use doubles from the first to the second. The
 /// early ones measure it, and the later ones keep the spare's link open.

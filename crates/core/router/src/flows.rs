@@ -1,6 +1,6 @@
 //! The windows and queues of a router's chunks, in both directions.
 
-use selvedge_net::flow::{Arrival, Class, Destination, Flow, Laggards};
+use selvedge_flow::{Arrival, Class, Destination, Flow, Laggards};
 use selvedge_types::net::Sender;
 use selvedge_types::request::{Answer, Response};
 use selvedge_types::{Duration, PeerId, Table, Time};

@@ -1,6 +1,6 @@
 //! A router's times and limits.
 
-use selvedge_net::flow::UNIT_BYTES;
+use selvedge_flow::UNIT_BYTES;
 use selvedge_types::{Duration, Rng};
 
 /// No answer's correctness depends on any of these.

@@ -1,8 +1,8 @@
 //! A holder's side of chunks that move in parts. The caller keeps the windows.
 
+use selvedge_flow::{Assembly, Recent, cut};
 use selvedge_holder::caller::Caller;
 use selvedge_holder::upcalls::{Spread, Upcalls};
-use selvedge_net::flow::{Assembly, Recent, cut};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Answer, Hints, ReadPart, Refusal, Response, WritePart};
 use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, PeerId, PinId, Table, Time, ViewVersion};

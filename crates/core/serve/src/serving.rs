@@ -4,11 +4,11 @@ use crate::heat::Heat;
 use crate::parts::SendChunk;
 use alloc::{boxed::Box, format};
 use selvedge_chunks::Presence;
+use selvedge_flow::Recent;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Gated, LocalStore, Pinned};
 use selvedge_holder::upcalls::QuorumCheck;
 use selvedge_load::admission::{Place, ReadQueue};
-use selvedge_net::flow::Recent;
 use selvedge_types::request::{Answer, Hints, Refusal, Response};
 use selvedge_types::{
     Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, PinId, SlotId, Table, Time, ViewVersion,

@@ -22,6 +22,12 @@ pub const MAX_FRAME_BYTES: usize = 4 * MAX_CHUNK_BYTES;
 /// An idle link carries a packet this often, so that no NAT forgets it.
 pub const KEEPALIVE: Duration = Duration::from_secs(10);
 
+/// Shorter round trips are not worth going through another peer.
+pub const WIDE_AREA: Duration = Duration::from_millis(5);
+
+/// A part of a chunk has been given up for lost by this time.
+pub const LONGEST_STALL: Duration = Duration::from_secs(5);
+
 /// The other end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Endpoint {

@@ -1,6 +1,4 @@
-//! Congestion control, parity and outages, on model lines.
+//! Congestion control and parity, on model lines.
 
 mod congestion;
 mod fec;
-mod outage;
-mod slow_destination;

@@ -7,7 +7,7 @@ mod throttling;
 
 use crate::gathering::{Chooser, HotRoles, Pair};
 use alloc::vec::Vec;
-use selvedge_net::throttle::{CircuitBreaker, SendQueue, Throttle};
+use selvedge_flow::throttle::{CircuitBreaker, SendQueue, Throttle};
 use selvedge_net::{BaseRtt, LINK_LIFE, Lateness, WIDE_AREA};
 use selvedge_types::net::{Lane, Sender};
 use selvedge_types::request::{Request, RequestKind};

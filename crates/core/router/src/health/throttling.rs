@@ -1,7 +1,7 @@
 //! Looks up the peers' throttles. Most of the time none is in force, and that takes no look-up.
 
 use super::Health;
-use selvedge_net::throttle::Throttle;
+use selvedge_flow::throttle::Throttle;
 use selvedge_types::{Duration, PeerId, Time};
 
 impl Health {

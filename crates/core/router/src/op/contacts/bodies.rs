@@ -1,8 +1,8 @@
 //! An operation's body: when it may go, in which parts, and whether it is still moving.
 
 use super::{Contacts, Heard, LAST_ATTEMPT, MOVING_ATTEMPTS, Run, attempt_of};
+use selvedge_flow::{Assembly, Destination, Flow, Place, Stage, Waiter, cut};
 use selvedge_net::WIDE_AREA;
-use selvedge_net::flow::{Assembly, Destination, Flow, Place, Stage, Waiter, cut};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Portion, ReadPart, Request, RequestKind, WritePart};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, Time, ViewVersion};

@@ -1,6 +1,6 @@
 //! One destination that is far slower than the line to it.
 
-use selvedge_net::flow::{Arrival, Class, Destination, Flow, Stage, UNIT_BYTES};
+use selvedge_flow::{Arrival, Class, Destination, Flow, Stage, UNIT_BYTES};
 use selvedge_types::{Duration, PeerId, Time};
 use std::collections::VecDeque;
 

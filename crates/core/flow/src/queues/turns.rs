@@ -1,9 +1,9 @@
 //! Which waiting transfer goes next, and which is refused.
 
 use super::{DELAY_COUNTS_FOR, Flow, Path, Stage};
-use crate::flow::backlog::Waiter;
-use crate::flow::destination::{Destination, FAR};
-use crate::flow::window::Class;
+use crate::backlog::Waiter;
+use crate::destination::{Destination, FAR};
+use crate::window::Class;
 use alloc::collections::BTreeMap;
 use selvedge_types::{Duration, Time};
 

@@ -3,6 +3,11 @@
 //! Whoever wants a chunk moved keeps the windows: a reader asks for parts, and a writer sends them.
 //! So the queues on the way stay short, a transfer that is not needed any more costs only the parts
 //! under way, and each part shows that the transfer is moving.
+#![no_std]
+
+extern crate alloc;
+
+pub mod throttle;
 
 mod assembly;
 mod backlog;
@@ -22,7 +27,6 @@ pub use assembly::{Assembly, cut};
 pub use backlog::Waiter;
 pub use destination::{Destination, Place};
 pub use laggards::Laggards;
-pub(crate) use queues::LONGEST_STALL;
 pub use queues::{Arrival, Flow, PartId, Stage};
 pub use recent::Recent;
 pub use window::Class;

@@ -2,7 +2,7 @@
 
 use super::flights::SLOWEST_BYTE;
 use super::{DELAY_COUNTS_FOR, Flow};
-use crate::flow::destination::{Destination, FAR};
+use crate::destination::{Destination, FAR};
 use selvedge_types::{Duration, Time};
 
 impl Flow {

@@ -1,15 +1,15 @@
 //! The parts under way: what they count for, when they are overdue, and what their arrival shows.
 
 use super::{Arrival, Flight, Flow, PartId, Path, Stage};
-use crate::flow::cross_traffic::CrossTraffic;
-use crate::flow::destination::{Destination, FAR};
-use crate::flow::window::{Class, Sample, Window};
+use crate::cross_traffic::CrossTraffic;
+use crate::destination::{Destination, FAR};
+use crate::window::{Class, Sample, Window};
 use alloc::vec::Vec;
+use selvedge_types::net::{LONGEST_STALL, WIDE_AREA};
 use selvedge_types::{Duration, PeerId, Time};
 
 /// A part is given up for lost after this, and four times what parts have lately taken.
 const LEAST_STALL: Duration = Duration::from_millis(500);
-pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(5);
 /// Until a path is measured, it is given the time that 1 Mbit/s needs.
 pub(super) const SLOWEST_BYTE: Duration = Duration::from_micros(8);
 /// Unless a small chunk is announced, so much of its time is put down to its disk.
@@ -156,9 +156,7 @@ impl Flow {
         let sample = Sample { sent, taken, total, on_line, base, jitter, bytes: size };
         path.account.window.update(now, sample);
         path.cross_traffic.iter().for_each(|it| path.account.window.limit(it.limit(now)));
-        if base < crate::WIDE_AREA
-            && total as f64 >= FAST_RATE * taken.max(2 * crate::WIDE_AREA).as_secs_f64()
-        {
+        if base < WIDE_AREA && total as f64 >= FAST_RATE * taken.max(2 * WIDE_AREA).as_secs_f64() {
             path.fast_until = now + FAST_FOR;
         }
         if self.bottlenecks[to.line()].is_shared(now, to, taken - base) {

@@ -1,6 +1,6 @@
 //! The queues of chunks when a line comes back.
 
-use selvedge_net::flow::{Arrival, Class, Destination, Flow, Stage, UNIT_BYTES};
+use selvedge_flow::{Arrival, Class, Destination, Flow, Stage, UNIT_BYTES};
 use selvedge_types::{Duration, PeerId, SiteId, Time};
 
 #[test]

@@ -1,4 +1,4 @@
-//! Whether a caller may send a request now. Bodies have [windows](crate::flow) besides.
+//! Whether a caller may send a request now. Bodies have [windows](crate) besides.
 //!
 //! A caller has one [`Throttle`] for each peer, one [`SendQueue`] and one [`RetryBudget`].
 

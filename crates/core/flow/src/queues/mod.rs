@@ -7,8 +7,6 @@ mod estimates;
 mod flights;
 mod turns;
 
-pub(crate) use flights::LONGEST_STALL;
-
 use super::backlog::Backlog;
 use super::baseline::Baseline;
 use super::bottleneck::Bottleneck;
