@@ -20,10 +20,10 @@ pub struct Tuning {
     pub refetch: Duration,
     /// About how many bytes of bodies are searched for at once.
     pub window_bytes: u64,
-    /// The limit on bodies fetched, and on bodies served to other holders.
-    pub repair_bytes_per_s: u64,
-    /// The same limit while the peer has had a request in the last second.
-    pub busy_repair_bytes_per_s: u64,
+    /// How many slots are filled at once, so that many sources work.
+    pub slots_at_once: usize,
+    /// Other holders are refused bodies while the disk's background work would take this long.
+    pub longest_backlog: Duration,
     /// An operator's limit on the repair that crosses the site's line, each way, for all its peers.
     // Off. The peer's `site_repair` option sets it, and gives the gain, the reason and the journal
     // entry.
@@ -42,8 +42,8 @@ impl Default for Tuning {
             pause: Duration::from_millis(50),
             refetch: Duration::from_millis(500),
             window_bytes: 4 << 20,
-            repair_bytes_per_s: 64 << 20,
-            busy_repair_bytes_per_s: 16 << 20,
+            slots_at_once: 16,
+            longest_backlog: Duration::from_millis(1500),
             site_repair_bytes_per_s: None,
             unit: UNIT_BYTES,
         }
@@ -61,8 +61,8 @@ impl Tuning {
             pause: Duration::from_millis(rng.pick(&[20, 50])),
             refetch: Duration::from_millis(rng.pick(&[50, 500])),
             window_bytes: rng.pick(&[256 << 10, 4 << 20]),
-            repair_bytes_per_s: rng.pick(&[8 << 20, 64 << 20]),
-            busy_repair_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
+            slots_at_once: rng.pick(&[2, 16]),
+            longest_backlog: Duration::from_millis(rng.pick(&[200, 1000])),
             site_repair_bytes_per_s: rng.pick(&[None, Some(64 << 20)]),
             unit: rng.pick(&[UNIT_BYTES, 1024, UNIT_BYTES]),
         }

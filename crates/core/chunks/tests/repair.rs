@@ -1,5 +1,8 @@
 //! Three holders of the same slots learn and fetch from each other over a lossy network.
 
+#[path = "repair/spinning.rs"]
+mod spinning;
+
 use selvedge_chunks::{
     Chunks, Comparison, Notice, Presence, RangeDigest, RepairMessage, Span, Tuning, Wanted,
 };
@@ -404,27 +407,6 @@ fn a_full_holder_does_not_go_on_naming_a_disk_that_can_be_read_again() {
     net.nodes[2].bench.disk.failing_reads = 0;
     net.run(60 * SECOND);
     assert_eq!(net.nodes[0].chunks.waits_for(SlotId(0)), []);
-}
-
-#[test]
-fn fetching_keeps_to_its_limit_and_yields_to_requests() {
-    let fetched = |busy: bool| {
-        let (repair_bytes_per_s, busy_repair_bytes_per_s) = (400 * 1088, 100 * 1088);
-        let tuning = Tuning { repair_bytes_per_s, busy_repair_bytes_per_s, ..Tuning::default() };
-        let mut net = Net::new(1, 1, tuning);
-        net.put(0, 0..9000);
-        assert!(net.learn(1, 0));
-        for _ in 0..20 {
-            let Node { bench, chunks, .. } = &mut net.nodes[1];
-            if busy {
-                chunks.read(&mut bench.cx(), Hash::default(), 0);
-            }
-            net.run(SECOND / 2);
-        }
-        net.count(1, 0..9000, Presence::Held)
-    };
-    let (calm, busy) = (fetched(false), fetched(true));
-    assert!((2000..4300).contains(&calm) && (500..1300).contains(&busy), "{calm} and {busy}");
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod bandwidth;
 mod block;
 mod failures;
 mod journal;
+mod queue;
 mod segments;
 mod space;
 #[cfg(feature = "testing")]

@@ -29,10 +29,8 @@ pub struct Tuning {
     pub scrub_every: Duration,
     /// How long compaction waits, so that one pass serves many dropped slots.
     pub compact_after: Duration,
-    /// The pace of compaction, and of the scrubber once it has found rot.
-    pub upkeep_bytes_per_s: u64,
-    /// How many times faster compaction goes while there are no requests.
-    pub quiet_haste: u64,
+    /// For how long after a request background work keeps its turns at the disk short.
+    pub busy_for: Duration,
     /// The index's.
     pub index: IndexTuning,
 }
@@ -103,8 +101,7 @@ impl Default for Tuning {
             scrub_period: Duration::from_secs(7 * 24 * 3600),
             scrub_every: Duration::from_secs(60),
             compact_after: Duration::from_secs(10),
-            upkeep_bytes_per_s: 16 << 20,
-            quiet_haste: 32,
+            busy_for: Duration::from_secs(5),
             index: IndexTuning::default(),
         }
     }
@@ -125,8 +122,7 @@ impl Tuning {
             scrub_period: Duration::from_secs(rng.pick(&[5, 20])),
             scrub_every: Duration::from_secs(rng.pick(&[2, 5])),
             compact_after: Duration::from_millis(rng.pick(&[1, 300, 10_000])),
-            upkeep_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
-            quiet_haste: 32,
+            busy_for: Duration::from_secs(rng.pick(&[1, 5])),
             // From a copy, so that the seeds of recorded scenarios keep their other values.
             index: Some(rng.clone().fork())
                 .and_then(|mut rng| rng.one_in(2).then(|| IndexTuning::draw(&mut rng)))

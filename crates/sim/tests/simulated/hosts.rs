@@ -45,6 +45,29 @@ fn requests_wait_for_a_disk_that_seeks() {
 }
 
 #[test]
+fn a_refill_on_spinning_disks_leaves_reads_their_time() {
+    let beside = |fault: &str| {
+        let text = format!(
+            r#"
+            name = "spinning"
+            duration = "20s"
+            fabric = {{ peers = 3, sites = 1, roles = 1, slots = 64 }}
+            load = {{ rate = 60, preload_chunks = 3000, mix = {{ chunk_get = 1 }}, chunk_sizes = {{ 55KB = 1 }} }}
+            fault = [{{ at = "1s", who = "peer:2", {fault} }}]
+            sim = {{ stand_ins = false, host = {{ seek_us = 8000, disk_mb_s = 150 }} }}
+            expect = {{ failed = 0 }}
+            "#
+        );
+        let Run { report, marks, .. } = run(&Scenario::parse(&text).unwrap(), 1);
+        assert!(!marks.contains_key("router-window-refuses"));
+        report.storm_p99_ms.unwrap()
+    };
+    let (quiet, refill) = (beside(r#"kind = "kill""#), beside(r#"kind = "wipe", lasts = "1s""#));
+    println!("FIG {refill} {quiet}");
+    assert!(refill <= 2.0 * quiet, "{refill} ms against {quiet}");
+}
+
+#[test]
 fn sites_queue_for_the_cores_of_one_machine() {
     let on = |cores, threads| {
         let host = format!("machine_cores = {cores}, packet_us = 600");

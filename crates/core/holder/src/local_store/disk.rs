@@ -94,6 +94,8 @@ impl LocalStore {
     }
 
     pub(super) fn share_space(&mut self, cx: &mut Cx) {
+        let is_writing = self.replicas.journal.stalled_since().is_some();
+        self.chunks.store_mut().set_disk_shared(cx.now, is_writing);
         let index_budget = self.index_budget();
         self.chunks.store_mut().set_index_budget(index_budget);
         self.gauge.lacks_memory = self.chunks.store().lacks_memory();

@@ -36,6 +36,7 @@ pub use memory::IndexBudget;
 pub use span::{Span, Summary};
 pub use vanishing::has_segment;
 
+use crate::queue::DiskQueue;
 use crate::{Space, Tuning};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, vec::Vec};
@@ -69,6 +70,9 @@ const PAUSE: Duration = Duration::from_micros(1);
 
 /// How many records one step takes in, give or take a segment.
 const STEP: usize = 32_768;
+
+/// For how long a journal's write counts as a request. It is brief, since a refill causes some.
+const AFTER_JOURNAL: Duration = Duration::from_millis(100);
 
 /// What a store knows of a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,25 +160,45 @@ enum Job<T> {
     /// The same for one part of a gathering.
     Blocks(u64, usize, u8),
     Storing,
+    /// The removal of what an earlier try left of an index file, and then its writing.
+    Clear,
     Finalising(u32),
     /// The removal of a segment's marker, then of its index, and then of the segment.
     Unmark(u32),
     Remove(u32),
     RemoveData(u32),
-    Ignore,
+}
+
+impl<T> Job<T> {
+    /// Two changes to one file that are under way together must agree on this, to keep their order.
+    fn is_background(&self) -> bool {
+        match self {
+            Job::Read(read) => read.purpose.is_background(),
+            Job::Scan(scan) => matches!(scan.visitor, Visitor::Scrub | Visitor::Compaction),
+            Job::Run(..) | Job::Clear | Job::Finalising(_) => true,
+            Job::Unmark(_) | Job::Remove(_) | Job::RemoveData(_) => true,
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 struct Jobs<T> {
     running: Table<u64, Job<T>>,
     started: u64,
+    queue: DiskQueue,
 }
 
 impl<T> Jobs<T> {
-    fn start(&mut self, cx: &mut Cx, job: Job<T>, op: DiskOp) {
+    fn add(&mut self, job: Job<T>) -> DiskTag {
         self.started += 1;
         self.running.insert(self.started, job);
-        cx.disk(DiskTag { area: Area::Chunks, id: self.started }, op);
+        DiskTag { area: Area::Chunks, id: self.started }
+    }
+
+    fn start(&mut self, cx: &mut Cx, job: Job<T>, op: DiskOp) {
+        let (is_background, tag) = (job.is_background(), self.add(job));
+        if is_background { self.queue.push(tag, op) } else { self.queue.start(cx, tag, op) }
     }
 }
 
@@ -230,7 +254,7 @@ pub struct Segments<T> {
 impl<T> Segments<T> {
     /// Starts to recover the store of a fabric with `slots` slots.
     pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Segments<T> {
-        let mut jobs = Jobs { running: Table::default(), started: 0 };
+        let mut jobs = Jobs { running: Table::default(), started: 0, queue: DiskQueue::default() };
         let recovery = Some(Recovery::start(cx, &mut jobs, tuning.retry).into());
         let holdings = Holdings::new(slots, &tuning);
         Segments {
@@ -295,9 +319,22 @@ impl<T> Segments<T> {
         }
     }
 
-    /// Says whether the disk is free of requests, so that compaction may be faster and more thorough.
+    /// Says whether the disk is free of requests, so that compaction may be more thorough.
     pub fn set_quiet(&mut self, is_quiet: bool) {
         self.upkeep.is_quiet = is_quiet;
+    }
+
+    /// Says whether a journal on the same disk is writing, so that background work yields to it.
+    pub fn set_disk_shared(&mut self, now: Time, is_shared: bool) {
+        self.jobs.queue.is_shared = is_shared;
+        if is_shared {
+            self.jobs.queue.expect_requests(now + AFTER_JOURNAL);
+        }
+    }
+
+    /// About how long the background work that waits for the disk will take.
+    pub fn backlog(&self, now: Time) -> Duration {
+        self.jobs.queue.backlog(now)
     }
 
     /// How many bytes this process has written, and how many segments it has removed.
@@ -406,6 +443,7 @@ impl<T> Segments<T> {
         body: Bytes,
         ticket: T,
     ) -> Result<(), Refusal> {
+        self.jobs.queue.expect_requests(cx.now + self.tuning.busy_for);
         self.store(cx, name, body, Waiter { pins: pin.into(), ticket }, self.space.for_bodies)
     }
 
@@ -492,15 +530,21 @@ impl<T> Segments<T> {
     /// has `pin` by then.
     pub fn ack(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: T) {
         let waiter = Waiter { pins: pin.into(), ticket };
-        match self.writer.waiting.get_mut(&name) {
-            Some(waiters) => waiters.push(waiter),
-            None => self.read_for(cx, name, Purpose::Ack(waiter)),
+        match self.is_writing(&name) {
+            true => self.writer.join(name, waiter),
+            false => self.read_for(cx, name, Purpose::Ack(waiter)),
         }
     }
 
     /// Reads a body, without checking it.
     pub fn read(&mut self, cx: &mut Cx, name: Hash, ticket: T) {
+        self.jobs.queue.expect_requests(cx.now + self.tuning.busy_for);
         self.read_for(cx, name, Purpose::Serve(ticket));
+    }
+
+    /// The same in the disk's spare time.
+    pub fn read_for_repair(&mut self, cx: &mut Cx, name: Hash, ticket: T) {
+        self.read_for(cx, name, Purpose::Repair(ticket));
     }
 
     /// Checks a body against its name. A bad one becomes wanted.
@@ -595,6 +639,7 @@ impl<T> Segments<T> {
             };
         }
         let Some(job) = self.jobs.running.remove(&done.tag.id) else { return };
+        self.jobs.queue.on_done(cx.now, done.tag);
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
@@ -628,7 +673,7 @@ impl<T> Segments<T> {
                 self.upkeep.on_removed();
                 self.removed += 1;
             }
-            (Job::Ignore, _) => {}
+            (Job::Clear, _) => {}
             (Job::List, result) => {
                 let recovery = self.recovery.as_mut().expect("only recovery lists");
                 recovery.on_listed(cx, &mut self.jobs, result);
@@ -699,6 +744,7 @@ impl<T> Segments<T> {
         }
         self.store_index(cx);
         self.load_missed(cx);
+        self.jobs.queue.flush(cx);
     }
 
     /// When [`flush`](Segments::flush) is next needed.
@@ -714,7 +760,11 @@ impl<T> Segments<T> {
         };
         let mending = self.mending.as_ref().map_or(Time::NEVER, |it| it.due);
         let index = self.storing.deadline().min(self.loads_due()).min(mending);
-        self.recovery.as_deref().map_or_else(due, Recovery::deadline).min(index)
+        self.recovery
+            .as_deref()
+            .map_or_else(due, Recovery::deadline)
+            .min(index)
+            .min(self.jobs.queue.deadline())
     }
 
     /// The next notice.

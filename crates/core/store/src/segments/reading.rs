@@ -34,10 +34,11 @@ impl Unreadable {
     }
 }
 
-/// Why a body is read. All but `Serve` check it.
+/// Why a body is read. All but `Serve` and `Repair` check it.
 #[derive(Clone, Debug)]
 pub(super) enum Purpose<T> {
     Serve(T),
+    Repair(T),
     /// It was put again, with these bytes.
     Compare(Waiter<T>, Bytes),
     Ack(Waiter<T>),
@@ -50,6 +51,10 @@ pub(super) enum Purpose<T> {
 }
 
 impl<T> Purpose<T> {
+    pub fn is_background(&self) -> bool {
+        matches!(self, Purpose::Repair(_) | Purpose::Scrub | Purpose::Copy | Purpose::Regain(..))
+    }
+
     fn op(&self, segment: u32, range: Range<u32>) -> DiskOp {
         let (file, offset, len) =
             (File::Data.name(segment), range.start.into(), range.len() as u32);
@@ -64,7 +69,7 @@ impl<T> Purpose<T> {
 pub(super) struct Read<T> {
     pub name: Hash,
     place: Place,
-    purpose: Purpose<T>,
+    pub purpose: Purpose<T>,
     failures: u8,
     began: Time,
 }
@@ -149,7 +154,9 @@ impl<T> Segments<T> {
     ) {
         let failures = read.failures + 1;
         if result.is_ok() {
-            self.slow_reads += u64::from(cx.now - read.began >= SLOW_READ);
+            // Background work may have spent the time in the queue.
+            self.slow_reads +=
+                u64::from(cx.now - read.began >= SLOW_READ && !read.purpose.is_background());
             self.unreadable = Unreadable::default();
         } else if matches!(result, Err(DiskError::Failed(_)))
             && failures < crate::READ_TRIES
@@ -167,7 +174,9 @@ impl<T> Segments<T> {
             };
         }
         let is_good = |bytes: &Bytes| match &purpose {
-            Purpose::Serve(_) => place.body.is_some_and(|body| body.len as usize == bytes.len()),
+            Purpose::Serve(_) | Purpose::Repair(_) => {
+                place.body.is_some_and(|body| body.len as usize == bytes.len())
+            }
             Purpose::Compare(_, expected) => bytes == expected,
             _ => Hash::of(bytes) == name,
         };
@@ -262,7 +271,7 @@ impl<T> Segments<T> {
             now.is_some_and(|now| now.body.is_some() && now >= *place)
         };
         match purpose {
-            Purpose::Serve(ticket) => {
+            Purpose::Serve(ticket) | Purpose::Repair(ticket) => {
                 let is_forbidden = self.holdings.taken_down.contains(&name);
                 let bytes = body.map(|(_, bytes)| bytes).filter(|_| !is_forbidden);
                 self.notices.push_back(SegmentNotice::Read { ticket, bytes });

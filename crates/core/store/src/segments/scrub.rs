@@ -16,7 +16,7 @@ const PER_NAME: u64 = 4096;
 /// The least that one wake checks, and the most that one read does.
 const RUN_BYTES: u64 = 4 << 20;
 
-/// How often the scrubber wakes after finding rot.
+/// How soon the scrubber wakes after finding rot.
 const HURRY: Duration = Duration::from_millis(100);
 
 /// A walk round all segments, in the order of the disk, with one read at a time.
@@ -29,7 +29,7 @@ pub(super) struct Scrub {
     /// What is left of this wake's bytes, and how many more segments it may begin.
     bytes: u64,
     segments: usize,
-    /// How many more segments are checked in a hurry. Rot seldom comes alone.
+    /// How many more segments are checked in all of the disk's spare time. Rot seldom comes alone.
     hurry: usize,
 }
 
@@ -91,7 +91,8 @@ impl Scrub {
             if !self.tour.prepare(cx, holdings, &BTreeSet::from([self.tour.segment]), retry_at) {
                 break;
             }
-            let mut run = self.tour.next_run(holdings, self.bytes.min(RUN_BYTES));
+            let most = self.bytes.min(RUN_BYTES).min(jobs.queue.turn_bytes(cx.now));
+            let mut run = self.tour.next_run(holdings, most);
             let cost = run.iter().map(|(_, place)| place.cost() + PER_NAME).sum();
             self.bytes = self.bytes.saturating_sub(cost);
             run.retain(|(_, place)| place.body.is_some());
@@ -104,13 +105,12 @@ impl Scrub {
     }
 
     fn wake(&mut self, now: Time, Holdings { counts, .. }: &Holdings, tuning: &Tuning) {
-        let (bytes, per, every) = match self.hurry {
-            0 => (counts.live + counts.names() * PER_NAME, tuning.scrub_period, tuning.scrub_every),
-            _ => (tuning.upkeep_bytes_per_s, Duration::from_secs(1), HURRY),
+        let (bytes, every) = (counts.live + counts.names() * PER_NAME, tuning.scrub_every);
+        let share = u128::from(bytes) * every.as_nanos() / tuning.scrub_period.as_nanos().max(1);
+        (self.bytes, self.segments) = match self.hurry {
+            0 => (RUN_BYTES.max(share as u64), counts.segments.len()),
+            left => (u64::MAX, left),
         };
-        let share = (u128::from(bytes) * every.as_nanos() / per.as_nanos().max(1)) as u64;
-        self.bytes = if self.hurry > 0 { share } else { share.max(RUN_BYTES) };
-        self.segments = counts.segments.len();
         self.wake_at = if counts.names() > 0 { now + every } else { Time::NEVER };
     }
 }

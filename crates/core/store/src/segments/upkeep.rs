@@ -8,7 +8,6 @@ use super::scrub::Scrub;
 use super::tour::Tour;
 use super::writing::Write;
 use super::{Job, SegmentNotice, Segments};
-use crate::Bandwidth;
 use alloc::{
     collections::{BTreeSet, VecDeque},
     vec::Vec,
@@ -17,7 +16,7 @@ use core::ops::Bound;
 use selvedge_types::disk::DiskOp;
 use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
 
-/// Copies keep few reads in the disk's queue, so that requests never wait long behind them.
+/// Copies keep few reads in the disk's queue, so that each is sized for the turn that it gets.
 const COPY_READS: usize = 4;
 
 /// The most that copies hold in memory.
@@ -26,8 +25,7 @@ const COPY_BYTES: u64 = 4 << 20;
 /// The most that one read for compaction takes. The next begins while that is being written.
 const RUN_BYTES: u64 = COPY_BYTES / 2;
 
-/// How many segments are being removed at most, and how many finalised. Each of those operations
-/// syncs, ahead of any write that comes after it.
+/// How many segments are being removed at most, and how many finalised.
 const CHORES: usize = 2;
 
 /// A pass frees nothing until it ends, so it takes no more segments once it has this much to copy.
@@ -67,7 +65,7 @@ pub(super) struct Upkeep {
     resume_at: Time,
     /// Whether something finished that may let the work go on.
     stirred: bool,
-    /// Whether the disk has no request to serve, so that compaction may take more of its time.
+    /// Whether the disk has no request to serve, so that compaction may be more thorough.
     pub is_quiet: bool,
     pass: Pass,
     pub tour: Tour,
@@ -77,7 +75,6 @@ pub(super) struct Upkeep {
     /// The same for those that have no index file yet.
     unfinalised: VecDeque<u32>,
     finalising: usize,
-    bandwidth: Bandwidth,
     copy_reads: usize,
     copy_bytes: u64,
     /// Until when compaction is using the room that is kept for it.
@@ -101,7 +98,6 @@ impl Upkeep {
             removing: 0,
             unfinalised: VecDeque::new(),
             finalising: 0,
-            bandwidth: Bandwidth::default(),
             copy_reads: 0,
             copy_bytes: 0,
             compacts_until: Time(0),
@@ -189,7 +185,7 @@ impl<T> Segments<T> {
             let file = File::Index.name(number);
             segment.index_size = parts.iter().map(Bytes::len).sum::<usize>() as u32;
             upkeep.finalising += 1;
-            self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file: file.clone() });
+            self.jobs.start(cx, Job::Clear, DiskOp::Remove { file: file.clone() });
             self.jobs.start(
                 cx,
                 Job::Finalising(number),
@@ -415,10 +411,6 @@ impl<T> Segments<T> {
                 *cursor = rest.copied().next();
                 cursor.map(|it| alloc::vec![it])
             }
-            Pass::Compact(..) if !upkeep.bandwidth.allows(now) => {
-                upkeep.resume_at = upkeep.bandwidth.rested_at();
-                return None;
-            }
             Pass::Compact(last, victims) if upkeep.tour.is_over() => {
                 let from = last.map_or(Bound::Unbounded, Bound::Excluded);
                 *last = victims.range((from, Bound::Unbounded)).next().copied();
@@ -428,11 +420,8 @@ impl<T> Segments<T> {
                 })
             }
             Pass::Compact(..) => {
-                let run = upkeep.tour.next_run(&self.holdings, RUN_BYTES);
-                let haste = if upkeep.is_quiet { self.tuning.quiet_haste } else { 1 };
-                let cost = run.iter().map(|(_, place)| place.cost()).sum();
-                upkeep.bandwidth.charge(now, cost, self.tuning.upkeep_bytes_per_s * haste);
-                Some(run)
+                let most = RUN_BYTES.min(self.jobs.queue.turn_bytes(now));
+                Some(upkeep.tour.next_run(&self.holdings, most))
             }
         };
         if next.is_none() {

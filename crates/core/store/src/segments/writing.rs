@@ -5,6 +5,7 @@ use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place, Record, may_be_
 use super::loading::Then;
 use super::{Job, Presence, SegmentNotice, Segments};
 use crate::failures::Failures;
+use crate::queue::Writes;
 use alloc::{collections::VecDeque, format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp};
 use selvedge_types::{Bytes, Cx, Event, Hash, Pins, Table, Time};
@@ -67,6 +68,8 @@ impl<T> Write<T> {
 #[derive(Clone, Debug)]
 pub(super) struct Writer<T> {
     queue: VecDeque<Write<T>>,
+    /// Copies and repaired bodies, which no request waits for.
+    background: VecDeque<Write<T>>,
     /// The batch in flight, where its names will lie, and the segment's size after it.
     batch: Vec<Write<T>>,
     listed: Vec<Listed>,
@@ -94,6 +97,7 @@ impl<T> Writer<T> {
     pub fn new() -> Writer<T> {
         Writer {
             queue: VecDeque::new(),
+            background: VecDeque::new(),
             batch: Vec::new(),
             listed: Vec::new(),
             end: 0,
@@ -112,7 +116,19 @@ impl<T> Writer<T> {
 
     pub fn push(&mut self, write: Write<T>) {
         self.expect(&write);
-        self.queue.push_back(write);
+        match &write {
+            Write::Copy(..) => self.background.push_back(write),
+            Write::Put(_, pins, _) if *pins == Pins::none() => self.background.push_back(write),
+            _ => self.queue.push_back(write),
+        }
+    }
+
+    fn background_writes(&self) -> Writes {
+        match self.since {
+            _ if self.background.is_empty() => Writes::None,
+            Some(_) => Writes::Blocked,
+            None => Writes::Ready,
+        }
     }
 
     fn expect(&mut self, write: &Write<T>) {
@@ -126,16 +142,34 @@ impl<T> Writer<T> {
     }
 
     pub fn names_in_use(&self) -> impl Iterator<Item = Hash> {
-        self.queue.iter().chain(&self.batch).flat_map(Write::records).map(|record| record.name)
+        self.queue
+            .iter()
+            .chain(&self.background)
+            .chain(&self.batch)
+            .flat_map(Write::records)
+            .map(|record| record.name)
     }
 
     /// Queues a body, unless the same one is on its way already.
     pub fn put(&mut self, name: Hash, body: Bytes, waiter: Waiter<T>) {
-        let (pins, waiters) = (waiter.pins.clone(), self.waiting.entry(name).or_default());
-        waiters.push(waiter);
-        if waiters.len() == 1 {
-            self.push(Write::Put(name, pins, body));
+        if self.waiting.contains_key(&name) {
+            return self.join(name, waiter);
         }
+        self.push(Write::Put(name, waiter.pins.clone(), body));
+        self.waiting.insert(name, alloc::vec![waiter]);
+    }
+
+    /// Waits for a body that is on its way, which a request takes out of the background.
+    pub fn join(&mut self, name: Hash, waiter: Waiter<T>) {
+        let waiters = self.waiting.get_mut(&name).expect("it is on its way");
+        let is_it = |write: &Write<T>| matches!(write, Write::Put(it, ..) if *it == name);
+        if waiters[0].pins == Pins::none()
+            && waiter.pins != Pins::none()
+            && let Some(at) = self.background.iter().position(is_it)
+        {
+            self.queue.extend(self.background.remove(at));
+        }
+        waiters.push(waiter);
     }
 
     /// Leaves the open segment for good.
@@ -171,8 +205,25 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn commit(&mut self, cx: &mut Cx) {
-        let writer = &mut self.writer;
-        if writer.queue.is_empty() || writer.since.is_some() {
+        self.jobs.queue.writes = self.writer.background_writes();
+        if self.writer.since.is_none() {
+            self.begin_batch(cx);
+            self.jobs.queue.writes = self.writer.background_writes();
+        }
+    }
+
+    fn begin_batch(&mut self, cx: &mut Cx) {
+        let (writer, is_turn) = (&mut self.writer, self.jobs.queue.may_write(cx.now));
+        if is_turn {
+            let most = self.tuning.batch_bytes.min(self.jobs.queue.turn_bytes(cx.now) as usize);
+            let mut cost = 0;
+            let fitting = writer.background.iter().take(BATCH_NAMES).take_while(|write| {
+                cost += write.cost();
+                cost <= most
+            });
+            let count = fitting.count().max(1);
+            writer.queue.extend(writer.background.drain(..count));
+        } else if writer.queue.is_empty() {
             return;
         }
         // A segment that outgrew the reserve could not be compacted on a full disk.
@@ -216,7 +267,9 @@ impl<T> Segments<T> {
         (writer.listed, writer.end) = (listed, end);
         let (file, sync) = (File::Data.name(writer.segment), !cx.bug("segment-skips-sync"));
         let job = if writer.size == 0 { Job::Begin } else { Job::Commit };
-        self.jobs.start(cx, job, DiskOp::Append { file, parts, sync });
+        let (tag, op) = (self.jobs.add(job), DiskOp::Append { file, parts, sync });
+        let queue = &mut self.jobs.queue;
+        if is_turn { queue.write(cx, tag, op) } else { queue.start(cx, tag, op) }
     }
 
     pub(super) fn on_committed(&mut self, cx: &mut Cx, error: Option<DiskError>) {
