@@ -22,6 +22,8 @@ pub struct Tuning {
     pub window_bytes: u64,
     /// How many slots are filled at once, so that many sources work.
     pub slots_at_once: usize,
+    /// With so many bodies wanted, sources are asked for the order of their disks.
+    pub browsed_from: u64,
     /// Other holders are refused bodies while the disk's background work would take this long.
     pub longest_backlog: Duration,
     /// An operator's limit on the repair that crosses the site's line, each way, for all its peers.
@@ -41,8 +43,9 @@ impl Default for Tuning {
             timeout: Duration::from_secs(3),
             pause: Duration::from_millis(50),
             refetch: Duration::from_millis(500),
-            window_bytes: 4 << 20,
+            window_bytes: 8 << 20,
             slots_at_once: 16,
+            browsed_from: 256,
             longest_backlog: Duration::from_millis(1500),
             site_repair_bytes_per_s: None,
             unit: UNIT_BYTES,
@@ -62,6 +65,8 @@ impl Tuning {
             refetch: Duration::from_millis(rng.pick(&[50, 500])),
             window_bytes: rng.pick(&[256 << 10, 4 << 20]),
             slots_at_once: rng.pick(&[2, 16]),
+            // From a copy, so that the seeds of recorded scenarios keep their other values.
+            browsed_from: rng.clone().pick(&[2, 256]),
             longest_backlog: Duration::from_millis(rng.pick(&[200, 1000])),
             site_repair_bytes_per_s: rng.pick(&[None, Some(64 << 20)]),
             unit: rng.pick(&[UNIT_BYTES, 1024, UNIT_BYTES]),

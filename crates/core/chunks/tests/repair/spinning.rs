@@ -116,6 +116,14 @@ impl Rig {
 }
 
 #[test]
+fn a_refill_takes_most_of_what_the_disk_carries() {
+    for sources in [1, 2] {
+        let (speed, _) = Rig::new(sources).refill(0);
+        assert!(speed * 10 >= BYTES_PER_US * 7, "{speed} MB/s from {sources}");
+    }
+}
+
+#[test]
 fn reads_go_before_a_refill() {
     for rate in [20, 60] {
         let mut rig = Rig::new(2);

@@ -10,6 +10,7 @@ mod format;
 mod freeing;
 mod holdings;
 mod index;
+mod listing;
 mod loading;
 mod manifest;
 mod markers;
@@ -103,6 +104,8 @@ pub enum SegmentNotice<T> {
     Rotten(Hash),
     /// Nothing is wanted in the slot any more.
     Filled(SlotId),
+    /// The bodies that were written to a segment, in order. Some may be gone, or left out.
+    Listed { segment: u32, names: Vec<Hash> },
     /// The end of a load.
     Loaded(T),
     /// A lost part of the index has been made again. Forgotten names may be back, and bodies may
@@ -174,7 +177,7 @@ impl<T> Job<T> {
     fn is_background(&self) -> bool {
         match self {
             Job::Read(read) => read.purpose.is_background(),
-            Job::Scan(scan) => matches!(scan.visitor, Visitor::Scrub | Visitor::Compaction),
+            Job::Scan(scan) => !matches!(scan.visitor, Visitor::Start | Visitor::Mending),
             Job::Run(..) | Job::Clear | Job::Finalising(_) => true,
             Job::Unmark(_) | Job::Remove(_) | Job::RemoveData(_) => true,
             _ => false,
@@ -614,6 +617,11 @@ impl<T> Segments<T> {
         self.writer.unsynced == 0 && self.writer.since.is_none()
     }
 
+    /// How many chunks are wanted.
+    pub fn wanted_count(&self) -> u64 {
+        self.holdings.counts.tally.wanted.values().sum()
+    }
+
     /// The store's figures.
     pub fn stats(&self) -> Stats {
         let counts = &self.holdings.counts;
@@ -623,7 +631,7 @@ impl<T> Segments<T> {
         Stats {
             chunks: counts.tally.total.chunks,
             bytes: counts.tally.total.bytes,
-            wanted: counts.tally.wanted.values().sum(),
+            wanted: self.wanted_count(),
             rotten: self.rotten,
             segments: counts.segments.len() as u64,
             disk_bytes: counts.segments.values().map(|segment| segment.size).sum(),
@@ -687,6 +695,7 @@ impl<T> Segments<T> {
                 match (scan.visitor, &mut self.recovery, &mut self.mending) {
                     (Visitor::Start, Some(recovery), _) => recovery.on_scanned(cx, scan, error),
                     (Visitor::Mending, _, Some(mending)) => mending.on_scanned(cx, scan, error),
+                    (Visitor::Listing, ..) => self.on_listing_read(scan),
                     _ => self.on_toured(cx, scan, error.is_none()),
                 }
             }

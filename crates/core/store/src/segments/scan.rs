@@ -18,6 +18,7 @@ pub(super) enum Visitor {
     Mending,
     Scrub,
     Compaction,
+    Listing,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -1,0 +1,164 @@
+//! Finding wanted names in the order of their sources' disks, so that a refill takes few seeks.
+//!
+//! A list only says in which order to ask. Whatever it leaves out is fetched in order of name.
+
+use crate::message::{Bookmark, RepairMessage};
+use crate::shared::Shared;
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+use selvedge_store::Presence;
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::{Cx, Hash, SlotId, Time};
+
+/// The most names in one list.
+const PAGE: usize = 2048;
+
+/// With more sources than this, each has so little of what is wanted that it must seek anyway.
+const MOST_SOURCES: usize = 6;
+
+/// A source may list so many names for each that is wanted.
+const LISTED_PER_WANT: u64 = 4;
+
+/// After browsing has ended, it begins again only after so many timeouts.
+const REST: u32 = 10;
+
+/// The most holders that wait for a list.
+const MOST_ASKERS: usize = 16;
+
+#[derive(Clone, Debug)]
+struct Shelf {
+    /// What was wanted of its lists.
+    names: VecDeque<Hash>,
+    next: Option<Bookmark>,
+    asked: Option<Time>,
+    /// How many more names it may list.
+    credit: u64,
+}
+
+/// The asker's side.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Browser {
+    shelves: BTreeMap<Endpoint, Shelf>,
+    rests_until: Time,
+    /// Until when a list is worth waiting for.
+    hopes_until: Time,
+}
+
+/// This asks for no read, since a seek in the index costs what the order saves.
+fn is_wanted(shared: &Shared, name: &Hash) -> bool {
+    shared.store.is_loaded(name) && shared.store.lookup(name) == Presence::Wanted
+}
+
+impl Browser {
+    /// Begins, if much is wanted from few sources.
+    pub fn consider(&mut self, now: Time, shared: &Shared) {
+        if !self.shelves.is_empty() || now < self.rests_until {
+            return;
+        }
+        let wanted = shared.store.wanted_count();
+        if wanted < shared.tuning.browsed_from {
+            return;
+        }
+        self.rests_until = now + shared.tuning.timeout * REST;
+        let from = |slot| shared.store.next_unfilled(SlotId(slot));
+        let slots = core::iter::successors(from(0), |slot| from(slot.0 + 1)).take(64);
+        let sources = slots.filter_map(|slot| Some(shared.sources(slot, &shared.config(slot)?)));
+        let (next, credit) = (Some(Bookmark::NEWEST), wanted * LISTED_PER_WANT);
+        let shelf = Shelf { names: VecDeque::new(), next, asked: None, credit };
+        self.shelves.extend(sources.flatten().map(|source| (source, shelf.clone())));
+        if self.shelves.len() > MOST_SOURCES {
+            self.shelves.clear();
+        }
+        self.hope(now, shared);
+    }
+
+    fn hope(&mut self, now: Time, shared: &Shared) {
+        self.hopes_until = now + shared.tuning.pause * 4;
+    }
+
+    /// Asks for the lists that will soon be needed.
+    pub fn ask(&mut self, cx: &mut Cx, shared: &Shared) {
+        self.shelves.retain(|&source, shelf| {
+            if shelf.asked.take_if(|at| cx.now - *at >= shared.tuning.timeout).is_some() {
+                return false;
+            }
+            if let Some(from) = shelf.next.take_if(|_| shelf.names.len() < PAGE / 2) {
+                shelf.asked = Some(cx.now);
+                cx.send(source, Lane::Data, &RepairMessage::Browse(from));
+            }
+            shelf.asked.is_some() || !shelf.names.is_empty()
+        });
+    }
+
+    pub fn on_listed(
+        &mut self,
+        shared: &Shared,
+        from: Endpoint,
+        mut names: Vec<Hash>,
+        next: Option<Bookmark>,
+    ) {
+        let Some(shelf) = self.shelves.get_mut(&from).filter(|it| it.asked.is_some()) else {
+            return;
+        };
+        names.truncate(PAGE);
+        let listed = names.len().max(1) as u64;
+        names.retain(|name| is_wanted(shared, name));
+        // More names may have been learned since it began.
+        shelf.credit = (shelf.credit + names.len() as u64 * LISTED_PER_WANT).saturating_sub(listed);
+        (shelf.asked, shelf.next) = (None, next.filter(|_| shelf.credit > 0));
+        shelf.names.extend(names);
+    }
+
+    /// The sources that have names to take.
+    pub fn sources(&self) -> Vec<Endpoint> {
+        self.shelves.iter().filter(|it| !it.1.names.is_empty()).map(|it| *it.0).collect()
+    }
+
+    /// The next name on the disk of `source` that is still wanted.
+    pub fn take(&mut self, now: Time, shared: &Shared, source: Endpoint) -> Option<Hash> {
+        let names = &mut self.shelves.get_mut(&source)?.names;
+        let name = core::iter::from_fn(|| names.pop_front()).find(|it| is_wanted(shared, it))?;
+        self.hope(now, shared);
+        Some(name)
+    }
+
+    pub fn forget(&mut self, source: Endpoint) {
+        self.shelves.remove(&source);
+    }
+
+    /// Until when to ask for nothing in order of name, which would make the sources seek.
+    pub fn holds_up_until(&self, now: Time) -> Option<Time> {
+        Some(self.hopes_until).filter(|&until| now < until && !self.shelves.is_empty())
+    }
+}
+
+/// The source's side: who waits for which list.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Lister(BTreeMap<Endpoint, Bookmark>);
+
+impl Lister {
+    pub fn on_browse(&mut self, cx: &mut Cx, shared: &mut Shared, to: Endpoint, from: Bookmark) {
+        let has_room = self.0.len() < MOST_ASKERS && !self.0.contains_key(&to);
+        match has_room.then(|| shared.store.list(cx, from.segment)).flatten() {
+            Some(segment) => {
+                let skip = if segment == from.segment { from.skip } else { 0 };
+                self.0.insert(to, Bookmark { segment, skip });
+            }
+            None => {
+                cx.send(to, Lane::Data, &RepairMessage::Listed { names: Vec::new(), next: None })
+            }
+        }
+    }
+
+    pub fn on_listed(&mut self, cx: &mut Cx, segment: u32, names: &[Hash]) {
+        for (to, Bookmark { skip, .. }) in self.0.extract_if(.., |_, it| it.segment == segment) {
+            let rest = names.get(skip as usize..).unwrap_or_default();
+            let next = match rest.len() > PAGE {
+                true => Some(Bookmark { segment, skip: skip + PAGE as u32 }),
+                false => segment.checked_sub(1).map(|segment| Bookmark { segment, skip: 0 }),
+            };
+            let names = rest.iter().take(PAGE).copied().collect();
+            cx.send(to, Lane::Bulk, &RepairMessage::Listed { names, next });
+        }
+    }
+}
