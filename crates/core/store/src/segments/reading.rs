@@ -173,8 +173,10 @@ impl<T> Segments<T> {
                 false => self.write_copy(cx, name, from, Some(body)),
             };
         }
+        // A body that has yet to be salvaged may be a torn write.
+        let is_proven = !self.holdings.salvage.contains(&(name, place));
         let is_good = |bytes: &Bytes| match &purpose {
-            Purpose::Serve(_) | Purpose::Repair(_) => {
+            Purpose::Serve(_) | Purpose::Repair(_) if is_proven => {
                 place.body.is_some_and(|body| body.len as usize == bytes.len())
             }
             Purpose::Compare(_, expected) => bytes == expected,
