@@ -19,7 +19,7 @@ const MOST_SOURCES: usize = 6;
 /// A source may list so many names for each that is wanted.
 const LISTED_PER_WANT: u64 = 4;
 
-/// After browsing has ended, it begins again only after so many timeouts.
+/// Unless names are learned, browsing begins again only after so many timeouts.
 const REST: u32 = 10;
 
 /// The most holders that wait for a list.
@@ -50,16 +50,21 @@ fn is_wanted(shared: &Shared, name: &Hash) -> bool {
 }
 
 impl Browser {
+    /// The lists so far may have had names that were not yet wanted.
+    pub fn on_learned(&mut self) {
+        self.rests_until = Time(0);
+    }
+
     /// Begins, if much is wanted from few sources.
-    pub fn consider(&mut self, now: Time, shared: &Shared) {
+    fn consider(&mut self, now: Time, shared: &Shared) {
         if !self.shelves.is_empty() || now < self.rests_until {
             return;
         }
+        self.rests_until = now + shared.tuning.timeout * REST;
         let wanted = shared.store.wanted_count();
         if wanted < shared.tuning.browsed_from {
             return;
         }
-        self.rests_until = now + shared.tuning.timeout * REST;
         let from = |slot| shared.store.next_unfilled(SlotId(slot));
         let slots = core::iter::successors(from(0), |slot| from(slot.0 + 1)).take(64);
         let sources = slots.filter_map(|slot| Some(shared.sources(slot, &shared.config(slot)?)));
@@ -78,16 +83,17 @@ impl Browser {
 
     /// Asks for the lists that will soon be needed.
     pub fn ask(&mut self, cx: &mut Cx, shared: &Shared) {
-        self.shelves.retain(|&source, shelf| {
-            if shelf.asked.take_if(|at| cx.now - *at >= shared.tuning.timeout).is_some() {
-                return false;
-            }
+        self.shelves.retain(|_, shelf| match shelf.asked {
+            Some(at) => cx.now - at < shared.tuning.timeout,
+            None => shelf.next.is_some() || !shelf.names.is_empty(),
+        });
+        self.consider(cx.now, shared);
+        for (&source, shelf) in &mut self.shelves {
             if let Some(from) = shelf.next.take_if(|_| shelf.names.len() < PAGE / 2) {
                 shelf.asked = Some(cx.now);
                 cx.send(source, Lane::Data, &RepairMessage::Browse(from));
             }
-            shelf.asked.is_some() || !shelf.names.is_empty()
-        });
+        }
     }
 
     pub fn on_listed(

@@ -60,11 +60,9 @@ fn a_refill_on_spinning_disks_leaves_reads_their_time() {
         );
         let Run { report, marks, .. } = run(&Scenario::parse(&text).unwrap(), 1);
         assert!(!marks.contains_key("router-window-refuses"));
-println!("FIG {:?}", marks.iter().filter(|it| it.0.starts_with("mending")).collect::<Vec<_>>());
         report.storm_p99_ms.unwrap()
     };
     let (quiet, refill) = (beside(r#"kind = "kill""#), beside(r#"kind = "wipe", lasts = "1s""#));
-    println!("FIG {refill} {quiet}");
     assert!(refill <= 2.0 * quiet, "{refill} ms against {quiet}");
 }
 

@@ -64,8 +64,8 @@ impl Rig {
     }
 
     /// Runs while `goes_on`, with the first holder serving `rate` random reads a second of a
-    /// third of the chunks. Gives the MB/s that all chunks in that time make, and the reads' p99.
-    fn run(&mut self, rate: u64, goes_on: impl Fn(&Rig) -> bool) -> (u64, Duration) {
+    /// third of the chunks. Gives their p99.
+    fn run(&mut self, rate: u64, goes_on: impl Fn(&Rig) -> bool) -> Duration {
         let (began, mut delays) = (self.net.now, Vec::new());
         while goes_on(self) {
             let (net, mut frames) = (&mut self.net, Vec::new());
@@ -92,26 +92,33 @@ impl Rig {
             }
         }
         delays.sort();
-        let speed = CHUNKS * CHUNK_BYTES / (self.net.now - began).as_micros() as u64;
         let p99 = delays.get(delays.len() * 99 / 100).copied().unwrap_or_default();
-        println!(
-            "{speed} MB/s beside {} reads, at {rate} a second, with a p99 of {p99:?}",
-            delays.len()
-        );
-        (speed, p99)
+        println!("{} reads, at {rate} a second, with a p99 of {p99:?}", delays.len());
+        p99
     }
 
     fn quiet_p99(&mut self, rate: u64) -> Duration {
         let end = self.net.now + 18 * SECOND;
-        self.run(rate, |rig| rig.net.now < end || !rig.platters[0].results.is_empty()).1
+        self.run(rate, |rig| rig.net.now < end || !rig.platters[0].results.is_empty())
     }
 
-    fn refill(&mut self, rate: u64) -> (u64, Duration) {
+    fn learn(&mut self, slots: Range<u32>) {
         let Node { bench, chunks, .. } = &mut self.net.nodes[2];
-        for slot in (0..self.net.view.slot_count()).map(SlotId) {
+        for slot in slots.map(SlotId) {
             chunks.learn(&mut bench.cx(), slot, PeerId(0), self.net.view.slot(slot).epoch, 0);
         }
-        self.run(rate, |rig| rig.net.nodes[2].chunks.stats().chunks < CHUNKS)
+    }
+
+    /// Most names are learned only after the first bodies have been asked for.
+    fn refill(&mut self, rate: u64) -> (u64, Duration) {
+        let began = self.net.now;
+        self.learn(0..8);
+        self.run(rate, |rig| rig.net.nodes[2].chunks.stats().chunks == 0);
+        self.learn(8..64);
+        let p99 = self.run(rate, |rig| rig.net.nodes[2].chunks.stats().chunks < CHUNKS);
+        let speed = CHUNKS * CHUNK_BYTES / (self.net.now - began).as_micros() as u64;
+        println!("refilled at {speed} MB/s");
+        (speed, p99)
     }
 }
 
@@ -125,8 +132,8 @@ fn a_refill_takes_most_of_what_the_disk_carries() {
 
 #[test]
 fn reads_go_before_a_refill() {
-    for rate in [20, 60] {
-        let mut rig = Rig::new(2);
+    for (sources, rate) in [(1, 20), (1, 60), (2, 60)] {
+        let mut rig = Rig::new(sources);
         let (quiet, (speed, p99)) = (rig.quiet_p99(rate), rig.refill(rate));
         assert!(p99 <= 2 * quiet && speed >= 2, "{p99:?} against {quiet:?}, at {speed} MB/s");
     }
@@ -148,7 +155,7 @@ fn reads_go_before_compaction() {
     rig.run(30, |rig| !rig.net.nodes[0].chunks.store().is_compacting(rig.net.now));
     let has_waste =
         |rig: &Rig| rig.net.nodes[0].chunks.stats().disk_bytes > CHUNKS * CHUNK_BYTES / 2;
-    let (_, p99) = rig.run(30, has_waste);
+    let p99 = rig.run(30, has_waste);
     assert!(!p99.is_zero() && p99 <= 2 * quiet, "{p99:?} against {quiet:?}");
 }
 
@@ -165,6 +172,6 @@ fn reads_go_before_a_scrub_that_has_found_rot() {
         bench.disk.flip(&file, offset + 64);
     }
     chunks.recheck(&mut bench.cx(), rig.names[1]);
-    let (_, p99) = rig.run(30, |rig| rig.net.nodes[0].chunks.stats().rotten < 5);
+    let p99 = rig.run(30, |rig| rig.net.nodes[0].chunks.stats().rotten < 5);
     assert!(!p99.is_zero() && p99 <= 2 * quiet, "{p99:?} against {quiet:?}");
 }
