@@ -47,4 +47,4 @@ So a start no longer freezes, and is no quicker. With `--spinning-disk`, a milli
 
 A wiped peer of three, with 65,536 slots, copied 300,000 small roles in 10.6 s and 700,000 in 29 s, with longest turns of 0.12 and 0.37 s. Those are single runs. On another day and machine `ef8cb30d` took 90 s for the first, and had 13% of the second after five minutes, with stalls of 11 s.
 
-A run with 60,000 segments of ten names, meant to show the listing's cost, gave no figures: `ef8cb30d` timed a write out, and this build had not ended after 50 s. Such segments are merged, and each removal syncs the folder on the writing thread, ahead of the writes. That is the likely cause, and is not confirmed. One queue for each disk, with requests first, is still to be built.
+A run with 60,000 segments of ten names, meant to show the listing's cost, gave no figures: `ef8cb30d` timed a write out, and this build had not ended after 50 s. Such segments are merged, and each removal syncs the folder on the writing thread, ahead of the writes. That is the likely cause, and is not confirmed. [One queue](disk-queue.md) now puts requests first.

@@ -39,6 +39,8 @@ struct Shelf {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Browser {
     shelves: BTreeMap<Endpoint, Shelf>,
+    /// How many bodies were wanted when it began.
+    wanted: u64,
     rests_until: Time,
     /// Until when a list is worth waiting for.
     hopes_until: Time,
@@ -51,7 +53,10 @@ fn is_wanted(shared: &Shared, name: &Hash) -> bool {
 
 impl Browser {
     /// The lists so far may have had names that were not yet wanted.
-    pub fn on_learned(&mut self) {
+    pub fn on_learned(&mut self, shared: &Shared) {
+        if !self.shelves.is_empty() && shared.store.wanted_count() > 2 * self.wanted {
+            self.shelves.clear();
+        }
         self.rests_until = Time(0);
     }
 
@@ -62,6 +67,7 @@ impl Browser {
         }
         self.rests_until = now + shared.tuning.timeout * REST;
         let wanted = shared.store.wanted_count();
+        self.wanted = wanted;
         if wanted < shared.tuning.browsed_from {
             return;
         }
@@ -144,7 +150,11 @@ pub(crate) struct Lister(BTreeMap<Endpoint, Bookmark>);
 
 impl Lister {
     pub fn on_browse(&mut self, cx: &mut Cx, shared: &mut Shared, to: Endpoint, from: Bookmark) {
-        let has_room = self.0.len() < MOST_ASKERS && !self.0.contains_key(&to);
+        // One that begins again gets the list that it was waiting for.
+        if self.0.contains_key(&to) {
+            return;
+        }
+        let has_room = self.0.len() < MOST_ASKERS;
         match has_room.then(|| shared.store.list(cx, from.segment)).flatten() {
             Some(segment) => {
                 let skip = if segment == from.segment { from.skip } else { 0 };

@@ -131,12 +131,7 @@ impl DiskQueue {
 
     /// Starts a batch with background writes, as a turn.
     pub fn write(&mut self, cx: &mut Cx, tag: DiskTag, op: DiskOp) {
-        self.turn = Turn {
-            began: cx.now,
-            bytes: size(&op).max(LEAST_BYTES),
-            operations: 0,
-            is_write: true,
-        };
+        self.turn = Turn { began: cx.now, bytes: size(&op), operations: 0, is_write: true };
         self.run(cx, tag, op, true);
     }
 
@@ -150,8 +145,7 @@ impl DiskQueue {
         while let Some((tag, op, cost)) =
             self.waiting.pop_front_if(|it| self.turn.bytes == 0 || self.turn.bytes + it.2 <= most)
         {
-            // A request may have moved the head since the last turn.
-            self.turn.bytes = (self.turn.bytes + cost).max(LEAST_BYTES);
+            self.turn.bytes += cost;
             self.run(cx, tag, op, true);
         }
     }
@@ -188,7 +182,8 @@ impl DiskQueue {
         if self.in_turn == 0 {
             (self.ended, self.took) = (now, now - self.turn.began);
             self.took_each = self.took / self.turn.operations;
-            let rate = self.turn.bytes * 1_000_000 / (self.took.as_micros() as u64).max(1);
+            let rate = self.turn.bytes.max(LEAST_BYTES) * 1_000_000
+                / (self.took.as_micros() as u64).max(1);
             // One turn that the page cache has answered says little of the next.
             self.bytes_per_s = rate.min(2 * self.bytes_per_s.max(MOST_BYTES));
         }

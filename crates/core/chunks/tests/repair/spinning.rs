@@ -109,12 +109,12 @@ impl Rig {
         }
     }
 
-    /// Most names are learned only after the first bodies have been asked for.
-    fn refill(&mut self, rate: u64) -> (u64, Duration) {
+    /// All but the `first` slots are learned only once a body has come.
+    fn refill(&mut self, first: u32, rate: u64) -> (u64, Duration) {
         let began = self.net.now;
-        self.learn(0..8);
+        self.learn(0..first);
         self.run(rate, |rig| rig.net.nodes[2].chunks.stats().chunks == 0);
-        self.learn(8..64);
+        self.learn(first..64);
         let p99 = self.run(rate, |rig| rig.net.nodes[2].chunks.stats().chunks < CHUNKS);
         let speed = CHUNKS * CHUNK_BYTES / (self.net.now - began).as_micros() as u64;
         println!("refilled at {speed} MB/s");
@@ -125,23 +125,29 @@ impl Rig {
 #[test]
 fn a_refill_takes_most_of_what_the_disk_carries() {
     for sources in [1, 2] {
-        let (speed, _) = Rig::new(sources).refill(0);
+        let (speed, _) = Rig::new(sources).refill(64, 0);
         assert!(speed * 10 >= BYTES_PER_US * 7, "{speed} MB/s from {sources}");
     }
+}
+
+#[test]
+fn names_that_are_learned_late_are_fetched_in_order_too() {
+    let (speed, _) = Rig::new(2).refill(8, 0);
+    assert!(speed * 2 >= BYTES_PER_US, "{speed} MB/s");
 }
 
 #[test]
 fn reads_go_before_a_refill() {
     for (sources, rate) in [(1, 20), (1, 60), (2, 60)] {
         let mut rig = Rig::new(sources);
-        let (quiet, (speed, p99)) = (rig.quiet_p99(rate), rig.refill(rate));
-        assert!(p99 <= 2 * quiet && speed >= 2, "{p99:?} against {quiet:?}, at {speed} MB/s");
+        let (quiet, (speed, p99)) = (rig.quiet_p99(rate), rig.refill(64, rate));
+        assert!(p99 <= 2 * quiet && speed >= 4, "{p99:?} against {quiet:?}, at {speed} MB/s");
     }
 }
 
 #[test]
 fn a_refill_goes_on_from_a_disk_that_reads_hardly_leave() {
-    assert!(Rig::new(1).refill(100).1 < SECOND);
+    assert!(Rig::new(1).refill(64, 100).1 < SECOND);
 }
 
 #[test]
