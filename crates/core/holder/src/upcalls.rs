@@ -6,7 +6,7 @@ use selvedge_types::{Bytes, OpId, PeerId, PinId, SlotId, Time};
 use selvedge_view::MemberRequest;
 
 /// What is known about reaching a majority of the fabric.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct QuorumCheck {
     /// Whether a majority is in reach.
     pub majority: bool,

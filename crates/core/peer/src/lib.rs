@@ -7,7 +7,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `peer` | Handing each input to its machine, and each notice to the next |
-//! | `data_plane` | Joining the holder, the owner, repair and serving |
+//! | `data_plane`, `dozing` | Joining the holder, the owner, repair and serving; when they are left alone |
 //! | `orders` | Operators' orders |
 //! | `status` | What the peer tells about itself |
 //! | `quota` | Keeping to the peer's size |
@@ -20,6 +20,7 @@ extern crate alloc;
 mod data_plane;
 mod describe;
 mod disk_report;
+mod dozing;
 mod listing;
 mod lookups;
 #[cfg(test)]

@@ -199,15 +199,16 @@ impl Home {
         readers
     }
 
-    /// Takes the result of an operation on the cache's files.
-    pub fn on_disk(&mut self, cx: &mut Cx, upcalls: &mut Upcalls, done: DiskDone) {
-        let Some(Read { ticket, bytes }) = self.cache.on_disk(cx, done) else { return };
-        let Some((reader, hash, place)) = self.tickets.remove(&ticket) else { return };
+    /// Takes the result of an operation on the cache's files, and says whether it was for a reader.
+    pub fn on_disk(&mut self, cx: &mut Cx, upcalls: &mut Upcalls, done: DiskDone) -> bool {
+        let Some(Read { ticket, bytes }) = self.cache.on_disk(cx, done) else { return false };
+        let Some((reader, hash, place)) = self.tickets.remove(&ticket) else { return false };
         self.reads.leave(cx.now, place);
         match bytes {
             Some(bytes) => self.serve(cx, reader, hash, bytes, Source::Kept),
             None => self.fetch(cx, upcalls, reader, hash),
         }
+        true
     }
 
     /// Takes the outcome of `op` if it is a fetch, and otherwise gives it back.

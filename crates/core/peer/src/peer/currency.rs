@@ -21,7 +21,7 @@ impl PeerState {
         arrival: &Arrival,
         kind: &RequestKind,
     ) -> Option<Refusal> {
-        let DataPlane { store, owners, .. } = self.data_plane.as_ref()?;
+        let DataPlane { store, owners, .. } = self.data_plane.as_deref()?;
         // Before the skip, a pin would get the id of one that the backup has forgotten.
         if let RequestKind::Order(Order::CreatePin { .. } | Order::CreatePinSince { .. }) = kind
             && may_precede_skip(store)

@@ -1,0 +1,157 @@
+//! Leaves the data plane alone while nothing has happened to it.
+//!
+//! A peer wakes with cold caches, so asking each machine whether it has work costs more than a beat
+//! or a cached read does. See journal/cheaper-rounds.md.
+
+use crate::data_plane::DataPlane;
+use core::ops::{Deref, DerefMut};
+use selvedge_holder::caller::Caller;
+use selvedge_holder::upcalls::Upcalls;
+use selvedge_types::disk::DiskDone;
+use selvedge_types::request::RequestKind;
+use selvedge_types::{Bytes, Cx, Duration, OpId, Time};
+
+/// Work that sets no timer, and waits for the peer to wake anyway, gets its chance this often.
+const LONGEST_DOZE: Duration = Duration::from_millis(100);
+
+/// A data plane that any mutable borrow wakes. Only the methods here reach it without that, and they
+/// change nothing but the site's cache.
+pub struct Dozing {
+    plane: DataPlane,
+    doze: Option<Doze>,
+    /// From when it takes a tick that was meant for another machine.
+    tick_at: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Doze {
+    deadline: Time,
+    until: Time,
+}
+
+impl Deref for Dozing {
+    type Target = DataPlane;
+
+    fn deref(&self) -> &DataPlane {
+        &self.plane
+    }
+}
+
+impl DerefMut for Dozing {
+    fn deref_mut(&mut self) -> &mut DataPlane {
+        self.wake();
+        &mut self.plane
+    }
+}
+
+impl Dozing {
+    pub fn new(plane: DataPlane) -> Dozing {
+        Dozing { plane, doze: None, tick_at: Time(0) }
+    }
+
+    pub fn wake(&mut self) {
+        self.doze = None;
+    }
+
+    /// The data plane, if it may have work.
+    pub fn awake(&mut self, now: Time) -> Option<&mut DataPlane> {
+        self.doze.take_if(|doze| now >= doze.until);
+        self.doze.is_none().then_some(&mut self.plane)
+    }
+
+    /// The same for a tick.
+    pub fn for_tick(&mut self, now: Time) -> Option<&mut DataPlane> {
+        if now >= self.tick_at {
+            self.tick_at = now + LONGEST_DOZE;
+            self.wake();
+        }
+        self.awake(now)
+    }
+
+    /// Call it once all is flushed. Gives the data plane's deadline.
+    pub fn doze(&mut self, now: Time) -> Time {
+        let begin = || {
+            let deadline = self.plane.deadline().min(self.plane.health.deadline());
+            Doze { deadline, until: deadline.min(now + LONGEST_DOZE) }
+        };
+        self.doze.get_or_insert_with(begin).deadline
+    }
+
+    /// What it asks of the rest of the peer, to be taken.
+    pub fn upcalls(&mut self) -> &mut Upcalls {
+        &mut self.plane.upcalls
+    }
+
+    pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, kind: RequestKind, body: Bytes) {
+        use RequestKind::{AwaitCached, GetCached, Witness};
+        if !matches!(kind, GetCached { .. } | AwaitCached(_) | Witness(_)) {
+            self.wake();
+        }
+        self.plane.on_request(cx, caller, kind, body);
+    }
+
+    pub fn on_cache_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        let was_lookup = self.plane.home.on_disk(cx, &mut self.plane.upcalls, done);
+        if !was_lookup {
+            self.wake();
+        }
+    }
+
+    /// One of the peer's own operations has got further.
+    pub fn on_moved(&mut self, cx: &mut Cx, op: OpId, at: Time) {
+        self.plane.home.on_moved(op, at);
+        self.plane.uploads.on_moved(cx, op);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tuning;
+    use alloc::{sync::Arc, vec};
+    use selvedge_role::Registry;
+    use selvedge_testkit::{address, running_view};
+    use selvedge_types::net::{Endpoint, Sender};
+    use selvedge_types::{Hash, Outputs, Probe, Rng, RoleId};
+    use selvedge_view::Applicant;
+
+    #[test]
+    fn cached_reads_leave_it_dozing_and_other_requests_borrows_and_time_wake_it() {
+        let (name, site, kinds) = ("p".into(), "s".into(), vec!["list".into()]);
+        let member = Applicant { name, site, address: address(0), weight: 1, kinds };
+        let view = Arc::new(running_view(vec![member], 1));
+        let (rng, probe, out) = (&mut Rng::new(1), &Probe::default(), &mut Outputs::default());
+        let cx = &mut Cx { now: Time(0), wall_ms: 0, sender: Sender::default(), rng, probe, out };
+        let mut it = Dozing::new(DataPlane::open(cx, view, Registry::stock(), &Tuning::default()));
+        let (now, later) = (cx.now, cx.now + LONGEST_DOZE);
+        let doze = Some(Doze { deadline: Time::NEVER, until: later });
+        let hash = Hash::of(b"");
+        for (kind, wakes) in [
+            (RequestKind::GetCached { hash, homes: 1, may_fetch: true }, false),
+            (RequestKind::Witness(RoleId::new("list", 0).unwrap()), false),
+            (RequestKind::Get(hash), true),
+            (RequestKind::Rotten(hash), true),
+        ] {
+            it.doze = doze;
+            it.on_request(cx, Caller::new(Endpoint::Peer(address(1)), OpId(1)), kind, Bytes::new());
+            assert_eq!(it.awake(now).is_some(), wakes);
+        }
+
+        it.doze = doze;
+        it.store.set_size_exceeded(true);
+        assert!(it.awake(now).is_some());
+
+        it.doze = doze;
+        assert!(it.awake(now).is_none() && it.awake(later).is_some());
+
+        // Another machine's ticks reach it now and then, however often it begins a new doze.
+        let ticks = [now, now, later].map(|at| {
+            it.doze = Some(Doze { deadline: Time::NEVER, until: at + LONGEST_DOZE });
+            it.for_tick(at).is_some()
+        });
+        assert_eq!(ticks, [true, false, true]);
+
+        let deadline = it.doze(now);
+        assert!(it.awake(deadline.min(later)).is_some());
+    }
+}
