@@ -35,6 +35,7 @@ pub enum Fate {
 /// One process's part of the network faults.
 pub struct Shaper {
     faults: Arc<Faults>,
+    has_network_faults: bool,
     me: Endpoint,
     site: Option<SmolStr>,
     rng: Rng,
@@ -51,11 +52,29 @@ impl Shaper {
     pub fn new(me: Endpoint, site: Option<SmolStr>) -> Shaper {
         let rng = Rng::new(crate::random());
         let (delayed, unsent, datagrams) = Default::default();
-        Shaper { faults: Arc::default(), me, site, rng, delayed, unsent, datagrams, count: 0 }
+        Shaper {
+            faults: Arc::default(),
+            has_network_faults: false,
+            me,
+            site,
+            rng,
+            delayed,
+            unsent,
+            datagrams,
+            count: 0,
+        }
     }
 
     pub fn set(&mut self, faults: Arc<Faults>) {
+        self.has_network_faults = !faults.cuts.is_empty()
+            || faults.round_trip_us.iter().flatten().any(|&us| us > 0)
+            || faults.peers.values().any(|peer| peer.loss_ppm > 0);
         self.faults = faults;
+    }
+
+    /// Whether it may delay or drop anything.
+    pub fn is_shaping(&self) -> bool {
+        self.has_network_faults || !self.delayed.is_empty()
     }
 
     /// The way from `from`, which is at `site`.

@@ -42,7 +42,9 @@ impl Links {
             stride,
             arrived,
         };
-        let Some(shaper) = self.shaper.as_mut().filter(|_| !header.is_clients()) else {
+        let Some(shaper) =
+            self.shaper.as_mut().filter(|it| it.is_shaping() && !header.is_clients())
+        else {
             return self.arrivals.push(arrival(bytes, arrived));
         };
         if let Some((from, site)) = self.view.as_ref().and_then(|it| whereabouts(it, header.sender))

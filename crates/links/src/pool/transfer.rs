@@ -165,7 +165,7 @@ impl Links {
         let (Some(from), Some(remote)) = (link.endpoint, &link.remote) else { return Ok(()) };
         let (size, emulated) = (frame.size(), &mut link.emulated);
         let arrival = |arrived| Arrival::Frame { from, access: remote.access, frame, arrived };
-        match &mut self.shaper {
+        match self.shaper.as_mut().filter(|it| it.is_shaping()) {
             None => self.arrivals.push(arrival(arrived)),
             Some(shaper) => match shaper.fate(from, emulated.path, size) {
                 Fate::Delayed(delay) => {
