@@ -36,3 +36,23 @@ Without link-time optimisation, 57% of the program's calls go through a table th
 It took 12.3 CPU-minutes for one program against 10.9, and 6 minutes of the clock against 3 on four cores, since its last step has one thread.
 Each further program would repeat that step, which is why [it left `release`](quick-builds.md). So it is set in `crates/selvedge/.cargo/config.toml`, which
 `cargo install --path` reads. `cargo build --release` at the root does not get it, and `--profile dist` does.
+
+## Touching less
+
+Three changes together took 9% off, in one run: 543 µs to 495. Each one's part is from the profiles, since alone it is within the noise.
+
+- **The data plane dozes.** Its flush, notices and deadline had about 8% of the profile, and a beat, a witness or a cached read gives them no work.
+  A flag that each input must remember to set would sooner or later be forgotten. So any mutable borrow wakes it, and the few exceptions are in one file.
+  It also wakes at its deadline, and at the first input after 100 ms, for work that sets no timer. The boot record is still checked after every input.
+- **Parity uses vector instructions.** Multiplying fell from 1.1 to 1.6% of the profile to 0.6%.
+- **A fault switch with no network fault is passed by.** It looked up each sender's site, and copied and queued each packet.
+  That is a cheaper emulation, and no real peer gains.
+
+## Not built
+
+| Option | Most that the profile allows | Why not |
+|---|---|---|
+| Logs written in place | 2% for syncing lengths, and 2% for the hand-offs | Recovery would have to find a log's end without its length. A write can also wait for a stalled disk, so it can't run on the loop |
+| An event loop without tokio | 5% | Every HTTP request would cross threads twice |
+| A profile-guided build | 7%, measured earlier | `cargo install` would need a stored profile, which fits one compiler and one source |
+| Site pings that leave on another wake-up | About 5 of 125 wake-ups a second | They set the time to fail over |
