@@ -55,7 +55,11 @@ impl LocalStore {
 
     /// The memory that the peer's copies of roles may take.
     pub fn role_budget(&self) -> u64 {
-        let index = self.chunks.store().index_memory().max(self.kept_for_index());
+        // With less, the index would have no room for a new name once the roles are full.
+        let index = match self.chunks.store().index_memory() {
+            small if small < self.kept_for_index() / 2 => self.kept_for_index(),
+            large => large + large / 8 + self.kept_for_roles() + self.kept_for_index(),
+        };
         let left = self.shared_memory().saturating_sub(index);
         left.max(self.kept_for_roles()).min(self.tuning.memory_bytes)
     }

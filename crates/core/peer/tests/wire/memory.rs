@@ -126,8 +126,7 @@ fn a_role_that_fills_a_small_memory_makes_no_peer_full() {
 }
 
 #[test]
-#[should_panic(expected = "a peer is full")]
-fn known_issue_a_role_that_fills_the_memory_beside_a_large_index_makes_its_holders_full() {
+fn a_role_that_fills_the_memory_beside_a_large_index_makes_no_peer_full() {
     fill_a_small_memory_beside(500);
 }
 

@@ -129,20 +129,26 @@ fn decode<Body: DeserializeOwned>(
     bytes: &[u8],
     mut range: impl FnMut(Body) -> Option<BodyRange>,
 ) -> Option<Vec<Listed>> {
-    let (list, rest): (Vec<(Hash, Option<Body>)>, _) = postcard::take_from_bytes(bytes).ok()?;
-    let runs: Vec<(u32, Pins)> = match rest {
-        [] => vec![(list.len() as u32, Pins::Permanent)],
-        _ => postcard::from_bytes(rest).ok()?,
-    };
-    let mut pins = runs.into_iter().flat_map(|(count, pins)| repeat_n(pins, count as usize));
+    let (count, mut rest): (usize, _) = postcard::take_from_bytes(bytes).ok()?;
     // Growing this would leave the allocator with megabytes of every size after a start.
-    let mut listed = Vec::with_capacity(list.len());
-    for (name, body) in list {
+    let mut listed = Vec::with_capacity(count.min(rest.len() / size_of::<Hash>()));
+    for _ in 0..count {
+        // Serde would take the name byte by byte, which is a third of the time of making an index.
+        let (name, tail) = rest.split_first_chunk()?;
+        let body;
+        (body, rest) = postcard::take_from_bytes::<Option<Body>>(tail).ok()?;
         let body = match body {
             Some(body) => Some(range(body).filter(|it| it.is_legal())?),
             None => None,
         };
-        listed.push(Listed { name, body, pins: pins.next()? });
+        listed.push(Listed { name: Hash(*name), body, pins: Pins::Permanent });
+    }
+    if !rest.is_empty() {
+        let runs: Vec<(u32, Pins)> = postcard::from_bytes(rest).ok()?;
+        let mut pins = runs.into_iter().flat_map(|(count, pins)| repeat_n(pins, count as usize));
+        for listed in &mut listed {
+            listed.pins = pins.next()?;
+        }
     }
     Some(listed)
 }

@@ -376,6 +376,7 @@ impl<T> Segments<T> {
     /// Call it before anything that may make a known name unknown.
     pub(super) fn keep_names_in_use(&mut self) {
         let Segments { holdings, jobs, writer, loads, upkeep, torn_bodies, recovery, .. } = self;
+        holdings.index.cache.last.take();
         let reads = jobs.running.values().flat_map(|job| match job {
             Job::Read(read) => core::slice::from_ref(read),
             Job::Run(_, reads) => reads,

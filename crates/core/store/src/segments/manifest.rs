@@ -14,7 +14,7 @@ use selvedge_types::{Bytes, Hash};
 use serde::{Deserialize, Serialize};
 
 /// Raise it with any change to what a manifest or a run has, or means.
-const LAYOUT: u64 = 1;
+const LAYOUT: u64 = 2;
 
 /// One segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub(super) struct Row<'a> {
     live: u64,
     /// Whether it was finalised. A start reads it again otherwise.
     pub is_done: bool,
+    /// If not, how many of its first records the manifest has taken in.
+    pub records: usize,
     has_unlisted_bytes: bool,
     dead: Cow<'a, [Fingerprint]>,
 }
@@ -62,7 +64,11 @@ pub(super) fn encode(
     let segments = counts.segments.iter().map(|(&number, it)| {
         let Segment { size, sound, synced, names, live, has_unlisted_bytes, .. } = *it;
         let (is_done, dead) = (matches!(it.finalising, Finalising::Done), it.dead[..].into());
-        Row { number, size, sound, synced, names, live, is_done, has_unlisted_bytes, dead }
+        let records = match &it.finalising {
+            Finalising::Due(listed) | Finalising::Writing(listed) => listed.len(),
+            Finalising::Done | Finalising::Unreadable => 0,
+        };
+        Row { records, number, size, sound, synced, names, live, is_done, has_unlisted_bytes, dead }
     });
     let manifest = Manifest {
         runs: Cow::Borrowed(&index.runs),

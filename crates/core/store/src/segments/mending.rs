@@ -135,9 +135,9 @@ impl<T> Segments<T> {
         self.abandon_gatherings(cx);
     }
 
-    /// How many records a pass may have.
+    /// How many records a pass may have. The allocator keeps much mapped that a pass has freed.
     pub(super) fn most_sorted(&self) -> usize {
-        let spare = self.budget.for_known.saturating_sub(self.index_memory()) / 4 * 3;
+        let spare = self.budget.for_known.saturating_sub(self.index_memory()) / 2;
         let most = spare.max(self.budget.at_most / 16) / ENTRY as u64;
         most.clamp(2, self.tuning.index.sorted_names as u64) as usize
     }
@@ -219,7 +219,7 @@ impl<T> Segments<T> {
             let mut scan = segment.scan(Visitor::Mending, number, &self.tuning);
             // A start deals with the last batches of the segments that it reads.
             scan.proves_last =
-                self.recovery.as_ref().is_none_or(|it| !it.uncovered.contains(&number));
+                self.recovery.as_ref().is_none_or(|it| !it.uncovered.contains_key(&number));
             let is_unread = matches!(segment.finalising, Finalising::Unreadable);
             mending.misses_segments |= segment.names > 0 && (segment.size == 0 || is_unread);
             match &segment.finalising {

@@ -3,7 +3,7 @@
 use super::counts::Finalising;
 use super::format::{self, File, Listed, Place};
 use super::holdings::Holdings;
-use super::index::{Label, Piece, Recorded};
+use super::index::{Label, Loading, Piece, Recorded};
 use super::loading::Loads;
 use super::mending::Mending;
 use super::opening::{Folder, Opening};
@@ -11,10 +11,14 @@ use super::scan::{Scan, Visitor, recorded};
 use super::storing::{Stored, Storing};
 use super::{AT_ONCE, Extent, Job, Jobs, PAUSE, STEP, Segments, Span, markers};
 use crate::failures::Failures;
-use alloc::collections::{BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Cx, Duration, Event, Hash, Pins, SmolStr, Time};
+
+/// How many records one step adds to a manifest's index, and how many of them may wait for the runs.
+const REPLAYED: usize = 2048;
+const ASKED: usize = 128;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
@@ -40,8 +44,8 @@ pub(super) struct Recovery {
     pub folder: Folder,
     pub opening: Opening,
     has_manifest: bool,
-    /// The segments that it does not cover.
-    pub uncovered: BTreeSet<u32>,
+    /// The segments that it does not cover wholly, and how many of their first records it does.
+    pub uncovered: BTreeMap<u32, usize>,
     pub unmarked: BTreeSet<u32>,
     pub misses_segments: bool,
     /// The scans whose reads have failed. With no listing, that is what failed.
@@ -293,6 +297,8 @@ impl<T> Segments<T> {
         };
         cx.mark("index-starts-from-manifest");
         let is_done = Vec::from_iter(manifest.segments.iter().map(|row| row.is_done));
+        let begun = manifest.segments.iter().filter(|row| row.records > 0);
+        let begun = Vec::from_iter(begun.map(|row| (row.number, row.records)));
         (recovery.has_manifest, self.storing.witness) = (true, manifest.witness);
         manifest.install(&mut self.holdings);
         let Holdings { index, counts, salvage, .. } = &mut self.holdings;
@@ -319,7 +325,8 @@ impl<T> Segments<T> {
             segment.names > 0 || folder.segments.contains_key(&at)
         });
         self.storing.segments = folder.segments.len();
-        recovery.uncovered = folder.segments.keys().copied().collect();
+        recovery.uncovered = folder.segments.keys().map(|&it| (it, 0)).collect();
+        recovery.uncovered.extend(begun);
         let pieces = index.runs.shards.values().flat_map(|shard| &shard.pieces);
         let unread =
             BTreeSet::from_iter(pieces.filter(|it| !Piece::has_guide(it)).map(|it| it.run));
@@ -350,12 +357,20 @@ impl<T> Segments<T> {
                 return Some(Step::Again);
             }
         }
-        let before = recovery.replay.len();
-        recovery.replay.retain(|(name, record)| {
-            let known = self.holdings.known(name);
-            known.map(|()| self.holdings.replay(*name, record.clone())).is_err()
-        });
-        if !recovery.replay.is_empty() && recovery.replay.len() * 2 > before {
+        let mut loading = Vec::new();
+        for _ in 0..REPLAYED {
+            let Some((name, record)) = recovery.replay.pop_front_if(|_| loading.len() < ASKED)
+            else {
+                break;
+            };
+            match self.holdings.known(&name) {
+                Ok(()) => self.holdings.replay(name, record),
+                Err(Loading) => loading.push((name, record)),
+            }
+        }
+        let waits = loading.len() == ASKED || !loading.is_empty() && recovery.replay.is_empty();
+        loading.into_iter().rev().for_each(|record| recovery.replay.push_front(record));
+        if waits {
             Some(Step::Rests(Some(self.retry_at(cx.now))))
         } else if !recovery.replay.is_empty() || !recovery.read.is_empty() {
             Some(Step::Rests(Some(cx.now + PAUSE)))
@@ -384,11 +399,13 @@ impl<T> Segments<T> {
         }
         let Scan { segment: number, data_size, index_size, gap, sound, .. } = scan;
         let (most, mut is_cut) = (self.most_sorted(), false);
-        for listed in &scan.proven {
+        let covered = it.uncovered.get(&number).copied().unwrap_or(0);
+        for (at, listed) in scan.proven.iter().enumerate() {
             let record = || recorded(listed, number, data_size);
             is_cut |= data_size.is_some_and(|size| listed.ends_after(size));
             match self.mending.as_mut().filter(|_| !it.has_manifest) {
                 Some(mending) => mending.push(listed.name, record, most),
+                None if at < covered => {}
                 None => it.replay.push_back((listed.name, record())),
             }
         }

@@ -336,7 +336,7 @@ fn no_manifest_is_used_once_a_name_that_it_had_forgotten_has_come_back() {
         rig.wait(MINUTE / 60);
         let old = files(&rig, "index");
         delete(&mut rig, lost);
-        assert!(!rig.reopen() && rig.lookup(1) == Presence::Held && rig.keep(1));
+        assert!(!rig.reopen() && rig.reads_back(1) && rig.keep(1));
         rig.bench.crash();
         delete(&mut rig, "index");
         old.into_iter().for_each(|it| rig.bench.disk.insert(&it.0, &[it.1]));

@@ -155,6 +155,14 @@ fn a_start_reads_only_the_last_segments_and_a_chunk_takes_two_reads() {
 }
 
 #[test]
+fn a_start_looks_up_no_name_that_its_manifest_has_already() {
+    let mut rig = holding_with(10_000, Tuning { segment_names: 16_384, ..many_segments() });
+    rig.restart();
+    let count = reads_during(&mut rig, MINUTE / 60).values().map(Vec::len).sum::<usize>();
+    assert!(rig.store.stats().chunks == 10_000 && count < 300, "{count}");
+}
+
+#[test]
 fn losing_all_segments_or_all_their_index_files_keeps_to_the_budget() {
     for (lost, restarts) in [(".seg", false), (".seg", true), (".idx", true), (".idx .top", true)] {
         let mut rig = holding_with(100_000, many_segments());

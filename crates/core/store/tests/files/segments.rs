@@ -115,6 +115,7 @@ fn rot_never_loses_a_name_silently_and_the_scrubber_finds_it() {
             rig.bench.disk.rot("");
         }
         let damaged = rig.reopen();
+        rig.ask(|store| store.pinned(Span::ALL));
         let lost = (0..30).any(|number| rig.lookup(number) == Presence::Absent);
         assert!(!lost || damaged || rig.store.was_torn(), "seed {seed}");
         rig.wait(MINUTE);

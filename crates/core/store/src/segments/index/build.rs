@@ -18,7 +18,7 @@ const PAGE: usize = 8192 / ENTRY;
 const RUN: usize = 80 * PAGE;
 
 /// How many records one step of a merge takes.
-const STEP: usize = 2 * RUN;
+const STEP: usize = RUN / 2;
 
 /// Sorted entries, in pages that are freed as a merge empties them.
 type Run = Vec<Vec<Entry>>;

@@ -36,6 +36,8 @@ pub(crate) struct Cache {
     swept: usize,
     /// All that the runs have in some spans.
     spans: Vec<(Span, Kept<Vec<Entry>>)>,
+    /// The name that was last asked for, since a request asks several times.
+    pub last: Cell<Option<Entry>>,
     pub missed_names: RefCell<BTreeSet<Hash>>,
     pub missed_spans: RefCell<Vec<Span>>,
 }
@@ -78,6 +80,7 @@ impl Cache {
 
     /// Follows a change to one name.
     pub fn update(&mut self, entry: Entry) {
+        self.last.set(Some(entry));
         self.names.get_mut(&entry.name).into_iter().for_each(|kept| kept.it = entry.value);
     }
 

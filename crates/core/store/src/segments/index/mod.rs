@@ -62,6 +62,9 @@ impl Index {
     }
 
     fn peek(&self, name: &Hash) -> Known<Option<Entry>> {
+        if let Some(last) = self.cache.last.get().filter(|last| last.name == *name) {
+            return Ok(Some(last).filter(Entry::is_live));
+        }
         let entry = match self.table.get(&key(name)) {
             Some(&value) => Some(Entry { name: *name, value }),
             None if self.runs.is_empty() => None,
@@ -71,6 +74,7 @@ impl Index {
                 Ok(near.iter().find(|it| it.name == *name).copied())
             })?,
         };
+        self.cache.last.set(Some(entry.unwrap_or(Entry::forgotten(*name))));
         Ok(entry.filter(Entry::is_live))
     }
 
