@@ -12,10 +12,12 @@
 //! # }
 //! ```
 
+mod datasets;
 mod deletion;
 mod event_loop;
 mod files;
 
+pub use datasets::{Fetched, Leftovers};
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
 pub use selvedge_role::Control;
 pub use selvedge_role::listing::{Listed, Selection};

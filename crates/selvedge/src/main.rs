@@ -1,4 +1,4 @@
-//! The stock program: every command, and the role kind `list`.
+//! The stock program: every command, and the stock roles.
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

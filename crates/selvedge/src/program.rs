@@ -3,6 +3,7 @@
 use crate::cli::Output;
 use crate::commands::Cli;
 use clap::{ArgMatches, Args, CommandFactory, FromArgMatches, Subcommand};
+use selvedge_dataset::Catalog;
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_sim::{Simulator, Workload};
 use selvedge_types::RoleId;
@@ -23,9 +24,9 @@ pub struct Program {
 }
 
 impl Program {
-    /// The stock program, which has the role kind `list`.
+    /// The stock program, which has the role kinds `list` and `dataset-catalog`.
     pub fn new() -> Program {
-        let registry = Registry::stock().with_guard(catch_panic);
+        let registry = Registry::stock().with_role::<Catalog>().with_guard(catch_panic);
         Program { simulator: Simulator::new(registry.clone()), registry }
     }
 

@@ -60,7 +60,7 @@ pub enum Error {
     #[error("this build has no planted bugs; build it with `--features planted`")]
     NotPlanted,
     /// There is no planted bug of that name.
-    #[error("there is no planted bug called {0:?}; there are: {all}", all = selvedge_peer::planted().join(", "))]
+    #[error("there is no planted bug called {0:?}; there are: {all}", all = all_planted().join(", "))]
     NoSuchBug(String),
     /// Threads could not be started.
     #[error("could not start threads: {0}")]
@@ -72,5 +72,9 @@ pub enum Error {
 
 /// The names of the planted bugs, in a build that has them.
 pub fn planted() -> Result<Vec<&'static str>, Error> {
-    cfg!(feature = "planted").then(selvedge_peer::planted).ok_or(Error::NotPlanted)
+    cfg!(feature = "planted").then(all_planted).ok_or(Error::NotPlanted)
+}
+
+fn all_planted() -> Vec<&'static str> {
+    [&selvedge_peer::planted(), selvedge_dataset::PLANTED].concat()
 }

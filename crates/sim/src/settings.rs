@@ -50,6 +50,9 @@ pub struct Settings {
     /// Whether users publish releases under pins, drop old ones and take chunks down.
     // Checks that only what was deleted goes. Turn it on after a change to deletion.
     pub publishers: bool,
+    /// Whether users publish datasets, retire versions and free their space.
+    // Checks that no kept version loses a byte. Turn it on after a change to datasets or pins.
+    pub datasets: bool,
     /// Whether each site's user makes and drops pins, back to back.
     // Keeps views coming, so that faults meet votes. Turn it on to test the agreement on views.
     pub orders: bool,
@@ -178,6 +181,7 @@ impl Default for Settings {
             flaky_reads: false,
             couriers: 0,
             publishers: false,
+            datasets: false,
             orders: false,
             upgrade: false,
             mayflies: false,

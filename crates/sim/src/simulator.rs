@@ -2,13 +2,14 @@
 
 use crate::check::deletion::Ledger;
 use crate::sweep::{
-    self, Courier, Couriers, Heir, Heirlooms, Hoard, Hoarder, Librarian, Mayflies, Mayfly, Minor,
-    Pence, Pounds, Publishers, Sweep,
+    self, Courier, Couriers, Curators, Heir, Heirlooms, Hoard, Hoarder, Librarian, Mayflies,
+    Mayfly, Minor, Pence, Pounds, Publishers, Sweep,
 };
 use crate::trace::Comparison;
 use crate::users::{Script, Scripts, scripts};
 use crate::world::STACK_BYTES;
 use crate::{Error, Header, Options, Run, Workload, run};
+use selvedge_dataset::Catalog;
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_scenario::{Promise, Report, Scenario, Violation};
 use selvedge_types::SmolStr;
@@ -129,6 +130,19 @@ impl Simulator {
         let registry = self.registry.clone().with_role::<Mayfly>();
         let previous = self.previous.clone().map(Registry::with_role::<Mayfly>);
         Simulator { registry, previous, ..self }.workload(Mayflies)
+    }
+
+    pub(crate) fn with_datasets(self, is_wanted: bool) -> Simulator {
+        if !is_wanted {
+            return self;
+        }
+        let with_catalog = |it: Registry| match it.kinds().contains(&Catalog::KIND.into()) {
+            true => it,
+            false => it.with_role::<Catalog>(),
+        };
+        let registry = with_catalog(self.registry.clone());
+        let previous = self.previous.clone().map(with_catalog);
+        Simulator { registry, previous, ..self }.workload(Curators)
     }
 
     pub(crate) fn with_publishers(self, ledger: Option<Arc<Mutex<Ledger>>>) -> Simulator {

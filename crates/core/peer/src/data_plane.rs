@@ -436,7 +436,9 @@ impl DataPlane {
             Err(Failure::Invalid(cause)) if self.owners.is_about_chunks(op) => {
                 Some(Err(RoleError::Rejected(cause)))
             }
-            Ok(Done::Absent) => Some(Err(RoleError::Rejected("there is no such chunk".into()))),
+            Ok(Done::Absent) => {
+                Some(Err(RoleError::Rejected(selvedge_role::Effect::NO_SUCH_CHUNK.into())))
+            }
             Err(Failure::TooLarge(cause)) => Some(Err(RoleError::TooLarge(cause))),
             // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
             Ok(Done::Report(_)) | Err(_) => None,

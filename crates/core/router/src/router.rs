@@ -157,10 +157,16 @@ impl Router {
 
     /// Begins an operation. Its outcome comes from [`Router::poll`], under `op`.
     pub fn submit(&mut self, cx: &mut Cx, op: OpId, operation: Operation) {
-        use Operation::{Call, Get, GetHeld, Put, PutPinned, Query};
+        use Operation::{Call, Get, GetHeld, Keep, Put, PutPinned, Query};
         let is_load = matches!(
             operation,
-            Get(_) | GetHeld(_) | Put { .. } | PutPinned { .. } | Call { .. } | Query(_)
+            Get(_)
+                | GetHeld(_)
+                | Put { .. }
+                | PutPinned { .. }
+                | Keep { .. }
+                | Call { .. }
+                | Query(_)
         );
         self.submit_as(
             cx,

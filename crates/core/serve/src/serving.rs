@@ -169,6 +169,8 @@ impl Serving {
                 return Err(Refusal::Disk);
             }
             None if !store.holds(&hash) => return Err(Refusal::NeedBody),
+            // A role frees space by moving what it keeps to a new pin, so that may use the reserve.
+            None if fence.is_some() => {}
             None => store.chunks.store().check_pin(cx, &hash, &pin.into())?,
             Some(_) => {}
         }

@@ -131,6 +131,9 @@ pub enum Operation {
     Put { bytes: Bytes, fence: Option<Fence> },
     /// Stores a chunk until `pin` is dropped.
     PutPinned { bytes: Bytes, pin: PinId, fence: Option<Fence> },
+    /// Adds `pin` to a stored chunk, and moves no body. `Absent` means only that too few holders
+    /// have the body for that.
+    Keep { hash: Hash, pin: PinId, fence: Option<Fence> },
     /// Runs a method once. Calls with the same `key` count as one.
     Call { invocation: Invocation, key: Option<SmolStr> },
     /// Runs a read-only method, linearizably.

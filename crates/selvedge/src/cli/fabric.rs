@@ -3,6 +3,7 @@
 use super::output::Output;
 use anyhow::{Context, Result};
 use selvedge_client::{Client, ClientCredentials, Options};
+use selvedge_dataset::Error as DatasetError;
 use selvedge_role::CallError;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::{Done, Failure, Operation, RoleError, Topic};
@@ -117,7 +118,12 @@ fn is_mistake(error: &anyhow::Error) -> bool {
     let (failure, role_error) = match error.downcast_ref() {
         Some(CallError::Fabric(failure)) => (Some(failure), None),
         Some(CallError::Role(role_error)) => (None, Some(role_error)),
-        None => (error.downcast_ref(), error.downcast_ref()),
+        None => match error.downcast_ref() {
+            Some(DatasetError::NotFound(_) | DatasetError::Broken(_)) => return false,
+            Some(DatasetError::Fabric(failure)) => (Some(failure), None),
+            Some(DatasetError::Role(role_error)) => (None, Some(role_error)),
+            Some(DatasetError::Invalid(_)) | None => (error.downcast_ref(), error.downcast_ref()),
+        },
     };
     !(error.is::<Failed>()
         || Output::is_lost(error)

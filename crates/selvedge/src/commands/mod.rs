@@ -3,6 +3,7 @@
 mod bench;
 mod call;
 mod completions;
+mod dataset;
 mod explain;
 mod faults;
 mod get;
@@ -77,6 +78,7 @@ commands! {
     Peer => peer,
     Put => put,
     Get => get,
+    Dataset => dataset,
     Pin => pin,
     Takedown => takedown,
     Space => space,

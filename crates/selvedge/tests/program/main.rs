@@ -3,6 +3,7 @@
 mod addresses;
 mod bench;
 mod commands;
+mod datasets;
 mod deploy;
 mod formats;
 mod internet;

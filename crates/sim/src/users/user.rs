@@ -3,6 +3,7 @@
 use super::mailbox::Mailbox;
 use crate::world::nanos;
 use futures_util::{TryStreamExt, stream};
+use selvedge_dataset::{Datasets, Fabric};
 use selvedge_role::{Call, CallError};
 use selvedge_types::file::{self, ChunkList, FileError, PART_BYTES};
 use selvedge_types::operation::{Failure, Operation, Order, Outcome};
@@ -136,7 +137,22 @@ impl User {
         Ok(parts.try_collect::<Vec<_>>().await?.concat())
     }
 
+    /// Lists, reads, publishes and retires datasets, as a live client does.
+    pub fn datasets(&self) -> Datasets<User> {
+        Datasets(self.clone())
+    }
+
     fn persist(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
         file::persist(operation, |operation| self.execute(operation), |span| self.sleep(span))
+    }
+}
+
+impl Fabric for User {
+    fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
+        User::execute(self, operation)
+    }
+
+    fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send {
+        User::sleep(self, span)
     }
 }

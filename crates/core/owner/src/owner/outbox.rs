@@ -87,7 +87,7 @@ impl Outbox {
                 | Effect::OutsideWithoutOrigin { resource, .. } => {
                     Target::Resource(resource.clone())
                 }
-                Effect::Put(_) | Effect::PutPinned(..) | Effect::Get(_) => {
+                Effect::Put(_) | Effect::PutPinned(..) | Effect::Get(_) | Effect::Keep(..) => {
                     let mut all = (0..CHUNK_QUEUES).map(Target::Chunks);
                     let idle = all.find(|it| !self.queues.contains_key(it));
                     idle.unwrap_or(Target::Chunks(number % CHUNK_QUEUES))
@@ -213,6 +213,9 @@ impl Activation {
                 }
                 Effect::PutPinned(pin, bytes) => {
                     ocx.upcalls.submit(Operation::PutPinned { bytes, pin, fence: Some(fence) })
+                }
+                Effect::Keep(pin, hash) => {
+                    ocx.upcalls.submit(Operation::Keep { hash, pin, fence: Some(fence) })
                 }
                 Effect::CreatePin(name) => ocx
                     .upcalls

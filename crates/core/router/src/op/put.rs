@@ -38,6 +38,8 @@ pub(crate) enum Plan {
     Through(PeerId),
     /// It has done what it could.
     Spread,
+    /// The writer has no body, and only adds its pin.
+    Keeping,
 }
 
 #[derive(Clone, Debug)]
@@ -71,6 +73,10 @@ impl Put {
             refusers: Holders::new(),
             is_stored: false,
         }
+    }
+
+    pub fn keep(hash: Hash, pin: PinId, fence: Option<Fence>) -> Put {
+        Put { hash, plan: Plan::Keeping, ..Put::new(Bytes::new(), pin, fence) }
     }
 
     pub fn on_lack(&mut self, run: &mut Run, peer: PeerId) {
@@ -120,6 +126,13 @@ impl Put {
             run.settled = Some(Ok(Done::Stored(self.hash)));
             let is_sending = is_direct && self.send(run, &config);
             return run.settled.take_if(|_| !is_sending);
+        }
+        if self.plan == Plan::Keeping {
+            if run.has_quorum(&config) && run.may_write() {
+                self.send(run, &config);
+            }
+            let needs_body = !self.needy.is_empty() && !self.may_do_without_body(run, &config);
+            return needs_body.then_some(Ok(Done::Absent));
         }
         let is_full = |&peer: &PeerId| {
             let is_full =
@@ -196,14 +209,17 @@ impl Put {
             }
             Plan::Through(via) if !config.up.contains(&via) || !may_answer(run, via) => direct,
             Plan::Through(via) => Plan::Through(self.successor(run, config, via).unwrap_or(via)),
-            Plan::Spread => {
-                let mut hopeful = config.up.clone();
-                hopeful.retain(|&mut it| !self.needy.contains(&it) && is_hopeful(run, config, it));
-                if config.is_quorum(|peer| hopeful.contains(&peer)) { Plan::Spread } else { direct }
-            }
+            Plan::Spread if !self.may_do_without_body(run, config) => direct,
             Plan::Sounding => direct,
             plan => plan,
         };
+    }
+
+    /// Whether a quorum may yet acknowledge it, leaving out those that lack it.
+    fn may_do_without_body(&self, run: &mut Run, config: &SlotConfig) -> bool {
+        let mut hopeful = config.up.clone();
+        hopeful.retain(|&mut it| !self.needy.contains(&it) && is_hopeful(run, config, it));
+        config.is_quorum(|peer| hopeful.contains(&peer))
     }
 
     /// The holders that could be given the one copy.
@@ -252,7 +268,7 @@ impl Put {
                 && match self.plan {
                     Plan::Direct { asks_first } => is_needy || asks_first != Some(peer),
                     Plan::Through(via) if via == peer => true,
-                    Plan::Sounding => false,
+                    Plan::Sounding | Plan::Keeping => false,
                     _ => run.cx.sender.peer == Some(peer),
                 };
             if is_needy && !has_body && !has_acked || self.may_skip(run, config, peer) {

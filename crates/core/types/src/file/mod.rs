@@ -9,7 +9,7 @@ mod takedown;
 mod transfer;
 
 pub use takedown::{Lent, TakedownMode, take_down, take_down_chunk};
-pub use transfer::{FIRST_WINDOW, WINDOW, WriteError, persist, read, write};
+pub use transfer::{FIRST_WINDOW, WINDOW, WriteError, overlap, persist, read, write};
 
 use crate::{Bytes, Hash, operation::Failure};
 use alloc::{string::ToString, vec::Vec};
@@ -26,7 +26,7 @@ pub const LIST_PARTS: usize = 1 << 14;
 const MAGIC: &[u8] = b"selvedge file 1\n";
 
 /// With this many levels a file could pass 2^64 bytes.
-const DEPTHS: u8 = 4;
+pub const DEPTHS: u8 = 4;
 
 /// A stretch of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

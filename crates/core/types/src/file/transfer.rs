@@ -146,7 +146,7 @@ where
 
 /// Runs up to `most` of `jobs` side by side, and gives their results in order. It begins with a few
 /// and adds one with each result, so that a slow line holds little memory.
-fn overlap<T, E, Job: Future<Output = Result<T, E>>>(
+pub fn overlap<T, E, Job: Future<Output = Result<T, E>>>(
     jobs: impl Stream<Item = Result<Job, E>>,
     most: usize,
 ) -> impl Stream<Item = Result<T, E>> + Unpin {

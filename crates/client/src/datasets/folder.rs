@@ -1,0 +1,123 @@
+//! An open folder. Nothing that is done through it follows a link, so nothing reaches outside it.
+
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat, Timespec, Timestamps};
+use selvedge_dataset::{Entry, Modified};
+use std::fs::File;
+use std::io::Result;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+
+/// Begins the name of whatever is not yet whole. Sixteen hex digits follow.
+const UNFINISHED: &str = ".selvedge-part-";
+
+pub struct Folder(OwnedFd);
+
+/// The folder's path and the name in `path`.
+pub fn split(path: &[u8]) -> (&[u8], &[u8]) {
+    path.iter()
+        .rposition(|&byte| byte == b'/')
+        .map_or((b"", path), |at| (&path[..at], &path[at + 1..]))
+}
+
+/// The name in an entry's key.
+pub fn name_in(key: &[u8]) -> &[u8] {
+    key.strip_suffix(b"/").unwrap_or(key)
+}
+
+pub fn modified(stat: &Stat) -> Modified {
+    Modified { seconds: stat.st_mtime, nanos: stat.st_mtime_nsec as u32 }
+}
+
+pub fn unfinished_name() -> Vec<u8> {
+    format!("{UNFINISHED}{:016x}", selvedge_links::random()).into()
+}
+
+pub fn is_unfinished(name: &[u8]) -> bool {
+    let digits = name.strip_prefix(UNFINISHED.as_bytes());
+    digits.is_some_and(|it| it.len() == 16 && it.iter().all(u8::is_ascii_hexdigit))
+}
+
+impl Folder {
+    /// The user chose `path`, so links in it are followed.
+    pub fn open(path: &Path) -> Result<Folder> {
+        Ok(Folder(fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?))
+    }
+
+    fn open_name(&self, name: &[u8], flags: OFlags, mode: u32) -> Result<OwnedFd> {
+        Ok(fs::openat(&self.0, name, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, mode.into())?)
+    }
+
+    /// The folder at `path` under this one.
+    pub fn at(&self, path: &[u8]) -> Result<Folder> {
+        let enter = |above: &Folder, name| above.open_name(name, OFlags::DIRECTORY, 0).map(Folder);
+        let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
+        let first = enter(self, names.next().unwrap_or(b"."))?;
+        names.try_fold(first, |above, name| enter(&above, name))
+    }
+
+    /// The keys of what it has, sorted.
+    pub fn keys(&self) -> Result<Vec<Vec<u8>>> {
+        let mut keys = Vec::new();
+        for entry in fs::Dir::read_from(&self.0)? {
+            let entry = entry?;
+            let (name, kind) = (entry.file_name().to_bytes(), entry.file_type());
+            let kind = match kind {
+                _ if matches!(name, b"." | b"..") => continue,
+                FileType::Unknown => FileType::from_raw_mode(self.stat(name)?.st_mode),
+                kind => kind,
+            };
+            keys.push(Entry::key_of(name, kind.is_dir()));
+        }
+        keys.sort_unstable();
+        Ok(keys)
+    }
+
+    pub fn stat(&self, name: &[u8]) -> Result<Stat> {
+        Ok(fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?)
+    }
+
+    pub fn target(&self, name: &[u8]) -> Result<Vec<u8>> {
+        Ok(fs::readlinkat(&self.0, name, Vec::new())?.into_bytes())
+    }
+
+    /// It does not wait if a pipe has taken the file's place.
+    pub fn read(&self, name: &[u8]) -> Result<File> {
+        Ok(self.open_name(name, OFlags::RDONLY | OFlags::NONBLOCK, 0)?.into())
+    }
+
+    pub fn create(&self, name: &[u8], is_executable: bool) -> Result<File> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
+        Ok(self.open_name(name, flags, if is_executable { 0o777 } else { 0o666 })?.into())
+    }
+
+    pub fn create_link(&self, name: &[u8], target: &[u8]) -> Result<()> {
+        Ok(fs::symlinkat(target, &self.0, name)?)
+    }
+
+    pub fn create_folder(&self, name: &[u8]) -> Result<()> {
+        Ok(fs::mkdirat(&self.0, name, 0o777.into())?)
+    }
+
+    /// Gives what was made under an `unfinished` name the entry's time and name.
+    pub fn finish(&self, unfinished: &[u8], entry: &Entry) -> Result<()> {
+        self.set_time(unfinished, entry.modified)?;
+        Ok(fs::renameat(&self.0, unfinished, &self.0, &entry.name[..])?)
+    }
+
+    pub fn set_time(&self, name: &[u8], modified: Modified) -> Result<()> {
+        let times = Timestamps {
+            last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
+            last_modification: Timespec {
+                tv_sec: modified.seconds,
+                tv_nsec: modified.nanos.into(),
+            },
+        };
+        Ok(fs::utimensat(&self.0, name, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+    }
+
+    /// Removes a file, a link or an empty folder, by its key.
+    pub fn remove(&self, key: &[u8]) -> Result<()> {
+        let flags = if key.ends_with(b"/") { AtFlags::REMOVEDIR } else { AtFlags::empty() };
+        Ok(fs::unlinkat(&self.0, name_in(key), flags)?)
+    }
+}

@@ -1,0 +1,121 @@
+//! Reads a folder on disk into a tree's chunks.
+
+use super::folder::{Folder, modified, name_in};
+use rustix::fs::{FileType, Stat, fstat};
+use selvedge_dataset::{
+    Cuts, Entry, Error, FileBuilder, FolderBuilder, Kind, Node, Result, Sink, join,
+};
+use selvedge_types::Bytes;
+use std::ffi::OsStr;
+use std::fmt::Display;
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+const READ_BYTES: usize = 1 << 20;
+
+/// A sink that also follows the reading.
+pub trait Reader: Sink {
+    /// What is at `path`, if it needs none of its chunks. That is then left unread.
+    fn recall(&self, _path: &[u8]) -> Option<Entry> {
+        None
+    }
+
+    /// Hears of each entry that has been read.
+    fn note(&mut self, path: &[u8], entry: &Entry);
+
+    /// Hears that so many more bytes of files are done.
+    fn advance(&mut self, _bytes: u64) -> Result {
+        Ok(())
+    }
+
+    /// What stands for something that can't be read.
+    fn unreadable(&mut self, error: Error) -> Result<Kind> {
+        Err(error)
+    }
+}
+
+pub struct Scan<'a, R> {
+    /// The root, for errors.
+    root: &'a Path,
+    reader: &'a mut R,
+    buffer: Vec<u8>,
+}
+
+/// What any change to a file changes.
+fn stamp(stat: &Stat) -> impl PartialEq + use<> {
+    (stat.st_ino, stat.st_size, modified(stat), stat.st_ctime, stat.st_ctime_nsec)
+}
+
+impl<'a, R: Reader> Scan<'a, R> {
+    pub fn new(root: &'a Path, reader: &'a mut R) -> Self {
+        Scan { root, reader, buffer: vec![0; READ_BYTES] }
+    }
+
+    fn fault(&self, path: &[u8], why: impl Display) -> Error {
+        let path = self.root.join(OsStr::from_bytes(path));
+        Error::Invalid(format!("can't read {}: {why}", path.display()))
+    }
+
+    pub fn folder(&mut self, folder: &Folder, path: &[u8]) -> Result<Node> {
+        let mut builder = FolderBuilder::new(Cuts::STANDARD, path)?;
+        for key in folder.keys().map_err(|why| self.fault(path, why))? {
+            let entry = self.entry(folder, path, name_in(&key))?;
+            if entry.key() == key {
+                builder.push(entry, self.reader)?;
+            } else {
+                let error = self.fault(&join(path, &key), "it changed while it was read");
+                self.reader.unreadable(error)?;
+            }
+        }
+        builder.finish(self.reader)
+    }
+
+    pub fn entry(&mut self, folder: &Folder, above: &[u8], name: &[u8]) -> Result<Entry> {
+        let path = join(above, name);
+        if let Some(entry) = self.reader.recall(&path) {
+            self.reader.advance(entry.kind.totals().bytes)?;
+            return Ok(entry);
+        }
+        let stat = folder.stat(name).map_err(|why| self.fault(&path, why));
+        let time = stat.as_ref().map(modified).unwrap_or_default();
+        let kind = stat.and_then(|stat| self.kind(folder, name, &path, &stat));
+        let kind = kind.or_else(|error| self.reader.unreadable(error))?;
+        let entry = Entry { name: Bytes::copy_from_slice(name), modified: time, kind };
+        self.reader.note(&path, &entry);
+        Ok(entry)
+    }
+
+    fn kind(&mut self, folder: &Folder, name: &[u8], path: &[u8], stat: &Stat) -> Result<Kind> {
+        match FileType::from_raw_mode(stat.st_mode) {
+            FileType::RegularFile => self.file(folder, name, path, stat),
+            FileType::Directory => {
+                let inner = folder.at(name).map_err(|why| self.fault(path, why))?;
+                self.folder(&inner, path).map(Kind::Folder)
+            }
+            FileType::Symlink => {
+                Ok(Kind::Link(folder.target(name).map_err(|why| self.fault(path, why))?.into()))
+            }
+            _ => Err(self.fault(path, "a dataset has only files, folders and symbolic links")),
+        }
+    }
+
+    fn file(&mut self, folder: &Folder, name: &[u8], path: &[u8], stat: &Stat) -> Result<Kind> {
+        let mut file = folder.read(name).map_err(|why| self.fault(path, why))?;
+        let (mut builder, mut size) = (FileBuilder::new(Cuts::STANDARD, path), 0);
+        while size <= stat.st_size as u64 {
+            let bytes = file.read(&mut self.buffer).map_err(|why| self.fault(path, why))?;
+            if bytes == 0 {
+                break;
+            }
+            builder.write(&self.buffer[..bytes], self.reader)?;
+            self.reader.advance(bytes as u64)?;
+            size += bytes as u64;
+        }
+        let after = fstat(&file).map_err(|why| self.fault(path, why))?;
+        if size != stat.st_size as u64 || stamp(&after) != stamp(stat) {
+            return Err(self.fault(path, "it changed while it was read"));
+        }
+        builder.finish(stat.st_mode & 0o100 != 0, self.reader)
+    }
+}

@@ -1,0 +1,166 @@
+//! What a catalog stores, and what it is told and answers. The names of fields and maps are stored.
+
+use crate::{Entry, Kind, Modified, Node};
+use alloc::{string::String, vec::Vec};
+use selvedge_role::{Map, stored};
+use selvedge_types::{Bytes, Hash, PinId};
+
+/// A dataset's record outlasts its versions, so that no number is used twice.
+pub(super) const DATASETS: Map<String, Record> = Map::new("d");
+pub(super) const VERSIONS: Map<(String, u64), Held> = Map::new("v");
+/// The versions, by their [pins](Held::pin).
+pub(super) const BY_PIN: Map<(u64, (String, u64)), ()> = Map::new("p");
+/// The publications under way, each with the oldest pin that it needs.
+pub(super) const DRAFTS: Map<(String, u64), PinId> = Map::new("o");
+/// The datasets for which a publication that was cut short may have left chunks.
+pub(super) const CUT_SHORT: Map<String, ()> = Map::new("c");
+/// The stack of what the walk has yet to carry to the current pin.
+pub(super) const TO_CARRY: Map<u64, Batch> = Map::new("w");
+/// Some of the pages that a walk to this pin has opened, by their first two bytes.
+pub(super) const OPENED: Map<u16, (PinId, Hash)> = Map::new("s");
+
+/// One immutable tree of a dataset.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Version {
+    /// From 1, and never used again.
+    pub number: u64,
+    /// Its root's top page.
+    pub root: Node,
+    /// When it was committed, in milliseconds since 1970.
+    pub published_ms: u64,
+    /// At least the size of the chunks that no earlier kept version has. Quotas count this.
+    pub added: u64,
+}
+
+impl Version {
+    /// Its root, as a folder with no name.
+    pub fn entry(&self) -> Entry {
+        let modified = Modified::from_ms(self.published_ms);
+        Entry { name: Bytes::new(), modified, kind: Kind::Folder(self.root) }
+    }
+}
+
+/// A dataset, at one of its versions.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Dataset {
+    /// Its name.
+    pub name: String,
+    /// Whether anyone may read it.
+    pub is_public: bool,
+    /// How many versions it keeps.
+    pub versions: u64,
+    /// The sum of what they have [added](Version::added).
+    pub used: u64,
+    /// The most that it may use, or 0 for no limit.
+    pub quota: u64,
+    /// The version that was asked for, or else the latest.
+    pub version: Version,
+}
+
+/// Changes to a dataset. What is `None` stays as it is. A new dataset is private, with no quota.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Settings {
+    /// Whether anyone may read all its versions.
+    pub is_public: Option<bool>,
+    /// The most bytes that its versions may use together, or 0 for no limit.
+    pub quota: Option<u64>,
+}
+
+/// A publication under way.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Draft {
+    /// The dataset.
+    pub name: String,
+    /// Tells it from all others in its catalog.
+    pub id: u64,
+    /// The pin to write under.
+    pub pin: PinId,
+    /// A version whose chunks may be left out.
+    pub base: Option<Base>,
+    /// Whether the holders may have chunks beyond the base's, so that it pays to ask them first.
+    pub is_resumed: bool,
+    /// The dataset's quota.
+    pub quota: u64,
+}
+
+/// The version that a draft builds on.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Base {
+    /// Its number.
+    pub number: u64,
+    /// Its root.
+    pub root: Hash,
+    /// It is whole while this pin and the draft's are live, even if it is retired.
+    pub pin: PinId,
+}
+
+impl Draft {
+    /// The oldest pin that it needs.
+    pub(super) fn rests_on(&self) -> PinId {
+        self.base.map_or(self.pin, |base| base.pin)
+    }
+}
+
+/// A publisher's word that each chunk under `root` is in the draft's base, or stored under its pin.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Commit {
+    /// What `begin` gave, without a base that was not used.
+    pub draft: Draft,
+    /// The tree.
+    pub root: Node,
+    /// The size of the chunks that it stored.
+    pub added: u64,
+    /// Retires all but this many of the newest versions.
+    pub keep: Option<u64>,
+    /// Changes to the dataset.
+    pub settings: Settings,
+}
+
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
+pub(super) struct Record {
+    /// The highest number that it has had.
+    pub last: u64,
+    pub versions: u64,
+    pub used: u64,
+    pub quota: u64,
+    pub is_public: bool,
+}
+
+impl Record {
+    pub fn apply(&mut self, settings: Settings) {
+        self.is_public = settings.is_public.unwrap_or(self.is_public);
+        self.quota = settings.quota.unwrap_or(self.quota);
+    }
+
+    pub fn at(&self, name: String, version: Version) -> Dataset {
+        let Record { is_public, versions, used, quota, .. } = *self;
+        Dataset { name, is_public, versions, used, quota, version }
+    }
+}
+
+/// A kept version.
+#[stored(crate = selvedge_role)]
+pub(super) struct Held {
+    pub version: Version,
+    /// Each of its chunks has this pin or a later one of the catalog's.
+    pub pin: PinId,
+    /// The draft that it came from.
+    pub draft: u64,
+    /// The last draft that had begun when it was committed.
+    pub drafts: u64,
+}
+
+/// What one step of the walk carries.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    pub(super) pages: Vec<Hash>,
+    pub(super) pieces: Vec<Hash>,
+}

@@ -1,0 +1,90 @@
+//! What the catalogs are asked.
+
+use crate::catalog::{CATALOGS, PAGE};
+use crate::{Catalog, Dataset, Error, Result, Settings, Store, Version, check_name};
+use alloc::{format, string::String, vec::Vec};
+use futures_util::future::try_join_all;
+
+/// A fabric's datasets, reached through `S`.
+#[derive(Clone, Copy, Debug)]
+pub struct Datasets<S>(pub S);
+
+fn no_dataset(name: &str) -> Error {
+    Error::NotFound(format!("there is no dataset called {name}"))
+}
+
+impl<S: Store> Datasets<S> {
+    /// A dataset at one version, or at its latest.
+    pub async fn resolve(&self, name: &str, version: Option<u64>) -> Result<Dataset> {
+        check_name(name)?;
+        let found = self.0.call(Catalog::of(name).resolve(name.into(), version)).await?;
+        found.ok_or_else(|| match version {
+            Some(number) => {
+                Error::NotFound(format!("{name}@{number} is retired, or was never published"))
+            }
+            None => no_dataset(name),
+        })
+    }
+
+    /// Every dataset at its latest version, by name.
+    pub async fn list(&self) -> Result<Vec<Dataset>> {
+        self.list_after("", usize::MAX).await
+    }
+
+    /// The first `most` of those whose names sort after `after`.
+    pub async fn list_after(&self, after: &str, most: usize) -> Result<Vec<Dataset>> {
+        let lists = (0..CATALOGS).map(|catalog| self.list_one(catalog, after.into(), most));
+        let mut all = try_join_all(lists).await?.concat();
+        all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        all.truncate(most);
+        Ok(all)
+    }
+
+    async fn list_one(&self, catalog: u64, after: String, most: usize) -> Result<Vec<Dataset>> {
+        let mut all = Vec::<Dataset>::new();
+        loop {
+            let (after, left) =
+                (all.last().map_or(&after, |it| &it.name).clone(), most - all.len());
+            let page = self.0.call(Catalog::at(catalog).list(after, left.min(PAGE))).await?;
+            let is_last = page.len() < PAGE || page.len() >= left;
+            all.extend(page);
+            if is_last {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// A dataset's kept versions, from the oldest.
+    pub async fn versions(&self, name: &str) -> Result<Vec<Version>> {
+        check_name(name)?;
+        let mut all = Vec::<Version>::new();
+        loop {
+            let after = all.last().map_or(0, |it| it.number);
+            let page = self.0.call(Catalog::of(name).versions(name.into(), after)).await?;
+            let is_last = page.len() < PAGE;
+            all.extend(page);
+            if is_last {
+                return if all.is_empty() { Err(no_dataset(name)) } else { Ok(all) };
+            }
+        }
+    }
+
+    /// Ends a version for good. What only it had is freed in the background.
+    pub async fn retire(&self, name: &str, version: u64) -> Result {
+        check_name(name)?;
+        self.0.call(Catalog::of(name).retire(name.into(), version)).await
+    }
+
+    /// Changes a dataset's settings.
+    pub async fn set(&self, name: &str, settings: Settings) -> Result {
+        self.resolve(name, None).await?;
+        self.0.call(Catalog::of(name).set(name.into(), settings)).await
+    }
+
+    /// Begins at once to free all that no version needs, what cut-short publications left included.
+    pub async fn free(&self) -> Result {
+        try_join_all((0..CATALOGS).map(|it| self.0.call(Catalog::at(it).free_now())))
+            .await
+            .map(drop)
+    }
+}

@@ -1,0 +1,58 @@
+//! Why something could not be published or read.
+
+use alloc::string::{String, ToString};
+use selvedge_role::CallError;
+use selvedge_types::file::FileError;
+use selvedge_types::operation::{Failure, RoleError};
+
+/// The result of anything done to a dataset.
+pub type Result<T = (), E = Error> = core::result::Result<T, E>;
+
+/// Why something could not be published or read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// There is no such dataset, version or path.
+    #[error("{0}")]
+    NotFound(String),
+    /// A name, or what was to be published, won't do.
+    #[error("{0}")]
+    Invalid(String),
+    /// A chunk of the version is absent, or is not what its tree says.
+    #[error("{0}")]
+    Broken(String),
+    /// The catalog said no.
+    #[error(transparent)]
+    Role(#[from] RoleError),
+    /// The fabric could not do it. A file that is taken down is [`Failure::Gone`].
+    #[error(transparent)]
+    Fabric(#[from] Failure),
+}
+
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Error {
+        match error {
+            CallError::Role(error) => error.into(),
+            CallError::Fabric(failure) => failure.into(),
+        }
+    }
+}
+
+impl From<FileError> for Error {
+    fn from(error: FileError) -> Error {
+        Error::Broken(error.to_string())
+    }
+}
+
+/// Lets a role's method use `?`.
+impl From<Error> for RoleError {
+    fn from(error: Error) -> RoleError {
+        if let Error::Role(error) = error { error } else { selvedge_role::reject(error) }
+    }
+}
+
+/// Lets a simulated workload use `?`.
+impl From<Error> for String {
+    fn from(error: Error) -> String {
+        error.to_string()
+    }
+}

@@ -1,0 +1,136 @@
+//! A tree in memory.
+
+use crate::build::check_depth;
+use crate::page::names;
+use crate::{Built, Chunk, Cuts, Entry, Error, FileBuilder, FolderBuilder, Kind, Known};
+use crate::{Modified, Node, Result, Sink, Source, Survey, join};
+use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
+use futures_util::{Stream, stream};
+use selvedge_types::Bytes;
+
+/// A tree in memory, to publish from a role, a workload or a small program. Paths may come in any
+/// order, and the folders above them are made as needed.
+#[derive(Clone, Debug, Default)]
+pub struct Files {
+    /// How it is cut.
+    pub cuts: Cuts,
+    /// The time of whatever is added from now on.
+    pub modified: Modified,
+    root: Folder,
+}
+
+/// By [key](Entry::key).
+type Folder = BTreeMap<Vec<u8>, (Modified, Item)>;
+
+#[derive(Clone, Debug)]
+enum Item {
+    Bytes(Bytes),
+    Built(Kind),
+    Folder(Folder),
+}
+
+impl Files {
+    /// An empty tree that is cut in this way.
+    pub fn cut(cuts: Cuts) -> Files {
+        Files { cuts, ..Files::default() }
+    }
+
+    /// Adds a file, or replaces one.
+    pub fn file(&mut self, path: impl AsRef<[u8]>, bytes: impl Into<Bytes>) -> Result {
+        self.set(path.as_ref(), Item::Bytes(bytes.into()))
+    }
+
+    /// Adds a folder, or sets its time.
+    pub fn folder(&mut self, path: impl AsRef<[u8]>) -> Result {
+        self.set(path.as_ref(), Item::Folder(Folder::new()))
+    }
+
+    /// Adds a symbolic link.
+    pub fn link(&mut self, path: impl AsRef<[u8]>, target: impl Into<Bytes>) -> Result {
+        self.built(path.as_ref(), Kind::Link(target.into()))
+    }
+
+    /// Adds what a builder has given, whose chunks went to the sink that the tree is written to.
+    #[doc(hidden)]
+    pub fn built(&mut self, path: &[u8], kind: Kind) -> Result {
+        self.set(path, Item::Built(kind))
+    }
+
+    fn set(&mut self, path: &[u8], item: Item) -> Result {
+        check_depth(path)?;
+        let invalid = |why| Error::Invalid(format!("{:?} {why}", String::from_utf8_lossy(path)));
+        let key_in = |folder: &Folder, name, is_folder: bool| match folder
+            .contains_key(&Entry::key_of(name, !is_folder))
+        {
+            true => Err(invalid("has a name that is both a folder and not one")),
+            false => Ok(Entry::key_of(name, is_folder)),
+        };
+        let (mut above, mut folder) = (names(path), &mut self.root);
+        let name = above.next_back().ok_or_else(|| invalid("has no name"))?;
+        for name in above {
+            let slot = folder.entry(key_in(folder, name, true)?);
+            match slot.or_insert((self.modified, Item::Folder(Folder::new()))) {
+                (_, Item::Folder(inner)) => folder = inner,
+                _ => unreachable!("only a folder's key ends with a slash"),
+            }
+        }
+        let key = key_in(folder, name, matches!(item, Item::Folder(_)))?;
+        match folder.get_mut(&key) {
+            Some((modified, Item::Folder(_))) => *modified = self.modified,
+            _ => drop(folder.insert(key, (self.modified, item))),
+        }
+        Ok(())
+    }
+
+    /// Gives all its chunks to `sink`, and returns its root.
+    pub fn write_to(&self, sink: &mut dyn Sink) -> Result<Node> {
+        self.write_folder(&self.root, b"", sink)
+    }
+
+    fn write_folder(&self, folder: &Folder, path: &[u8], sink: &mut dyn Sink) -> Result<Node> {
+        let mut builder = FolderBuilder::new(self.cuts, path)?;
+        for (key, (modified, item)) in folder {
+            let name = key.strip_suffix(b"/").unwrap_or(key);
+            let path = join(path, name);
+            let kind = match item {
+                Item::Built(kind) => kind.clone(),
+                Item::Folder(inner) => Kind::Folder(self.write_folder(inner, &path, sink)?),
+                Item::Bytes(bytes) => self.write_file(bytes, &path, sink)?,
+            };
+            let name = Bytes::copy_from_slice(name);
+            builder.push(Entry { name, modified: *modified, kind }, sink)?;
+        }
+        builder.finish(sink)
+    }
+
+    fn write_file(&self, bytes: &[u8], path: &[u8], sink: &mut dyn Sink) -> Result<Kind> {
+        let mut file = FileBuilder::new(self.cuts, path);
+        file.write(bytes, sink)?;
+        file.finish(false, sink)
+    }
+}
+
+struct Unknown(Known, Vec<Result<Built>>);
+
+impl Sink for Unknown {
+    fn chunk(&mut self, Chunk { hash, bytes, .. }: Chunk) -> Result {
+        if !self.0.has(&hash) {
+            self.1.push(Ok(Built::Chunk(hash, Bytes::copy_from_slice(bytes))));
+        }
+        Ok(())
+    }
+}
+
+impl Source for Files {
+    async fn survey(&mut self) -> Result<Survey> {
+        let mut survey = Survey::default();
+        self.write_to(&mut survey).map(|_| survey)
+    }
+
+    fn build(self, known: Known) -> impl Stream<Item = Result<Built>> {
+        let mut unknown = Unknown(known, Vec::new());
+        let root = self.write_to(&mut unknown).map(Built::Root);
+        unknown.1.push(root);
+        stream::iter(unknown.1)
+    }
+}

@@ -1,0 +1,46 @@
+//! Datasets: names with numbered versions, each an immutable tree of files.
+//!
+//! It is built on chunks, pins and one kind of role, and does no IO. Whatever is a [`Store`] can
+//! publish and read: a client, a gateway, a simulated user, or a role's `Flow`.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `page` | The stored format of a tree |
+//! | `cut`, `build` | Cutting files and folders into chunks |
+//! | `survey`, `publish` | Finding what a version adds, and storing it |
+//! | `read` | Looking up, listing and reading |
+//! | `catalog` | The role that has the versions, and frees what none needs |
+#![no_std]
+
+extern crate alloc;
+
+mod address;
+mod build;
+pub mod catalog;
+mod cut;
+mod datasets;
+mod described;
+mod error;
+mod files;
+mod page;
+mod publish;
+mod read;
+mod store;
+mod survey;
+
+pub use address::{Address, check_name};
+pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
+pub use catalog::{Catalog, Dataset, Settings, Version};
+pub use cut::Cuts;
+pub use datasets::Datasets;
+pub use described::{Described, escape};
+pub use error::{Error, Result};
+pub use files::Files;
+pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, Totals, join};
+pub use publish::{Built, Options, Source};
+pub use read::{Listing, Walk};
+pub use store::{Fabric, Store};
+pub use survey::{Known, Survey};
+
+/// The bugs that a build with the `planted` feature can switch on.
+pub const PLANTED: &[&str] = &["commit-trusts-dropped-pin", "commit-forgets-base"];

@@ -1,0 +1,282 @@
+//! `selvedge dataset`.
+
+use crate::Program;
+use crate::cli::{Fabric, Session, output};
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use selvedge_client::Leftovers;
+use selvedge_dataset::{Address, Described, Kind, Modified, Options, Settings, Version};
+use serde_json::json;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+/// How many paths a note names.
+const NAMED: usize = 5;
+
+/// Publish folders as named datasets with versions, and fetch them
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a folder the next version of a dataset, and print NAME@VERSION
+    Publish {
+        /// Up to 63 letters, digits and -_.
+        name: String,
+        /// The folder
+        folder: PathBuf,
+        /// Retire all but the newest N versions, in the same step
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+        keep: Option<u64>,
+        /// Check every chunk, and store again any that the fabric has lost
+        // Off. `repair` in the dataset crate's `Options` gives the gain, the reason and the journal entry.
+        #[arg(long)]
+        repair: bool,
+        #[command(flatten)]
+        changes: Changes,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// List the datasets
+    List {
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// List a dataset's kept versions
+    Versions {
+        /// The dataset
+        name: String,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// List a folder of a version
+    Ls {
+        /// NAME[@VERSION][/PATH]
+        #[arg(value_parser = address())]
+        address: Address,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Write a version, or a part of one, to a folder. Over an older copy it moves only what changed
+    Fetch {
+        /// NAME[@VERSION][/PATH]
+        #[arg(value_parser = address())]
+        address: Address,
+        /// The folder, or for one file its new path
+        to: PathBuf,
+        /// Remove all that the version lacks, and not only what another kept version has
+        // Makes an exact mirror. Off, since a slip in the folder's name would destroy files that
+        // nothing else has. Turn it on for a folder that only fetches write. See journal/datasets.md.
+        #[arg(long)]
+        delete: bool,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// End a version for good, which frees what no other has
+    Retire {
+        /// NAME@VERSION
+        #[arg(value_parser = address())]
+        address: Address,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Change who may read a dataset, or its quota
+    #[command(mut_group("Changes", |group| group.required(true)))]
+    Set {
+        /// The dataset
+        name: String,
+        #[command(flatten)]
+        changes: Changes,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Begin now to free what no version needs, also what cut-short publications left
+    Free {
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+}
+
+#[derive(clap::Args)]
+struct Changes {
+    /// Let anyone read all its versions over HTTP and S3, from now on
+    // Serves readers that have no token. Off, so that nothing is shown by a slip. Turn it on for
+    // open data. The gain is not measured. See journal/datasets.md.
+    #[arg(long, conflicts_with = "private")]
+    public: bool,
+    /// Undo --public
+    #[arg(long)]
+    private: bool,
+    /// The most that its versions may use together, such as 500GB, from now on; 0 for no limit
+    #[arg(long, value_name = "SIZE")]
+    quota: Option<ByteSize>,
+}
+
+impl From<Changes> for Settings {
+    fn from(Changes { public, private, quota }: Changes) -> Settings {
+        Settings { is_public: (public || private).then_some(public), quota: quota.map(|it| it.0) }
+    }
+}
+
+fn address() -> impl TypedValueParser<Value = Address> {
+    OsStringValueParser::new().try_map(|text| Address::parse(text.as_encoded_bytes()))
+}
+
+pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
+    match action {
+        Action::Publish { name, folder, keep, repair, changes, fabric } => {
+            let options = Options { keep, repair, settings: changes.into() };
+            fabric.run(async |session| publish(session, &name, &folder, options).await)
+        }
+        Action::List { fabric } => fabric.run(list),
+        Action::Versions { name, fabric } => fabric.run(async |it| versions(it, &name).await),
+        Action::Ls { address, fabric } => fabric.run(async |session| ls(session, &address).await),
+        Action::Fetch { address, to, delete, fabric } => {
+            let leftovers = if delete { Leftovers::RemoveAll } else { Leftovers::RemovePublished };
+            fabric.run(async |session| fetch(session, &address, &to, leftovers).await)
+        }
+        Action::Retire { address, fabric } => fabric.run(async |session| {
+            let number = address.version.filter(|_| address.path.is_empty());
+            let name = &address.name;
+            let number =
+                number.with_context(|| format!("name one whole version, such as {name}@1"))?;
+            session.client.datasets().retire(name, number).await?;
+            let report = json!({ "name": name, "retired": number });
+            session.output.print(&report, || format!("{address}: retired"))
+        }),
+        Action::Set { name, changes, fabric } => fabric.run(async |session| {
+            let datasets = session.client.datasets();
+            datasets.set(&name, changes.into()).await?;
+            session.output.print(&Described(&datasets.resolve(&name, None).await?), String::new)
+        }),
+        Action::Free { fabric } => fabric.run(async |session| {
+            session.client.datasets().free().await?;
+            session.output.print(&json!({}), || "freeing has begun; `space` shows it".into())
+        }),
+    }
+}
+
+async fn publish(session: &Session, name: &str, folder: &Path, options: Options) -> Result<()> {
+    let bar = output::progress(None);
+    let shown = bar.clone();
+    let progress = move |bytes| shown.set_position(bytes);
+    let version = session.client.publish_folder(name, folder, options, progress).await;
+    bar.finish_and_clear();
+    print_version(session, name, &version?)
+}
+
+fn print_version(session: &Session, name: &str, version: &Version) -> Result<()> {
+    let mut report = json!(Described(version));
+    report["name"] = name.into();
+    session.output.print(&report, || format!("{name}@{}", version.number))
+}
+
+fn columns(version: &Version) -> [String; 3] {
+    let (totals, published) = (version.root.totals, Modified::from_ms(version.published_ms));
+    [published.to_string(), totals.files.to_string(), output::bytes(totals.bytes)]
+}
+
+async fn list(session: &Session) -> Result<()> {
+    let all = session.client.datasets().list().await?;
+    let rows = all.iter().map(|it| {
+        let [published, files, size] = columns(&it.version);
+        let used = match it.quota {
+            0 => output::bytes(it.used),
+            quota => format!("{} of {}", output::bytes(it.used), output::bytes(quota)),
+        };
+        let access = if it.is_public { "public" } else { "private" }.into();
+        let (latest, kept) = (it.version.number.to_string(), it.versions.to_string());
+        [it.name.clone(), latest, published, files, size, kept, used, access]
+    });
+    let header = ["NAME", "LATEST", "PUBLISHED", "FILES", "SIZE", "KEPT", "USED", "ACCESS"];
+    let report = json!({ "datasets": Vec::from_iter(all.iter().map(Described)) });
+    session.output.print(&report, || output::table(&header, rows))
+}
+
+async fn versions(session: &Session, name: &str) -> Result<()> {
+    let all = session.client.datasets().versions(name).await?;
+    let rows = all.iter().map(|it| {
+        let [published, files, size] = columns(it);
+        [format!("{name}@{}", it.number), published, files, size, output::bytes(it.added)]
+    });
+    let report = json!({ "name": name, "versions": Vec::from_iter(all.iter().map(Described)) });
+    let header = ["VERSION", "PUBLISHED", "FILES", "SIZE", "ADDED"];
+    session.output.print(&report, || output::table(&header, rows))
+}
+
+/// Prints as it reads, since a folder may have millions of names.
+async fn ls(session: &Session, address: &Address) -> Result<()> {
+    let (datasets, is_json) = (session.client.datasets(), session.output.json);
+    let (version, entry) = datasets.open(address).await?;
+    let (mut listing, mut only) = match entry.kind {
+        Kind::Folder(node) => (Some(datasets.entries(node)), None),
+        _ => (None, Some(entry)),
+    };
+    let (mut out, mut comma) = (std::io::BufWriter::new(std::io::stdout()), "");
+    if is_json {
+        write!(out, r#"{{"name":"{}","version":{},"entries":["#, address.name, version.number)?;
+    }
+    while let Some(entry) = match &mut listing {
+        Some(listing) => listing.next().await?,
+        None => only.take(),
+    } {
+        if is_json {
+            let comma = std::mem::replace(&mut comma, ",");
+            write!(out, "{comma}{}", serde_json::to_string(&Described(&entry))?)?;
+            continue;
+        }
+        let name = match &entry.kind {
+            Kind::Link(target) => [&entry.name[..], b" -> ", target].concat(),
+            _ => entry.key(),
+        };
+        let name = String::from_utf8_lossy(&name).replace(char::is_control, "\u{fffd}");
+        writeln!(
+            out,
+            "{:>10}  {}  {name}",
+            output::bytes(entry.kind.totals().bytes),
+            entry.modified
+        )?;
+    }
+    write!(out, "{}", if is_json { "]}\n" } else { "" })?;
+    Ok(out.flush()?)
+}
+
+async fn fetch(
+    session: &Session,
+    address: &Address,
+    to: &Path,
+    leftovers: Leftovers,
+) -> Result<()> {
+    let bar = output::progress(Some(0));
+    let progress = |bytes, total| {
+        if bar.length() != Some(total) {
+            bar.set_length(total);
+        }
+        bar.inc(bytes);
+    };
+    let fetched = session.client.fetch(address, to, leftovers, progress).await;
+    bar.finish_and_clear();
+    let fetched = fetched?;
+    if !fetched.left.is_empty() {
+        let left = output::printable(&some_of(&fetched.left));
+        eprintln!("note: the version lacks {left}; --delete removes that");
+    }
+    if !fetched.taken_down.is_empty() {
+        let files = some_of(&fetched.taken_down);
+        return Err(Session::failed(format!("all was fetched but what is taken down: {files}")));
+    }
+    print_version(session, &address.name, &fetched.version)
+}
+
+fn some_of(paths: &[PathBuf]) -> String {
+    let named = Vec::from_iter(paths.iter().take(NAMED).map(|it| it.to_string_lossy())).join(", ");
+    match paths.len().saturating_sub(NAMED) {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
+}

@@ -1,0 +1,30 @@
+# Datasets are trees of chunks, under a catalog's pin
+
+## The problem
+
+The fabric stored single files by hash. It had no paths, listings or "latest", and 18 bytes added to a dataset stored 135 MiB more.
+
+## The design
+
+Files are cut by content with FastCDC, into pieces of about 128 KiB. A file of up to 4 KiB lies in its folder's page. Folders are sorted pages of about 32 KiB, cut by a hash of the name,
+and each folder has pages of its own, so a rename rewrites only its parent's. **These sizes are first choices. The trade-off of small pieces against few requests is not measured yet.** Readers take any sizes.
+
+A pin takes a view, so 16 catalog roles share the datasets, each with one current pin. To free space a catalog makes a new pin, carries its kept versions to it without moving bodies, and drops the old one.
+The walk's stack is in the role's state, so it goes on after a failover.
+
+The first draft lost data. A publisher skips the chunks that version 1 has, version 1 is retired, the walk leaves them out, the old pin is dropped, and version 2 commits with holes.
+One cure has the role check the whole tree at each commit, whose requests would follow the dataset and not the change. Here a version records the oldest pin that it needs, which is its base's.
+A commit is refused once that pin is dropped, and no pin is dropped while a version records it. Each half has a planted bug. A publisher's lease only spares it a refusal.
+
+So a commit takes the publisher's word that it stored what its base lacks. A writer that lies can publish a version with holes, whose reads fail.
+The base's word is wrong after a loss beyond the assumptions. `--repair` asks the holders about every chunk, and is off because its requests follow the dataset.
+
+A fetch removes a file only if another kept version has the same bytes at that path. An exact mirror needs `--delete`, since a slip in the folder's name would destroy files that nothing else has.
+
+## Figures
+
+One run of a development build, with four peers on loopback: 2,001 files of 28.6 MiB took 0.2 s to publish, and as long to fetch. Five bytes put before the large file, with a folder of 2,000 files renamed, added 159 KiB.
+
+## Left open
+
+HTTP, S3, Python, public datasets and a command to take one file down. The catalog already stores whether a dataset is public, and readers already honour a file's ban. Nothing has been tried at size.
