@@ -85,7 +85,7 @@ enum Action {
         #[command(flatten)]
         fabric: Fabric,
     },
-    /// Change who may read a dataset, or its quota
+    /// Change a dataset's quota
     #[command(mut_group("Changes", |group| group.required(true)))]
     Set {
         /// The dataset
@@ -104,22 +104,14 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Changes {
-    /// Let anyone read all its versions over HTTP and S3, from now on
-    // Serves readers that have no token. Off, so that nothing is shown by a slip. Turn it on for
-    // open data. The gain is not measured. See journal/datasets.md.
-    #[arg(long, conflicts_with = "private")]
-    public: bool,
-    /// Undo --public
-    #[arg(long)]
-    private: bool,
     /// The most that its versions may use together, such as 500GB, from now on; 0 for no limit
     #[arg(long, value_name = "SIZE")]
     quota: Option<ByteSize>,
 }
 
 impl From<Changes> for Settings {
-    fn from(Changes { public, private, quota }: Changes) -> Settings {
-        Settings { is_public: (public || private).then_some(public), quota: quota.map(|it| it.0) }
+    fn from(Changes { quota }: Changes) -> Settings {
+        Settings { is_public: None, quota: quota.map(|it| it.0) }
     }
 }
 
@@ -189,11 +181,10 @@ async fn list(session: &Session) -> Result<()> {
             0 => output::bytes(it.used),
             quota => format!("{} of {}", output::bytes(it.used), output::bytes(quota)),
         };
-        let access = if it.is_public { "public" } else { "private" }.into();
         let (latest, kept) = (it.version.number.to_string(), it.versions.to_string());
-        [it.name.clone(), latest, published, files, size, kept, used, access]
+        [it.name.clone(), latest, published, files, size, kept, used]
     });
-    let header = ["NAME", "LATEST", "PUBLISHED", "FILES", "SIZE", "KEPT", "USED", "ACCESS"];
+    let header = ["NAME", "LATEST", "PUBLISHED", "FILES", "SIZE", "KEPT", "USED"];
     let report = json!({ "datasets": Vec::from_iter(all.iter().map(Described)) });
     session.output.print(&report, || output::table(&header, rows))
 }
