@@ -14,11 +14,11 @@ A request goes to the disk at once. Repair's reads and writes, scrubbing, compac
 
 In order of name, each body is a seek. A holder that wants 256 bodies or more, from at most six sources, asks each for its segments' lists, newest first, and gives each a run of what it still wants. Lists only order the asking. The pass in order of name, now over 16 slots in turn, fetches the rest.
 
-The first version listed once. Its test learned all names at once, and passed. Live, with 65,536 slots, most names came after the lists, and the refill ran at 16 MB/s. Learning a name now lets the listing begin again.
+Three live peers with `--spinning-disk` and 65,536 slots refill at only 16 MB/s. The first guess was that most names came after the lists, so learning a name now lets the listing begin again. The live figure did not change, and its cause is not known.
 
 ## Figures
 
-All are modelled, with 55 KB chunks and a disk of 8 ms a seek and 150 MB/s. Each is one seed.
+All are modelled, with 64 slots, 55 KB chunks and a disk of 8 ms a seek and 150 MB/s. Each is one seed.
 
 | A wiped peer refills, in the simulator: reads' p99, ms | Before the fault | Rates | The queue |
 |---|---|---|---|
