@@ -38,6 +38,20 @@ Frames that peers receive for each request, upkeep included, among 64 simulated 
 | Role write | 11.1 | 8.7 |
 | Chunk write | 11.5 | 6.9 |
 
+Live, 24 peers in four sites took the main job's mix at 600 requests a second for 20 s, in a dev build on four cores of a busy machine. One program ran with its clients' passes on and off.
+In the first round the three variants ran at once, and later each ran alone.
+
+| | Passes off | Small frames only | Bodies too |
+|---|---|---|---|
+| Peers' CPU seconds | 10.9, 10.4 | 9.9 | 8.9, 9.0, 8.6 |
+| Frames a request | 3.3, 3.3 | 2.7 | 2.5, 2.5, 2.4 |
+| Clients' CPU, in ms a second | 165, 163 | 170 | 173, 179, 182 |
+| Chunk writes' p99, ms | 182, 144 | 154 | 693, 139, 145 |
+
+So peers save a sixth, and clients pay 5 to 12% more, since they now seal each piece and compute its parity. Peers save about five times what clients pay.
+The 693 ms was not traced. It came in the round that shared its cores, and no run alone showed it. In an earlier pair of runs that saturated those cores,
+5 of 24,000 requests failed with passes and none without, and the cause was not recorded.
+
 A chunk write first fell only to 11.2. A piece has no preface, so a client that only stored chunks never began a visit. Now a body that finds none takes the trunk, and a ping goes beside it.
 
 **A wrong guess: that passes would replace `shortcuts.rs`.** They do where UDP gets through. Where it is blocked and no packet is lost, shortcuts keep the four kinds at

@@ -104,9 +104,17 @@ fn misses_go_round_the_cache_only_while_its_site_is_short_of_cpu() {
             sim = {{ stand_ins = true, host = {{ peers = 5, megabyte_us = {megabyte_us} }} }}
             "#
         );
-        let Run { report, marks, .. } = run(&Scenario::parse(&text).unwrap(), 1);
+        let (scenario, mut log) = (Scenario::parse(&text).unwrap(), vec![]);
+        let options =
+            Options { log: Some((Default::default(), &mut log)), threads: 1, ..Options::default() };
+        let Run { report, marks, .. } =
+            Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap();
+        assert!(report.ok, "{:?}", report.violations);
         let (all, refused) = (&report.goodput.phases[0].all, marks.get("router-window-refuses"));
-        assert_eq!(all.served + refused.unwrap_or(&0), all.sent);
+        // The preload is refused too, and tries again.
+        let log = String::from_utf8(log).unwrap();
+        let load = log.split("stage: ").find(|stage| stage.starts_with("load")).unwrap();
+        assert_eq!(all.served + load.matches("router-window-refuses").count() as u64, all.sent);
         (marks.contains_key("router-spares-busy-cache"), refused.is_some())
     };
     assert!(on(60_000).0 && on(1000) == (false, false));
