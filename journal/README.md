@@ -50,6 +50,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Large stores](large-stores.md)
 - [The index goes on the disk, in sorted runs](index-on-disk.md)
 - [Background work gets a disk's spare time](disk-queue.md)
+- [Datasets are trees of chunks, under a catalog's pin](datasets.md)
 
 ### Roles
 
@@ -88,6 +89,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Hosts that are short of CPU](starved-hosts.md)
 - [The gateway on thin lines, behind proxies and in small containers](gateway-on-real-lines.md)
 - [Four ways in which real hosts differed from the tests'](hosts-as-they-are.md)
+- [Bodies go direct while their trunk allows it](direct-bodies.md)
 
 ### Testing and tools
 
@@ -119,6 +121,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Why the tail rose in the storm](storm-tail.md)
 - [Why proofs lapsed on 1,000 machines](lapsed-proofs.md)
 - [What the fixes since `020da4d` cost the main job](what-the-fixes-cost.md)
+- [What a wake-up costs, once frames go direct](cheaper-rounds.md)
 
 ## Checks and reviews
 
@@ -185,6 +188,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One `declare-lost` did not end the wait](one-order-did-not-end-the-wait.md)
 - [One `declare-lost` was carried out twice, or not at all](order-was-carried-out-twice.md)
 - [Orders outlived their callers](orders-outlived-their-callers.md)
+- [Removal shut out an only copy](removal-shut-out-an-only-copy.md)
 
 ### Slots, disks and repair
 
@@ -212,6 +216,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Rot in an unfinished write held a move for hours](rotten-orphan-holds-its-move.md)
 - [The page cache vouched for a bad sector](page-cache-vouched-for-a-bad-sector.md)
 - [The stored grace clocks ran early](stored-clocks-ran-early.md)
+- [Four ways past the wait for a joiner](four-ways-past-the-wait-for-a-joiner.md)
 
 ### Full disks
 
@@ -229,6 +234,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Pins and roles used up the reserve](writers-eat-the-reserve.md)
 - [Roles refused calls in a full fabric](roles-refused-in-a-full-fabric.md)
 - [Two full holders kept a slot incomplete](two-full-holders-kept-a-slot-incomplete.md)
+- [A full role cost its holders their slots](a-full-role-cost-its-holders-their-slots.md)
+- [Names left more room than role records](names-left-more-room-than-role-records.md)
 
 ### Pins and takedowns
 
