@@ -8,7 +8,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each folder of samples, from `crates/`, with a hash of its files. A line here never changes.
-const FROZEN: [(&str, &str); 4] = [
+const FROZEN: [(&str, &str); 5] = [
+    (
+        "core/dataset/tests/fixtures/format-1",
+        "89b2d5b4f3849edaed309b643bbef369d99512c10bdbf3d5015dde7bdffa56b8",
+    ),
     (
         "selvedge/tests/fixtures/format-1",
         "c22cb7ee5ba2f443d78d10ad4a190dfdcebebb3330bebd9a90c9032ee3b47eed",

@@ -4,6 +4,7 @@ mod addresses;
 mod cache;
 mod costs;
 mod datagrams;
+mod datasets;
 mod drawn;
 mod failovers;
 mod floods;

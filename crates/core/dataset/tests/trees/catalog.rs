@@ -1,0 +1,124 @@
+//! Versions, commits that race with freeing, and quotas.
+
+use crate::memory::{Contents, Memory, chunks_of, draw, files, noise, now};
+use selvedge_dataset::catalog::LEASE;
+use selvedge_dataset::{Cuts, Error, Options, Settings};
+
+/// Version 2 leaves out what version 1 has. Before it commits, version 1 is retired and `seconds` pass.
+fn retire_the_base_before_the_commit(seconds: u64) -> (Memory, Contents, Result<u64, Error>) {
+    let (fabric, mut tree) = (Memory::default(), draw(1, 60));
+    fabric.publish("obs", &tree, None).unwrap();
+    tree.insert(b"new".into(), noise(9, 2000));
+    let other = fabric.clone();
+    fabric.world().before_commit = Some(Box::new(move || {
+        now(other.datasets().retire("obs", 1)).unwrap();
+        other.world().pass(seconds);
+    }));
+    let published = fabric.publish("obs", &tree, None).map(|it| it.number);
+    (fabric, tree, published)
+}
+
+#[test]
+fn a_commit_is_refused_once_the_chunks_that_it_left_out_are_freed() {
+    let (fabric, tree, published) = retire_the_base_before_the_commit(2 * LEASE.as_secs());
+    assert!(published.unwrap_err().to_string().contains("publish it again"));
+    assert!(matches!(fabric.read("obs"), Err(Error::NotFound(_))));
+    assert_eq!(fabric.stored(), [].into());
+    assert_eq!(fabric.publish("obs", &tree, None).unwrap().number, 2);
+    assert_eq!(fabric.read("obs").unwrap(), tree);
+}
+
+#[test]
+fn a_walk_that_has_passed_a_retired_base_waits_for_its_publisher() {
+    let (fabric, tree, published) = retire_the_base_before_the_commit(LEASE.as_secs() / 2);
+    assert_eq!((published, fabric.world().pins.len()), (Ok(2), 2));
+    fabric.world().pass(1);
+    assert_eq!(fabric.read("obs").unwrap(), tree);
+    assert_eq!(fabric.stored(), chunks_of(&[&tree]));
+}
+
+#[test]
+fn retiring_frees_exactly_what_no_kept_version_has() {
+    let (fabric, mut trees) = (Memory::default(), vec![draw(0, 80)]);
+    for round in 1..6 {
+        fabric.publish("obs", &trees[round - 1], Some(3)).unwrap();
+        let kept = trees[round - 1].clone().into_iter().skip(15);
+        trees.push(kept.chain(draw(round as u64, 15)).collect());
+    }
+    now(fabric.datasets().retire("obs", 4)).unwrap();
+    fabric.world().pass(10);
+    assert_eq!(fabric.stored(), chunks_of(&[&trees[2], &trees[4]]));
+    assert_eq!(fabric.read("obs@3").unwrap(), trees[2]);
+    assert_eq!(fabric.read("obs").unwrap(), trees[4]);
+    let stored: usize = fabric.world().chunks.values().map(|(bytes, _)| bytes.len()).sum();
+    let used = now(fabric.datasets().resolve("obs", None)).unwrap().used as usize;
+    assert!((stored..2 * stored).contains(&used), "{used} bytes are counted for {stored}");
+}
+
+#[test]
+fn two_publishers_at_once_both_get_a_version() {
+    let fabric = Memory::default();
+    let other = fabric.clone();
+    let interlude = move || assert_eq!(other.publish("obs", &draw(1, 20), None).unwrap().number, 1);
+    fabric.world().before_commit = Some(Box::new(interlude));
+    assert_eq!(fabric.publish("obs", &draw(2, 20), None).unwrap().number, 2);
+    assert_eq!(["obs@1", "obs@2"].map(|it| fabric.read(it).unwrap()), [draw(1, 20), draw(2, 20)]);
+}
+
+#[test]
+fn a_publication_that_is_cut_short_shows_nothing_and_resumes_or_is_freed() {
+    for resumes in [true, false] {
+        let (fabric, tree) = (Memory::default(), draw(1, 100));
+        fabric.world().cut_at = Some(60_000);
+        assert!(fabric.publish("obs", &tree, None).is_err());
+        assert_eq!(now(fabric.datasets().list()).unwrap(), []);
+        fabric.world().cut_at = None;
+        fabric.world().pass(3600);
+        if resumes {
+            let version = fabric.publish("obs", &tree, None).unwrap();
+            assert_eq!(fabric.world().sent, version.added);
+        }
+        fabric.world().pass(24 * 3600);
+        assert_eq!(fabric.stored(), chunks_of(&[&tree][..resumes.into()]));
+    }
+}
+
+#[test]
+fn a_quota_refuses_a_version_and_its_chunks_are_freed() {
+    let fabric = Memory::default();
+    let tree = |seed| Contents::from([(b"data".into(), noise(seed, 10_000))]);
+    let settings = Settings { quota: Some(25_000), is_public: None };
+    let options = Options { settings, ..Options::default() };
+    now(fabric.datasets().publish("obs", files(Cuts::TINY, &tree(1)), options)).unwrap();
+    fabric.publish("obs", &tree(2), None).unwrap();
+    assert!(fabric.publish("obs", &tree(3), None).unwrap_err().to_string().contains("quota"));
+    fabric.world().pass(5);
+    assert_eq!(fabric.stored(), chunks_of(&[&tree(1), &tree(2)]));
+    assert_eq!(fabric.publish("obs", &tree(3), Some(2)).unwrap().number, 3);
+}
+
+#[test]
+fn a_catalog_whose_pin_was_dropped_takes_whole_versions_again() {
+    let (fabric, tree) = (Memory::default(), draw(1, 30));
+    fabric.publish("obs", &tree, None).unwrap();
+    let pin = *fabric.world().pins.first().unwrap();
+    fabric.world().drop_pin(pin);
+    assert!(
+        fabric.publish("obs", &tree, None).unwrap_err().to_string().contains("publish it again")
+    );
+    fabric.world().pass(1);
+    fabric.publish("obs", &tree, None).unwrap();
+    assert_eq!(fabric.read("obs@2").unwrap(), tree);
+}
+
+#[test]
+fn a_repair_stores_only_what_was_lost() {
+    let (fabric, tree) = (Memory::default(), draw(1, 30));
+    let before = fabric.publish("obs", &tree, None).unwrap().added;
+    let (_, (lost, _)) = fabric.world().chunks.pop_first().unwrap();
+    assert!(matches!(fabric.read("obs"), Err(Error::Broken(_))));
+    let options = Options { repair: true, ..Options::default() };
+    now(fabric.datasets().publish("obs", files(Cuts::TINY, &tree), options)).unwrap();
+    assert_eq!(fabric.world().sent, before + lost.len() as u64);
+    assert_eq!(fabric.read("obs@1").unwrap(), tree);
+}

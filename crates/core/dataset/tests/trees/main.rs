@@ -1,0 +1,7 @@
+//! Datasets on a fabric in memory, whose every step the test chooses.
+
+mod catalog;
+mod memory;
+mod reading;
+mod released;
+mod sharing;

@@ -1,0 +1,119 @@
+//! Datasets in whole fabrics: published by a role, and freed when the disks are full.
+
+use crate::support::each_seed;
+use selvedge_dataset::{Catalog, Cuts, Datasets, Files, Options};
+use selvedge_role::{Flow, Registry, Result, role, stored};
+use selvedge_sim::{Scenario, Simulator, User, Verdict, Workload};
+use selvedge_types::{Duration, Rng};
+
+fn noise(seed: u64, bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    Rng::new(seed).fill(&mut noise);
+    noise
+}
+
+fn one_file(cuts: Cuts, bytes: Vec<u8>) -> Files {
+    let mut files = Files::cut(cuts);
+    files.file("data", bytes).unwrap();
+    files
+}
+
+fn assert_passes(workload: impl Workload, scenario: &str) {
+    let registry = Registry::stock().with_role::<Catalog>().with_role::<Mirror>();
+    let simulator = Simulator::new(registry).workload(workload);
+    each_seed(1..=4, |seed| {
+        let report = simulator.run(&Scenario::parse(scenario).unwrap(), seed).unwrap().report;
+        assert!(report.ok && report.excused.is_empty(), "seed {seed}: {report}");
+    });
+}
+
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
+struct Mirror {}
+
+#[role(kind = "mirror", crate = selvedge_role)]
+impl Mirror {
+    pub async fn reverse(flow: Flow<'_, Self>) -> Result {
+        let mut bytes = Datasets(flow).read_all(&"source/data".parse()?).await?;
+        bytes.reverse();
+        Datasets(flow).publish("reversed", one_file(Cuts::TINY, bytes), Options::default()).await?;
+        Ok(())
+    }
+}
+
+struct Mirrored;
+
+impl Workload for Mirrored {
+    type Record = ();
+
+    async fn prepare(&self, user: User) -> Verdict {
+        let files = one_file(Cuts::TINY, noise(1, 20_000));
+        Ok(user.datasets().publish("source", files, Options::default()).await.map(drop)?)
+    }
+
+    async fn run(&self, user: User) -> Verdict {
+        match user.call(Mirror::at(user.site()).reverse()).await {
+            Err(error) if !error.may_have_run() => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    async fn check(&self, user: User, sites: Vec<()>) -> Verdict {
+        user.sleep(Duration::from_secs(30)).await;
+        assert_eq!(user.datasets().versions("reversed").await?.len(), sites.len());
+        let read = user.datasets().read_all(&"reversed/data".parse()?).await?;
+        assert!(read.into_iter().rev().eq(noise(1, 20_000)));
+        Ok(())
+    }
+}
+
+#[test]
+fn a_role_reads_and_publishes_once_through_failovers() {
+    let scenario = "name = 'mirrors'
+        duration = '12s'
+        fabric = { peers = 4, sites = 3, roles = 1, slots = 8 }
+        fault = [{ at = '1s', kind = 'kill', who = 'next:1', lasts = '1s', every = '2500ms' }]";
+    assert_passes(Mirrored, scenario);
+}
+
+struct Filling;
+
+impl Workload for Filling {
+    type Record = ();
+
+    async fn run(&self, _: User) -> Verdict {
+        Ok(())
+    }
+
+    async fn check(&self, user: User, _: Vec<()>) -> Verdict {
+        let (datasets, bytes, mut last) = (user.datasets(), |seed| noise(seed, 2 << 20), 0);
+        let files = |seed| one_file(Cuts::STANDARD, bytes(seed));
+        while datasets.publish("obs", files(last + 1), Options::default()).await.is_ok() {
+            last += 1;
+        }
+        assert!(last > 4, "only {last} versions fitted");
+        // Not even the record of a pin fits after this.
+        for size in [100_000, 3000, 40] {
+            while user.put(noise(user.random(u64::MAX), size).into()).await.is_ok() {}
+        }
+        for version in 1..=4 {
+            datasets.retire("obs", version).await?;
+        }
+        user.sleep(Duration::from_secs(90)).await;
+        datasets.publish("obs", files(last + 1), Options::default()).await?;
+        for version in 5..=last + 1 {
+            assert!(
+                datasets.read_all(&format!("obs@{version}/data").parse()?).await? == bytes(version)
+            );
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_full_fabric_frees_a_retired_version() {
+    let scenario = "name = 'full'
+        duration = '1s'
+        fabric = { peers = 3, sites = 3, roles = 1, slots = 8, sizes = ['24MiB'] }";
+    assert_passes(Filling, scenario);
+}
