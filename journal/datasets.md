@@ -21,10 +21,15 @@ The base's word is wrong after a loss beyond the assumptions. `--repair` asks th
 
 A fetch removes a file only if another kept version has the same bytes at that path. An exact mirror needs `--delete`, since a slip in the folder's name would destroy files that nothing else has.
 
+## Over HTTP
+
+Published pages share a port with the operator's page, so every answer under `/d/` has the policy `sandbox`. `latest` is served in place, since `wget -np` would not crawl beneath a redirect to a number.
+A date is no safe validator there, as a newer version may have an older file. `--public` is off so that nothing is shown by a slip, and a stranger gets 401 both for a private dataset and for none.
+
 ## Figures
 
 One run of a development build, with four peers on loopback: 2,001 files of 28.6 MiB took 0.2 s to publish, and as long to fetch. Five bytes put before the large file, with a folder of 2,000 files renamed, added 159 KiB.
 
 ## Left open
 
-HTTP, S3, Python, public datasets and a command to take one file down. The catalog already stores whether a dataset is public, and readers already honour a file's ban. Nothing has been tried at size.
+S3, Python and the web page's list. A takedown bans a name derived from the file's hash and erases nothing, since a small file shares its page with others. Nothing has been tried at size.

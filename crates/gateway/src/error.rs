@@ -119,6 +119,20 @@ impl From<FileError> for Error {
     }
 }
 
+impl From<selvedge_dataset::Error> for Error {
+    fn from(error: selvedge_dataset::Error) -> Error {
+        use selvedge_dataset::Error::{Broken, Fabric, Invalid, NotFound, Role};
+        match error {
+            NotFound(cause) => Error::not_found(cause),
+            Invalid(cause) => Error::invalid(cause),
+            // A mirror would take 404 to mean that the version has no such file.
+            Broken(cause) => Error::new(StatusCode::INTERNAL_SERVER_ERROR, "broken", cause),
+            Role(error) => error.into(),
+            Fabric(failure) => failure.into(),
+        }
+    }
+}
+
 impl From<RoleError> for Error {
     fn from(error: RoleError) -> Error {
         let (status, code) = match &error {

@@ -5,8 +5,10 @@ use super::chunks::{OCTETS, Read, created, fetch, found, immutable};
 use super::conditions::{etag, unchanged};
 use crate::auth::Granted;
 use crate::error::Error;
+use crate::reply::Reply;
 use crate::upload::Upload;
 use crate::{Gateway, reply};
+use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Either, StreamBody};
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
@@ -41,7 +43,18 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
     if let Some(reply) = unchanged(head, hash)? {
         return Ok(immutable(reply, hash));
     }
-    let (size, mut reply) = (root.bytes(), reply::bytes(OCTETS, Bytes::new()));
+    let (reply, range) = begin(head, hash, root.bytes())?;
+    let peer = gateway.peer.clone();
+    let parts = file::read(&root, range, WINDOW, move |hash| {
+        let peer = peer.clone();
+        found(hash, file::persist(read(hash), move |it| peer.execute(it), tokio::time::sleep))
+    });
+    Ok(immutable(stream(head, hash, reply, parts.boxed()).await?, hash))
+}
+
+/// The head of the reply to a read of `size` bytes, and which of them it is to have.
+pub fn begin(head: &Parts, hash: Hash, size: u64) -> Result<(Reply, Range<u64>), Error> {
+    let mut reply = reply::bytes(OCTETS, Bytes::new());
     let range = match wanted_range(head, hash, size)? {
         None => 0..size,
         Some(range) => {
@@ -53,11 +66,17 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
     };
     reply.headers_mut().insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     reply.headers_mut().insert(CONTENT_LENGTH, (range.end - range.start).into());
-    let peer = gateway.peer.clone();
-    let mut parts = file::read(&root, range, WINDOW, move |hash| {
-        let peer = peer.clone();
-        found(hash, file::persist(read(hash), move |it| peer.execute(it), tokio::time::sleep))
-    });
+    Ok((reply, range))
+}
+
+/// Gives `reply` its body.
+pub async fn stream<E: Into<Error> + 'static>(
+    head: &Parts,
+    hash: Hash,
+    mut reply: Reply,
+    parts: BoxStream<'static, Result<Bytes, E>>,
+) -> Answer {
+    let mut parts = parts.err_into::<Error>();
     // Once the head has gone, an error can only cut the body short of its stated length. So the head
     // waits for the first part, and a client that resumes at a bad one is told the cause.
     let first = if head.method == Method::GET { parts.try_next().await? } else { None };
@@ -69,7 +88,7 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
     };
     let frames = stream::iter(first.map(Ok)).chain(parts).map_ok(Frame::data).or_else(cut);
     *reply.body_mut() = Either::Right(StreamBody::new(frames).boxed_unsync());
-    Ok(immutable(reply, hash))
+    Ok(reply)
 }
 
 /// HTTP lets a server ignore a range, as this does with several at once and with malformed ones.

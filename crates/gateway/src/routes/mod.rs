@@ -2,10 +2,12 @@
 
 mod chunks;
 mod conditions;
+mod datasets;
 mod deletion;
 mod fabric;
 mod files;
 mod health;
+mod listing;
 mod losses;
 mod page;
 mod placement;
@@ -40,10 +42,15 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let count = segments.iter_mut().zip(path).map(|(slot, segment)| *slot = segment).count();
     let segments = &segments[..count];
     let is_public = gateway.has_public_reads && public::covers(&head.method, segments);
-    let is_anonymous = is_public && !head.headers.contains_key(AUTHORIZATION);
+    let is_dataset = segments.first() == Some(&"d");
+    let is_anonymous = (is_public || is_dataset) && !head.headers.contains_key(AUTHORIZATION);
     let body = Upload::new(body, gateway.connections.charge_upload(on));
     on.set_transfer(false);
     let answer = match is_anonymous {
+        _ if is_dataset => {
+            exchange.route = "dataset_get";
+            Ok(Box::pin(datasets::answer(gateway, on, &head)).await)
+        }
         true => route_anonymous(gateway, on, &head, segments, &mut exchange.route).await,
         false => route(gateway, on, &head, segments, body, &mut exchange.route).await,
     };

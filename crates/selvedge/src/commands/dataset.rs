@@ -85,7 +85,20 @@ enum Action {
         #[command(flatten)]
         fabric: Fabric,
     },
-    /// Change a dataset's quota
+    /// Refuse one file's bytes for good, under any name in any dataset. Other files stay whole
+    Takedown {
+        /// NAME[@VERSION]/PATH
+        #[arg(value_parser = address())]
+        address: Address,
+        /// Confirm that this can't be undone
+        // Lets the takedown go ahead. Off, so that nobody bans a file by a slip. Turn it on once you
+        // have checked the path. The gain is not measured. See journal/datasets.md.
+        #[arg(long, required = true)]
+        for_good: bool,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Change who may read a dataset, or its quota
     #[command(mut_group("Changes", |group| group.required(true)))]
     Set {
         /// The dataset
@@ -104,14 +117,22 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Changes {
+    /// Let anyone read all its versions over HTTP and S3, from now on
+    // Serves readers that have no token. Off, so that nothing is shown by a slip. Turn it on for
+    // open data. The gain is not measured. See journal/datasets.md.
+    #[arg(long, conflicts_with = "private")]
+    public: bool,
+    /// Undo --public
+    #[arg(long)]
+    private: bool,
     /// The most that its versions may use together, such as 500GB, from now on; 0 for no limit
     #[arg(long, value_name = "SIZE")]
     quota: Option<ByteSize>,
 }
 
 impl From<Changes> for Settings {
-    fn from(Changes { quota }: Changes) -> Settings {
-        Settings { is_public: None, quota: quota.map(|it| it.0) }
+    fn from(Changes { public, private, quota }: Changes) -> Settings {
+        Settings { is_public: (public || private).then_some(public), quota: quota.map(|it| it.0) }
     }
 }
 
@@ -141,6 +162,9 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             let report = json!({ "name": name, "retired": number });
             session.output.print(&report, || format!("{address}: retired"))
         }),
+        Action::Takedown { address, fabric, .. } => {
+            fabric.run(async |it| take_down(it, &address).await)
+        }
         Action::Set { name, changes, fabric } => fabric.run(async |session| {
             let datasets = session.client.datasets();
             datasets.set(&name, changes.into()).await?;
@@ -162,6 +186,15 @@ async fn publish(session: &Session, name: &str, folder: &Path, options: Options)
     print_version(session, name, &version?)
 }
 
+async fn take_down(session: &Session, address: &Address) -> Result<()> {
+    let file = match session.client.datasets().open(address).await?.1.kind {
+        Kind::File(file) if file.bytes() > 0 => file,
+        _ => anyhow::bail!("{address} is not a file with any bytes"),
+    };
+    session.client.take_down(file.ban()).await?;
+    session.output.print(&json!({ "hash": file.hash() }), || format!("{address}: taken down"))
+}
+
 fn print_version(session: &Session, name: &str, version: &Version) -> Result<()> {
     let mut report = json!(Described(version));
     report["name"] = name.into();
@@ -181,10 +214,11 @@ async fn list(session: &Session) -> Result<()> {
             0 => output::bytes(it.used),
             quota => format!("{} of {}", output::bytes(it.used), output::bytes(quota)),
         };
+        let access = if it.is_public { "public" } else { "private" }.into();
         let (latest, kept) = (it.version.number.to_string(), it.versions.to_string());
-        [it.name.clone(), latest, published, files, size, kept, used]
+        [it.name.clone(), latest, published, files, size, kept, used, access]
     });
-    let header = ["NAME", "LATEST", "PUBLISHED", "FILES", "SIZE", "KEPT", "USED"];
+    let header = ["NAME", "LATEST", "PUBLISHED", "FILES", "SIZE", "KEPT", "USED", "ACCESS"];
     let report = json!({ "datasets": Vec::from_iter(all.iter().map(Described)) });
     session.output.print(&report, || output::table(&header, rows))
 }

@@ -3,7 +3,9 @@
 mod addresses;
 mod bench;
 mod commands;
+mod dataset_folders;
 mod datasets;
+mod datasets_over_http;
 mod deploy;
 mod formats;
 mod internet;

@@ -1,0 +1,65 @@
+//! A list of datasets, versions or names, as HTML or as JSON.
+
+use crate::reply::{self, Reply};
+use hyper::header::{ACCEPT, HeaderValue, LOCATION, VARY};
+use hyper::{StatusCode, http::request::Parts};
+use selvedge_dataset::{Dataset, Described, Entry, Version, escape};
+use serde_json::{Value, json};
+
+pub struct Row(Entry, Value);
+
+impl Row {
+    pub fn entry(entry: &Entry) -> Row {
+        Row(entry.clone(), json!(Described(entry)))
+    }
+
+    pub fn version(version: &Version) -> Row {
+        let name = version.number.to_string().into();
+        Row(Entry { name, ..version.entry() }, json!(Described(version)))
+    }
+
+    pub fn dataset(dataset: &Dataset) -> Row {
+        let name = dataset.name.clone().into();
+        Row(Entry { name, ..dataset.version.entry() }, json!(Described(dataset)))
+    }
+}
+
+/// `location` is relative, so that it holds behind any proxy.
+pub fn redirect(status: StatusCode, location: String) -> Reply {
+    let mut reply = reply::bytes("text/plain", "");
+    *reply.status_mut() = status;
+    reply.headers_mut().insert(LOCATION, reply::header(location));
+    reply
+}
+
+/// `next` is the query that gives the rows after these.
+pub fn reply(
+    head: &Parts,
+    what: &str,
+    rows: impl Iterator<Item = Row>,
+    next: Option<String>,
+) -> Reply {
+    if let Some(last) = head.uri.path().rsplit('/').next().filter(|last| !last.is_empty()) {
+        let last = escape(&Vec::from_iter(percent_encoding::percent_decode_str(last)));
+        return redirect(StatusCode::FOUND, format!("./{last}/"));
+    }
+    let accepted = head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let mut reply = match accepted.contains(reply::JSON) {
+        true => reply::json(&json!({ what: Vec::from_iter(rows.map(|row| row.1)), "next": next })),
+        false => reply::bytes("text/html; charset=utf-8", html(rows, next)),
+    };
+    reply.headers_mut().insert(VARY, HeaderValue::from_static("Accept"));
+    reply
+}
+
+fn html(rows: impl Iterator<Item = Row>, next: Option<String>) -> String {
+    let mut page = String::from("<!doctype html>\n<title>Datasets</title>\n<pre>\n");
+    for Row(entry, _) in rows {
+        let (key, bytes) = (entry.key(), entry.kind.totals().bytes);
+        let name = String::from_utf8_lossy(&key).replace('&', "&amp;").replace('<', "&lt;");
+        page +=
+            &format!("{} {bytes:>15}  <a href=\"{}\">{name}</a>\n", entry.modified, escape(&key));
+    }
+    page.extend(next.map(|next| format!("<a rel=\"next\" href=\"{next}\">more</a>\n")));
+    page + "</pre>\n"
+}

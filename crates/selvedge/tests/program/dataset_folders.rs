@@ -1,0 +1,122 @@
+//! `selvedge dataset`, on folders with all that Linux allows in them.
+
+use crate::support::{Fabric, assert_refused, eventually, noise};
+use selvedge::dataset::Options;
+use std::fs;
+use std::process::Command;
+
+fn fabric() -> Fabric {
+    Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"])
+}
+
+#[track_caller]
+fn shell(fabric: &Fabric, script: &str) -> String {
+    let mut command = Command::new("bash");
+    let output = command.args(["-ec", script]).current_dir(fabric.path("")).output().unwrap();
+    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+    output.stdout.escape_ascii().to_string()
+}
+
+/// Every name with its type, time, target and executable bit, and every file's checksum.
+fn describe(fabric: &Fabric, folder: &str) -> String {
+    let names =
+        r"find . -mindepth 1 -printf '%p %y %T@ %l\0' -type f -perm -100 -printf '%p runs\0'";
+    shell(
+        fabric,
+        &format!("cd {folder}; ({names}; find . -type f -exec sha1sum -z {{}} +) | sort -z"),
+    )
+}
+
+#[track_caller]
+fn dataset(fabric: &Fabric, line: &str) -> serde_json::Value {
+    fabric.json(&Vec::from_iter(["dataset"].into_iter().chain(line.split(' '))))
+}
+
+#[test]
+fn a_tree_comes_back_as_it_was_also_over_an_older_copy() {
+    let fabric = fabric();
+    shell(
+        &fabric,
+        r#"mkdir -p tree/{empty,2026/raw,was-folder} outside; cd tree
+        for n in $(seq 1500); do echo $n > 2026/raw/$n.csv; done
+        echo a > $'new\nline \xff%.txt'; : > none; echo b > run; chmod +x run; echo c > was-folder/c
+        ln -s ../outside was-link; ln -s /no/where dangling; touch -d 1969-07-20 none"#,
+    );
+    fs::write(fabric.path("tree/2026/large"), noise(9_000_000)).unwrap();
+    assert_eq!(fabric.run(&["dataset", "publish", "obs", "./tree"]).stdout, b"obs@1\n");
+    dataset(&fabric, "fetch obs ./copy");
+    let first = describe(&fabric, "tree");
+    assert_eq!(describe(&fabric, "copy"), first);
+
+    shell(
+        &fabric,
+        "cd tree; (echo inserted; cat 2026/large) > large; mv 2026/raw cooked; chmod -x run
+        rm -r 2026/large was-* none; echo d > was-folder; mkdir was-link; echo e > was-link/e",
+    );
+    assert!(dataset(&fabric, "publish obs tree")["added_bytes"].as_u64().unwrap() < 1_000_000);
+    dataset(&fabric, "fetch obs copy");
+    assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
+    assert_eq!(describe(&fabric, "outside"), "");
+    let inode =
+        shell(&fabric, "echo x > copy/cooked/700.csv; rm copy/cooked/9.csv; stat -c %i copy/large");
+    dataset(&fabric, "fetch obs copy");
+    assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
+    assert_eq!(shell(&fabric, "stat -c %i copy/large"), inode);
+
+    shell(&fabric, "echo mine > copy/notes; echo mine > copy/cooked/7.csv");
+    dataset(&fabric, "fetch obs@1 copy");
+    assert_eq!(shell(&fabric, "cat copy/notes copy/cooked/*"), r"mine\nmine\n");
+    dataset(&fabric, "fetch obs@1 copy --delete");
+    assert_eq!(describe(&fabric, "copy"), first);
+
+    dataset(&fabric, "fetch obs@1/2026/raw part");
+    dataset(&fabric, "fetch obs/large one");
+    shell(&fabric, "diff -r part tree/cooked; cmp one tree/large");
+    let listed = dataset(&fabric, "ls obs@1/2026")["entries"].take();
+    assert_eq!(listed[0]["hash"], selvedge::Hash::of(&noise(9_000_000)).to_string());
+    assert_eq!((&listed[1]["href"], &listed[1]["files"]), (&"raw/".into(), &1500.into()));
+}
+
+#[test]
+fn retired_versions_give_their_space_back_and_bad_input_publishes_nothing() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir tree odd; mkfifo odd/pipe");
+    for size in [50_001, 50_002, 50_003] {
+        fs::write(fabric.path("tree/data"), noise(size)).unwrap();
+        dataset(&fabric, "publish obs tree --keep 2 --public");
+    }
+    dataset(&fabric, "retire obs@3");
+    let is_stored = |size| {
+        let hash = selvedge::Hash::of(&noise(size)).to_string();
+        fabric.run(&["get", "--raw", "--no-cache", &hash]).status.success()
+    };
+    eventually("the freeing", || !is_stored(50_001) && !is_stored(50_003));
+    assert!(is_stored(50_002));
+
+    for (line, cause) in [
+        ("publish a/b tree", "a dataset's name"),
+        ("publish obs nowhere", "can't read nowhere"),
+        ("publish obs odd", "odd/pipe: a dataset has only"),
+        ("publish obs tree --keep 0", "--keep"),
+        ("retire obs", "name one whole version"),
+        ("set obs", "--public"),
+        ("ls obs@new", "a number or `latest`"),
+    ] {
+        assert_refused(fabric.command(&["dataset"]).args(line.split(' ')), cause);
+    }
+    for line in
+        ["ls obs@1", "ls obs/x", "versions x", "retire obs@9", "publish obs tree --quota 60kB"]
+    {
+        let output = fabric.command(&["dataset"]).args(line.split(' ')).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{line}");
+    }
+    let (folder, file) = (fabric.path("tree"), fabric.path("tree/data"));
+    let changed = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let change = move |_| fs::write(&file, "shorter").unwrap();
+        fabric.client().await.publish_folder("obs", &folder, Options::default(), change).await
+    });
+    assert!(changed.unwrap_err().to_string().contains("data: it changed while it was read"));
+    let listed = dataset(&fabric, "list")["datasets"].take();
+    assert_eq!((&listed[0]["version"], &listed[0]["public"]), (&2.into(), &true.into()));
+    assert_eq!(dataset(&fabric, "versions obs")["versions"].as_array().unwrap().len(), 1);
+}

@@ -1,0 +1,88 @@
+//! Datasets under `/d/`.
+
+use crate::support::{Fabric, eventually, noise};
+use selvedge::Hash;
+use std::fs;
+use std::io::{Read, Write};
+
+/// The head in lower case, and the body.
+fn ask(fabric: &Fabric, path: &str, header: &str) -> (String, Vec<u8>) {
+    let mut socket =
+        std::net::TcpStream::connect(fabric.peer(0)["http"].as_str().unwrap()).unwrap();
+    write!(socket, "GET {path} HTTP/1.0\r\n{header}\r\n\r\n").unwrap();
+    let mut answer = Vec::new();
+    socket.read_to_end(&mut answer).unwrap();
+    let body = answer.split_off(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
+    (String::from_utf8(answer).unwrap().to_lowercase(), body)
+}
+
+#[test]
+fn strangers_read_a_dataset_only_while_it_is_public() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
+    let expect = |path: &str, header: &str, lines: &[&str]| {
+        let (head, body) = ask(&fabric, path, header);
+        assert!(lines.iter().all(|line| head.contains(line)), "{path} lacks {lines:?}: {head}");
+        body
+    };
+    let get = |path: &str, lines: &[&str]| expect(path, "Accept: */*", lines);
+    let json = |path: &str| -> serde_json::Value {
+        serde_json::from_slice(&expect(path, "Accept: application/json", &["200 ok"])).unwrap()
+    };
+    let (tree, large) = (fabric.path("tree"), noise(2_000_000));
+    fs::create_dir_all(tree.join("many")).unwrap();
+    (0..1200).for_each(|it| fs::write(tree.join(format!("many/{it}")), "").unwrap());
+    fs::write(tree.join("large.csv"), &large).unwrap();
+    fs::write(tree.join("<b>%.html"), "<script></script>").unwrap();
+    std::os::unix::fs::symlink("many/7", tree.join("near")).unwrap();
+    std::os::unix::fs::symlink("many/../../x", tree.join("far")).unwrap();
+
+    fabric.json(&["dataset", "publish", "obs", "tree"]);
+    eventually("the gateway", || {
+        fabric.get(0, "/d/obs/1/%3Cb%3E%25.html").unwrap().contains("<script>")
+    });
+    let assert_hidden = || {
+        for path in ["/d/obs/", "/d/obs/1/", "/d/obs/9/", "/d/obs/latest/large.csv", "/d/none/1/"] {
+            get(path, &["401 unauthorized", "no-store"]);
+        }
+        assert_eq!(json("/d/")["datasets"], serde_json::json!([]));
+    };
+    assert_hidden();
+
+    fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
+    let hash = Hash::of(&large);
+    let lines = ["text/csv", "last-modified", "public, max-age", &format!("etag: \"{hash}\"")];
+    assert!(get("/d/obs/1/large.csv", &lines) == large);
+    let lines = ["206 partial", "public, no-cache", "selvedge-version: 2"];
+    assert!(expect("/d/obs/latest/large.csv", "Range: bytes=700000-", &lines) == large[700_000..]);
+    expect("/d/obs/latest/large.csv", &format!("If-None-Match: \"{hash}\""), &["304 not"]);
+    get("/d/obs/1/%3Cb%3E%25.html", &["text/html", "content-security-policy: sandbox"]);
+    let page = String::from_utf8(get("/d/obs/latest/", &["text/html"])).unwrap();
+    assert!(page.contains(r#"<a href="%3Cb%3E%25.html">&lt;b>%.html</a>"#), "{page}");
+    get("/d/obs/1/many", &["location: ./many/"]);
+    get("/d/obs/1/near", &["location: ./many/7"]);
+    assert_eq!(get("/d/obs/1/many/7", &["200 ok"]), b"");
+    ["/d/obs/1/far", "/d/obs/1/x", "/d/obs/9/"].iter().for_each(|it| _ = get(it, &["404 not"]));
+    let next = json("/d/obs/1/many/")["next"].take();
+    let rest = json(&format!("/d/obs/1/many/{}", next.as_str().unwrap()));
+    assert_eq!((rest["entries"].as_array().unwrap().len(), rest["next"].is_null()), (200, true));
+    assert_eq!(json("/d/obs/")["versions"][1]["version"], 2);
+    get(&format!("/v1/chunks/{hash}"), &["401 unauthorized"]);
+
+    fs::write(tree.join("shorter"), &large[1..]).unwrap();
+    fabric.json(&["dataset", "publish", "obs", "tree"]);
+    for path in ["obs/large.csv", "obs/<b>%.html"] {
+        fabric.json(&["dataset", "takedown", path, "--for-good"]);
+    }
+    eventually("the ban", || {
+        ask(&fabric, "/d/obs/1/%3Cb%3E%25.html", "Accept: */*").0.contains("410 gone")
+    });
+    get("/d/obs/1/large.csv", &["410 gone"]);
+    assert!(get("/d/obs/3/shorter", &["200 ok"]) == large[1..]);
+    assert_eq!(fabric.run(&["dataset", "fetch", "obs", "copy"]).status.code(), Some(1));
+    let fetched =
+        ["shorter", "large.csv", "<b>%.html"].map(|it| fabric.path("copy").join(it).exists());
+    assert_eq!(fetched, [true, false, false]);
+
+    fabric.json(&["dataset", "set", "obs", "--private"]);
+    assert_hidden();
+}
