@@ -19,7 +19,7 @@ const STEADY_FRAMES: u8 = 8;
 pub const LOSSLESS_PACKETS: u32 = 2000;
 
 /// A TCP segment of this size is a jumbo frame.
-const JUMBO_BYTES: u32 = 8000;
+pub(crate) const JUMBO_BYTES: u32 = 8000;
 /// So few losses say nothing of a path.
 const CHANCE_LOSSES: u32 = 16;
 

@@ -1,6 +1,7 @@
 //! What a trunk's controller has learnt, as terms for bodies that pass it by.
 
 use crate::datagram::{MOST_BYTES, MOST_PIECE_BYTES};
+use crate::transport::JUMBO_BYTES;
 use selvedge_types::Duration;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +11,8 @@ const FASTEST: u32 = 25_000;
 const BURST_MS: u32 = 4;
 /// Or one part in so many of the window, which queues for that part of a round trip at worst.
 const BURSTS: u32 = 4;
-/// A quiet trunk's few packets can hide a loss of this share, and parity is cheap.
+/// A quiet trunk's few packets can hide a loss of this share, and parity is cheap. In jumbo frames it
+/// is not, and a link keeps those only while it loses next to none.
 const LEAST_LOSS: f64 = 0.005;
 
 /// The default allows nothing. Any values are safe to use, whoever has sent them.
@@ -29,11 +31,12 @@ impl Allowance {
 
     /// That of a link which sends a `window` in this `time`, and loses a share of its packets.
     pub fn new(window: u64, time: Duration, packet_bytes: usize, loss: f64) -> Allowance {
+        let loss = if packet_bytes < JUMBO_BYTES as usize { loss.max(LEAST_LOSS) } else { loss };
         Allowance {
             bytes: window.min(Self::MOST_BYTES.into()) as u32,
             pace: (u128::from(window) * 1000 / time.as_micros().max(1)).min(FASTEST.into()) as u32,
             packet_bytes: packet_bytes.min(MOST_PIECE_BYTES) as u16,
-            loss_per_mille: (1000.0 * loss.max(LEAST_LOSS)) as u8,
+            loss_per_mille: (1000.0 * loss) as u8,
         }
     }
 

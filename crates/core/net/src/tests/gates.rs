@@ -1,6 +1,6 @@
 //! When a site's gates open and shut.
 
-use super::mesh::{Mesh, endpoint};
+use super::mesh::{Mesh, Traffic, endpoint};
 use crate::{Allowance, GateMessage, PathMessage, trunks};
 use alloc::vec;
 use selvedge_types::net::Lane;
@@ -32,15 +32,20 @@ impl Gate {
         gate
     }
 
-    /// Whether a body goes direct. It arrives either way, within 200 ms.
+    /// Whether a body goes direct.
     fn passes(&mut self, bytes: usize) -> bool {
+        self.send(bytes).by_datagram == 1
+    }
+
+    /// Sends a body, which must arrive within 200 ms.
+    fn send(&mut self, bytes: usize) -> Traffic {
         let (hash, pin) = (Hash::of(b""), Default::default());
         let put = RequestKind::Put { hash, pin, fence: None, has_body: true };
         self.mesh.delivered.clear();
         self.mesh.send(self.from, endpoint(self.to), put, vec![1; bytes].into());
         let traffic = self.mesh.run(200);
         assert_eq!(self.mesh.delivered.len(), 1);
-        traffic.by_datagram == 1
+        traffic
     }
 
     fn alarm(&mut self) {
@@ -86,4 +91,12 @@ fn a_site_that_sends_no_more_bodies_falls_silent() {
     let mut gate = Gate::open();
     gate.mesh.run(22_000);
     assert!(gate.mesh.peers.iter().all(|peer| peer.deadline() == Time::NEVER));
+}
+
+#[test]
+fn jumbo_frames_get_no_parity() {
+    let mut gate = Gate::open();
+    gate.mesh.allowance = Some(Allowance::new(600_000, Duration::from_millis(40), 60_000, 0.0));
+    assert!(!gate.passes(WINDOW + 1) && (0..10).any(|_| gate.passes(WINDOW + 1)));
+    assert!((50_000..51_000).contains(&gate.send(50_000).datagram_bytes));
 }
