@@ -44,6 +44,8 @@ use udp::{Batch, READ_BYTES, READS, Udp};
 const LISTENER: usize = 0;
 /// QUIC's packets may always have this size, so a smaller one ends what its sender had.
 const FULL_PACKET_BYTES: usize = 1200;
+/// Pieces are put in order with so many runs at most, since anybody can send runs.
+const MERGED_RUNS: usize = 64;
 
 /// The links that connections belong to.
 pub trait Owners {
@@ -177,11 +179,16 @@ impl Quic {
                 Some(fec::payload(datagram)?.len() >= FULL_PACKET_BYTES)
             });
             if udp.has_followed(datagrams.iter().any(|run| run.header.lane == Lane::Bulk)) {
-                let later = take(datagrams);
+                let mut later =
+                    Vec::from_iter(datagrams.extract_if(.., |run| run.header.lane == Lane::Bulk));
                 udp.read_followed(&mut buffer, |arrived, meta, piece| {
-                    Header::read(piece)
-                        .into_iter()
-                        .for_each(|it| Run::add(datagrams, it, meta.addr, piece, arrived));
+                    let Some(header) = Header::read(piece) else { return };
+                    later
+                        .iter_mut()
+                        .take(MERGED_RUNS)
+                        .filter(|run| run.header.precedes(header))
+                        .for_each(|run| run.make_way(header, datagrams));
+                    Run::add(datagrams, header, meta.addr, piece, arrived);
                 });
                 later.into_iter().for_each(|run| run.join(datagrams));
             }

@@ -47,6 +47,17 @@ impl Run {
         }
     }
 
+    /// Moves to `runs` those of its first packets that were sent before `next`. A sender's pieces come
+    /// by two sockets, and the replay window would drop one that many had passed.
+    pub fn make_way(&mut self, next: Header, runs: &mut Vec<Run>) {
+        while let Some(first) = self.bytes.get(..self.stride)
+            && let Some(header) = Header::read(first).filter(|it| it.precedes(next))
+        {
+            Run::add(runs, header, self.from, first, self.arrived);
+            self.bytes.drain(..self.stride);
+        }
+    }
+
     /// Puts this one behind earlier `runs`.
     pub fn join(self, runs: &mut Vec<Run>) {
         match Run::find(runs, self.header, self.from, self.stride) {
@@ -54,7 +65,31 @@ impl Run {
                 run.bytes.extend_from_slice(&self.bytes);
                 run.arrived = run.arrived.max(self.arrived);
             }
-            None => runs.push(self),
+            None => runs.extend((!self.bytes.is_empty()).then_some(self)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_net::datagram::MARK;
+
+    #[test]
+    fn the_pieces_of_two_sockets_are_put_in_order() {
+        let piece = |number: u64| {
+            [&[Lane::Bulk as u8, MARK, 1, 0, 0, 0], &number.to_le_bytes()[..], &[0; 50]].concat()
+        };
+        let header = |number| Header::read(&piece(number)).unwrap();
+        let (from, now) = (([127, 0, 0, 1], 1).into(), Instant::now());
+        let add = |runs: &mut _, number| Run::add(runs, header(number), from, &piece(number), now);
+        let (mut waking, mut runs) = (Vec::new(), Vec::new());
+        [2, 3, 6].into_iter().for_each(|number| add(&mut waking, number));
+        for number in [0, 1, 4, 5] {
+            waking[0].make_way(header(number), &mut runs);
+            add(&mut runs, number);
+        }
+        waking.remove(0).join(&mut runs);
+        assert_eq!(runs[0].bytes, Vec::from_iter((0..7).flat_map(piece)));
     }
 }

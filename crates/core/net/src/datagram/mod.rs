@@ -92,6 +92,11 @@ impl Header {
         self == Header { number: self.number, ..other }
     }
 
+    /// Whether they do, and this one claims to be the earlier.
+    pub fn precedes(self, other: Header) -> bool {
+        self.is_like(other) && self.number < other.number
+    }
+
     fn encode(self) -> [u8; HEADER_BYTES] {
         let mut bytes = [MARK; HEADER_BYTES];
         bytes[0] = self.lane as u8;
