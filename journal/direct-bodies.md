@@ -12,7 +12,7 @@ So a forged piece changes nothing, a body acknowledges its question, and the one
 a body that parity can't mend is reported as lost, and the router's next attempt takes the trunk.
 
 **Parity** is dealt round into groups of up to 128 pieces, and follows the last. At 0.5% loss it adds 3 packets to the 47 of 64 KiB, and 3.2% to 1 MiB.
-Pieces are as large as the trunk's packets, up to 60,000 bytes. A pair whose body vanishes whole uses 1,200 bytes for ten minutes. Unfinished bodies take at most 16 MiB.
+Pieces are as large as the trunk's packets, up to 60,000 bytes. A pair whose body vanishes whole uses 1,200 bytes for ten minutes. Jumbo pieces have no parity. Unfinished bodies take at most 16 MiB.
 
 **One wake-up.** A peer has two sockets on its port. Nine instructions of classic BPF put a piece that others follow in the one that nothing watches, and the last three packets in the other.
 The mark is a packet's last two bytes, since the kernel may join packets before it chooses the socket. A mark in the header would have hidden a whole body.
@@ -36,6 +36,47 @@ In the simulator, a twentieth of Lanternway for 20 s without faults. In its last
 |---|---|---|
 | Frames, packets and wake-ups a request | 6.3, 23.1, 7.5 | 4.9, 23.4, 6.2 |
 | p99 of 64 KiB, 256 KiB and 1 MiB, ms | 110, 118, 164 | 110, 123, 199 |
+
+Live, 40 peers in eight sites at 1,200 requests a second on the ordinary network, in a development build on four cores of a busy machine. One build took turns with and without chunks' frames as datagrams.
+
+| | Trunks | Gates |
+|---|---|---|
+| Peers' CPU seconds | 30.8, 29.6, 30.0 | 23.6, 25.0, 21.5 |
+| Wake-ups a request | 6.9, 6.8, 6.9 | 5.4, 5.5, 5.5 |
+| MB between sites | 506, 498, 502 | 515, 521, 493 |
+| p99 of a role read, ms | 128, 129, 128 | **163, 144,** 128 |
+| p99 of 1 MiB | 239, 198, 222 | 319, 271, 256 |
+
+Those runs took the waking pieces after all others, so a peer that read late could drop them as too old. With that mended, two runs took 23.0 and 21.9 CPU seconds, and 482 and 483 MB.
+A role read's p99 was 328 and 127 ms. In the first only requests that wait for a sync were slow, which points at the shared disk. That was not traced.
+Sealing each piece took 1.5% of the peers' CPU, so sealing once for a body was not built.
+
+## The trade-off
+
+Simulated, one seed: 48 peers in eight sites, 60 ms apart, with 0.5% loss and no caches. Lines have 100 Mbit/s in the first six rows, and 1 Gbit/s in the rest. Cells are gates/trunks, and times are p99 in ms.
+Trunks remain the other half of the design, so there is no loser to remove.
+
+| Case | Failed | Drops | Role read | 64 KiB | 1 MiB |
+|---|---|---|---|---|---|
+| 30% load | 0/0 | 6,162/5,855 | 112/110 | 186/205 | 780/614 |
+| 60% | 0/0 | 2,621/2,812 | 131/128 | 687/737 | 1,826/1,724 |
+| 80%, 20 ms buffer | **1,287/580** | **15,167/8,366** | **155/98** | Refused | Refused |
+| Twice the line | 44,971/45,631 | 3,917/433 | 166/127 | Refused | Refused |
+| Writes at 30% | 0/0 | 3,299/1,581 | 109/104 | 250/228 | 951/1,163 |
+| Beside Cubic | 0/134 | 13,345/6,899 | 118/130 | 893/4,343 | 4,933/5,982 |
+| 1% loss in bursts | 0/0 | 0/0 | 208/208 | 141/143 | 300/323 |
+| One uplink of 20 Mbit/s | 0/0 | 1,769/886 | 140/148 | **707/337** | **1,969/1,339** |
+| Only 1 MiB | 0/0 | 41,494/50,844 | 65/72 | | 137/147; median **106/77** |
+
+Failures on the shallow line vary by seed: an earlier build had 0 and 443 with gates, and 0 and 1,106 with trunks.
+On a lossless path with jumbo frames, gates saved no CPU, and 1 MiB had a p99 of 155 to 191 ms against 131 to 136.
+
+## Beside it
+
+- A write whose datagram and copy were lost in one burst waited for a ping and a retry. An echo now reports the loss at once, and a process that loses over one datagram in 400 pings 170 ms sooner.
+  With 1% loss in bursts, a write's p99.9 fell from 726 to 381 ms. On links it was 319.
+- Small comparisons of slots go as datagrams, where each took three frames.
+- Having only the soonest replica hand a reply over (`61d19127`) saved 2% of the wake-ups, and raised a write's p99 from 129 to 152 ms. It was taken back.
 
 ## What failed
 

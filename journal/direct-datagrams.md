@@ -138,8 +138,8 @@ The simulator fails any run in which a write arrives twice, and it sees the fram
 ## Left open
 
 - Native clients have no passes, so they keep their links and `shortcuts.rs` stays. Beats, refusals and requests for chunks keep links too.
-- Any one loss closes a site, for longer each time, so a very busy sender on a lossy path drifts back to the trunk. It should judge by the share lost.
-- Second copies follow the loss of the opposite direction, though receipts could now tell that of the right one.
+- One loss closed a site, and second copies followed the wrong direction. Since then a loss only puts its peer in doubt until one echo, a site closes when it loses a tenth for a second,
+  and each datagram says how its sender hears the other site. What a busy or silent peer misses does not count. [Bodies](direct-bodies.md) came next.
 - Cuts and throttling cost a tail that links don't have. With 40% of a site's datagrams dropped, a write's p99 was 169 ms in the simulator, and 64 on links.
 - A receipt or a handed-over reply to a host with a closed UDP port is lost. The owner's reply and `Check` cover it, later.
 - A peer that grew from a fabric of one keeps its first era until it restarts.
