@@ -50,7 +50,8 @@ In the first round the three variants ran at once, and later each ran alone.
 
 So peers save a sixth, and clients pay 5 to 12% more, since they now seal each piece and compute its parity. Peers save about five times what clients pay.
 The 693 ms was not traced. It came in the round that shared its cores, and no run alone showed it. In an earlier pair of runs that saturated those cores,
-5 of 24,000 requests failed with passes and none without, and the cause was not recorded.
+5 of 24,000 requests failed with passes and none without, and the cause was not recorded. A second saturated pair had no failure,
+and a p99 of 327 ms with passes against 376, for 9% more bytes between sites.
 
 A chunk write first fell only to 11.2. A piece has no preface, so a client that only stored chunks never began a visit. Now a body that finds none takes the trunk, and a ping goes beside it.
 
