@@ -21,7 +21,7 @@ Fabrics of 20 peers ran at the same moment, on four cores of a busy machine. Eac
 
 | Trial | Peers' CPU | Verdict |
 |---|---|---|
-| Link-time optimisation of the whole program | −12% | Kept, for the installed program |
+| Link-time optimisation of the whole program | −12%, −10%, −13% | Kept, for the installed program |
 | Code at a fixed address | −10%, −8% | Dropped. A program that parses strangers' packets should keep its random layout |
 | The sampled functions linked side by side | −4% | Dropped: a list of mangled names goes stale with each edit |
 | Code in huge pages | 0% | Dropped |
@@ -39,7 +39,7 @@ Each further program would repeat that step, which is why [it left `release`](qu
 
 ## Touching less
 
-Three changes together took 9% off, in one run: 543 µs to 495. Each one's part is from the profiles, since alone it is within the noise.
+Three changes together took 9% off, without link-time optimisation: 543 µs to 495, 750 to 681, and 612 to 562. Each one's part is from the profiles, as none was timed alone.
 
 - **The data plane dozes.** Its flush, notices and deadline had about 8% of the profile, and a beat, a witness or a cached read gives them no work.
   A flag that each input must remember to set would sooner or later be forgotten. So any mutable borrow wakes it, and the few exceptions are in one file.
@@ -47,6 +47,19 @@ Three changes together took 9% off, in one run: 543 µs to 495. Each one's part 
 - **Parity uses vector instructions.** Multiplying fell from 1.1 to 1.6% of the profile to 0.6%.
 - **A fault switch with no network fault is passed by.** It looked up each sender's site, and copied and queued each packet.
   That is a cheaper emulation, and no real peer gains.
+
+## Against the last release
+
+`c3c84a17`, as `cargo install` builds it, ran at the same moment as `ef8cb30d`: 32 peers in four sites, seeds 1 to 3, with no fault and no failed request.
+This compares whole builds, with direct bodies and clients' datagrams. With four sites more traffic stays at home than in the main job.
+
+| For each request | `ef8cb30d` | `c3c84a17` |
+|---|---|---|
+| Peers, µs | 900, 899, 918 | 641, 679, 612: **1.4 times** the requests, where the goal is 3 |
+| Clients, µs | 195, 192, 196 | 226, 229, 216 |
+| Context switches | 10.9, 10.3, 10.7 | 7.4, 7.3, 7.1 |
+| kB between sites | 11.0, 10.3, 11.3 | 12.5, 12.1, 11.3 |
+| Chunk writes' p99 in the median second, ms | 125, 115, 126 | 151, 130, 139 |
 
 ## Not built
 
