@@ -73,7 +73,7 @@ impl Files {
             DiskOp::Append { file, parts, sync } => self.append(area, file, parts, *sync).map(done),
             // Reads come here only when no thread can be started for them.
             DiskOp::Read { .. } | DiskOp::ReadUncached { .. } => {
-                reading::run(&Handles::new(&self.path), op)
+                reading::run(&Handles::new(&self.path), op, Vec::new())
             }
             DiskOp::Remove { file } => self.remove(file).map(done),
             DiskOp::Survey => self.survey(),

@@ -93,8 +93,8 @@ impl Shared {
         }
     }
 
-    fn read(&self, op: &DiskOp) -> Result<DiskReply, DiskError> {
-        let result = reading::run(&self.handles, op).map_err(disk_error);
+    fn read(&self, op: &DiskOp, buffer: Vec<u8>) -> Result<DiskReply, DiskError> {
+        let result = reading::run(&self.handles, op, buffer).map_err(disk_error);
         if let (
             Err(DiskError::NotFound),
             DiskOp::Read { file, .. } | DiskOp::ReadUncached { file, .. },
@@ -235,8 +235,9 @@ impl Disk {
             && let Ok(turn) = self.shared.readers.reserve()
         {
             let (DiskRequest { tag, op }, shared) = (request, self.shared.clone());
+            let buffer = if turn.is_near() { reading::buffer_for(&op) } else { Vec::new() };
             return turn.run(move || {
-                let result = shared.read(&op);
+                let result = shared.read(&op, buffer);
                 drop(shared.finished.send((Some(op), DiskDone { tag, result })));
             });
         }

@@ -80,6 +80,11 @@ impl Readers {
 pub struct QueuePlace<'a>(MutexGuard<'a, Queue>, &'a Condvar);
 
 impl QueuePlace<'_> {
+    /// Whether few jobs are before it.
+    pub fn is_near(&self) -> bool {
+        self.0.jobs.len() < 2 * MOST_THREADS
+    }
+
     pub fn run(self, job: impl FnOnce() + Send + 'static) {
         let QueuePlace(mut queue, has_jobs) = self;
         queue.jobs.push_back(Box::new(job));

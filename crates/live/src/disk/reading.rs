@@ -15,10 +15,21 @@ use std::time::Duration;
 const SHORTAGE_WAIT: Duration = Duration::from_millis(50);
 const WAITS_PER_WARNING: u64 = 200;
 
-/// Runs `op`, which must be a read.
-pub fn run(handles: &Handles, op: &DiskOp) -> io::Result<DiskReply> {
+/// The allocator maps up to 4 MiB for each of these sizes, in each thread that asks for one.
+const COSTLY_SIZES: std::ops::RangeInclusive<u32> = 8 << 10..=512 << 10;
+
+/// A buffer for `op`, if the event loop had better allocate it than each of many threads.
+pub fn buffer_for(op: &DiskOp) -> Vec<u8> {
+    match op {
+        DiskOp::Read { len, .. } if COSTLY_SIZES.contains(len) => Vec::with_capacity(*len as usize),
+        _ => Vec::new(),
+    }
+}
+
+/// Runs `op`, which must be a read. It may use the empty `buffer`.
+pub fn run(handles: &Handles, op: &DiskOp, buffer: Vec<u8>) -> io::Result<DiskReply> {
     let bytes = match op {
-        DiskOp::Read { file, offset, len } => read(&*handles.open(file)?, *offset, *len),
+        DiskOp::Read { file, offset, len } => read(&*handles.open(file)?, *offset, *len, buffer),
         DiskOp::ReadUncached { file, offset, len } => {
             let path = handles.folder.join(file.as_str());
             read_uncached(|flags| open_waiting(&path, flags), *offset, *len)
@@ -28,9 +39,9 @@ pub fn run(handles: &Handles, op: &DiskOp) -> io::Result<DiskReply> {
     bytes.map(DiskReply::Data)
 }
 
-fn read(file: &File, offset: u64, len: u32) -> io::Result<Bytes> {
+fn read(file: &File, offset: u64, len: u32, mut bytes: Vec<u8>) -> io::Result<Bytes> {
     let there = file.metadata()?.len().saturating_sub(offset);
-    let mut bytes = vec![0; there.min(len.into()) as usize];
+    bytes.resize(there.min(len.into()) as usize, 0);
     file.read_exact_at(&mut bytes, offset)?;
     Ok(bytes.into())
 }
@@ -46,7 +57,7 @@ pub fn read_uncached(
         Err(error) if error.kind() == ErrorKind::InvalidInput => {
             let file = open(OFlags::empty())?;
             fadvise(&file, 0, None, Advice::DontNeed)?;
-            read(&file, offset, len)
+            read(&file, offset, len, Vec::new())
         }
         result => result,
     }

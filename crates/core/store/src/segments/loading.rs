@@ -24,7 +24,7 @@ const LATER: Duration = Duration::from_millis(100);
 const UNAWAITED: usize = 8;
 
 /// No span is read while those in memory have this many entries.
-const SPANNED: usize = 1 << 20;
+const SPANNED: usize = 1 << 19;
 
 /// Blocks are given up once they have failed to read for this many times [`retry`](crate::Tuning).
 const PATIENCE: u32 = 256;

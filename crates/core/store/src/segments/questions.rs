@@ -220,6 +220,8 @@ impl<T> Segments<T> {
         let before = counts.tally.cells.of(span).map(|(_, cell)| cell.names()).sum::<u64>();
         assert_eq!(before, entries.len() as u64, "the counts are in step with the index");
         counts.tally.cells.split(span, &entries, &index.labels, self.tuning.index.cell_names);
-        self.split_at = cx.now + super::PAUSE;
+        self.holdings.index.walked.push(span.last);
+        // Cells fill evenly, so thousands become too large at about the same time.
+        self.split_at = cx.now + self.tuning.retry * 4;
     }
 }

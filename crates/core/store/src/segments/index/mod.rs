@@ -49,7 +49,7 @@ pub(crate) struct Index {
     pub labels: Labels,
     pub runs: Runs,
     pub cache: Cache,
-    /// The last words of the shards that a walk has read, and is done with.
+    /// The last words of the spans that have been read for a walk or a split, and are done with.
     pub walked: Vec<u64>,
     /// How many names have come into the table that a start would have to look for in the runs.
     pub probes: usize,

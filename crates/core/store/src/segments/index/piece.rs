@@ -16,6 +16,9 @@ const LINE: usize = 8;
 /// That is 16 bits a name, and lets one absent name in a thousand through.
 const NAMES_PER_LINE: usize = 32;
 
+/// Filters are kept in pages of so many words. With one small size, no allocator can waste much.
+const PAGE: usize = 1024;
+
 /// The file of a piece that can't be read. No run has this number.
 const LOST: u32 = 0;
 
@@ -30,9 +33,11 @@ pub(crate) struct Piece {
     salt: u64,
     /// Where its guide begins among the run's, in words.
     guide_at: u32,
-    /// The filter, and then the first word of each block. Empty until it has been read.
+    /// Its guide: the filter, and then the first word of each block. Empty until it has been read.
     #[serde(skip)]
-    guide: Vec<u64>,
+    filter: Vec<Vec<u64>>,
+    #[serde(skip)]
+    firsts: Vec<u64>,
 }
 
 /// The words and bits of `name` in a filter of so many words.
@@ -48,7 +53,7 @@ impl Piece {
     }
 
     pub fn memory(&self) -> usize {
-        size_of::<Piece>() + size_of_val(&self.guide[..])
+        size_of::<Piece>() + 8 * (self.filter_words() + self.firsts.len())
     }
 
     pub fn is_lost(&self) -> bool {
@@ -64,27 +69,33 @@ impl Piece {
     pub fn adopt(&mut self, guides: &[u8]) {
         let len = self.filter_words() + self.names.div_ceil(self.block_names) as usize;
         let words = &guides.as_chunks().0[self.guide_at as usize..][..len];
-        self.guide = words.iter().map(|&word| u64::from_le_bytes(word)).collect();
+        self.set_guide(&Vec::from_iter(words.iter().map(|&word| u64::from_le_bytes(word))));
+    }
+
+    fn set_guide(&mut self, guide: &[u64]) {
+        let (filter, firsts) = guide.split_at(self.filter_words());
+        (self.filter, self.firsts) = (filter.chunks(PAGE).map(Vec::from).collect(), firsts.into());
     }
 
     pub fn has_guide(&self) -> bool {
-        !self.guide.is_empty()
+        !self.firsts.is_empty()
     }
 
     pub fn may_have(&self, name: &Hash) -> bool {
         !self.has_guide()
-            || bits(name, self.filter_words()).all(|(at, bit)| self.guide[at] & bit != 0)
+            || bits(name, self.filter_words())
+                .all(|(at, bit)| self.filter[at / PAGE][at % PAGE] & bit != 0)
     }
 
     /// Whether its blocks begin with different words, as they do unless names are made up.
     pub fn is_divisible(&self) -> bool {
-        let firsts = &self.guide[self.filter_words()..];
+        let firsts = &self.firsts;
         firsts.first() != firsts.last()
     }
 
     /// The blocks that may have names in `span`, if any do.
     pub fn blocks(&self, span: Span) -> Option<Blocks> {
-        let firsts = &self.guide[self.filter_words()..];
+        let firsts = &self.firsts;
         let from = firsts.partition_point(|&first| first < span.first).saturating_sub(1);
         let to = firsts.partition_point(|&first| first <= span.last);
         let offset = |block: usize| {
@@ -171,7 +182,7 @@ impl Draft {
             block_names: self.block_names as u32,
             salt: self.salt,
             guide_at: self.guides.len() as u32 / 8,
-            guide: Vec::new(),
+            ..Piece::default()
         };
         let (words, blocks) = (piece.filter_words(), entries.chunks(self.block_names));
         let mut guide = vec![0; words + blocks.len()];
@@ -186,7 +197,7 @@ impl Draft {
             guide[words + number] = block[0].word();
         }
         self.guides.extend(guide.iter().flat_map(|word| word.to_le_bytes()));
-        piece.guide = guide;
+        piece.set_guide(&guide);
         Some(piece)
     }
 
