@@ -1,6 +1,6 @@
 # Large stores
 
-At `ef8cb30d` no run had had more than a few hundred chunks a peer. With millions, holders aborted together at their memory limit, a start froze the event loop, and upkeep took a seek for each chunk. This mends the causes that need no new format. [The index itself](index-on-disk.md) is still in memory.
+At `ef8cb30d` no run had had more than a few hundred chunks a peer. With millions, holders aborted together at their memory limit, a start froze the event loop, and upkeep took a seek for each chunk. This mends the causes that need no new format. [The index itself](index-on-disk.md) was still in memory then.
 
 ## The index is in the budget
 
