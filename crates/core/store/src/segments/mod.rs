@@ -602,7 +602,8 @@ impl<T> Segments<T> {
     pub fn failure(&self) -> Option<&DiskError> {
         let backoff = self.recovery.as_ref().map_or(&self.writer.backoff, |it| &it.backoff);
         let mending = || self.mending.as_ref()?.backoff.error.as_ref();
-        self.unreadable.failure.as_ref().or(backoff.error.as_ref()).or_else(mending)
+        let revoking = self.storing.backoff.error.as_ref().filter(|_| self.storing.is_revoking());
+        self.unreadable.failure.as_ref().or(backoff.error.as_ref()).or_else(mending).or(revoking)
     }
 
     /// Whether a wanted body would be taken now with most of the queue to spare.
@@ -646,8 +647,8 @@ impl<T> Segments<T> {
                 None => self.on_vanished(cx, &files),
             };
         }
-        let Some(job) = self.jobs.running.remove(&done.tag.id) else { return };
         self.jobs.queue.on_done(cx.now, done.tag);
+        let Some(job) = self.jobs.running.remove(&done.tag.id) else { return };
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
@@ -713,7 +714,7 @@ impl<T> Segments<T> {
         self.torn = recovery.torn.clone();
         self.missed_segments = recovery.misses_segments;
         self.unmarked.segments = core::mem::take(&mut recovery.unmarked);
-        self.keeps_evidence = self.was_torn() || recovery.damaged || self.missed_segments;
+        self.keeps_evidence |= self.was_torn() || recovery.damaged || self.missed_segments;
         self.writer.segment = self.writer.segment.max(recovery.highest + 1);
         let vanished = core::mem::take(&mut recovery.vanished);
         // The first steps knew nothing of a pin that was dropped since.
@@ -724,7 +725,7 @@ impl<T> Segments<T> {
         self.found =
             found.map(|(&segment, it)| Extent { segment, size: it.sound.into() }).collect();
         let mut segments = self.holdings.counts.segments.values();
-        self.has_torn_body = segments.any(|it| (it.size == 0 || it.sound == 0) && it.names > 0);
+        self.has_torn_body |= segments.any(|it| (it.size == 0 || it.sound == 0) && it.names > 0);
         self.on_vanished(cx, &vanished);
         self.upkeep.salvage_by(cx.now);
         self.measure_segments();

@@ -270,6 +270,9 @@ impl<T> Segments<T> {
         if names.filter(|name| self.holdings.known(name).is_err()).count() > 0 {
             return Step::Rests(Some(self.retry_at(cx.now)));
         }
+        if self.storing.is_revoking() {
+            return Step::Rests(None);
+        }
         recovery.add_unproven(&mut self.holdings);
         Step::Done
     }

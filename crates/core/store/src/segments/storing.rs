@@ -63,7 +63,7 @@ impl Stored {
 enum Task {
     Write(Stored, u32, u64),
     Remove,
-    Revoke(u32),
+    Revoke(Stored, u32),
     Merge,
 }
 
@@ -74,8 +74,8 @@ pub(super) struct Storing {
     /// The manifest that a start would use.
     manifest: Option<u32>,
     lineage: Option<u32>,
-    /// The lineages whose markers have yet to be removed.
-    revoked: Vec<u32>,
+    /// The files that have yet to be removed, and could make a start use the wrong manifest.
+    revoked: Vec<(Stored, u32)>,
     /// Whether the next is wanted, and whether space is waiting for it.
     is_stale: bool,
     is_awaited: bool,
@@ -124,9 +124,11 @@ impl Storing {
     /// Takes the manifest that a start has used with its lineage, and the files that it has not.
     pub fn begin(&mut self, used: Option<(u32, u32)>, unused: impl Iterator<Item = (Stored, u32)>) {
         for (kind, number) in unused {
-            match kind {
-                Stored::Lineage => self.revoked.push(number),
-                _ => self.garbage.push_back((kind, number, 0)),
+            // The one in use may bring back names that a later one has forgotten.
+            let is_later = kind == Stored::Manifest && used.is_some_and(|it| number > it.0);
+            match kind == Stored::Lineage || is_later {
+                true => self.revoked.push((kind, number)),
+                false => self.garbage.push_back((kind, number, 0)),
             }
         }
         ((self.manifest, self.lineage), self.due) = (used.unzip(), Time(0));
@@ -135,12 +137,16 @@ impl Storing {
     /// Sees to it that no start uses a manifest so far, and says whether that is certain yet.
     pub fn revoke(&mut self) -> bool {
         if let Some(lineage) = self.lineage.take() {
-            self.revoked.push(lineage);
+            self.revoked.push((Stored::Lineage, lineage));
             self.on_change();
         }
         self.give_manifest_up();
         let is_writing = matches!(self.task, Some(Task::Write(kind, ..)) if kind != Stored::Run);
         self.revoked.is_empty() && !is_writing
+    }
+
+    pub fn is_revoking(&self) -> bool {
+        !self.revoked.is_empty()
     }
 
     fn give_manifest_up(&mut self) {
@@ -223,12 +229,12 @@ impl<T> Segments<T> {
     fn take_up_task(&mut self, cx: &mut Cx) {
         let (storing, runs) = (&mut self.storing, &mut self.holdings.index.runs);
         storing.garbage.extend(runs.unused.drain(..).map(|run| (Stored::Run, run, runs.last)));
-        if let Some(&lineage) = storing.revoked.last() {
+        if let Some(&(kind, number)) = storing.revoked.last() {
             if cx.now < storing.backoff.until {
                 return storing.due = storing.backoff.until;
             }
-            storing.task = Some(Task::Revoke(lineage));
-            let file = Stored::Lineage.name(lineage);
+            storing.task = Some(Task::Revoke(kind, number));
+            let file = kind.name(number);
             return self.jobs.start(cx, Job::Storing, DiskOp::Remove { file });
         }
         let is_needless = |&(_, number, until): &(Stored, u32, u32)| {
@@ -263,7 +269,8 @@ impl<T> Segments<T> {
             return;
         }
         if storing.is_stale && cx.now >= storing.rests_until {
-            let can = !is_starved && !runs.has_lost;
+            // A start does not read the segments that a manifest covers, so it would miss their damage.
+            let can = !is_starved && !runs.has_lost && !self.keeps_evidence;
             if can && !is_failing && storing.lineage.is_none() {
                 let lineage = cx.rng.below(1 << 31) as u32;
                 return self.write_file(cx, Stored::Lineage, lineage, Vec::new());
@@ -359,11 +366,11 @@ impl<T> Segments<T> {
         storing.due = cx.now;
         let (kind, number, size) = match (storing.task.take(), &error) {
             (Some(Task::Write(kind, number, size)), _) => (kind, number, size),
-            (Some(Task::Revoke(lineage)), None) => {
+            (Some(Task::Revoke(kind, number)), None) => {
                 storing.backoff.succeed();
-                return storing.revoked.retain(|it| *it != lineage);
+                return storing.revoked.retain(|it| *it != (kind, number));
             }
-            (Some(Task::Revoke(_)), Some(error)) => {
+            (Some(Task::Revoke(..)), Some(error)) => {
                 storing.backoff.fail(cx, self.tuning.retry, error);
                 return;
             }

@@ -46,6 +46,8 @@ fn delete(rig: &mut Rig, part: &str) -> Vec<SmolStr> {
 struct Model {
     kept: BTreeSet<(u64, u64)>,
     old: Vec<(SmolStr, Bytes)>,
+    /// Whether there are also fills, full disks and removals that fail.
+    races: bool,
 }
 
 impl Model {
@@ -88,6 +90,21 @@ impl Model {
                     let span = Duration::from_millis(rig.bench.rng.pick(&[1, 1, 30, 300, 5000]));
                     rig.bench.now = rig.bench.now + span;
                 }
+                // Requests overtake these.
+                180..230 if self.races && rig.store.lookup(&name) == Presence::Wanted => {
+                    drop(rig.store.fill(&mut rig.bench.cx(), name, body, 0));
+                    match rig.bench.rng.below(4) {
+                        0 => rig.store.ack(&mut rig.bench.cx(), name, pin, ticket),
+                        1 => drop(rig.store.want(&mut rig.bench.cx(), vec![(name, pin.into())], 0)),
+                        2 if number < 30 => {
+                            let (names, cx) = (vec![(name, Pins::TakenDown)], &mut rig.bench.cx());
+                            drop(rig.store.want(cx, names, number * 1000 + TAKEDOWN));
+                        }
+                        _ => {}
+                    }
+                }
+                230 if self.races => rig.bench.disk.full = rig.bench.rng.one_in(4),
+                231 if self.races => rig.bench.disk.failing_removals = 1,
                 _ => drop(rig.step()),
             }
             rig.notices.extend(std::iter::from_fn(|| rig.store.poll()));
@@ -99,7 +116,7 @@ impl Model {
                 }
             }
         }
-        rig.bench.disk.failing_reads = 0;
+        (rig.bench.disk.failing_reads, rig.bench.disk.full) = (0, false);
     }
 
     fn check_one(&self, rig: &Rig, number: u64) {
@@ -141,10 +158,10 @@ impl Model {
     }
 }
 
-fn churn_and_check(seed: u64, bug: Option<&'static str>) -> Rig {
+fn churn_and_check(seed: u64, races: bool, bug: Option<&'static str>) -> Rig {
     let mut rng = Rng::new(seed);
     let tuning = Tuning { index: IndexTuning::draw(&mut rng), ..Tuning::draw(&mut rng) };
-    let (mut rig, mut model) = (Rig::new(seed, tuning), Model::default());
+    let (mut rig, mut model) = (Rig::new(seed, tuning), Model { races, ..Model::default() });
     rig.bench.probe.bug = bug;
     (rig.dropped.last, rig.dropped.live) = (PinId(3), [1, 2, 3].map(PinId).into());
     for _ in 0..6 {
@@ -176,16 +193,18 @@ fn churn_and_check(seed: u64, bug: Option<&'static str>) -> Rig {
 #[test]
 fn no_fault_of_the_index_loses_a_chunk_a_pin_or_a_takedown() {
     let seeds = std::env::var("SELVEDGE_SEEDS").map_or(200_u64, |it| it.parse().unwrap());
-    let failed = (0..seeds)
-        .into_par_iter()
-        .filter(|&it| std::panic::catch_unwind(|| churn_and_check(it, None)).is_err());
+    let failed = (0..seeds).into_par_iter().filter(|&it| {
+        std::panic::catch_unwind(|| [false, true].map(|races| churn_and_check(it, races, None)))
+            .is_err()
+    });
     assert_eq!(failed.collect::<Vec<_>>(), [0; 0]);
 }
 
 #[test]
 fn those_faults_show_the_planted_bugs() {
     for bug in ["index-skips-checksum", "index-skips-replay"] {
-        let fails = |seed| std::panic::catch_unwind(|| churn_and_check(seed, Some(bug))).is_err();
+        let fails =
+            |seed| std::panic::catch_unwind(|| churn_and_check(seed, false, Some(bug))).is_err();
         assert!((0..100).any(fails), "{bug}");
     }
 }
@@ -358,4 +377,46 @@ fn what_a_manifest_has_of_a_last_batch_is_listed_in_its_index_file_too() {
             assert!((200..204).all(|number| rig.lookup(number) == Presence::Wanted));
         }
     }
+}
+
+#[test]
+fn no_manifest_hides_lost_names_from_the_next_start() {
+    for is_running in [true, false] {
+        let mut rig = holding(105);
+        rig.bench.disk.flip("chunks-000000003.seg", 45);
+        let gone = [delete(&mut rig, "000000003.idx"), delete(&mut rig, ".run")].concat();
+        if is_running {
+            rig.report_vanished(gone)
+        } else {
+            rig.restart()
+        }
+        rig.wait(MINUTE);
+        assert!(rig.notices.contains(&SegmentNotice::Mended { has_lost_names: true }));
+        assert_eq!(rig.lookup(21), Presence::Absent);
+        assert!(rig.reopen(), "nobody has accepted the damage");
+    }
+}
+
+#[test]
+fn a_manifest_that_one_start_passed_over_is_never_used() {
+    let mut rig = holding(100);
+    let old = files(&rig, "index");
+    rig.ask(|store| store.known(&chunk(1).0));
+    rig.store.forget(&mut rig.bench.cx(), &chunk(1).0).unwrap();
+    assert!((101..130).all(|number| rig.keep(number)));
+    rig.wait(MINUTE / 60);
+    let (new, newest) = (files(&rig, "index"), files(&rig, ".top").remove(0).0);
+    // The older one has yet to be removed, and the newer can be neither read nor removed for now.
+    old.into_iter().for_each(|it| rig.bench.disk.insert(&it.0, &[it.1]));
+    rig.bench.disk.flip(&newest, 50);
+    rig.bench.disk.failing_removals = 1;
+    rig.restart();
+    rig.store.set_space(Space { for_bodies: 0, for_copies: 0, ..Space::AMPLE });
+    rig.wait(MINUTE / 600);
+    assert!(rig.reads_back(1) && rig.keep(1));
+    rig.bench.crash();
+    if !files(&rig, &newest).is_empty() {
+        new.into_iter().for_each(|it| rig.bench.disk.insert(&it.0, &[it.1]));
+    }
+    assert!(!rig.reopen() && rig.reads_back(1));
 }
