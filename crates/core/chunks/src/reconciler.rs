@@ -23,6 +23,7 @@ struct Learn {
     ticket: u64,
     peer: PeerId,
     epoch: ViewVersion,
+    name_losses: u32,
     /// How many of its ranges and writes are unfinished.
     open: usize,
 }
@@ -82,7 +83,7 @@ impl Reconciler {
         now: Time,
         shared: &mut Shared,
         slot: SlotId,
-        epoch: ViewVersion,
+        (epoch, name_losses): (ViewVersion, u32),
         peer: PeerId,
         ticket: u64,
     ) {
@@ -92,7 +93,7 @@ impl Reconciler {
         };
         self.counter += 1;
         let learn = (slot, self.counter);
-        self.learns.insert(learn, Learn { ticket, peer, epoch, open: 1 });
+        self.learns.insert(learn, Learn { ticket, peer, epoch, name_losses, open: 1 });
         let fresh = || Source { width: MOST_ASKED, ..Source::default() };
         let queue = &mut self.sources.entry(source).or_insert_with(fresh).queue;
         queue.push_back(Range { learn, span: None, put_off: None });
@@ -150,10 +151,10 @@ impl Reconciler {
                 }
                 let ask = |range: Range| {
                     let (slot, span) = (range.learn.0, range.span.map(|(span, _)| span));
-                    let epoch = self.learns.get(&range.learn)?.epoch;
+                    let Learn { epoch, name_losses, .. } = *self.learns.get(&range.learn)?;
                     let summary = shared.store.summary(span.unwrap_or(shared.store.span(slot)));
                     let summary = summary.ok().or(range.span.map(|(_, earlier)| earlier))?;
-                    Some((range, RangeDigest { slot, epoch, span, summary }))
+                    Some((range, RangeDigest { slot, epoch, name_losses, span, summary }))
                 };
                 let count = source.queue.len().min(source.width).min(shared.tuning.digests);
                 let (ranges, digests): (Vec<_>, _) =

@@ -176,7 +176,7 @@ impl Net {
         notices.clear();
         for &slot in slots.iter() {
             let epoch = self.view.slot(slot).epoch;
-            chunks.learn(&mut bench.cx(), slot, PeerId(source), epoch, slot.0.into());
+            chunks.learn(&mut bench.cx(), slot, PeerId(source), (epoch, 0), slot.0.into());
         }
         for _ in 0..10_000 {
             self.run(SECOND / 100);
@@ -430,7 +430,7 @@ fn mangled_messages_never_panic() {
         // A question that is really out lets a mangled answer get past the first check.
         let Node { bench, chunks, .. } = &mut net.nodes[0];
         let epoch = net.view.slot(SlotId(0)).epoch;
-        chunks.learn(&mut bench.cx(), SlotId(0), PeerId(1), epoch, 0);
+        chunks.learn(&mut bench.cx(), SlotId(0), PeerId(1), (epoch, 0), 0);
         chunks.flush(&mut bench.cx());
         let asked =
             bench.out.sends.drain(..).find_map(|send| match send.frame.open().ok()?.message() {
@@ -449,7 +449,7 @@ fn mangled_messages_never_panic() {
         let message = rng.pick(&[
             RepairMessage::Compare {
                 round,
-                digests: vec![RangeDigest { slot, epoch, span, summary }],
+                digests: vec![RangeDigest { slot, epoch, name_losses: 0, span, summary }],
             },
             RepairMessage::Compared { round, comparisons: vec![comparison; count] },
             RepairMessage::Fetch(vec![Wanted { name, offset: 1, most: 7 }; 3]),
@@ -475,7 +475,7 @@ fn names_that_reach_the_disk_after_their_slot_has_left_are_leftovers() {
         let mut net = Net::new(1, 1, Tuning::default());
         net.put(0, 0..3);
         let Node { bench, chunks, .. } = &mut net.nodes[1];
-        chunks.learn(&mut bench.cx(), SlotId(0), PeerId(0), net.view.slot(SlotId(0)).epoch, 0);
+        chunks.learn(&mut bench.cx(), SlotId(0), PeerId(0), (net.view.slot(SlotId(0)).epoch, 0), 0);
         net.run(SECOND / 50);
         let Node { bench, chunks, .. } = &mut net.nodes[1];
         assert!(!chunks.is_idle(), "the names are being written");

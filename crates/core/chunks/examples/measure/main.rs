@@ -140,7 +140,7 @@ fn catch_up(args: &Args) -> Result<()> {
         let (before, mut learning) = (cpu()?, args.slots);
         for slot in (0..args.slots).map(SlotId) {
             let Folder { bench, chunks, .. } = &mut pair[1];
-            chunks.learn(&mut bench.cx(), slot, PeerId(0), view.slot(slot).epoch, 0);
+            chunks.learn(&mut bench.cx(), slot, PeerId(0), (view.slot(slot).epoch, 0), 0);
         }
         let (mut trips, mut bytes) = (0, 0);
         while learning > 0 || pair[1].chunks.stats().chunks < next {

@@ -105,7 +105,7 @@ impl Rig {
     fn learn(&mut self, slots: Range<u32>) {
         let Node { bench, chunks, .. } = &mut self.net.nodes[2];
         for slot in slots.map(SlotId) {
-            chunks.learn(&mut bench.cx(), slot, PeerId(0), self.net.view.slot(slot).epoch, 0);
+            chunks.learn(&mut bench.cx(), slot, PeerId(0), (self.net.view.slot(slot).epoch, 0), 0);
         }
     }
 

@@ -12,7 +12,9 @@ pub struct Slot {
     /// How far this copy can be believed.
     pub trust_level: TrustLevel,
     /// A stop has vouched for its roles, but not for the lengths of the segments.
-    may_lack_chunks: bool,
+    pub may_lack_chunks: bool,
+    /// The last epoch in which this process lost names that it may have acknowledged.
+    pub lost_names_in: ViewVersion,
     /// The peer has, or knows the name of, everything acknowledged before this epoch.
     pub caught_up_in: ViewVersion,
     /// The last epoch in which the slot was incomplete and the peer took all that the members who
@@ -158,6 +160,7 @@ impl Slots {
     pub fn doubt_all_chunks(&mut self) -> Vec<SlotId> {
         for held in &mut self.held {
             (held.may_lack_chunks, held.caught_up_in) = (true, ViewVersion(0));
+            held.lost_names_in = held.config.epoch;
             (held.merged, held.outlived) = (ViewVersion(0), ViewVersion(0));
         }
         self.ids.clone()
@@ -281,6 +284,7 @@ impl Slots {
                     config,
                     trust_level,
                     may_lack_chunks,
+                    lost_names_in: ViewVersion(0),
                     caught_up_in,
                     merged,
                     outlived,

@@ -2,9 +2,12 @@
 
 use super::fabric::{Fabric, PEERS};
 use super::lost_chunks::*;
-use selvedge_peer::{Condition, Input};
+use selvedge_peer::{Condition, Input, Presence};
+use selvedge_store::IndexTuning;
+use selvedge_testkit::Packet;
 use selvedge_types::Hash;
 use selvedge_types::disk::{DiskDone, DiskOp};
+use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation, Order};
 
 fn delete(fabric: &mut Fabric, node: usize, is_doomed: impl Fn(&str) -> bool) {
@@ -150,5 +153,94 @@ fn segments_without_markers_get_them() {
         holders.into_iter().for_each(|node| delete_its_segment(&mut fabric, node));
         restart_all(&mut fabric);
         assert_reported(&mut fabric);
+    }
+}
+
+/// A fabric in which a name is soon only in its segment and in a run of the index.
+fn with_stored_index() -> (Fabric, [usize; 3]) {
+    let (mut fabric, holders) = unstocked();
+    fabric.tuning.chunks.store.index =
+        IndexTuning { table_names: 1, cached_names: 0, replay_segments: 1, ..Default::default() };
+    restart_all(&mut fabric);
+    fabric.wait(60);
+    (fabric, holders)
+}
+
+fn delete_while_running(fabric: &mut Fabric, node: usize) {
+    let names = fabric.disks[node].files().map(|(name, _)| name.clone());
+    let files = Vec::from_iter(names.filter(|name| name.starts_with("chunks-")));
+    delete_segments(fabric, node);
+    DiskDone::vanished(files).for_each(|it| drop(fabric.give(node, Input::Disk(it))));
+}
+
+/// The first to find out asks the others while they still believe that they are whole.
+#[test]
+fn running_holders_that_lose_segments_with_their_index_hide_no_loss() {
+    for delays in [[0, 0, 0], [0, 0, 6], [0, 6, 6], [0, 4, 7]] {
+        let (mut fabric, holders) = with_stored_index();
+        put(&mut fabric, PIN);
+        for _ in 0..2 {
+            restart_all(&mut fabric);
+            fabric.wait(60);
+        }
+        for (node, delay) in holders.into_iter().zip(delays) {
+            // No mending ends before it has removed a file.
+            fabric.disks[node].failing_removals = delay;
+            delete_while_running(&mut fabric, node);
+        }
+        assert_reported(&mut fabric);
+    }
+}
+
+#[test]
+fn running_holders_that_lose_them_in_turn_lose_nothing() {
+    let (mut fabric, holders) = with_stored_index();
+    put(&mut fabric, PIN);
+    for node in holders {
+        for _ in 0..2 {
+            fabric.start(node);
+            fabric.wait(30);
+        }
+        delete_while_running(&mut fabric, node);
+        fabric.wait(30);
+        assert!(find(&fabric, node).is_some());
+    }
+    restart_all(&mut fabric);
+    fabric.wait(30);
+    assert_healthy(&mut fabric);
+    assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+}
+
+/// One holder missed the write, and one loses it while the third is silent or down.
+#[test]
+fn a_running_holder_that_has_lost_names_stands_in_for_no_other() {
+    for dies in [false, true] {
+        let (mut fabric, [bereft, whole, behind]) = with_stored_index();
+        let is_repair = |it: &Packet| {
+            let protocol = it.frame.open().unwrap().protocol;
+            matches!(protocol, Protocol::AntiEntropy | Protocol::Repair | Protocol::Health)
+        };
+        fabric.net.loses = Box::new(move |it| {
+            it.to == behind && (is_repair(it) || it.frame.body.len() >= CHUNK.len())
+        });
+        put(&mut fabric, PIN);
+        fabric.wait(300);
+        assert!(find(&fabric, behind).is_none());
+        fabric.net.loses = Box::new(move |it| {
+            it.from == whole && (is_repair(it) || it.frame.body.len() >= CHUNK.len())
+        });
+        fabric.peers[whole].take_if(|_| dies);
+        delete_while_running(&mut fabric, bereft);
+        fabric.wait(15);
+        assert_eq!(peer(&fabric, bereft).lookup(&Hash::of(&CHUNK)), Presence::Absent);
+        for _ in 0..10 {
+            assert_ne!(read(&mut fabric), Ok(Done::Absent), "dies: {dies}");
+            fabric.wait(1);
+        }
+        fabric.net.loses = Box::new(|_| false);
+        fabric.start(whole);
+        fabric.wait(60);
+        assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+        assert_healthy(&mut fabric);
     }
 }

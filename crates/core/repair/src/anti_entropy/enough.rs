@@ -15,6 +15,8 @@ pub struct CopyState {
     pub caught_up_in: ViewVersion,
     /// Whether it has lost segments, and may not have all their names back.
     pub is_bereft: bool,
+    /// How often its process has lost names. That begins no epoch, but voids what it said before.
+    pub name_losses: u32,
 }
 
 impl CopyState {
@@ -27,7 +29,8 @@ impl CopyState {
         // Trust that is earned in an incomplete slot says nothing of what the missing holders had.
         let has_names = held.is_wholly_trusted() && held.config.missing.is_empty();
         let is_bereft = !has_names && store.replicas.is_bereft(slot);
-        CopyState { trust_level: held.trust_in_all(), caught_up_in, is_bereft }
+        let name_losses = store.chunks.name_losses();
+        CopyState { trust_level: held.trust_in_all(), caught_up_in, is_bereft, name_losses }
     }
 
     /// What holds of a copy whose parts were taken under these two claims.
@@ -36,6 +39,7 @@ impl CopyState {
             trust_level: self.trust_level.min(other.trust_level),
             caught_up_in: self.caught_up_in.min(other.caught_up_in),
             is_bereft: self.is_bereft || other.is_bereft,
+            name_losses: self.name_losses.max(other.name_losses),
         }
     }
 }
@@ -92,8 +96,8 @@ pub fn is_enough(
     if caught_up_in == config.epoch {
         return true;
     }
-    // A disk forgets only between processes. So if a trusted copy has caught up since a holder's
-    // start, the two together have all that this holder ever acknowledged.
+    // A disk forgets only between processes, unless it says so. So if a trusted copy has caught up
+    // since a holder's start, the two together have all that this holder ever acknowledged.
     let trusted = copies.iter().filter(|(_, copy)| copy.trust_level == TrustLevel::Trusted);
     let made_good = trusted.map(|(_, copy)| copy.caught_up_in).max().unwrap_or_default();
     let held_since = if cx.bug("level-ignores-held-since") { ViewVersion(0) } else { *held_since };
@@ -102,6 +106,7 @@ pub fn is_enough(
             || made_good > ViewVersion(0) && cx.bug("level-forgives-later-loss")
     };
     let answer = |peer| match copies.iter().find(|(from, _)| *from == peer) {
+        Some((_, copy)) if copy.is_bereft && copy.name_losses > 0 => Some(copy.trust_level),
         Some(_) if is_made_good(peer) => Some(TrustLevel::Trusted),
         Some((_, copy)) => Some(copy.trust_level),
         None => is_excused(view, peer, caught_up_in).then_some(TrustLevel::Trusted),

@@ -355,7 +355,7 @@ impl AntiEntropy {
         let ticket = (!same_chunks && until.is_none()).then(|| {
             self.tickets = self.tickets.wrapping_add(1);
             let ticket = u64::from(self.tickets) << 32 | u64::from(slot.0);
-            store.chunks.learn(cx, slot, from, epoch, ticket);
+            store.chunks.learn(cx, slot, from, (epoch, copy.name_losses), ticket);
             ticket
         });
         *progress = Progress::Taking { copy, logs: lacking, ticket, until };
@@ -415,8 +415,8 @@ impl AntiEntropy {
         let has_heard_holders = store.slots.get(slot).is_some_and(|Slot { config, .. }| {
             config.missing.is_empty() && config.holders.iter().all(is_heard)
         });
-        if has_heard_holders && store.slots.doubt_chunks(slot, false) {
-            store.on_caught_up();
+        if has_heard_holders {
+            self.end_doubt_of_chunks(store, slot, copies.clone());
         }
         let (Some(me), Some(held)) = (store.me(), store.slots.get(slot)) else { return };
         let is_fellow =
@@ -425,7 +425,9 @@ impl AntiEntropy {
         let hasty = cx.bug("level-from-any-one") && !copies.is_empty();
         copies.push((me, CopyState::own(store, slot, held)));
         let is_vouched = store.is_restored && crate::restore::is_vouched_for(&held.config, &copies);
+        // A fellow that has caught up vouches only for earlier epochs.
         let has_enough = !held.is_caught_up()
+            && (heard_all || held.lost_names_in < held.config.epoch)
             && (is_enough(cx, &store.view, held, &copies, heard_all) || is_vouched || hasty);
         let has_merged = heard_all && !held.config.missing.is_empty() && !held.has_gathered();
         let is_filled = store.chunks.is_filled(slot);
@@ -464,6 +466,23 @@ impl AntiEntropy {
         } else if heard_all && !must_catch_up(store, slot) {
             self.rounds.remove(&slot);
         }
+    }
+
+    /// Every other holder's copy has been taken. If a quorum has lost names, a view must list that first.
+    fn end_doubt_of_chunks(
+        &mut self,
+        store: &mut LocalStore,
+        slot: SlotId,
+        mut copies: ArrayVec<(PeerId, CopyState), 4>,
+    ) {
+        let held = store.slots.get(slot).filter(|held| held.may_lack_chunks);
+        let Some((me, held)) = store.me().zip(held) else { return };
+        copies.push((me, CopyState::own(store, slot, held)));
+        if is_quorum_bereft(&held.config, &copies, false) && !store.view.has_unnamed_losses(slot) {
+            return self.bereft.push((slot, held.config.epoch));
+        }
+        store.slots.doubt_chunks(slot, false);
+        store.on_caught_up();
     }
 
     /// The slot has got the last body that it lacked.

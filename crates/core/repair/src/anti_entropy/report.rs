@@ -174,6 +174,7 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
         trust_level: TrustLevel::Blank,
         caught_up_in: ViewVersion(0),
         is_bereft: false,
+        name_losses: 0,
     };
     let report = |Question { slot, epoch, after, .. }| {
         let (logs, fences) = (Vec::new(), Vec::new());
