@@ -30,6 +30,16 @@ A date is no safe validator there, as a newer version may have an older file. `-
 
 One run of a development build, with four peers on loopback: 2,001 files of 28.6 MiB took 0.2 s to publish, and as long to fetch. Five bytes put before the large file, with a folder of 2,000 files renamed, added 159 KiB.
 
+One run each of a development build, with three peers and the client on four busy cores:
+
+| Case | Result |
+|---|---|
+| 100,000 files of 100 B to 9 kB, 318 MB | Published in 5.7 s, and fetched in 6.5 s with every byte compared. The client took 154 MB at most |
+| Their folder renamed | 81 bytes added |
+| 19 bytes put before a file of 200 MiB | 144 kB added |
+| A million names in one folder, hard links to 20 files of 200 B | Published in 11 s with 96 MB, and not fetched. A page of 1,000 names took 5 to 10 ms over HTTP |
+| One file more there | 60 kB added, but in 16.5 s with 117 MB, since a changed folder's small files are read twice |
+
 ## Left open
 
-S3, Python and the web page's list. A takedown bans a name derived from the file's hash and erases nothing, since a small file shares its page with others. Nothing has been tried at size.
+S3 and Python. A takedown bans a name derived from the file's hash and erases nothing, since a small file shares its page with others. Not tried: a file of 20 GB, thousands of datasets, many readers at one site, and any comparison with other stores.

@@ -273,3 +273,14 @@ def test_it_sums_up_4000_peers_and_keeps_names_as_text(fabric: Fabric, page: Pag
     page.get_by_label("Filter").fill("list/11999")
     expect(page.locator("#roles tbody")).to_contain_text("peer-3999")
     expect(page.locator("img, b")).to_have_count(0)
+
+
+def test_it_lists_datasets(fabric: Fabric, page: Page, program: str, tmp_path: Path) -> None:
+    (tmp_path / "tree").mkdir()
+    (tmp_path / "tree/data").write_text("some bytes")
+    folder = next(tmp_path.rglob("fabric.json")).parent
+    publish = [program, "dataset", "publish", "obs", str(tmp_path / "tree"), "--dir", str(folder)]
+    subprocess.run(publish, check=True, timeout=LIMIT_S)
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    expect(page.locator("#datasets tr", has_text="obs@1")).to_contain_text("private")

@@ -2,6 +2,7 @@
 
 import { $, update } from "./dom.js";
 import { showChanges } from "./changes.js";
+import { showDatasets } from "./datasets.js";
 import { addPlacement, addStoredRoles, addSurvey, addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
 import { showHealth, showNoHealth } from "./health.js";
 import { showLatency } from "./latency.js";
@@ -18,11 +19,12 @@ class Unauthorized extends Error {}
 
 let fabric;
 let surveyAt = 0;
+let datasetsAt = 0;
 let refreshedAt = Date.now();
 
 async function get(path) {
   const response = await fetch(path, {
-    headers: { Authorization: `Bearer ${sessionStorage.token}` },
+    headers: { Authorization: `Bearer ${sessionStorage.token}`, Accept: "application/json, */*" },
     // Otherwise a wrong token would open the browser's own password dialog.
     credentials: "omit",
     signal: AbortSignal.timeout(PATIENCE_MS),
@@ -44,6 +46,14 @@ async function survey() {
   addStoredRoles(roles ?? [], roles?.length < MOST_STORED_ROLES);
   surveyAt = performance.now() + SURVEY_MS;
   showTables(fabric);
+}
+
+/** A longer list is asked for less often. */
+async function listDatasets() {
+  datasetsAt = Infinity;
+  const { datasets } = await ask("d/").catch(() => ({}));
+  datasetsAt = performance.now() + SURVEY_MS + 10 * (datasets?.length ?? 0);
+  if (datasets) showDatasets(datasets);
 }
 
 /** Any role has a place, whether or not it is declared. */
@@ -76,6 +86,7 @@ async function refresh() {
   showHealth(health, status, fabric);
   if (addTroubles(fabric, health.troubles, status.majority)) showFabric(fabric);
   if (performance.now() >= surveyAt) survey();
+  if (status.majority && performance.now() >= datasetsAt) listDatasets();
   showLatency(await (await get("metrics")).text());
 }
 

@@ -48,7 +48,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     on.set_transfer(false);
     let answer = match is_anonymous {
         _ if is_dataset => {
-            exchange.route = "dataset_get";
+            exchange.route = if count > 2 { "dataset_get" } else { "datasets" };
             Ok(Box::pin(datasets::answer(gateway, on, &head)).await)
         }
         true => route_anonymous(gateway, on, &head, segments, &mut exchange.route).await,

@@ -27,6 +27,7 @@ pub fn file(name: &str) -> Answer {
         ),
         "main.js" => (script, include_str!("../../page/main.js")),
         "changes.js" => (script, include_str!("../../page/changes.js")),
+        "datasets.js" => (script, include_str!("../../page/datasets.js")),
         "dom.js" => (script, include_str!("../../page/dom.js")),
         "fabric.js" => (script, include_str!("../../page/fabric.js")),
         "health.js" => (script, include_str!("../../page/health.js")),
