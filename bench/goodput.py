@@ -278,7 +278,7 @@ def main() -> None:
     plain = argparse.RawDescriptionHelpFormatter
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=plain)
     add = parser.add_argument
-    add("program", type=Path)
+    add("program")
     add("--runs", default="stairs,fault:1,fault:2,fault:4")
     add("--capacity", type=int, default=3000, help="requests a second that count as 1x")
     add("--quota", type=float, default=0.1, help="cores for each host; with 0, all share all")
