@@ -109,8 +109,7 @@ impl Detector {
             let view = envelope.sender.view;
             listed.dcx.newest = listed.dcx.newest.max(view);
             listed.step(cx, |listed, cx| listed.on_message(cx, from, peer, view, message));
-            let is_large = listed.dcx.view.roster_len() > cx.probe.scale.thrifty_searches;
-            listed.observer.on_load(peer, is_large && envelope.sender.is_overloaded());
+            listed.observer.on_delay(peer, envelope.sender.delay());
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! Any frame from such a peer shows that it runs, so one that is in steady use is never pinged.
 
-use crate::{CommonDelay, PathMessage, RttEstimator, WIDE_AREA};
+use crate::{CommonDelay, Delays, PathMessage, RttEstimator, WIDE_AREA};
 use alloc::collections::BTreeSet;
 use selvedge_types::net::{Lane, Sender};
 use selvedge_types::{Cx, Duration, PeerId, SiteId, Table, Time};
@@ -14,6 +14,9 @@ const FRESH: Duration = Duration::from_millis(25);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// What an end may take beyond its round trip, for the rest of its batch and its scheduler.
 const SLACK: Duration = Duration::from_millis(20);
+/// A late end may be quiet for so many times its delay. An exchange waits at both ends, and one wait
+/// can be twice the mean.
+const QUEUES_IN_AN_EXCHANGE: u32 = 4;
 /// The round trip assumed for an end until it is measured, unless a better guess is given.
 const UNMEASURED: Duration = Duration::from_millis(250);
 /// For how much longer a pong is awaited while the line, and not the end, may be at fault.
@@ -238,10 +241,16 @@ impl Ends {
     }
 
     /// Pings those that have been quiet for too long. Returns the next that has fallen silent.
-    pub fn poll_silent(&mut self, cx: &mut Cx, view: &View) -> Option<PeerId> {
+    pub fn poll_silent(&mut self, cx: &mut Cx, view: &View, delays: &Delays) -> Option<PeerId> {
         let now = cx.now;
         while let Some(&(due, peer)) = self.timers.first().filter(|(due, _)| *due <= now) {
             let end = self.ends[&peer].clone();
+            let queues = QUEUES_IN_AN_EXCHANGE * delays.with(now, view, peer);
+            if let Some(until) = end.heard.map(|heard| heard + queues).filter(|&until| now < until)
+            {
+                self.set(peer, end.watch, until);
+                continue;
+            }
             self.set(peer, Watch::Idle, Time::NEVER);
             let (Watch::Pinged { is_excused }, Some(sent)) = (end.watch, end.pinged) else {
                 for peer in [peer].into_iter().chain(end.fellow) {
@@ -258,6 +267,8 @@ impl Ends {
             if !is_excused && now - due > SLACK {
                 // This process was paused or starved, and the pong may be waiting for it.
                 self.set(peer, Watch::Pinged { is_excused: true }, now + timeout);
+            } else if now - sent < queues {
+                self.set(peer, end.watch, sent + timeout + queues);
             } else if (is_lively || is_line_late) && now - sent < timeout + BENEFIT_OF_DOUBT {
                 self.set(peer, end.watch, now + timeout / 2);
                 end.fellow.into_iter().for_each(|fellow| self.ping(cx, view, fellow, None));

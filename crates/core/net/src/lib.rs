@@ -9,6 +9,7 @@ pub mod fec;
 pub mod transport;
 
 mod custody;
+mod delays;
 mod detour;
 mod ends;
 mod gates;
@@ -17,12 +18,14 @@ mod message;
 mod nat;
 mod paths;
 mod rtt;
+mod share;
 mod shortcuts;
 mod slow_start;
 #[cfg(test)]
 mod tests;
 mod trunks;
 
+pub use delays::Delays;
 pub use gates::{Allowance, GateMessage};
 pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};

@@ -47,6 +47,18 @@ pub enum PathMessage {
 
 impl Message for PathMessage {
     const PROTOCOL: Protocol = Protocol::Path;
+
+    /// A queue of requests must not pass for a silent peer or a cut link.
+    fn is_urgent(&self) -> bool {
+        match self {
+            PathMessage::Forward(forward) => forward.is_urgent(),
+            PathMessage::Probe
+            | PathMessage::Echo
+            | PathMessage::Ping { .. }
+            | PathMessage::Pong { .. } => true,
+            _ => false,
+        }
+    }
 }
 
 impl PathMessage {
@@ -147,6 +159,11 @@ impl Forward {
     /// The frame inside.
     pub fn inner(&self, body: Bytes) -> Frame {
         Frame { head: self.head.clone(), body }
+    }
+
+    /// Whether the frame inside is urgent, which a client's never is.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.access == Access::Peer && self.inner(Bytes::new()).open().is_ok_and(|it| it.is_urgent)
     }
 
     pub(crate) fn protocol(&self) -> Option<Protocol> {

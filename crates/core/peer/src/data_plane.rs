@@ -13,6 +13,7 @@ use selvedge_holder::replication::{
     self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step,
 };
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
+use selvedge_net::Delays;
 use selvedge_owner::{OwnerCx, Owners, Report, Reported, Resource, Work};
 use selvedge_repair::anti_entropy::{self, AntiEntropy, AntiEntropyMessage, Sparing};
 use selvedge_repair::handover::Handover;
@@ -518,7 +519,7 @@ impl DataPlane {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Cx) {
+    pub fn flush(&mut self, cx: &mut Cx, delays: &Delays) {
         let (owners, mut ocx) = self.owners();
         owners.flush(cx, &mut ocx);
         for slot in self.upcalls.audits.drain(..) {
@@ -526,7 +527,7 @@ impl DataPlane {
         }
         self.pulls.flush(cx, &self.store);
         let is_recovering = || !self.quorum_check.majority || self.owners.counts().1 > 0;
-        self.anti_entropy.take_turns(cx, &mut self.store, is_recovering);
+        self.anti_entropy.take_turns(cx, &mut self.store, delays, is_recovering);
         self.anti_entropy.flush(cx, &self.store, &mut self.upcalls);
         self.handover.flush(cx, &mut self.store, &mut self.upcalls);
         self.store.set_cache_usage(self.home.usage());
@@ -546,18 +547,11 @@ impl DataPlane {
         }
     }
 
-    /// `is_strained` says whether lateness is put down to overload.
-    pub fn tick(&mut self, cx: &mut Cx, is_strained: bool) {
+    pub fn tick(&mut self, cx: &mut Cx, delays: &Delays) {
         self.store.tick(cx);
         self.pulls.tick(cx, &self.store);
         self.exports.tick(cx, &mut self.store);
-        self.anti_entropy.tick(
-            cx,
-            &mut self.store,
-            &mut self.pulls,
-            &mut self.upcalls,
-            is_strained,
-        );
+        self.anti_entropy.tick(cx, &mut self.store, &mut self.pulls, &mut self.upcalls, delays);
         let (owners, mut ocx) = self.owners();
         owners.tick(cx, &mut ocx);
     }

@@ -6,6 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `inbox` | The order in which inputs are taken |
 //! | `peer` | Handing each input to its machine, and each notice to the next |
 //! | `data_plane`, `dozing` | Joining the holder, the owner, repair and serving; when they are left alone |
 //! | `orders` | Operators' orders |
@@ -21,6 +22,7 @@ mod data_plane;
 mod describe;
 mod disk_report;
 mod dozing;
+mod inbox;
 mod listing;
 mod lookups;
 #[cfg(test)]
@@ -36,6 +38,7 @@ mod tuning;
 
 use alloc::vec::Vec;
 pub use describe::describe;
+pub use inbox::Inbox;
 pub use peer::{Config, Input, Peer};
 pub use selvedge_chunks::{Presence, Span};
 pub use selvedge_holder::DataPlaneTuning;

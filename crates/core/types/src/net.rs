@@ -4,7 +4,8 @@
 //! that client has a link open here. Frames of one lane arrive once and in order while the link
 //! lasts. Any frame may be lost, with or without a [`LinkEvent`]. One that other peers forward may
 //! pass those sent before it, and may arrive twice unless it is a request to write.
-//! A frame may also pass others at the moment when its link changes from TCP to QUIC.
+//! A frame may also pass others at the moment when its link changes from TCP to QUIC, or if it
+//! [is urgent](Message::is_urgent) and they are not.
 //! One whose [`Manner`] allows it may go in a [`Datagram`], which arrives at most once, in any order.
 
 use crate::{ClientId, Duration, MAX_CHUNK_BYTES, PeerId, ViewVersion};
@@ -215,6 +216,28 @@ pub trait Message: Serialize + DeserializeOwned {
     fn manner(&self) -> Manner {
         Manner::Ordered
     }
+
+    /// Whether a failover waits for this one, so that its receiver takes it before any request.
+    fn is_urgent(&self) -> bool {
+        matches!(Self::PROTOCOL, Protocol::Follow | Protocol::Membership | Protocol::Detector)
+    }
+}
+
+/// A message that [is urgent](Message::is_urgent), though most of its kind are not.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Urgent<M>(pub M);
+
+impl<M: Message> Message for Urgent<M> {
+    const PROTOCOL: Protocol = M::PROTOCOL;
+
+    fn manner(&self) -> Manner {
+        self.0.manner()
+    }
+
+    fn is_urgent(&self) -> bool {
+        true
+    }
 }
 
 /// Who sent a frame.
@@ -277,13 +300,16 @@ pub struct Envelope<'a> {
     pub sender: Sender,
     /// What it needs of its path.
     pub manner: Manner,
+    /// See [`Message::is_urgent`].
+    pub is_urgent: bool,
     message: &'a [u8],
 }
 
 impl Frame {
     /// Encodes `message`.
     pub fn new<M: Message>(sender: Sender, message: &M, body: Bytes) -> Frame {
-        let envelope = (WIRE_VERSION, M::PROTOCOL, sender, message.manner(), message);
+        let envelope =
+            (WIRE_VERSION, M::PROTOCOL, sender, message.manner(), message.is_urgent(), message);
         // A buffer of the exact size takes one allocation, and one with room to spare takes two.
         let head = match postcard::to_slice(&envelope, &mut [0; 512]) {
             Ok(short) => Ok(Bytes::copy_from_slice(short)),
@@ -299,9 +325,9 @@ impl Frame {
         if version != WIRE_VERSION {
             return Err(WireError::Version(version));
         }
-        let ((protocol, sender, manner), message) =
+        let ((protocol, sender, manner, is_urgent), message) =
             postcard::take_from_bytes(rest).map_err(WireError::Malformed)?;
-        Ok(Envelope { protocol, sender, manner, message })
+        Ok(Envelope { protocol, sender, manner, is_urgent, message })
     }
 
     /// The bytes in the head and body.

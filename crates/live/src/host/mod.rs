@@ -269,8 +269,12 @@ impl Host {
     }
 
     fn handle(&mut self, input: Input) {
+        self.handle_at(self.clock.now(), input);
+    }
+
+    fn handle_at(&mut self, now: Now, input: Input) {
         self.unflushed = true;
-        self.peer.handle(self.clock.now(), input, &mut self.out);
+        self.peer.handle(now, input, &mut self.out);
     }
 }
 

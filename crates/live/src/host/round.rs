@@ -1,10 +1,10 @@
-//! One round of the event loop: take every input that is ready, flush once, write once.
+//! One round of the event loop: read every socket, take a turn of inputs, flush once, write once.
 
 use super::resources::Resources;
 use super::{Host, PeerHandle, Removed};
 use anyhow::{Result, anyhow};
 use selvedge_links::{Arrival, Command, Mailbox, Next};
-use selvedge_peer::{Input, Pressure};
+use selvedge_peer::{Inbox, Input, Pressure};
 use selvedge_role::Registry;
 use selvedge_types::disk::{DiskOp, DiskRequest};
 use selvedge_types::net::{KernelProbe, SocketAddr};
@@ -25,6 +25,7 @@ pub struct EventLoop {
     handle: PeerHandle,
     resources: Resources,
     arrivals: Vec<Arrival>,
+    inbox: Inbox,
     /// Reads that the core has asked for, and that the page cache may answer, each with the time
     /// at which its round began.
     reads: VecDeque<(Time, DiskRequest)>,
@@ -44,6 +45,7 @@ impl EventLoop {
             handle,
             resources: Resources::new(registry),
             arrivals,
+            inbox: Inbox::default(),
             reads,
             began: Time(0),
             next_tick: Time::NEVER,
@@ -84,39 +86,62 @@ impl EventLoop {
         if let Some(ending) = self.ending.take() {
             return Next::Exit(ending);
         }
-        if commands_left || links.is_busy() || !self.reads.is_empty() {
+        if commands_left || links.is_busy() || !(self.reads.is_empty() && self.inbox.is_empty()) {
             return Next::Again;
         }
         let deadlines = [clock.instant(self.next_tick), disk.deadline(), logbook.deadline()];
         Next::Wait(deadlines.into_iter().flatten().chain([links.deadline()]).min())
     }
 
-    /// Says whether commands may be left.
-    fn take_inputs(&mut self, cx: &mut Context) -> bool {
+    fn read_sockets(&mut self, cx: &mut Context) {
         // Reads left from earlier rounds wait for the processor, and new frames wait behind them.
         let backlog = self.reads.front().map_or(Time::NEVER, |&(since, _)| since);
-        let host = &mut self.host;
-        host.links.poll(cx, &mut self.arrivals);
+        let Host { links, clock, .. } = &mut self.host;
+        links.poll(cx, &mut self.arrivals);
         for arrival in self.arrivals.drain(..) {
-            match arrival {
+            self.inbox.push(match arrival {
                 Arrival::Frame { from, access, frame, arrived } => {
-                    let arrived = host.clock.time_of(arrived).min(backlog);
-                    let (unsent, quality) = (host.links.unsent(from), host.links.quality(from));
-                    let pressure = Pressure { arrived, unsent, quality };
-                    host.handle(Input::Frame { from, access, frame, pressure });
-                    // The next frame's pressure must count these. None leaves before the flush.
-                    host.out.sends.drain(..).for_each(|outgoing| host.links.send(outgoing));
+                    let pressure = Pressure::at(clock.time_of(arrived).min(backlog));
+                    Input::Frame { from, access, frame, pressure }
                 }
-                Arrival::Datagram { from, bytes, stride, arrived } => {
-                    let arrived = host.clock.time_of(arrived).min(backlog);
-                    host.handle(Input::Datagram { from, bytes, stride, arrived })
+                Arrival::Datagram { from, bytes, stride, arrived } => Input::Datagram {
+                    from,
+                    bytes,
+                    stride,
+                    arrived: clock.time_of(arrived).min(backlog),
+                },
+                Arrival::Link { to, event } => Input::Link { to, event },
+                Arrival::AddressTaken(cause) => Input::AddressTaken(cause),
+                Arrival::Removed => Input::Removed,
+                Arrival::Rejected { to, cause } => {
+                    tracing::warn!(%to, cause, "a link was refused");
+                    continue;
                 }
-                Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
-                Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),
-                Arrival::AddressTaken(cause) => host.handle(Input::AddressTaken(cause)),
-                Arrival::Removed => host.handle(Input::Removed),
-            }
+            });
         }
+    }
+
+    fn take_turn(&mut self) {
+        let host = &mut self.host;
+        let (began, mut lasted) = (host.clock.now().time, Duration::ZERO);
+        while let Some(mut input) = self.inbox.next(lasted) {
+            if let Input::Frame { from, pressure, .. } = &mut input {
+                pressure.unsent = host.links.unsent(*from);
+                pressure.quality = host.links.quality(*from);
+            }
+            let now = host.clock.now();
+            host.handle_at(now, input);
+            lasted = now.time - began;
+            // The next frame's pressure must count these. None leaves before the flush.
+            host.out.sends.drain(..).for_each(|outgoing| host.links.send(outgoing));
+        }
+    }
+
+    /// Says whether commands may be left.
+    fn take_inputs(&mut self, cx: &mut Context) -> bool {
+        self.read_sockets(cx);
+        self.take_turn();
+        let host = &mut self.host;
         while let Some(done) = host.disk.poll(cx) {
             host.handle(Input::Disk(done));
         }

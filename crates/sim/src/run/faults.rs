@@ -192,7 +192,9 @@ impl Runner<'_> {
                 process.paused = paused;
                 // On waking, a real process may see its overdue timer before any of its mail.
                 if !paused && process.deadline <= local.now && local.rng.one_in(2) {
-                    process.inbox.push_front(Input::Tick);
+                    let mut waiting = std::mem::take(&mut process.inbox);
+                    process.inbox.push(Input::Tick);
+                    process.inbox.extend(std::iter::from_fn(|| waiting.next(Default::default())));
                 }
             }
             node.schedule(local, shared);

@@ -140,7 +140,7 @@ impl Users {
             _ => None,
         };
         self.asked.extend(asked.map(|asked| (op, asked)));
-        process.inbox.push_back(Input::Submit { op, operation });
+        process.inbox.push(Input::Submit { op, operation });
     }
 
     fn finish(&mut self, client: &mut Node, local: &mut Local, op: OpId, outcome: Outcome) {

@@ -74,7 +74,7 @@ impl Packets {
     /// Pieces that others follow wait for one that wakes the process, as in the live adapter.
     pub fn deliver(self, arrived: Time, process: &mut Process) {
         if self.bytes[0] != Lane::Bulk as u8 {
-            return process.inbox.push_back(self.input(arrived));
+            return process.inbox.push(self.input(arrived));
         }
         let wakes = !self.bytes.ends_with(&FOLLOWED);
         process.followed.push(self);

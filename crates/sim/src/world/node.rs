@@ -16,10 +16,7 @@ use selvedge_peer::{Input, Peer, Pressure};
 use selvedge_scenario::nominal_len;
 use selvedge_types::net::{Access, LinkEvent};
 use selvedge_types::operation::Done;
-use selvedge_types::{Event, Now, OpId, Outputs};
-
-/// The most inputs between two flushes.
-const BATCH: usize = 128;
+use selvedge_types::{Duration, Event, Now, OpId, Outputs};
 
 /// Decoding every request a second time is costly, so only this many peers have theirs decoded.
 pub const WATCHED_REPLICAS: NodeId = 300;
@@ -235,7 +232,7 @@ impl Node {
                 self.messages += 1;
                 let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
                 if process.links.accept(&mut wire, from, boot, &frame) {
-                    process.inbox.push_back(link(from, LinkEvent::Broken));
+                    process.inbox.push(link(from, LinkEvent::Broken));
                 }
                 let access = if from < net.peers { Access::Peer } else { Access::Admin };
                 let (arrived, unsent) =
@@ -248,7 +245,7 @@ impl Node {
                 let allowance = process.links.allowance(&wire, from).filter(|_| !lacks_quic);
                 let quality = Quality { lacks_quic, is_lossless, first_window, queued, allowance };
                 let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent, quality });
-                process.inbox.push_back(Input::Frame { from, access, frame, pressure });
+                process.inbox.push(Input::Frame { from, access, frame, pressure });
             }
             Happening::Datagram { toll, packets } => {
                 process.tolls += u64::from(toll) * MICROSECOND;
@@ -295,7 +292,7 @@ impl Node {
                 process.timer_at = NEVER;
                 if process.deadline <= now {
                     datagrams::read_followed(self.clock.read(now).time, process);
-                    process.inbox.push_back(Input::Tick);
+                    process.inbox.push(Input::Tick);
                 } else {
                     self.set_timer(local, shared);
                 }
@@ -303,7 +300,7 @@ impl Node {
             Happening::Timer | Happening::Turn | Happening::Load => {}
             Happening::Taken { .. } | Happening::Resent { .. } => {}
             Happening::Wake => process.waking = false,
-            Happening::Input(input) => process.inbox.push_back(*input),
+            Happening::Input(input) => process.inbox.push(*input),
         }
         self.schedule(local, shared);
     }
@@ -357,15 +354,19 @@ impl Node {
     fn run(&mut self, local: &mut Local, shared: &Shared) {
         let Some(process) = &mut self.process else { return };
         let (id, now) = (self.id, self.clock.read(local.now));
-        let count = process.inbox.len().min(BATCH);
         self.wakeups += 1;
-        let mut cost = WAKE_COST + count as u64 * INPUT_COST;
-        // Under a backlog, a batch pays its share of what has come in.
-        let tolls = process.tolls * count as u64 / process.inbox.len().max(1) as u64;
-        process.tolls -= tolls;
+        // Only by reading all its sockets can a process find what is urgent.
+        let (mut cost, tolls) = (WAKE_COST, std::mem::take(&mut process.tolls));
+        let percent = u64::from(shared.settings.cpu_cost_percent);
+        let slowness = local.hardware[self.hardware].slowness;
+        let lasted = |cost: Nanos, out: &Outputs| {
+            let cost = cost + out.sends.len() as u64 * OUTPUT_COST;
+            Duration::from_nanos(cost * percent / 100 * slowness / 100)
+        };
         local.recorder.begin(&shared.names, local.now, id);
         let handled = panics::catch_all(|| {
-            for input in process.inbox.drain(..count) {
+            while let Some(input) = process.inbox.next(lasted(cost, &local.out)) {
+                cost += INPUT_COST;
                 if let Input::Frame { from, frame, .. } = &input {
                     cost += wire_size(frame) * COST_PER_KB / 1000;
                     process.acks.asked(local.now, *from, frame);
@@ -415,10 +416,10 @@ impl Node {
         let bytes: u64 = out.frames().map(|send| wire_size(&send.frame)).sum();
         cost += outputs as u64 * OUTPUT_COST + bytes * COST_PER_KB / 1000;
         let views = local.marks_hit.iter().filter(|&&mark| mark == super::ADOPTING).count() as u64;
-        let cost = cost * u64::from(shared.settings.cpu_cost_percent) / 100
+        let cost = cost * percent / 100
             + views * u64::from(shared.settings.host.view_us) * MICROSECOND
             + tolls;
-        process.busy_until = local.now + cost * local.hardware[self.hardware].slowness / 100;
+        process.busy_until = local.now + cost * slowness / 100;
         process.deadline = self.clock.when(deadline);
         let idle = outputs == 0 && deadline <= now.time;
         process.spins = if idle { process.spins + 1 } else { 0 };

@@ -5,11 +5,11 @@ use super::intake::Losses;
 use super::links::Links;
 use super::probes::ProbeLinks;
 use crate::check::Acks;
-use selvedge_peer::{Input, Peer};
+use selvedge_peer::{Inbox, Input, Peer};
 use selvedge_router::{Client, ClientInput};
 use selvedge_types::{Now, Outputs, Time};
 use selvedge_view::View;
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 pub enum Machine {
     Peer(Box<Peer>),
@@ -59,14 +59,14 @@ pub struct Process {
     pub probes: ProbeLinks,
     pub losses: Losses,
     /// What has arrived while it was busy or paused.
-    pub inbox: VecDeque<Input>,
+    pub inbox: Inbox,
     /// The pieces that have arrived, and wait for something else to wake it.
     pub followed: Vec<super::datagrams::Packets>,
     pub busy_until: Nanos,
     pub paused: bool,
     /// Whether a `Wake` is on its way, or it is in the queue for a core.
     pub waking: bool,
-    /// What the frames in its inbox cost to take in.
+    /// What it costs to read the frames that have come since its last turn.
     pub tolls: Nanos,
     /// When it wants its next tick.
     pub deadline: Nanos,
@@ -85,7 +85,7 @@ impl Process {
             mappings: Default::default(),
             probes: ProbeLinks::default(),
             losses: Losses::default(),
-            inbox: VecDeque::new(),
+            inbox: Inbox::default(),
             followed: Vec::new(),
             busy_until: 0,
             paused: false,

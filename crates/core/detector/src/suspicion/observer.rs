@@ -13,6 +13,9 @@ const REDIALS_PER_BEAT: u8 = 3;
 /// How often a peer suspects one that is not its neighbour, before it leaves that to them.
 const SECOND_OPINIONS: u32 = 3;
 
+/// A late peer may be silent for so many times its delay longer, since its queue may be growing.
+const DELAYS_FORGIVEN: u32 = 16;
+
 /// A way round is looked for from this long before a suspicion. Most pauses end sooner.
 const DETOUR_LEAD: Duration = Duration::from_millis(1900);
 
@@ -33,8 +36,8 @@ struct Subject {
     silent_from: Time,
     /// Whether it has been pinged since it was last heard.
     pinged: bool,
-    /// Whether its last frame said that it is overloaded.
-    is_overloaded: bool,
+    /// The delay that its last frame showed.
+    delay: Duration,
     refused: bool,
     redials: u8,
     suspicions: u32,
@@ -49,7 +52,7 @@ impl Subject {
             heard: None,
             silent_from: now,
             pinged: false,
-            is_overloaded: false,
+            delay: Duration::ZERO,
             refused: false,
             redials: 0,
             suspicions: 0,
@@ -65,7 +68,8 @@ impl Subject {
         let expected =
             if self.neighbour && self.heard.is_some() { period(dcx) } else { dcx.tuning.beat };
         // Marking a late peer down, and up again, would cost its host two more views.
-        let pause = dcx.tuning.longest_pause * if self.is_overloaded { 2 } else { 1 };
+        let pause = dcx.tuning.longest_pause;
+        let pause = pause + (self.delay * DELAYS_FORGIVEN).min(pause);
         let limit = self.silent_from + expected + pause + dcx.timeout_slack();
         if self.refused { self.next_suspicion } else { limit.max(self.next_suspicion) }
     }
@@ -79,6 +83,8 @@ pub(crate) struct Observer {
     turn: bool,
     /// No suspicion is due before this.
     next_check: Time,
+    /// A starved peer gathers its suspicions until then, so that a site's crash costs few messages.
+    rests_until: Time,
     /// Subjects whose silence is close to a suspicion.
     unanswered: Vec<PeerId>,
 }
@@ -138,7 +144,7 @@ impl Observer {
                 if !subject.refused {
                     subject.refused = true;
                     subject.next_suspicion = cx.now;
-                    self.next_check = cx.now;
+                    self.next_check = self.next_check.min(self.rests_until.max(cx.now));
                     self.unanswered.push(peer);
                 }
             }
@@ -151,8 +157,8 @@ impl Observer {
         }
     }
 
-    pub fn on_load(&mut self, peer: PeerId, is_overloaded: bool) {
-        self.subjects.entry(peer).and_modify(|subject| subject.is_overloaded = is_overloaded);
+    pub fn on_delay(&mut self, peer: PeerId, delay: Duration) {
+        self.subjects.entry(peer).and_modify(|subject| subject.delay = delay);
     }
 
     /// An answer to a poll or a site monitor is left out. It would put off the conviction by the
@@ -211,6 +217,10 @@ impl Observer {
         if self.next_beat <= cx.now {
             self.beat(cx, dcx, has_majority);
         }
+        if cx.now < self.rests_until {
+            self.next_check = self.next_check.max(self.rests_until);
+            return;
+        }
         let (mut suspected, mut repeats) = (Vec::new(), 0);
         self.next_check = Time::NEVER;
         for (&peer, subject) in &mut self.subjects {
@@ -227,6 +237,7 @@ impl Observer {
             self.next_check = self.next_check.min(subject.due(dcx));
         }
         if !suspected.is_empty() {
+            self.rests_until = cx.now + (4 * dcx.local_health.lag()).min(2 * dcx.tuning.repeat);
             let last = self.is_last(dcx).then_some(dcx.me);
             for aggregator in aggregators(&dcx.view, repeats, cx.rng).into_iter().chain(last) {
                 dcx.send(cx, aggregator, DetectorMessage::Suspect(suspected.clone()));

@@ -32,7 +32,7 @@ const SWAMPED_EVERY: Duration = Duration::from_secs(2);
 
 /// Whether this machine is so busy that it may drop packets, and should take on no more work.
 fn is_swamped(cx: &Cx, dcx: &DetectorCx) -> bool {
-    cx.sender.is_overloaded() || dcx.local_health.is_starved()
+    cx.sender.is_late() || dcx.local_health.is_starved()
 }
 
 /// A monitor's question to this helper.

@@ -3,7 +3,7 @@
 use super::{DirectReply, Pulls, ReplicationMessage, Step};
 use crate::local_store::{LocalStore, Pos, Record};
 use alloc::vec::Vec;
-use selvedge_types::net::Lane;
+use selvedge_types::net::{Lane, Urgent};
 use selvedge_types::request::{Answer, Refusal, Response};
 use selvedge_types::{Cx, Generation, PeerId, RoleId, ViewVersion};
 
@@ -26,6 +26,7 @@ pub fn on_append(
     generation: Generation,
     log: Option<(Pos, Vec<Record>)>,
 ) {
+    let is_activating = store.replicas.last_of(role).generation < generation;
     let open = store
         .trusted_slot(store.slot_of(role))
         .is_some_and(|slot| generation.view() >= slot.config.floor);
@@ -51,12 +52,16 @@ pub fn on_append(
             }
         }
     }
-    report(cx, store, owner, role);
+    send_state(cx, store, owner, role, is_activating);
 }
 
 /// Tells `to` what this replica has, once that is on disk. The epoch is today's, because from now
 /// on anyone who catches up with this peer sees all of it.
 pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
+    send_state(cx, store, to, role, false);
+}
+
+fn send_state(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId, is_urgent: bool) {
     let slot = store.slot_of(role);
     let (Some(to), Some(held)) = (store.view.endpoint(to), store.slots.get(slot)) else { return };
     let message = |step| ReplicationMessage { role: role.clone(), epoch: held.config.epoch, step };
@@ -74,7 +79,10 @@ pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
                 true if !store.has_memory_for_results(role) => Step::Crowded { seal, last },
                 has_memory => Step::State { seal, last, has_memory },
             });
-            store.send_after(cx, replica.lsn, to, &state);
+            match is_urgent {
+                true => store.send_after(cx, replica.lsn, to, &Urgent(state)),
+                false => store.send_after(cx, replica.lsn, to, &state),
+            }
         }
         None => cx.send(to, Lane::Data, &message(Step::NotReady)),
     }

@@ -66,7 +66,7 @@ impl Membership {
             }
             return;
         }
-        if sender.is_overloaded() && sender.peer.is_some() {
+        if sender.is_late() && sender.peer.is_some() {
             self.laggard_at = Some(cx.now);
         }
         // Nobody sends to a process that is down or replaced, so it would never find out.

@@ -6,7 +6,7 @@
 
 mod choice;
 
-use crate::{Forward, Leg, PathMessage};
+use crate::{Delays, Forward, Leg, PathMessage};
 use alloc::collections::{BTreeMap, VecDeque};
 pub use choice::Origin;
 use choice::{Choice, SearchStep};
@@ -65,26 +65,18 @@ pub struct Detours {
     mended: VecDeque<(Time, SocketAddr)>,
     /// The sender of the last frame that came directly from a member.
     pub last_heard: Option<Endpoint>,
-    /// Until when lateness is put down to overload, because some peer has said that it is overloaded.
-    overload_until: Time,
+    pub delays: Delays,
 }
 
 impl Detours {
     pub fn new(own: Endpoint) -> Detours {
-        let (paths, searches, mended) = Default::default();
-        Detours { own, paths, searches, mended, last_heard: None, overload_until: Time(0) }
+        let (paths, searches, mended, delays) = Default::default();
+        Detours { own, paths, searches, mended, last_heard: None, delays }
     }
 
-    /// Some peer has said that it is overloaded.
-    pub fn on_overload(&mut self, now: Time) {
-        self.overload_until = now + OVERLOAD_LIFE;
-    }
-
-    /// Whether a search may open links only to a peer whose link has failed again and again. In a
-    /// large roster, the handshakes of hundreds of searches would keep an overloaded host so.
-    pub fn is_thrifty(&self, cx: &Cx, view: &View) -> bool {
-        view.roster_len() > cx.probe.scale.thrifty_searches
-            && (cx.now < self.overload_until || cx.sender.is_overloaded())
+    /// See [`is_thrifty`].
+    pub fn is_thrifty(&self, cx: &Cx, view: &View, peer: PeerId) -> bool {
+        is_thrifty(cx, view, &self.delays, peer)
     }
 
     /// Whether no link is in doubt.
@@ -120,10 +112,12 @@ impl Detours {
             path.check_at = cx.now;
         }
         if let Some(peer) = view.peer_at(to).filter(|&peer| view.is_up(peer)) {
-            let is_thrifty = self.is_thrifty(cx, view);
+            let is_thrifty = self.is_thrifty(cx, view, peer);
             let waits = is_thrifty && !self.paths.contains_key(&address);
             let path = self.path(cx.now, address, peer);
-            path.breaks = path.breaks.saturating_add(1);
+            // A crashed peer refuses every dial, and the view that says so is late too.
+            let is_news = !(is_thrifty && event == LinkEvent::Refused);
+            path.breaks = path.breaks.saturating_add(is_news.into());
             path.check_at = if waits { cx.now + OVERLOAD_LIFE } else { path.check_at };
             if is_thrifty && path.breaks == 2 {
                 path.check_at = path.check_at.min(cx.now);
@@ -222,10 +216,11 @@ impl Detours {
     pub fn tick(&mut self, cx: &mut Cx, view: &View, origin: Origin, timeout_slack: Duration) {
         let in_use = self.paths.values().filter_map(|path| path.via).next_back();
         let known = [in_use.map(Endpoint::Peer), self.last_heard].map(|at| view.peer_at(at?));
-        let is_thrifty = self.is_thrifty(cx, view);
         self.searches.retain(|&to, search| {
             let Some(path) = self.paths.get_mut(&to) else { return false };
-            let is_sparing = is_thrifty && path.breaks < 2 && path.via.is_none();
+            let is_sparing = is_thrifty(cx, view, &self.delays, path.peer)
+                && path.breaks < 2
+                && path.via.is_none();
             let leg = if is_sparing { Leg::ToLinked } else { Leg::ToDetour };
             let probe = |cx: &mut Cx, via: Option<_>| {
                 let via = via.map(|via| (via, leg));
@@ -298,6 +293,12 @@ impl Detours {
             });
         }
     }
+}
+
+/// Whether a search may open links only if the link to `peer` has failed again and again. In a
+/// large roster, the handshakes of hundreds of searches would keep a late host late.
+fn is_thrifty(cx: &Cx, view: &View, delays: &Delays, peer: PeerId) -> bool {
+    view.roster_len() > cx.probe.scale.thrifty_searches && delays.covers(cx.now, view, peer)
 }
 
 fn send(

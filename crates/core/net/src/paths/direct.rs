@@ -8,7 +8,7 @@ use crate::datagram::pass::{PREFACE_BYTES, Rebuff};
 use crate::datagram::{Bearer, Header, Hearing, Keyring, ROOM};
 use crate::{Cause, Forward, Leg, PathMessage};
 use alloc::{sync::Arc, vec::Vec};
-use selvedge_types::net::{Access, Endpoint, Frame, Lane, Manner, Protocol, SocketAddr};
+use selvedge_types::net::{Access, Endpoint, Frame, Lane, Manner, Outgoing, Protocol, SocketAddr};
 use selvedge_types::{Bytes, Cx, Duration, PeerId, Rng, SiteId, Time};
 use selvedge_view::View;
 
@@ -87,13 +87,15 @@ impl Paths {
         let Some((peer, site)) = member_at(view, forward.to) else { return };
         let inner = forward.inner(Default::default());
         let asks = inner.open().is_ok_and(|envelope| envelope.manner.asks());
+        let is_urgent = forward.is_urgent();
         let round_trip = asks.then(|| self.trunks.distance(site).unwrap_or_default());
         let terms = Terms { round_trip, is_doubled: !self.shortcuts.is_lossless(cx.now, site) };
         let bytes = cx.probe.size_of(&body);
         let Some(send) = self.last_hop(cx, view, Leg::Last, forward, body) else { return };
         if bytes == 0 {
             cx.mark("datagram-sent");
-            self.datagrams.push(cx, view, peer, send, terms);
+            let lane = if is_urgent { Lane::Control } else { send.lane };
+            self.datagrams.push(cx, view, peer, Outgoing { lane, ..send }, terms);
         } else {
             cx.mark("body-goes-direct");
             let allowance = self.gates.pass(cx.now, site, bytes);
@@ -173,10 +175,6 @@ impl Paths {
         if taken.needs_retry {
             self.report_loss(cx, peer, from);
         }
-        let is_overloaded = |frame: &Frame| frame.open().is_ok_and(|it| it.sender.is_overloaded());
-        if taken.frames.first().is_some_and(is_overloaded) {
-            self.detours.on_overload(cx.now);
-        }
         let (access, unsent) = (Access::Peer, self.owed(cx.now, peer));
         Some(
             taken
@@ -200,7 +198,7 @@ impl Paths {
     }
 
     pub(super) fn tick_datagrams(&mut self, cx: &mut Cx, view: &View, timeout_slack: Duration) {
-        let slack = timeout_slack + BUSY_SLACK * self.is_strained(cx).into();
+        let slack = timeout_slack + BUSY_SLACK * cx.sender.is_late().into();
         // A guest is told of its own spoilt bodies, and asks again by itself.
         while self.guests.channels.poll_silent(cx.now, slack).is_some() {}
         while let Some(peer) = self.datagrams.poll_silent(cx.now, view, slack) {

@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{LocalStore, Pos, Replica};
 use selvedge_holder::replication::{ReplicationMessage, Step};
-use selvedge_types::net::{Frame, Lane, Outgoing};
+use selvedge_types::net::{Frame, Lane, Outgoing, Urgent};
 use selvedge_types::request::{CallId, Refusal, Response};
 use selvedge_types::{
     Bytes, Cx, Duration, Event, Generation, Incarnation, PeerId, RoleId, SlotConfig, SlotId, Table,
@@ -395,8 +395,13 @@ impl Activation {
         let message = ReplicationMessage { role: self.role.clone(), epoch: self.gate.epoch, step };
         let members = config(store, self.slot).into_iter().flat_map(|config| &config.up);
         let (sender, mut frame) = (cx.sender, None);
+        // The loss of an urgent datagram goes unnoticed, so every second try is an ordinary one.
+        let encode = || match self.acting().is_none() && self.resends.is_multiple_of(2) {
+            false => Frame::new(sender, &message, Bytes::new()),
+            true => Frame::new(sender, &Urgent(message.clone()), Bytes::new()),
+        };
         for &peer in members.filter(|&&peer| Some(peer) != store.me() && wanted(peer)) {
-            let frame = frame.get_or_insert_with(|| Frame::new(sender, &message, Bytes::new()));
+            let frame = frame.get_or_insert_with(encode);
             let to = store.view.endpoint(peer);
             cx.out.sends.extend(to.map(|to| Outgoing {
                 to,

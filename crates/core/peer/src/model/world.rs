@@ -400,7 +400,7 @@ impl World {
             self.items.advance(Duration::from_millis(250));
             for node in A..=Y {
                 self.run(node, |it, cx| match &mut it.machine {
-                    Machine::Peer(data_plane, _) => data_plane.tick(cx, false),
+                    Machine::Peer(data_plane, _) => data_plane.tick(cx, &Default::default()),
                     Machine::Client(router) => router.tick(cx),
                     Machine::Dead => {}
                 });
@@ -490,9 +490,9 @@ impl World {
                 if let Some(admitted) = admitted.take_if(|_| data_plane.store.is_open()) {
                     data_plane.admit(cx, self.ids[node], admitted);
                 }
-                data_plane.flush(cx);
+                data_plane.flush(cx, &Default::default());
                 while data_plane.pump(cx) {
-                    data_plane.flush(cx);
+                    data_plane.flush(cx, &Default::default());
                 }
                 member_requests = core::mem::take(&mut data_plane.upcalls.member_requests);
             }

@@ -9,6 +9,7 @@ use arrayvec::ArrayVec;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
+use selvedge_net::Delays;
 use selvedge_types::net::Lane;
 use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time};
 
@@ -23,18 +24,15 @@ const STEP: Duration = Duration::from_millis(2);
 const MATES_PER_TURN: usize = 7;
 /// How many times further apart the turns are while the peer recovers.
 const RECOVERY_SLOWDOWN: u32 = 10;
+/// The same for a late peer's rests.
+const LATE_RECOVERY_SLOWDOWN: u32 = 4;
 /// With fewer members than this the turns are closer together. Each fellow then shares thousands
 /// of slots, and the questions of many steps in one message would hold up the requests behind it.
 const FULL_INTERVAL_ROSTER: u32 = 32;
 
-/// When a late fellow is probed in an overloaded fabric. It has some hundred fellows, each of which
+/// When a late fellow is probed. It has some hundred fellows, each of which
 /// probes it for being late, and each probe makes it later.
-const STRAINED_PROBES: Backoff = Backoff::new(Duration::from_secs(5), 2);
-
-/// The time between the turns of all fellows that are overloaded, or of all if this peer is, and how
-/// many times longer it is while the peer recovers.
-const STRAINED_TURNS: Duration = Duration::from_secs(1);
-const STRAINED_RECOVERY_SLOWDOWN: u32 = 4;
+const LATE_PROBES: Backoff = Backoff::new(Duration::from_secs(5), 2);
 
 /// The time between one fellow's turn and the next.
 pub(super) fn interval(store: &LocalStore) -> Duration {
@@ -144,6 +142,7 @@ impl AntiEntropy {
         &mut self,
         cx: &mut Cx,
         store: &mut LocalStore,
+        delays: &Delays,
         is_recovering: impl FnOnce() -> bool,
     ) {
         if cx.now < self.queue.next_turn().min(self.next_initial_round()) {
@@ -164,24 +163,19 @@ impl AntiEntropy {
             if is_recovering { RECOVERY_SLOWDOWN } else { for_size.min(RECOVERY_SLOWDOWN) };
         let interval = interval(store) * slowdown;
         let me = store.me().unwrap_or(PeerId(0));
-        let rest = STRAINED_TURNS * if is_recovering { STRAINED_RECOVERY_SLOWDOWN } else { 1 };
-        let is_strained = |fellow| self.strain.covers(cx, &store.view, fellow);
-        if let Some(fellow) = self.queue.deferred_turn(cx.now, rest, me, is_strained) {
-            self.ask_all(cx, fellow, interval);
-        }
+        let site_of = |peer| store.view.member(peer).map(|member| member.site);
         while let Some(fellow) = self.queue.turn(cx.now, me) {
-            if self.strain.covers(cx, &store.view, fellow) {
-                cx.mark("level-spares-overloaded");
-                self.queue.defer(cx.now, rest, fellow);
-                continue;
-            }
-            self.ask_all(cx, fellow, interval);
-            let site_of = |peer| store.view.member(peer).map(|member| member.site);
-            if site_of(fellow) != store.me().and_then(site_of) {
-                let mates = self.queue.fellows().filter(|&it| site_of(it) == site_of(fellow));
-                let mates = mates.filter(|&it| !self.strain.covers(cx, &store.view, it));
-                for mate in Vec::from_iter(mates.take(MATES_PER_TURN)) {
-                    self.ask_all(cx, mate, interval);
+            let is_mate = |&it: &PeerId| it != fellow && site_of(it) == site_of(fellow);
+            let most = if site_of(fellow) == site_of(me) { 0 } else { MATES_PER_TURN };
+            let mates = Vec::from_iter(self.queue.fellows().filter(is_mate).take(most));
+            for fellow in [fellow].into_iter().chain(mates) {
+                self.ask_all(cx, fellow, interval);
+                let rest = delays.rest(cx.now, &store.view, fellow);
+                let rest = rest * if is_recovering { LATE_RECOVERY_SLOWDOWN } else { 1 };
+                if rest > interval {
+                    cx.mark("level-spares-overloaded");
+                    self.queue.rest(cx.now, rest - interval);
+                    break;
                 }
             }
         }
@@ -194,15 +188,13 @@ impl AntiEntropy {
         store: &mut LocalStore,
         pulls: &mut Pulls,
         upcalls: &mut Upcalls,
-        is_strained: bool,
+        delays: &Delays,
     ) {
         if cx.now >= self.retry_at {
-            let probes =
-                if is_strained { STRAINED_PROBES } else { Backoff::new(store.tuning.resend, 3) };
             let due = self.rounds.iter().filter(|(_, round)| round.retry_at <= cx.now);
             for slot in due.map(|(&slot, _)| slot).collect::<Vec<_>>() {
                 upcalls.unanswered.extend(self.blockers(store, slot));
-                self.retry(cx, store, pulls, slot, probes);
+                self.retry(cx, store, pulls, slot, delays);
             }
             let next = self.rounds.values().map(|round| round.retry_at).min();
             self.retry_at =
@@ -234,7 +226,7 @@ impl AntiEntropy {
         store: &mut LocalStore,
         pulls: &mut Pulls,
         slot: SlotId,
-        probes: Backoff,
+        delays: &Delays,
     ) {
         let (Some(_), Some(round)) = (store.slots.get(slot), self.rounds.get_mut(&slot)) else {
             self.rounds.remove(&slot);
@@ -251,6 +243,10 @@ impl AntiEntropy {
         let stuck =
             round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));
         for (peer, progress) in &mut round.sources {
+            let probes = match delays.covers(cx.now, &store.view, *peer) {
+                true => LATE_PROBES,
+                false => Backoff::new(store.tuning.resend, 3),
+            };
             self.flow.probe(cx.now, *peer, probes);
             match progress {
                 Progress::Taking { .. } if pulls.has_long_queue() => {}

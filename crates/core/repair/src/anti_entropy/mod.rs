@@ -13,7 +13,6 @@ mod initial_rounds;
 mod queue;
 mod report;
 mod sparing;
-mod strain;
 mod survivor;
 mod written;
 
@@ -35,7 +34,6 @@ use selvedge_store::Lsn;
 use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion};
 use selvedge_view::MemberRequest;
 pub use sparing::Sparing;
-use strain::Strain;
 use survivor::Survivors;
 use written::Written;
 
@@ -88,8 +86,6 @@ pub struct AntiEntropy {
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
     flow: Flow,
     queue: QuestionQueue,
-    /// Which fellows are short of CPU.
-    pub strain: Strain,
     initial_rounds: Option<InitialRounds>,
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
@@ -124,7 +120,6 @@ impl AntiEntropy {
             begin_at: Time::NEVER,
             flow: Flow::default(),
             queue: QuestionQueue::default(),
-            strain: Strain::default(),
             initial_rounds: None,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,

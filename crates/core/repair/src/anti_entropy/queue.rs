@@ -19,10 +19,6 @@ pub struct QuestionQueue {
     /// own, so they don't all turn to the same fellow.
     next: Option<PeerId>,
     turns: RateLimit,
-    /// Questions that were put off for an overload, with the next fellow of those and its turn.
-    deferred: BTreeMap<PeerId, BTreeSet<SlotId>>,
-    next_deferred: Option<PeerId>,
-    deferred_at: Time,
 }
 
 impl QuestionQueue {
@@ -33,41 +29,14 @@ impl QuestionQueue {
     /// What there is to ask of `fellow`, in its turn or out of it. That puts the next off by
     /// `interval`.
     pub fn take(&mut self, now: Time, interval: Duration, fellow: PeerId) -> BTreeSet<SlotId> {
-        let mut deferred = self.deferred.remove(&fellow).unwrap_or_default();
-        let Some(mut slots) = self.slots.remove(&fellow) else { return deferred };
+        let Some(slots) = self.slots.remove(&fellow) else { return BTreeSet::new() };
         self.turns.charge(now.before(interval * BURST), interval);
-        slots.append(&mut deferred);
         slots
     }
 
-    /// Leaves what there is to ask of `fellow` to [`QuestionQueue::deferred_turn`].
-    pub fn defer(&mut self, now: Time, rest: Duration, fellow: PeerId) {
-        if self.deferred.is_empty() {
-            self.deferred_at = now + rest;
-        }
-        self.deferred
-            .entry(fellow)
-            .or_default()
-            .extend(self.slots.remove(&fellow).unwrap_or_default());
-    }
-
-    /// Once in each `rest`, gives the usual turns back to the deferred fellows that are no longer
-    /// `strained`, and names one of the others.
-    pub fn deferred_turn(
-        &mut self,
-        now: Time,
-        rest: Duration,
-        me: PeerId,
-        is_strained: impl Fn(PeerId) -> bool,
-    ) -> Option<PeerId> {
-        if now < self.deferred_at {
-            return None;
-        }
-        self.deferred_at = now + rest;
-        for (fellow, slots) in self.deferred.extract_if(.., |&fellow, _| !is_strained(fellow)) {
-            self.slots.entry(fellow).or_default().extend(slots);
-        }
-        in_turn(&self.deferred, &mut self.next_deferred, me)
+    /// Puts the next turn off by `span` more, and ends any burst.
+    pub fn rest(&mut self, now: Time, span: Duration) {
+        self.turns.charge(now, span);
     }
 
     /// Whose turn it is, if one is due.
@@ -75,7 +44,10 @@ impl QuestionQueue {
         if now < self.turns.paid_until() {
             return None;
         }
-        in_turn(&self.slots, &mut self.next, me)
+        let later = self.slots.range(self.next.unwrap_or(me)..).next();
+        let (&fellow, _) = later.or(self.slots.first_key_value())?;
+        self.next = Some(PeerId(fellow.0.wrapping_add(1)));
+        Some(fellow)
     }
 
     /// The fellows for which there are questions.
@@ -84,24 +56,12 @@ impl QuestionQueue {
     }
 
     pub fn next_turn(&self) -> Time {
-        let usual = if self.slots.is_empty() { Time::NEVER } else { self.turns.paid_until() };
-        if self.deferred.is_empty() { usual } else { usual.min(self.deferred_at) }
+        if self.slots.is_empty() { Time::NEVER } else { self.turns.paid_until() }
     }
 
     pub fn deadline(&self) -> Time {
         self.next_turn() + RIDE
     }
-}
-
-fn in_turn<T>(
-    fellows: &BTreeMap<PeerId, T>,
-    next: &mut Option<PeerId>,
-    me: PeerId,
-) -> Option<PeerId> {
-    let later = fellows.range(next.unwrap_or(me)..).next();
-    let (&fellow, _) = later.or(fellows.first_key_value())?;
-    *next = Some(PeerId(fellow.0.wrapping_add(1)));
-    Some(fellow)
 }
 
 #[cfg(test)]

@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 /// A receipt is asked for after this many looks, and its peer is named after that many.
 const ASK_AFTER: u32 = 3;
 const NAME_AFTER: u32 = 4;
+/// A late peer asks again only once in so many looks, and then for all that it lacks.
+const LATE_LOOKS: u32 = 8;
 
 /// The most chunks that begin to be followed at one look. A faster stream is sampled.
 const CHUNKS_PER_LOOK: usize = 4096;
@@ -85,6 +87,7 @@ pub struct Receipts {
     roles: Table<RoleId, Role>,
     /// Whether the peer has come back since the last look.
     has_returned: bool,
+    looks: u32,
 }
 
 /// What one look has to send and to report.
@@ -93,6 +96,7 @@ struct Late {
     missed: u32,
     /// No write counts fewer looks than this.
     least: u32,
+    asks_again: bool,
     checks: BTreeMap<PeerId, Vec<Write>>,
     slots: BTreeMap<(PeerId, Cause), BTreeSet<SlotId>>,
 }
@@ -112,7 +116,7 @@ impl Late {
             };
             self.slots.entry((peer, cause)).or_default().insert(slot);
         }
-        if looks >= ASK_AFTER {
+        if looks == ASK_AFTER || looks > ASK_AFTER && self.asks_again {
             let checks = self.checks.entry(peer).or_default();
             checks.extend((checks.len() < CHECKS_PER_LOOK).then_some(write));
         }
@@ -192,7 +196,9 @@ impl Receipts {
     ) -> impl Iterator<Item = Finding> + use<> {
         self.follow_stored(cx, store, me);
         let least = if core::mem::take(&mut self.has_returned) { NAME_AFTER } else { 0 };
-        let mut late = Late { missed, least, ..Late::default() };
+        self.looks = (self.looks + 1) % LATE_LOOKS;
+        let asks_again = !cx.sender.is_late() || self.looks == 0;
+        let mut late = Late { missed, least, asks_again, ..Late::default() };
         self.look_at_chunks(cx, store, &mut late);
         self.look_at_roles(store, me, &mut late);
         for (peer, writes) in late.checks {

@@ -1,0 +1,89 @@
+//! What is known of the [delay](Sender::delay) of this machine and of others.
+//!
+//! An answer that is late because a machine is busy says nothing of the path. A probe, a search or
+//! a dial would only make the next one later.
+
+use crate::share::Share;
+use selvedge_types::net::{LATE, Protocol, Sender};
+use selvedge_types::{Duration, PeerId, SiteId, Table, Time};
+use selvedge_view::View;
+
+/// Another's delay fades over this long, since a busy host can be silent for seconds.
+const OTHERS_FADE: Duration = Duration::from_secs(15);
+/// This process's own fades over this long, so that work which it has put off returns by degrees.
+const OWN_FADES: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    delay: Duration,
+    at: Time,
+}
+
+impl Reading {
+    fn faded(&self, now: Time, over: Duration) -> Duration {
+        self.delay * over.saturating_sub(now - self.at).as_millis() as u32 / over.as_millis() as u32
+    }
+}
+
+/// The delays that frames have lately shown.
+#[derive(Clone, Default)]
+pub struct Delays {
+    own: Reading,
+    share: Share,
+    /// Of each peer whose last frame had any.
+    peers: Table<PeerId, Reading>,
+    /// The same for the last frame from each site. Its other peers may share that one's host or line.
+    sites: Table<SiteId, Reading>,
+}
+
+impl Delays {
+    /// Notes this process's own delay as it takes a frame.
+    pub(crate) fn on_frame(&mut self, now: Time, own: Sender, protocol: Protocol) {
+        use Protocol::{AntiEntropy, Health, Path, Repair};
+        if !matches!(protocol, AntiEntropy | Repair | Health | Path) {
+            self.share.on_frame(now);
+        }
+        if own.delay_ms > 0 && own.delay() > self.own(now) {
+            self.own = Reading { delay: own.delay(), at: now };
+        }
+    }
+
+    /// Notes a member's frame.
+    pub(crate) fn heard(&mut self, now: Time, view: &View, sender: Sender) {
+        let Some(peer) = sender.peer.filter(|_| sender.delay_ms > 0 || !self.peers.is_empty())
+        else {
+            return;
+        };
+        let Some(member) = view.member(peer) else { return };
+        if sender.delay_ms > 0 {
+            let reading = Reading { delay: sender.delay(), at: now };
+            self.peers.insert(peer, reading);
+            self.sites.insert(member.site, reading);
+        } else {
+            self.peers.remove(&peer);
+            self.sites.remove(&member.site);
+        }
+    }
+
+    /// This process's recent delay.
+    pub fn own(&self, now: Time) -> Duration {
+        self.own.faded(now, OWN_FADES)
+    }
+
+    /// The delay of the later end of an exchange with `peer`.
+    pub fn with(&self, now: Time, view: &View, peer: PeerId) -> Duration {
+        let site = view.member(peer).and_then(|member| self.sites.get(&member.site));
+        let others = self.peers.get(&peer).into_iter().chain(site);
+        others.map(|it| it.faded(now, OTHERS_FADE)).fold(self.own(now), Duration::max)
+    }
+
+    /// How long background work must rest after an exchange with `peer`, to keep to its share.
+    pub fn rest(&self, now: Time, view: &View, peer: PeerId) -> Duration {
+        self.share.rest(self.with(now, view, peer))
+    }
+
+    /// Whether either end of an exchange with `peer` is late.
+    pub fn covers(&self, now: Time, view: &View, peer: PeerId) -> bool {
+        self.with(now, view, peer) > LATE
+    }
+}
