@@ -49,6 +49,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Telling an unmounted volume from a wiped disk](unmounted-volume.md)
 - [Large stores](large-stores.md)
 - [The index goes on the disk, in sorted runs](index-on-disk.md)
+- [Checking the stored index, the disk's queue and removal](checking-the-stored-index.md)
 - [Background work gets a disk's spare time](disk-queue.md)
 - [Datasets are trees of chunks, under a catalog's pin](datasets.md)
 

@@ -38,6 +38,8 @@ pub enum Entry<'a> {
     Copy { role: RoleId, page: Page },
     /// It holds if `chunks` is intact, and until the next `Marks`.
     Takedowns { heeded: Heeded, chunks: Extent },
+    /// The peer has taken the place of a holder that had lost segments, and counts as one.
+    Bereft(SlotId),
 }
 
 /// How many of the fabric's first takedowns the segments are known to heed.

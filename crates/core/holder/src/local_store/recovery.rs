@@ -96,6 +96,7 @@ impl Recovery {
                 let generation = fences.entry(fence.role).or_default();
                 *generation = fence.generation.max(*generation);
             }
+            Entry::Bereft(slot) => _ = replicas.bereft.insert(slot),
             Entry::Dropped(slot) => {
                 replicas.forget(slot);
             }

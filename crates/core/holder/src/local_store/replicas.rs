@@ -171,6 +171,13 @@ impl Replicas {
         self.bereft.contains(&slot)
     }
 
+    /// Records that this holds of the holder whose place the peer takes.
+    pub fn inherit_bereft(&mut self, slot: SlotId) {
+        if self.bereft.insert(slot) {
+            self.write(&Entry::Bereft(slot));
+        }
+    }
+
     pub(super) fn replica(&mut self, role: &RoleId) -> &mut Replica {
         if self.taken_out.len() > MOST_TAKEN_OUT
             && let Some(slot) = self.taken_out.pop_front()

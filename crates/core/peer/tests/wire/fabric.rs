@@ -97,16 +97,21 @@ impl Fabric {
 
     /// Founds it as a build with these rules would have.
     pub fn under_rules(seed: u64, rules: u16) -> Fabric {
-        Fabric::found(seed, rules, 3)
+        Fabric::found(seed, rules, 3, FOUNDERS)
     }
 
     /// Each founder has a site of its own, and so three of the four slots.
     pub fn even(seed: u64) -> Fabric {
-        Fabric::found(seed, RULES, FOUNDERS)
+        Fabric::found(seed, RULES, FOUNDERS, FOUNDERS)
     }
 
-    fn found(seed: u64, rules: u16, sites: usize) -> Fabric {
-        let members = (0..FOUNDERS).map(|node| identity(node, sites).applicant()).collect();
+    /// The first peer founds it alone.
+    pub fn alone(seed: u64) -> Fabric {
+        Fabric::found(seed, RULES, 3, 1)
+    }
+
+    fn found(seed: u64, rules: u16, sites: usize, founders: usize) -> Fabric {
+        let members = (0..founders).map(|node| identity(node, sites).applicant()).collect();
         let (declared, grace) = (vec![("list".into(), 2)], Grace::default());
         let founding = Founding { fabric: FabricId(1), slots: 4, members, declared, grace };
         let (view, mut rng) = (View::found(founding).unwrap().under_rules(rules), Rng::new(seed));
@@ -139,7 +144,7 @@ impl Fabric {
             most_deliveries: MOST_DELIVERIES,
             renamed: None,
         };
-        for node in 0..FOUNDERS {
+        for node in 0..founders {
             for (name, parts) in founding_files(&view, &identity(node, sites).name) {
                 fabric.disks[node].insert(&name, &parts);
             }
@@ -187,6 +192,8 @@ impl Fabric {
         } else {
             let (mut identity, registry) = (identity(node, self.sites), self.registry.clone());
             identity.versions = registry.versions();
+            identity.sole.first_joiner = Some("p1".into());
+            identity.sole.may_act_alone = node == 0;
             if self.renamed == Some(node) {
                 identity.name = "newcomer".into();
             }

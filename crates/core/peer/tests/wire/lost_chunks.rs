@@ -496,3 +496,42 @@ fn a_dead_peer_with_the_only_surviving_copy_is_not_removed() {
         assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
     }
 }
+
+/// The joiner has the second copy of a sole holder's chunk, and the refill has passed it over.
+#[test]
+fn a_down_joiner_that_a_refill_from_one_holder_awaits_is_not_removed() {
+    let mut fabric = Fabric::alone(1);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    fabric.net.loses = Box::new(|it| it.frame.open().unwrap().protocol == Protocol::AntiEntropy);
+    for node in 0..PEERS {
+        fabric.start(node);
+        fabric.wait(90);
+    }
+    let config = |fabric: &Fabric| {
+        let view = fabric.peers.iter().flatten().next().unwrap().view().unwrap();
+        view.slot(Hash::of(&CHUNK).slot(view.slot_count()))
+    };
+    run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
+    assert_eq!(config(&fabric).holders.len(), 1);
+    let joiner = (1..PEERS).find(|&node| find(&fabric, node).is_some()).unwrap();
+    let name = format!("p{joiner}");
+    fabric.peers[0] = None;
+    fabric.wait(15);
+    order(&mut fabric, Order::Drain(name.as_str().into()));
+    fabric.wait(5);
+    order(&mut fabric, Order::DeclareLost("p0".into()));
+    fabric.wait(30);
+    let refilled = config(&fabric);
+    assert!(refilled.members().all(|it| ![0, joiner].contains(&(it.0 as usize))));
+    assert!(refilled.missing.is_empty());
+    fabric.peers[joiner] = None;
+    fabric.net.loses = Box::new(|_| false);
+    fabric.wait(30);
+    order(&mut fabric, Order::Remove(name.as_str().into()));
+    fabric.wait(1200);
+    assert!(fabric.peers.iter().flatten().all(|it| !it.view().unwrap().was_removed(&name)));
+    assert!(read(&mut fabric).is_err());
+    fabric.start(joiner);
+    fabric.wait(60);
+    assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+}

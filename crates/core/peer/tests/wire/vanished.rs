@@ -211,21 +211,37 @@ fn running_holders_that_lose_them_in_turn_lose_nothing() {
     assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
 }
 
+fn is_repair(packet: &Packet) -> bool {
+    let protocol = packet.frame.open().unwrap().protocol;
+    matches!(protocol, Protocol::AntiEntropy | Protocol::Repair | Protocol::Health)
+}
+
+fn missed_by_the_last() -> (Fabric, [usize; 3]) {
+    let (mut fabric, holders @ [.., behind]) = with_stored_index();
+    fabric.net.loses = Box::new(move |it| {
+        it.to == behind && (is_repair(it) || it.frame.body.len() >= CHUNK.len())
+    });
+    put(&mut fabric, PIN);
+    fabric.wait(300);
+    assert!(find(&fabric, behind).is_none());
+    (fabric, holders)
+}
+
+/// The second says that it is whole, and has lost its names by the time that they are compared.
+#[test]
+fn a_holders_word_is_void_once_it_has_lost_names() {
+    let (mut fabric, [first, second, _]) = missed_by_the_last();
+    fabric.disks[second].failing_removals = 4;
+    [first, second].into_iter().for_each(|node| delete_while_running(&mut fabric, node));
+    fabric.net.loses = Box::new(|_| false);
+    assert_reported(&mut fabric);
+}
+
 /// One holder missed the write, and one loses it while the third is silent or down.
 #[test]
 fn a_running_holder_that_has_lost_names_stands_in_for_no_other() {
     for dies in [false, true] {
-        let (mut fabric, [bereft, whole, behind]) = with_stored_index();
-        let is_repair = |it: &Packet| {
-            let protocol = it.frame.open().unwrap().protocol;
-            matches!(protocol, Protocol::AntiEntropy | Protocol::Repair | Protocol::Health)
-        };
-        fabric.net.loses = Box::new(move |it| {
-            it.to == behind && (is_repair(it) || it.frame.body.len() >= CHUNK.len())
-        });
-        put(&mut fabric, PIN);
-        fabric.wait(300);
-        assert!(find(&fabric, behind).is_none());
+        let (mut fabric, [bereft, whole, _]) = missed_by_the_last();
         fabric.net.loses = Box::new(move |it| {
             it.from == whole && (is_repair(it) || it.frame.body.len() >= CHUNK.len())
         });
@@ -242,5 +258,55 @@ fn a_running_holder_that_has_lost_names_stands_in_for_no_other() {
         fabric.wait(60);
         assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
         assert_healthy(&mut fabric);
+    }
+}
+
+/// Both holders of the chunk are missing. The first returns and is drained before the second does.
+#[test]
+fn a_holder_that_returned_without_segments_counts_though_it_has_left_again() {
+    for both_lose in [true, false] {
+        let (mut fabric, [first, second, behind]) = unstocked();
+        let config = |fabric: &Fabric| {
+            let view = peer(fabric, behind).view().unwrap();
+            view.slot(Hash::of(&CHUNK).slot(view.slot_count()))
+        };
+        fabric.peers[behind] = None;
+        put(&mut fabric, PIN);
+        fabric.net.loses = Box::new(is_repair);
+        fabric.start(behind);
+        // Only one of five can go out at a time.
+        for node in [first, second] {
+            fabric.wait(10);
+            fabric.peers[node] = None;
+            fabric.wait(15);
+            order(&mut fabric, Order::Drain(format!("p{node}").into()));
+            fabric.wait(620);
+            fabric.start(node);
+        }
+        [first, second].into_iter().for_each(|node| fabric.peers[node] = None);
+        fabric.net.loses = Box::new(|_| false);
+        fabric.wait(60);
+        assert_eq!(config(&fabric).missing.len(), 2);
+        delete_segments(&mut fabric, first);
+        fabric.start(first);
+        fabric.wait(120);
+        let now = config(&fabric);
+        assert!(
+            now.missing.len() == 1 && now.members().all(|it| it.0 as usize != first),
+            "{now:?}"
+        );
+        for node in now.members() {
+            fabric.start(node.0 as usize);
+            fabric.wait(15);
+        }
+        if both_lose {
+            delete_segments(&mut fabric, second);
+        }
+        fabric.start(second);
+        fabric.wait(120);
+        assert!(config(&fabric).missing.is_empty());
+        assert_eq!(read(&mut fabric).ok(), (!both_lose).then_some(Done::Chunk(CHUNK)));
+        let view = peer(&fabric, behind).view().unwrap();
+        assert_eq!(view.may_have_lost(&Hash::of(&CHUNK)), both_lose);
     }
 }

@@ -66,6 +66,16 @@ pub fn is_quorum_bereft(
     copies().any(|it| it.is_bereft) && copies().filter(has_lost).count() * 2 > config.holders.len()
 }
 
+/// Whether a move puts `peer` in the place of a bereft holder, which must still count if a missing
+/// one returns bereft too.
+pub fn replaces_bereft(config: &SlotConfig, peer: PeerId, copies: &[(PeerId, CopyState)]) -> bool {
+    let Some(next) = config.next.as_ref().filter(|_| !config.missing.is_empty()) else {
+        return false;
+    };
+    let leaves = |other| !next.contains(other) && !config.missing.contains(other);
+    !config.holders.contains(&peer) && copies.iter().any(|it| it.1.is_bereft && leaves(&it.0))
+}
+
 /// `copies` are those of the members whose data the peer has taken, itself included. `heard_all`
 /// says that they are all the members that are up.
 pub fn is_enough(

@@ -21,7 +21,7 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
 pub use enough::CopyState;
-use enough::{is_enough, is_quorum_bereft};
+use enough::{is_enough, is_quorum_bereft, replaces_bereft};
 use flow::{BatchNumber, Flow};
 use initial_rounds::InitialRounds;
 use queue::QuestionQueue;
@@ -426,6 +426,9 @@ impl AntiEntropy {
             && (is_enough(cx, &store.view, held, &copies, heard_all) || is_vouched || hasty);
         let has_merged = heard_all && !held.config.missing.is_empty() && !held.has_gathered();
         let is_filled = store.chunks.is_filled(slot);
+        if replaces_bereft(&held.config, me, &copies) {
+            store.replicas.inherit_bereft(slot);
+        }
         if (has_enough || has_merged)
             && self.census.holds_up(&store.view, (slot, &held.config), &copies, is_filled)
             && !cx.bug("level-ignores-leftovers")
