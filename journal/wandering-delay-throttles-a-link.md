@@ -14,7 +14,7 @@ The controller allows for as much jitter as delay falls within one round trip. T
 | With 80 ms, and TCP only | 20 to 29 |
 | A steady 200 ms | 16 to 20 |
 
-**Still open.** Nothing was changed, so the only cost is the lost time. A larger allowance would also excuse real queues, and needs [the controller's measurements](congestion-control.md) again. The test is `known_issue_writes_keep_their_speed_when_delay_wanders_by_several_round_trips`.
+**Mended** [later](one-delay-and-a-callers-window.md#delay-that-is-no-queue).
 
 With 120 ms of jitter, one of two seeds also failed as "repair has stalled". That was not traced.
 

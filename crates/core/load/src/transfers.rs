@@ -21,6 +21,7 @@ struct Span {
     /// Those of them that were slow, and the sum of their times.
     slow: u32,
     taken: Duration,
+    longest: Duration,
     has_surplus: bool,
 }
 
@@ -60,6 +61,7 @@ impl Transfers {
         self.span.served += u32::from(taken.is_some());
         if let Some(taken) = taken.filter(|&taken| taken > SLOW) {
             (self.span.slow, self.span.taken) = (self.span.slow + 1, self.span.taken + taken);
+            self.span.longest = self.span.longest.max(taken);
         }
     }
 
@@ -71,8 +73,10 @@ impl Transfers {
         let moved = f64::from(span.slow) * SPAN.div_duration_f64(now - span.began);
         self.moved = (self.moved + moved) / 2.0;
         self.size = self.size.filter(|_| span.has_surplus).map(|size| {
-            let fits =
-                if taken < SPAN { size * SPAN.div_duration_f64(taken).min(3.0) } else { moved };
+            // Its lines are not equally full, so the mean hides the queue of the slowest.
+            let taken = taken.max(span.longest / 2);
+            let fits = size * SPAN.div_duration_f64(taken).min(3.0);
+            let fits = if taken < SPAN { fits } else { fits.min(moved) };
             ((size + fits) / 2.0).max(LEAST)
         });
     }
