@@ -133,3 +133,40 @@ fn a_disk_that_fails_again_has_its_full_time_although_the_others_crash() {
     let took = world.until(GRACE, |world| world.view(0).member(PeerId(4)).unwrap().out);
     assert!(took >= ms(13_000), "{took:?}");
 }
+
+/// Restarts 96 of 140 hosts over 6 s, and says how long the others then take to be out. Those include
+/// the proposer, and `die` for good just before.
+fn restart_beside_the_dead(seed: u64, die: fn(&mut World, usize)) -> Duration {
+    let mut world = World::founded_with(seed, 140, 2, Grace::of(ms(500)));
+    (0..140).for_each(|host| world.start(host));
+    world.converge(ms(5000));
+    let (proposer, mut hosts) = (world.proposer(0), Vec::from_iter(0..140));
+    world.rng.shuffle(&mut hosts);
+    hosts.sort_by_key(|&host| host != proposer);
+    let (dead, living) = hosts.split_at(44);
+    dead.iter().for_each(|&host| die(&mut world, host));
+    living.iter().for_each(|&host| world.kill(host));
+    for &host in living {
+        world.start(host);
+        world.run(ms(62));
+    }
+    world.until(ms(60_000), |world| {
+        let view = world.view(living[0]);
+        dead.iter().all(|&host| view.member(PeerId(host as u32)).unwrap().out)
+    })
+}
+
+#[test]
+fn dead_processes_in_the_first_ranks_are_soon_out_after_the_rest_restart() {
+    let took = (1..=3).map(|seed| restart_beside_the_dead(seed, World::kill));
+    let mean = took.sum::<Duration>() / 3;
+    assert!(mean < ms(12_000), "{mean:?}");
+}
+
+#[test]
+#[should_panic(expected = "the dead are out only after")]
+fn known_issue_dark_hosts_in_the_first_ranks_put_off_repair_after_the_rest_restart() {
+    let took = (1..=3).map(|seed| restart_beside_the_dead(seed, World::cut_power));
+    let mean = took.sum::<Duration>() / 3;
+    assert!(mean < ms(12_000), "the dead are out only after {mean:?}");
+}
