@@ -344,13 +344,13 @@ class Fabric:
         return code
 
     def run(
-        self, peer: int, *words: str, client: Path | None = None
+        self, peer: int, *words: str, client: Path | None = None, seconds: float | None = None
     ) -> subprocess.CompletedProcess[bytes]:
         """Runs a command as an admin on a peer's host, with that peer as its seed."""
         host = self.hosts[peer]
         fabric = [f"--client={client or self.admin_file}", f"--seed={host.address}:{host.port}"]
         line = [*host.enter, *TIED, str(self.binary), *words, *fabric]
-        return subprocess.run(line, capture_output=True, check=False)
+        return subprocess.run(line, capture_output=True, check=False, timeout=seconds)
 
     def copy_disk(self, peer: int) -> None:
         """Keeps a copy of a peer's folder, which is of no one moment if the peer is running."""

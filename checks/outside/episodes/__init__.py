@@ -16,6 +16,7 @@ from . import (
     combinations,
     copies,
     cuts,
+    datasets,
     deletion,
     fields,
     forks,
@@ -66,6 +67,7 @@ AIMED: dict[str, Aimed] = (
     | fields.AIMED
     | clocks.AIMED
     | formats.AIMED
+    | datasets.AIMED
 )
 
 
