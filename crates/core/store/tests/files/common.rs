@@ -61,8 +61,11 @@ impl Rig {
         while !self.store.is_open() {
             if !self.step() && !self.store.is_open() {
                 // A large start pauses between its steps.
-                self.bench.now = self.store.deadline().max(self.bench.now);
-                assert!(self.bench.now <= end, "the store never opened");
+                let next = self.store.deadline().max(self.bench.now);
+                let is_short = next <= self.bench.now + Duration::from_micros(1);
+                assert!(is_short || self.tuning.index != Default::default(), "the start sleeps");
+                assert!(next <= end, "the store never opened");
+                self.bench.now = next;
             }
         }
         self.notices.contains(&SegmentNotice::Opened { damaged: true })

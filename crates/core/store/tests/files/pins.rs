@@ -104,6 +104,9 @@ fn no_crash_failure_or_compaction_loses_a_live_pin_or_undoes_a_drop_or_a_takedow
             if rig.bench.rng.one_in(2) {
                 rig.bench.crash();
             }
+            // A manifest may be older than a drop, which is then carried out as in a running store.
+            let has_manifest = |rig: &Rig| rig.bench.disk.files().any(|it| it.0.ends_with(".top"));
+            let had_manifest = has_manifest(&rig);
             assert!(!rig.reopen(), "seed {seed} reported damage");
             rig.store.accept_damage(&mut rig.bench.cx());
             for &(number, pin) in &model.kept {
@@ -111,10 +114,8 @@ fn no_crash_failure_or_compaction_loses_a_live_pin_or_undoes_a_drop_or_a_takedow
                 let entries = rig.entries(Span::at(&chunk(number).0)).unwrap();
                 assert!(entries[0].2.covers(&pins), "seed {seed}: {number}, {pin}");
             }
-            // A manifest may be older than a drop, which is then carried out as in a running store.
-            let has_manifest = rig.tuning.index != IndexTuning::default();
             for (.., pins) in rig.entries(Span::ALL).unwrap() {
-                let is_stripped = has_manifest || !rig.dropped.touches(&pins);
+                let is_stripped = had_manifest || has_manifest(&rig) || !rig.dropped.touches(&pins);
                 assert!(pins != Pins::Permanent && is_stripped, "seed {seed}");
             }
         }

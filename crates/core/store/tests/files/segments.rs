@@ -89,6 +89,8 @@ fn acknowledged_chunks_survive_crashes_failures_drops_and_compaction() {
             left.is_empty() || is_index && rig.tuning.index != IndexTuning::default(),
             "seed {seed}: {left:?}"
         );
+        assert_eq!(rig.entries(Span::ALL), Ok(vec![]), "seed {seed}");
+        assert!(rig.bench.disk.bytes() < 16 << 10, "seed {seed}: {left:?}");
         assert!(rig.store.is_idle() && rig.store.deadline() == Time::NEVER);
     }
 }
