@@ -52,6 +52,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Checking the stored index, the disk's queue and removal](checking-the-stored-index.md)
 - [Background work gets a disk's spare time](disk-queue.md)
 - [Datasets are trees of chunks, under a catalog's pin](datasets.md)
+- [A check of datasets](datasets-checked.md)
 
 ### Roles
 

@@ -93,7 +93,7 @@ impl Client {
         };
         let first = match entry.kind {
             Kind::Folder(_) => fetch.enter(Vec::new(), &entry),
-            _ => fetch.place(b"", vec![entry], Vec::new()).await?,
+            _ => fetch.place(b"", vec![entry]).await?,
         };
         fetch.run(first, Fetched { version, left: Vec::new(), taken_down: Vec::new() }).await
     }
@@ -172,7 +172,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             }
             has
         };
-        let (mut entries, mut obstacles) = (Vec::new(), Vec::new());
+        let mut entries = Vec::new();
         while entries.len() < BATCH
             && let Some(entry) = listing.next_but(&mut has).await?
         {
@@ -180,16 +180,21 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         }
         for entry in &entries {
             extra.remove(&entry.key());
-            obstacles.extend(extra.take(&entry.name[..]));
-            if let Some(folder) = extra.take(&Entry::key_of(&entry.name, true))
-                && !self.sweeper.sweep(&path, [folder].into()).await?.is_empty()
+            let is_folder = matches!(entry.kind, Kind::Folder(_));
+            if let Some(obstacle) = extra.take(&Entry::key_of(&entry.name, !is_folder))
+                && !self.clear(&path, obstacle).await?
             {
                 let path = self.copy.locate(&join(&path, &entry.name));
-                bail!("the folder {} is where a file belongs, and has other data", path.display());
+                let (found, wanted) =
+                    if is_folder { ("file", "folder") } else { ("folder", "file") };
+                bail!(
+                    "the {found} {} is where a {wanted} belongs, and has other data",
+                    path.display()
+                );
             }
         }
         let is_over = entries.len() < BATCH;
-        let placed = self.place(&path, entries, obstacles).await?;
+        let placed = self.place(&path, entries).await?;
         let then = match is_over {
             true => (!extra.is_empty()).then_some(Next::Sweep(path, extra)),
             false => Some(Next::Job(Job::Folder { path, listing, extra: Some(extra) })),
@@ -197,13 +202,19 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         Ok(then.into_iter().chain(placed).collect())
     }
 
-    /// Makes whatever needs no further chunk, in place of the `obstacles` that are not folders.
-    async fn place(
-        &self,
-        folder: &[u8],
-        entries: Vec<Entry>,
-        obstacles: Vec<Vec<u8>>,
-    ) -> Result<Vec<Next>> {
+    /// Removes what is in an entry's way if that loses no data, and says whether it went.
+    async fn clear(&self, folder: &[u8], key: Vec<u8>) -> Result<bool> {
+        let name = key.clone();
+        let unlink = move |folder: &Folder| match folder.target(&name) {
+            Ok(_) => folder.remove(&name).map(|()| true),
+            Err(_not_a_link) => Ok(false),
+        };
+        Ok(self.in_folder(folder, unlink).await?
+            || self.sweeper.sweep(folder, [key].into()).await?.is_empty())
+    }
+
+    /// Makes whatever needs no further chunk.
+    async fn place(&self, folder: &[u8], entries: Vec<Entry>) -> Result<Vec<Next>> {
         let (mut next, mut now) = (Vec::new(), Vec::new());
         for entry in entries {
             let path = join(folder, &entry.name);
@@ -228,7 +239,6 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             now.push((entry, is_there));
         }
         self.in_folder(folder, move |folder| {
-            obstacles.iter().try_for_each(|key| folder.remove(key))?;
             now.iter().try_for_each(|(entry, is_there)| make(folder, entry, *is_there))
         })
         .await?;

@@ -1,6 +1,6 @@
 //! Stores what a new version adds, and commits it.
 
-use crate::catalog::{Commit, Draft, LEASE};
+use crate::catalog::{Base, Commit, Draft, LEASE};
 use crate::{Catalog, Datasets, Error, Known, Node, Result, Settings, Store, Survey, Version};
 use alloc::{collections::BTreeSet, format};
 use core::future::ready;
@@ -8,7 +8,7 @@ use core::pin::pin;
 use futures_util::future::{Either, select};
 use futures_util::{Stream, TryStreamExt};
 use selvedge_types::file::overlap;
-use selvedge_types::operation::Failure;
+use selvedge_types::operation::{Failure, RoleError};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Duration, Hash};
 
@@ -110,8 +110,10 @@ impl<S: Store> Datasets<S> {
         added: &mut u64,
     ) -> Result<Node> {
         let known = match &draft.base {
-            Some(base) => source.survey().await?.against(&self.0, base.root).await?,
-            None => Known::default(),
+            Some(base) if base.pin == draft.pin || self.has_its_pin(base).await? => {
+                source.survey().await?.against(&self.0, base.root).await?
+            }
+            _ => Known::default(),
         };
         let (mut root, mut recent) = (None, BTreeSet::new());
         let writes = source.build(known).try_filter_map(|built| {
@@ -140,6 +142,14 @@ impl<S: Store> Datasets<S> {
             self.0.keep(draft.pin, root.hash).await?;
         }
         Ok(root)
+    }
+
+    /// An operator may have dropped it, which no write under a later pin would show.
+    async fn has_its_pin(&self, base: &Base) -> Result<bool> {
+        match self.0.keep(base.pin, base.root).await {
+            Err(Error::Fabric(Failure::Gone(_)) | Error::Role(RoleError::Rejected(_))) => Ok(false),
+            kept => kept.map(|_| true),
+        }
     }
 
     async fn store(&self, draft: &Draft, hash: Hash, bytes: Bytes) -> Result<u64> {

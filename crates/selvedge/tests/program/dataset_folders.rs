@@ -120,3 +120,14 @@ fn retired_versions_give_their_space_back_and_bad_input_publishes_nothing() {
     assert_eq!((&listed[0]["version"], &listed[0]["public"]), (&2.into(), &true.into()));
     assert_eq!(dataset(&fabric, "versions obs")["versions"].as_array().unwrap().len(), 1);
 }
+
+#[test]
+fn a_file_that_no_version_has_does_not_give_way_to_a_folder() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir -p tree/notes copy; echo a > tree/notes/a; echo mine > copy/notes");
+    dataset(&fabric, "publish obs tree");
+    assert!(!fabric.run(&["dataset", "fetch", "obs", "copy"]).status.success());
+    assert_eq!(shell(&fabric, "cat copy/notes"), r"mine\n");
+    dataset(&fabric, "fetch obs copy --delete");
+    assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
+}

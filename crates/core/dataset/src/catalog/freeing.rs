@@ -99,7 +99,7 @@ pub(super) async fn carry(flow: Flow<'_, Catalog>, pin: PinId, place: u64, batch
     flow.step("carried", |me, cx| {
         assert_eq!(me.pin, Some(pin), "the pin changes only between steps");
         if !is_whole {
-            me.doubted = me.drafts;
+            (me.doubted, me.met_hole) = (me.drafts, true);
         }
         TO_CARRY.remove(cx, &place);
         batch.pages.iter().for_each(|page| OPENED.insert(cx, &slot_of(page), &(pin, *page)));
@@ -185,6 +185,12 @@ impl Catalog {
             return Ok(Next::MakePin(self.pins));
         }
         if TO_CARRY.last_key(cx)?.is_none() {
+            // A later version may have filled the hole under an old pin, so it skips no page.
+            self.met_hole = self.met_hole && forget_opened(cx)?;
+            if self.met_hole {
+                self.go_on(cx, Duration::ZERO);
+                return Ok(Next::Nothing);
+            }
             self.take_next_versions(cx, pin)?;
         }
         if let Some((place, batch)) = TO_CARRY.last(cx)? {

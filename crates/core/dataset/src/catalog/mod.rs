@@ -48,6 +48,9 @@ pub struct Catalog {
     wants_pin: bool,
     /// Whether a step is under way.
     is_stepping: bool,
+    /// Whether a page that the walk has opened may have a hole under it.
+    #[serde(default)]
+    met_hole: bool,
 }
 
 pub(crate) fn check_quota(name: &str, used: u64, quota: u64) -> Result {
@@ -96,6 +99,12 @@ impl Catalog {
     fn check_draft(&self, cx: &Context, draft: &Draft) -> Result {
         check_home(cx, &draft.name)?;
         ensure!(draft.id <= self.drafts, "no such publication has begun");
+        // A commit closes its draft. So an open one is no repeat, and a closed one may be.
+        let spent = DATASETS.get(cx, &draft.name)?.map_or(0, |it| it.spent);
+        ensure!(
+            draft.id > spent || DRAFTS.contains(cx, &(draft.name.clone(), draft.id)),
+            "that publication has ended, or its publisher was silent for too long; publish it again"
+        );
         ensure!(
             self.is_live(draft.pin) && self.is_live(draft.rests_on())
                 || cx.bug("commit-trusts-dropped-pin"),
@@ -142,7 +151,8 @@ impl Catalog {
         }
     }
 
-    /// Makes a draft the next version. A repeat gives the same version, while that is kept.
+    /// Makes a draft the next version. A repeat gives the same version while that is kept, and is
+    /// refused after that.
     pub fn commit(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
         if let Some(version) = versions::made_from(cx, &commit.draft)? {
             ensure!(version.root == commit.root, "that publication has ended with another tree");

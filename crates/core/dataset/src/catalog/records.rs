@@ -131,6 +131,9 @@ pub(super) struct Record {
     pub used: u64,
     pub quota: u64,
     pub is_public: bool,
+    /// The highest draft whose version has been retired.
+    #[serde(default)]
+    pub spent: u64,
 }
 
 impl Record {

@@ -76,10 +76,11 @@ impl Catalog {
         number: u64,
     ) -> Result {
         let key = (String::from(name), number);
-        let Some(Held { version, pin, .. }) = VERSIONS.get(cx, &key)? else { return Ok(()) };
+        let Some(Held { version, pin, draft, .. }) = VERSIONS.get(cx, &key)? else { return Ok(()) };
         VERSIONS.remove(cx, &key);
         BY_PIN.remove(cx, &(pin.0, key));
         record.versions -= 1;
+        record.spent = record.spent.max(draft);
         self.recount(record, version.added, 0);
         let mut dead = version.added;
         // The next version may share what this one added, and so takes over as much as it can hold.

@@ -1,8 +1,9 @@
 //! Versions, commits that race with freeing, and quotas.
 
 use crate::memory::{Contents, Memory, chunks_of, draw, files, noise, now};
-use selvedge_dataset::catalog::LEASE;
-use selvedge_dataset::{Cuts, Error, Options, Settings};
+use selvedge_dataset::catalog::{Commit, LEASE};
+use selvedge_dataset::{Catalog, Cuts, Error, Options, Settings, Store};
+use selvedge_types::Hash;
 
 /// Version 2 leaves out what version 1 has. Before it commits, version 1 is retired and `seconds` pass.
 fn retire_the_base_before_the_commit(seconds: u64) -> (Memory, Contents, Result<u64, Error>) {
@@ -121,4 +122,67 @@ fn a_repair_stores_only_what_was_lost() {
     now(fabric.datasets().publish("obs", files(Cuts::TINY, &tree), options)).unwrap();
     assert_eq!(fabric.world().sent, before + lost.len() as u64);
     assert_eq!(fabric.read("obs@1").unwrap(), tree);
+}
+
+/// Begins to publish the latest version's tree again, with no base.
+fn begin_again(fabric: &Memory, keep: Option<u64>) -> Commit {
+    let root = now(fabric.datasets().resolve("obs", None)).unwrap().version.root;
+    let mut draft = now(fabric.call(Catalog::of("obs").begin("obs".into()))).unwrap();
+    draft.base = None;
+    Commit { draft, root, added: 0, keep, settings: Settings::default() }
+}
+
+#[test]
+fn a_commit_that_is_repeated_after_its_version_was_retired_changes_nothing() {
+    let (fabric, catalog) = (Memory::default(), Catalog::of("obs"));
+    fabric.publish("obs", &draw(1, 20), None).unwrap();
+    let [slow, repeated] = [(); 2].map(|()| begin_again(&fabric, Some(1)));
+    for _ in 0..2 {
+        assert_eq!(now(fabric.call(catalog.commit(repeated.clone()))).unwrap().number, 2);
+    }
+    fabric.publish("obs", &draw(2, 20), Some(1)).unwrap();
+    let _late = now(fabric.call(catalog.renew(repeated.draft.clone())));
+    assert!(now(fabric.call(catalog.commit(repeated))).is_err());
+    assert_eq!(["obs@3", "obs"].map(|it| fabric.read(it).unwrap()), [draw(2, 20), draw(2, 20)]);
+    assert_eq!(now(fabric.call(catalog.commit(slow))).unwrap().number, 4);
+}
+
+/// A fabric whose only version has lost the one piece of the file `lost`.
+fn lose_a_piece() -> (Memory, Contents) {
+    let (fabric, mut tree) = (Memory::default(), draw(1, 30));
+    tree.insert(b"lost".into(), noise(9, 200));
+    fabric.publish("obs", &tree, None).unwrap();
+    fabric.world().chunks.remove(&Hash::of(&noise(9, 200))).unwrap();
+    (fabric, tree)
+}
+
+#[test]
+fn a_walk_that_met_a_hole_carries_the_version_that_fills_it() {
+    let (fabric, tree) = lose_a_piece();
+    let repair = begin_again(&fabric, None);
+    now(fabric.datasets().free()).unwrap();
+    fabric.world().pass(5);
+    now(fabric.put(repair.draft.pin, noise(9, 200).into())).unwrap();
+    now(fabric.call(Catalog::of("obs").commit(repair))).unwrap();
+    fabric.world().pass(5);
+    assert_eq!(fabric.world().pins.len(), 1);
+    assert_eq!(fabric.read("obs@2").unwrap(), tree);
+}
+
+#[test]
+fn no_version_builds_on_an_old_pin_that_an_operator_dropped_during_a_walk() {
+    let (fabric, tree, _) = retire_the_base_before_the_commit(5);
+    let old = *fabric.world().pins.first().unwrap();
+    fabric.world().drop_pin(old);
+    fabric.publish("obs", &tree, None).unwrap();
+    fabric.world().pass(5);
+    assert_eq!(fabric.read("obs@3").unwrap(), tree);
+}
+
+#[test]
+#[should_panic(expected = "the fabric lacks chunk")]
+fn known_issue_a_new_version_inherits_what_its_base_has_lost() {
+    let (fabric, tree) = lose_a_piece();
+    fabric.publish("obs", &tree, None).unwrap();
+    fabric.read("obs@2").unwrap();
 }
