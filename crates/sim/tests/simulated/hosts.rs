@@ -115,6 +115,7 @@ fn misses_go_round_the_cache_only_while_its_site_is_short_of_cpu() {
         let log = String::from_utf8(log).unwrap();
         let load = log.split("stage: ").find(|stage| stage.starts_with("load")).unwrap();
         assert_eq!(all.served + load.matches("router-window-refuses").count() as u64, all.sent);
+        assert!(all.served * 3 > all.sent, "only {} of {} were served", all.served, all.sent);
         (marks.contains_key("router-spares-busy-cache"), refused.is_some())
     };
     assert!(on(60_000).0 && on(1000) == (false, false));
