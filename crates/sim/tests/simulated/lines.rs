@@ -21,6 +21,12 @@ fn many_writers_share_one_thin_line() {
 }
 
 #[test]
+fn a_write_outlasts_a_full_trunk_that_drops_its_parts() {
+    let text = concat!("seed = 12\n", include_str!("../../../../scenarios/thin-writers.toml"));
+    assert_eq!(run(text).report.views, 0);
+}
+
+#[test]
 fn a_line_that_is_offered_twice_its_speed_stays_useful_and_refuses_the_rest_early() {
     let report = run(include_str!("../../../../scenarios/overload-line.toml")).report;
     // Three lines carry 114 chunks a second, and 25 requests a second are for roles.

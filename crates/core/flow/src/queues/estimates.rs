@@ -17,6 +17,12 @@ impl Flow {
         self.accounts(to).any(|it| it.window.is_congested(now))
     }
 
+    /// When a part last arrived at `to`, if the way there is full.
+    pub fn moved_while_full(&self, now: Time, to: Destination) -> Option<Time> {
+        let path = self.paths.get(&to)?;
+        (to.line() == FAR && self.is_congested(now, to)).then_some(path.arrived)
+    }
+
     /// Whether half of the window of `to`, or of its line, is in use. Overdue parts count for the
     /// line, since they may only be queued.
     pub fn is_half_full(&self, to: Destination) -> bool {

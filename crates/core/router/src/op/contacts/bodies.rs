@@ -12,6 +12,9 @@ const STORING: Duration = Duration::from_secs(5);
 /// A holder on a line like the writer's takes twice as long to spread a chunk as to get it. It is
 /// given twice that.
 const WAITS_PER_COPY: u32 = 4;
+/// A full line drops parts, and each loss takes seconds to notice. So many tries at one holder cost
+/// a write none of its budget, while that line delivers others.
+const TRIES_ON_FULL_LINE: u8 = 4;
 /// An operation that waits for room looks this often whether the queue is moving.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
@@ -150,10 +153,19 @@ impl Run<'_, '_> {
             self.homes.reads_files() && self.spares_line(peer);
         // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
         let awaits_next_part = self.contacts.is_advancing() && self.progress(peer).is_some();
-        if awaits_next_part || self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1) {
+        let is_first = self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1);
+        if awaits_next_part || is_first || self.crowded_out(peer).is_some() {
             self.contacts.wait_in_queue(now, moved);
         }
         false
+    }
+
+    /// If a full line holds or has dropped a part of the upload to `peer`, when that line last moved.
+    fn crowded_out(&self, peer: PeerId) -> Option<Time> {
+        let (op, _) = self.progress(peer).filter(|_| self.stores)?;
+        let up = &self.flows.up;
+        (self.contacts.of(peer)?.tries <= TRIES_ON_FULL_LINE && up.is_owed(op.0, peer))
+            .then(|| up.moved_while_full(self.cx.now, self.destination(peer)))?
     }
 
     /// Whether a read may be sent to `peer` now. Small chunks from nearby wait only for a line that
@@ -464,6 +476,10 @@ impl Run<'_, '_> {
                 if is_on_link && until > now {
                     self.contacts.wait_on_link(asked, self.flows.link_moved(peer));
                 }
+            }
+            if let Some(moved) = self.crowded_out(peer) {
+                self.contacts.wait_on_link(asked, moved);
+                self.wake = self.wake.min(now + LOOK_AGAIN);
             }
         }
     }
