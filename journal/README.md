@@ -401,3 +401,4 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two gaps in replay](gaps-in-replay.md)
 - [Two verdicts were too quick, and `run` had none for leavers](verdicts-that-were-too-quick.md)
 - [Untrue exit codes and counts](untrue-exit-codes-and-counts.md)
+- [Writes on a full line](writes-on-a-full-line.md)

@@ -22,8 +22,8 @@ fn many_writers_share_one_thin_line() {
 
 #[test]
 fn a_write_outlasts_a_full_trunk_that_drops_its_parts() {
-    let text = concat!("seed = 12\n", include_str!("../../../../scenarios/thin-writers.toml"));
-    assert_eq!(run(text).report.views, 0);
+    let text = include_str!("../../../../scenarios/thin-writers.toml");
+    assert_eq!(run_seed(text, 12).report.views, 0);
 }
 
 #[test]
