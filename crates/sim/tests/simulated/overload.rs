@@ -80,3 +80,23 @@ fn chunks_are_served_within_3_s_when_the_sites_lines_are_offered_twice_what_they
         assert_eq!(run.marks.get("router-window-refuses"), None, "calls go before chunks");
     }
 }
+
+#[test]
+#[should_panic(expected = "the lines stayed full")]
+fn known_issue_very_thin_lines_stay_full_after_a_flood_of_small_chunks() {
+    let text = "name = 'x'
+        duration = '14s'
+        fabric = { peers = 30, sites = 6, roles = 24, slots = 256, wan_rtt = ['20ms', '100ms'] }
+        network = { profile = 'thin', line = '8Mbit/s' }
+        phase = [{ at = '4s', rate = 4000 }, { at = '9s', rate = 100 }, { at = '12s', rate = 100 }]
+        sim = { cache_kib = 64 }
+        [load]
+        rate = 100
+        preload_chunks = 1000
+        mix = { chunk_get = 90, role_read = 7, role_write = 3 }
+        chunk_sizes = { 8KiB = 1 }";
+    let simulator = selvedge_sim::Simulator::new(selvedge_role::Registry::stock());
+    let run = simulator.run(&selvedge_sim::Scenario::parse(text).unwrap(), 1).unwrap();
+    let after = &run.report.goodput.phases[3].all;
+    assert!(after.timely == after.sent, "the lines stayed full: {after:?}");
+}
