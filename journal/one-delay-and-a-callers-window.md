@@ -51,6 +51,9 @@ Holding 1.4 s worth served 2% more reads, at a p99 of 3.0 s against 2.1. The fir
 The limit first followed the transfers' mean time. On a later build the reads' p99 was then 2.2 to 3.5 s over twelve seeds, and above 3 s on five.
 A wrong guess was that the limit lapsed between bursts: keeping it longer changed one seed, by 15 ms. It now also follows half the longest time. That gives 1.8 to 2.8 s, and refuses 11% of the requests, up from 9%.
 
+A drawn seed showed that the limit outlived an outage by a second or two, and refused reads that would have taken a millisecond. A chunk is now surplus only while an earlier one has waited 200 ms.
+With that, and writes that outlast a line's drops, eleven of the twelve seeds gave 1.8 to 2.8 s, and one 3.4 s.
+
 **Still open.** Chunks of 8 KiB, offered at several times what lines of 8 Mbit/s carry, leave those lines full after the load has fallen. The cause was not traced.
 
 ## Delay that is no queue

@@ -3,6 +3,7 @@
 //! A chunk may take minutes on a thin line and be wanted still, so time alone refuses none. But once a
 //! caller has gone past its limit, and keeps offering more than moves, it is held to a second's worth.
 
+use alloc::collections::VecDeque;
 use selvedge_types::{Duration, Time};
 
 /// The time that a transfer should then take. The size is adjusted as often.
@@ -28,7 +29,8 @@ struct Span {
 /// One caller's reads and writes of chunks.
 #[derive(Clone, Debug, Default)]
 pub struct Transfers {
-    unfinished: usize,
+    /// When each of the unfinished ones began, from the oldest.
+    unfinished: VecDeque<Time>,
     /// How many may be, while the caller is held to that.
     size: Option<f64>,
     span: Span,
@@ -44,20 +46,24 @@ impl Transfers {
         if now - self.span.began >= SPAN {
             self.adjust(now);
         }
-        if self.spans_behind >= SPANS_BEHIND && self.unfinished >= limit {
+        let unfinished = self.unfinished.len();
+        if self.spans_behind >= SPANS_BEHIND && unfinished >= limit {
             self.size.get_or_insert(self.moved.max(LEAST));
         }
-        let is_surplus = self.size.is_some_and(|size| self.unfinished as f64 >= size)
-            && (!is_patient || self.unfinished >= limit);
+        // The size is a span old, and an outage that shrank it may have ended since.
+        let is_surplus = self.size.is_some_and(|size| unfinished as f64 >= size)
+            && self.unfinished.front().is_some_and(|&oldest| now - oldest > SLOW)
+            && (!is_patient || unfinished >= limit);
         self.span.offered += 1;
         self.span.has_surplus |= is_surplus;
-        self.unfinished += usize::from(!is_surplus);
+        self.unfinished.extend((!is_surplus).then_some(now));
         !is_surplus
     }
 
-    /// A transfer that was counted has ended, and has `taken` so long if it was served.
-    pub fn end(&mut self, taken: Option<Duration>) {
-        self.unfinished -= 1;
+    /// A transfer that was counted when it `began` has ended.
+    pub fn end(&mut self, now: Time, began: Time, is_served: bool) {
+        self.unfinished.remove(self.unfinished.partition_point(|&it| it < began));
+        let taken = is_served.then(|| now - began);
         self.span.served += u32::from(taken.is_some());
         if let Some(taken) = taken.filter(|&taken| taken > SLOW) {
             (self.span.slow, self.span.taken) = (self.span.slow + 1, self.span.taken + taken);
@@ -85,7 +91,6 @@ impl Transfers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use alloc::collections::VecDeque;
 
     /// A line moves 50 chunks a second for 30 s, and `offers` is asked each 20 ms with the step and
     /// the number unfinished. Gives the last step that had a surplus, and the longest time from 15 s on.
@@ -102,7 +107,7 @@ mod tests {
             }
             assert!(!line.is_empty() || step > 1000, "the line is idle at {step}");
             if let Some(began) = line.pop_front() {
-                transfers.end(Some(now - began));
+                transfers.end(now, began, true);
                 longest = longest.max((now - began) * (step >= 750).into());
             }
         }
@@ -113,6 +118,21 @@ mod tests {
     fn twice_what_a_line_carries_waits_a_second_and_refusals_end_with_it() {
         let (refused_at, longest) = run(|step, _| if step < 1000 { 2 } else { step as usize % 2 });
         assert!((Some(990)..Some(1050)).contains(&refused_at) && longest < SPAN * 3 / 2);
+    }
+
+    #[test]
+    fn nothing_is_surplus_once_an_outages_backlog_has_gone() {
+        let (mut transfers, at) = (Transfers::default(), |step: u64| Time(step * 10_000_000));
+        let mut waiting = VecDeque::new();
+        for step in 0..550 {
+            waiting.extend(transfers.begin(at(step), 128, false).then_some(at(step)));
+            if let Some(began) = waiting.pop_front_if(|_| step % 100 == 99) {
+                transfers.end(at(step), began, true);
+            }
+        }
+        assert!(!transfers.begin(at(550), 128, false));
+        waiting.into_iter().for_each(|began| transfers.end(at(551), began, true));
+        assert!((0..64).all(|_| transfers.begin(at(552), 128, false)));
     }
 
     #[test]

@@ -573,7 +573,7 @@ impl Router {
                     return self.finish(cx, id, outcome);
                 }
                 self.lingering_bytes += op.bytes;
-                op.transfer_began.take().inspect(|&began| self.transfers.end(Some(cx.now - began)));
+                op.transfer_began.take().inspect(|&began| self.transfers.end(cx.now, began, true));
                 self.outcomes.extend(op.caller.take().map(|caller| (caller, outcome)));
             }
             let reservations = op.caller.map(|_| op.task.reservations(cx.probe, is_queued));
@@ -598,7 +598,7 @@ impl Router {
             self.bytes -= op.bytes;
             self.result_bytes -= op.result_bytes;
             if let Some(began) = op.transfer_began {
-                self.transfers.end(outcome.is_ok().then(|| cx.now - began));
+                self.transfers.end(cx.now, began, outcome.is_ok());
             }
             self.offered -= usize::from(!matches!(op.standing, Standing::Exempt));
             match (op.standing, self.hearing.filter(|_| outcome.is_ok())) {
