@@ -93,6 +93,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Four ways in which real hosts differed from the tests'](hosts-as-they-are.md)
 - [Bodies go direct while their trunk allows it](direct-bodies.md)
 - [One delay, and a window at the caller](one-delay-and-a-callers-window.md)
+- [Control first, and background work last](control-first.md)
 
 ### Testing and tools
 
@@ -142,6 +143,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Trying to break "sites before shares"](checking-sites-and-hosts.md)
 - [The upgrade, growth, takedowns and clients were checked](upgrades-and-edges-were-checked.md)
 - [Two stalls, and the tests that changed since ef8cb30d](two-stalls-and-changed-tests.md)
+- [Checking dozes and rebuffs](checking-dozes-and-rebuffs.md)
 
 ## Bugs
 
@@ -172,6 +174,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The download of a large view waited for a dead source](large-view-waited-for-a-dead-source.md)
 - [Two joiners were an empty quorum](joiners-are-an-empty-quorum.md)
 - [Two leaders outbid each other faster than a slow disk could vote](two-leaders-outran-a-slow-disk.md)
+- [A dead proposer plans nothing](a-dead-proposer-plans-nothing.md)
 
 ### Operators' orders
 
