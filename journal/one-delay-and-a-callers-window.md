@@ -53,6 +53,7 @@ A wrong guess was that the limit lapsed between bursts: keeping it longer change
 
 A drawn seed showed that the limit outlived an outage by a second or two, and refused reads that would have taken a millisecond. A chunk is now surplus only while an earlier one has waited 200 ms.
 With that, and writes that outlast a line's drops, eleven of the twelve seeds gave 1.8 to 2.8 s, and one 3.4 s.
+Another drawn seed showed that an idle caller kept its limit until its next offer, however late that came. The limit now ends after a second with no offer.
 
 **Still open.** Chunks of 8 KiB, offered at several times what lines of 8 Mbit/s carry, leave those lines full after the load has fallen. The cause was not traced.
 

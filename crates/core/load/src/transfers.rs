@@ -78,6 +78,10 @@ impl Transfers {
         self.spans_behind = if is_behind { self.spans_behind.saturating_add(1) } else { 0 };
         let moved = f64::from(span.slow) * SPAN.div_duration_f64(now - span.began);
         self.moved = (self.moved + moved) / 2.0;
+        // A span ends only with an offer, so whole spans with none, and no surplus, may have passed.
+        if now - span.began >= 2 * SPAN {
+            (self.size, self.spans_behind) = (None, 0);
+        }
         self.size = self.size.filter(|_| span.has_surplus).map(|size| {
             // Its lines are not equally full, so the mean hides the queue of the slowest.
             let taken = taken.max(span.longest / 2);
@@ -132,7 +136,9 @@ mod tests {
         }
         assert!(!transfers.begin(at(550), 128, false));
         waiting.into_iter().for_each(|began| transfers.end(at(551), began, true));
+        let mut later = transfers.clone();
         assert!((0..64).all(|_| transfers.begin(at(552), 128, false)));
+        assert!((3000..3090).all(|step| later.begin(at(step), 128, false)));
     }
 
     #[test]
