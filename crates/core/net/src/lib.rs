@@ -1,11 +1,8 @@
-//! Every decision about reaching a peer: which way a frame goes, and how fast a link may send.
+//! Every decision about reaching a peer: which way a frame goes.
 #![no_std]
 
 extern crate alloc;
 
-pub mod congestion;
-pub mod datagram;
-pub mod fec;
 pub mod transport;
 
 mod custody;
@@ -26,12 +23,14 @@ mod tests;
 mod trunks;
 
 pub use delays::Delays;
-pub use gates::{Allowance, GateMessage};
+pub use gates::GateMessage;
 pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;
 pub use paths::{Delivery, Notice, Paths, Reach};
 pub use rtt::{BaseRtt, CommonDelay, Lateness, RttEstimator};
+pub use selvedge_datagram as datagram;
+pub use selvedge_line::{Allowance, congestion, fec};
 pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
 

@@ -2,6 +2,8 @@
 //! what is known of a link's path.
 
 use crate::{Allowance, PathMessage};
+use selvedge_line::JUMBO_BYTES;
+pub use selvedge_line::LOSSLESS_PACKETS;
 use selvedge_types::Duration;
 use selvedge_types::net::LONGEST_STALL;
 use selvedge_types::net::{Frame, Protocol};
@@ -14,12 +16,6 @@ const LARGE_BYTES: usize = 14 << 10;
 /// So many small frames that someone waits for show that a link is in steady use.
 const STEADY_FRAMES: u8 = 8;
 
-/// A link that loses fewer than one of so many packets counts as lossless. Loss then delays far
-/// under 1% of requests, even by TCP.
-pub const LOSSLESS_PACKETS: u32 = 2000;
-
-/// A TCP segment of this size is a jumbo frame.
-pub(crate) const JUMBO_BYTES: u32 = 8000;
 /// So few losses say nothing of a path.
 const CHANCE_LOSSES: u32 = 16;
 

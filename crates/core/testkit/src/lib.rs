@@ -13,9 +13,11 @@
 extern crate alloc;
 
 mod fixtures;
+mod keyring;
 mod network;
 mod queue;
 
 pub use fixtures::{address, admission, ms, node_at, running_view};
+pub use keyring::{PlainBearer, PlainKeyring};
 pub use network::{Event, Input, Network, Nodes, Packet, Pair, Power};
 pub use queue::Queue;

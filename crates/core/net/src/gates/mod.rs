@@ -5,12 +5,9 @@
 //! and so widens its window. A saturated trunk shuts its gate, and so do alarms of late or lost
 //! bodies. Without a fresh table, everything takes the trunk. A site that sends no bodies says nothing.
 
-mod allowance;
 mod keeper;
 
-pub use allowance::Allowance;
-
-use crate::PathMessage;
+use crate::{Allowance, PathMessage};
 use alloc::{collections::BTreeMap, vec::Vec};
 use keeper::Keeper;
 use selvedge_types::net::{Endpoint, Lane};

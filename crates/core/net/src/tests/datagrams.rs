@@ -1,67 +1,10 @@
 //! Datagrams on paths that carry some of them, and not others.
 
 use super::mesh::{Mesh, endpoint};
-use crate::datagram::{Bearer, Cipher, Keyring, Nonce, Pass, TAG_BYTES};
-use alloc::{boxed::Box, sync::Arc, vec};
-use selvedge_types::net::{Access, Card};
+use alloc::{boxed::Box, vec};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::RequestKind;
-use selvedge_types::{Bytes, ClientId, Rng};
-
-/// Hides and checks nothing.
-pub struct PlainKeyring(Card);
-
-impl PlainKeyring {
-    pub fn new(peer: usize) -> PlainKeyring {
-        PlainKeyring(Card { key: [peer as u8; 32], eras: [0].into_iter().collect() })
-    }
-}
-
-impl Keyring for PlainKeyring {
-    fn card(&self) -> &Card {
-        &self.0
-    }
-
-    fn agree(&self, _: &Card, _: &[u8], _: &[u8]) -> Option<Arc<dyn Cipher>> {
-        Some(Arc::new(PlainKeyring::new(0)))
-    }
-
-    fn access(&self, token: &[u8; 32]) -> Option<Access> {
-        (token[0] == 0).then_some(Access::Read)
-    }
-
-    fn admit(&self, _: &Pass, _: &[u8], _: &[u8]) -> Option<Arc<dyn Cipher>> {
-        Some(Arc::new(PlainKeyring::new(0)))
-    }
-
-    fn draw(&self) -> u32 {
-        77
-    }
-}
-
-impl Bearer for Pass {
-    fn client(&self) -> ClientId {
-        ClientId(7)
-    }
-
-    fn pass(&self) -> &Pass {
-        self
-    }
-
-    fn agree(&self, _: &Card, _: &[u8], _: &[u8]) -> Option<Arc<dyn Cipher>> {
-        Some(Arc::new(PlainKeyring::new(0)))
-    }
-}
-
-impl Cipher for PlainKeyring {
-    fn seal(&self, _: Nonce, _: &[u8], _: &mut [u8]) -> [u8; TAG_BYTES] {
-        [0; TAG_BYTES]
-    }
-
-    fn open(&self, _: Nonce, _: &[u8], _: &mut [u8]) -> bool {
-        true
-    }
-}
+use selvedge_types::{Bytes, Rng};
 
 /// Two peers of different sites.
 const FROM: usize = 0;

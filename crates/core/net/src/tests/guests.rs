@@ -1,6 +1,6 @@
 //! A member and the clients that visit it, honest or not.
 
-use super::datagrams::{PlainKeyring, question};
+use super::datagrams::question;
 use super::mesh::{CLIENT, Mesh, endpoint};
 use crate::datagram::guests::MOST_GUESTS;
 use crate::datagram::pass::Rebuff;
@@ -8,6 +8,7 @@ use crate::datagram::{Flags, Keyring, MOST_BYTES, Party, Pass, Session, Visit};
 use crate::{Delivery, Forward, Notice, PathMessage, Paths};
 use alloc::{boxed::Box, sync::Arc, vec, vec::Vec};
 use selvedge_testkit::address;
+use selvedge_testkit::{PlainBearer, PlainKeyring};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, Message, Sender};
 use selvedge_types::request::{Answer, Request, Response};
 use selvedge_types::*;
@@ -20,7 +21,7 @@ const NAME: Endpoint = Endpoint::Relayed { client: ClientId(7), via: PeerId(0) }
 /// A fabric in which the client uses datagrams.
 fn open() -> Mesh {
     let mut mesh = Mesh::wide(18);
-    mesh.at(CLIENT, |paths, cx| paths.set_bearer(cx.rng, Arc::new(PASS)));
+    mesh.at(CLIENT, |paths, cx| paths.set_bearer(cx.rng, Arc::new(PlainBearer(PASS))));
     mesh.give_keys();
     for _ in 0..10 {
         mesh.send(CLIENT, endpoint(HOST), question(10), Bytes::new());
@@ -35,7 +36,8 @@ fn visit(mesh: &Mesh, serial: u32, stamp: u64, pass: Pass) -> Session {
     let (peer, keyring) = (PeerId(HOST as u32), PlainKeyring::new(HOST));
     let admitted = mesh.view.member(peer).unwrap().admitted;
     let host = Party { peer, incarnation: Incarnation(2), admitted, card: keyring.card() };
-    Session::visit(&pass, mesh.view.fabric(), &Visit::new(serial, stamp, pass), host).unwrap()
+    Session::visit(&PlainBearer(pass), mesh.view.fabric(), &Visit::new(serial, stamp, pass), host)
+        .unwrap()
 }
 
 fn wrapped(from: Endpoint, message: &impl Message) -> Frame {

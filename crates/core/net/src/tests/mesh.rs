@@ -1,11 +1,11 @@
 //! Processes that have nothing but their [`Paths`], on links that can be cut.
 
-use super::datagrams::PlainKeyring;
 use crate::datagram::Keyring;
 use crate::transport::Quality;
 use crate::{Delivery, Notice, Paths};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
+use selvedge_testkit::PlainKeyring;
 use selvedge_testkit::{
     Input, Network, Nodes, Packet, Pair, Power, address, node_at, running_view,
 };

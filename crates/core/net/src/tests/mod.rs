@@ -5,5 +5,4 @@ mod detours;
 mod gates;
 mod guests;
 mod mesh;
-mod pieces;
 mod trunks;

@@ -3,7 +3,7 @@
 mod line;
 
 use line::{Line, Network, Sender};
-use selvedge_net::congestion::PACKET_BYTES;
+use selvedge_line::congestion::PACKET_BYTES;
 use selvedge_types::{Duration, Rng};
 use std::collections::VecDeque;
 

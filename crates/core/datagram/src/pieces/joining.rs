@@ -1,9 +1,9 @@
 //! The receiving side: joins one sender's authentic pieces, and restores those that are lost.
 
 use super::{Label, Shape};
-use crate::datagram::Dropped;
-use crate::fec::restore;
+use crate::Dropped;
 use alloc::{vec, vec::Vec};
+use selvedge_line::fec::restore;
 use selvedge_types::{Bytes, Duration, Time};
 
 /// A sender cuts one datagram at a time, so more are open only where packets pass each other.

@@ -1,7 +1,6 @@
 //! What a trunk's controller has learnt, as terms for bodies that pass it by.
 
-use crate::datagram::{MOST_BYTES, MOST_PIECE_BYTES};
-use crate::transport::JUMBO_BYTES;
+use crate::{JUMBO_BYTES, MOST_BYTES, MOST_PIECE_BYTES};
 use selvedge_types::Duration;
 use serde::{Deserialize, Serialize};
 
@@ -41,39 +40,42 @@ impl Allowance {
     }
 
     /// The same without parity.
-    pub(crate) fn lossless(self) -> Allowance {
+    pub fn lossless(self) -> Allowance {
         Allowance { loss_per_mille: 0, ..self }
     }
 
     /// The same in packets that any path carries.
-    pub(crate) fn in_small_packets(self) -> Allowance {
+    pub fn in_small_packets(self) -> Allowance {
         Allowance { packet_bytes: 0, ..self }
     }
 
     /// The most that one sender may have under way.
-    pub(crate) fn bytes(self) -> u32 {
+    pub fn bytes(self) -> u32 {
         self.bytes.min(Self::MOST_BYTES)
     }
 
-    pub(crate) fn packet_bytes(self) -> usize {
+    /// The size of a piece.
+    pub fn packet_bytes(self) -> usize {
         usize::from(self.packet_bytes).clamp(MOST_BYTES, MOST_PIECE_BYTES)
     }
 
-    pub(crate) fn loss(self) -> f64 {
+    /// The share of packets that parity must make up for.
+    pub fn loss(self) -> f64 {
         f64::from(self.loss_per_mille) / 1000.0
     }
 
-    pub(crate) fn time_for(self, bytes: usize) -> Duration {
+    /// How long so many bytes take at its pace.
+    pub fn time_for(self, bytes: usize) -> Duration {
         Duration::from_micros(1000 * bytes as u64 / u64::from(self.pace.clamp(1, FASTEST)))
     }
 
     /// How much leaves at once. Each burst costs its sender a timer.
-    pub(crate) fn burst_bytes(self) -> usize {
+    pub fn burst_bytes(self) -> usize {
         (self.pace.max(self.bytes() / BURSTS / BURST_MS).min(FASTEST) * BURST_MS) as usize
     }
 
     /// Whether those who go by `told` should hear of this at once.
-    pub(super) fn is_news(self, told: Allowance) -> bool {
+    pub fn is_news(self, told: Allowance) -> bool {
         self.bytes().abs_diff(told.bytes()) > told.bytes() / 4
     }
 }

@@ -1,10 +1,10 @@
 //! The sending side: cuts a long datagram as it leaves, in a few bursts.
 
 use super::{Label, OVERHEAD, Shape};
-use crate::datagram::Session;
-use crate::fec::add_to_parity;
-use crate::gates::Allowance;
+use crate::Session;
 use alloc::{vec, vec::Vec};
+use selvedge_line::Allowance;
+use selvedge_line::fec::add_to_parity;
 use selvedge_types::net::{Datagram, SocketAddr};
 use selvedge_types::{Bytes, Time};
 

@@ -17,6 +17,7 @@ use selvedge_types::{FabricId, PeerId};
 
 /// No lane has this number.
 const START: [u8; 2] = [3, MARK];
+/// What a visit's first datagrams carry before their header.
 pub const PREFACE_BYTES: usize = START.len() + 8 + 128;
 /// Set in every ticket, and in no member's id.
 const TICKET_BIT: u32 = 1 << 31;
@@ -96,19 +97,23 @@ impl Header {
 /// of what has run. It is a header and a blank tag, and so shorter than any datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rebuff {
+    /// Who says so.
     pub member: PeerId,
+    /// Which visit it does not know.
     pub ticket: PeerId,
 }
 
 impl Rebuff {
     const BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
+    /// Reads `packet`, if it is one.
     pub fn read(packet: &[u8]) -> Option<Rebuff> {
         let Header { sender, number, .. } =
             (packet.len() == Self::BYTES).then(|| Header::read(packet))??;
         Some(Rebuff { member: sender, ticket: PeerId(number.try_into().ok()?) })
     }
 
+    /// The packet for this address.
     pub fn to(self, to: SocketAddr) -> Datagram {
         let header = Header { lane: Lane::Data, sender: self.member, number: self.ticket.0.into() };
         let bytes = [&header.encode()[..], &[0; TAG_BYTES]].concat().into();

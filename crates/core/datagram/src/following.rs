@@ -15,6 +15,7 @@ struct Until {
 }
 
 #[derive(Clone, Default)]
+/// What has lately taken the trunk to each peer.
 pub struct Following {
     /// Chunks and roles each follow their own kind.
     peers: Table<(PeerId, bool), Until>,
@@ -56,6 +57,7 @@ impl Following {
             .map_or(0, |it| it.owed.0)
     }
 
+    /// Whether a frame of this manner for `peer` does.
     pub fn keeps_to_trunk(&self, now: Time, peer: PeerId, manner: Manner) -> bool {
         let until = |it: &Until| if manner.asks() { it.questions } else { it.answers };
         self.peers.get(&(peer, manner.is_of_chunk())).is_some_and(|it| now < until(it))

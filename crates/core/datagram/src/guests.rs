@@ -21,6 +21,7 @@ const SPACING: Duration = Duration::from_millis(1);
 const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
+/// One client's visit.
 pub struct Guest {
     stamp: u64,
     token: [u8; 32],
@@ -33,20 +34,26 @@ pub struct Guest {
     pub way: Site,
     /// How it hears this member.
     pub hears: Hearing,
+    /// Until when its bodies keep to the trunk.
     pub no_bodies_until: Time,
 }
 
 /// What a guest's datagram has brought.
 pub struct Brought {
+    /// Which visit it belongs to.
     pub ticket: PeerId,
+    /// What the guest's token allows.
     pub access: Access,
+    /// Its contents.
     pub taken: Taken,
 }
 
 #[derive(Clone, Default)]
+/// The visits that have not ended.
 pub struct Guests {
     /// By ticket.
     guests: Table<PeerId, Guest>,
+    /// By ticket too.
     pub channels: Channels<PeerId>,
     tickets: Table<ClientId, PeerId>,
     /// Above the stamp of every visit that has ended. None below it may begin, so no key returns.
@@ -64,8 +71,11 @@ fn take_turn(limit: &mut RateLimit, now: Time) -> bool {
 /// A packet that claims to be a client's.
 #[derive(Clone, Copy)]
 pub struct Packet<'a> {
+    /// The source that it gives.
     pub from: SocketAddr,
+    /// The packet itself.
     pub bytes: &'a [u8],
+    /// When it reached the machine.
     pub arrived: Time,
 }
 
@@ -218,6 +228,7 @@ impl Guests {
         may
     }
 
+    /// Notes that `client` wants its answers by link.
     pub fn on_asked_by_link(&mut self, client: ClientId) {
         if let Some(guest) = self.tickets.get(&client).and_then(|it| self.guests.get_mut(it)) {
             guest.asks_direct = false;

@@ -1,12 +1,10 @@
 //! Long datagrams between two channels, through loss, repeats, reordering and nonsense.
 
-use super::datagrams::PlainKeyring;
-use crate::Allowance;
-use crate::datagram::channel::{Channel, Taken, Terms};
-use crate::datagram::channels::Channels;
-use crate::datagram::{FOLLOWED, Keyring, Party, Session};
-use alloc::{vec, vec::Vec};
-use selvedge_testkit::address;
+use selvedge_datagram::channel::{Channel, Taken, Terms};
+use selvedge_datagram::channels::Channels;
+use selvedge_datagram::{FOLLOWED, Keyring, Party, Session};
+use selvedge_line::Allowance;
+use selvedge_testkit::{PlainKeyring, address};
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Sender};
 use selvedge_types::*;
 
@@ -242,5 +240,5 @@ fn a_rolled_back_process_that_sends_only_bodies_finds_out() {
     // Its ping repeats a number too, so it learns from the next thing that the other sends.
     let packet = holder.send(&[1], false, 1452).remove(0);
     let opened = writer.step(|all, cx| all.with(0, |it| it.open(cx, &packet, cx.now).err()));
-    assert_eq!(opened, Some(Some(crate::datagram::Dropped::RolledBack)));
+    assert_eq!(opened, Some(Some(selvedge_datagram::Dropped::RolledBack)));
 }

@@ -29,6 +29,7 @@ impl<K> Default for Channels<K> {
 }
 
 impl<K: Copy + Ord + Hash> Channels<K> {
+    /// Adds a channel, and ends the party's last.
     pub fn insert(&mut self, key: K, channel: Channel) {
         self.remove(key);
         self.channels.insert(key, channel);
@@ -77,6 +78,7 @@ impl<K: Copy + Ord + Hash> Channels<K> {
         None
     }
 
+    /// When something is next due.
     pub fn deadline(&self) -> Time {
         self.due.first().map_or(Time::NEVER, |&(due, _)| due)
     }

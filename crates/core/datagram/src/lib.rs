@@ -17,35 +17,35 @@
 //!
 //! The bulk lane has only the pieces of longer datagrams. Two bytes follow their tags: [`FOLLOWED`],
 //! or zeros. The core never reads those.
+#![no_std]
 
-pub(crate) mod channel;
-pub(crate) mod channels;
-pub(crate) mod following;
-pub(crate) mod guests;
+extern crate alloc;
+
+pub mod channel;
+pub mod channels;
+pub mod following;
+pub mod guests;
 mod keys;
 mod ledger;
 mod members;
-pub(crate) mod pass;
-pub(crate) mod passage;
+pub mod pass;
+pub mod passage;
 mod pieces;
 mod session;
-pub(crate) mod table;
+pub mod table;
 mod window;
 
 pub use keys::{Bearer, Cipher, Keyring, Nonce, Party, TAG_BYTES};
 pub use pass::{Pass, Visit};
+pub use selvedge_line::{MOST_BYTES, MOST_PIECE_BYTES};
 pub use session::{Dropped, Flags, Hearing, Opened, Session};
 pub use window::Receipt;
 
 use selvedge_types::PeerId;
 use selvedge_types::net::{Frame, Lane};
 
-/// The second byte of every datagram. No packet of [`crate::fec`] has such a place.
+/// The second byte of every datagram. No packet of [`selvedge_line::fec`] has such a place.
 pub const MARK: u8 = 0xfe;
-/// What every path that carries QUIC also carries.
-pub const MOST_BYTES: usize = 1200;
-/// A piece is as large as its path allows, up to this.
-pub const MOST_PIECE_BYTES: usize = 60_000;
 /// The last bytes of a piece that need wake nobody, since others follow it. They come last because a
 /// kernel may join packets before it looks at them.
 pub const FOLLOWED: [u8; 2] = [MARK; 2];

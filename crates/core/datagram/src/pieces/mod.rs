@@ -21,8 +21,8 @@ pub(super) use cutting::Cutting;
 pub(super) use joining::{Joined, Joining};
 
 use super::{FOLLOWED, HEADER_BYTES, MOST_BYTES, TAG_BYTES};
-use crate::fec::{MOST_PARITY, is_repairable, parity_for};
-use crate::gates::Allowance;
+use selvedge_line::Allowance;
+use selvedge_line::fec::{MOST_PARITY, is_repairable, parity_for};
 
 const LABEL_BYTES: usize = 20;
 /// What a piece's packet takes beyond its share.

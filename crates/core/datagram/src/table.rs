@@ -14,7 +14,9 @@ use selvedge_view::View;
 const HASTY_SHARE: u32 = 400;
 
 #[derive(Clone, Default)]
+/// A channel for each member that this process has talked to.
 pub struct Datagrams {
+    /// Their keys.
     pub members: Members,
     channels: Channels<PeerId>,
     sites: Table<SiteId, Site>,
@@ -128,6 +130,7 @@ impl Datagrams {
         Some(peer)
     }
 
+    /// When something is next due.
     pub fn deadline(&self) -> Time {
         self.channels.deadline()
     }

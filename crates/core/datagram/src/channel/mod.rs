@@ -22,6 +22,7 @@ pub const BUSY_SLACK: Duration = Duration::from_secs(2);
 pub struct Terms {
     /// What the answer needs, if it is a question. Only those of [`Lane::Data`] are followed up.
     pub round_trip: Option<Duration>,
+    /// Whether a copy, or parity, goes with it.
     pub is_doubled: bool,
 }
 
@@ -44,6 +45,7 @@ struct Unproven {
 }
 
 #[derive(Clone)]
+/// This process's end, under one pair of keys.
 pub struct Channel {
     session: Session,
     /// Where its datagrams go.
@@ -78,6 +80,7 @@ pub struct Channel {
 }
 
 impl Channel {
+    /// One that has sent and taken nothing.
     pub fn new(session: Session, address: SocketAddr) -> Channel {
         Channel {
             session,
@@ -116,6 +119,7 @@ impl Channel {
         self.unproven.iter_mut().for_each(|it| it.credit = it.credit.saturating_add(bytes));
     }
 
+    /// Whether its address has shown that it receives.
     pub fn is_proven(&self) -> bool {
         self.unproven.is_none()
     }

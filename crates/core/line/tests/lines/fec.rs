@@ -1,6 +1,6 @@
 //! Parity restores what was lost, and nothing makes the decoder panic.
 
-use selvedge_net::fec::{Decoder, Encoder, payload};
+use selvedge_line::fec::{Decoder, Encoder, payload};
 use selvedge_types::Rng;
 
 fn noise(rng: &mut Rng, most: u64) -> Vec<u8> {

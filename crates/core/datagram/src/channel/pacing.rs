@@ -1,10 +1,10 @@
 //! Sends a channel's long datagrams one after another, at their gate's pace.
 
 use super::{Channel, Draft, Terms};
-use crate::Allowance;
-use crate::datagram::pieces::Cutting;
-use crate::datagram::{Flags, ROOM, packed_size};
+use crate::pieces::Cutting;
+use crate::{Flags, ROOM, packed_size};
 use alloc::{collections::VecDeque, vec::Vec};
+use selvedge_line::Allowance;
 use selvedge_types::net::{Datagram, Lane, Outgoing};
 use selvedge_types::{Cx, Duration};
 

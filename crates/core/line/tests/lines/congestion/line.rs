@@ -1,6 +1,6 @@
 //! Senders that share one drop-tail line, packet by packet, in steps of half a millisecond.
 
-use selvedge_net::congestion::{Congestion, PACKET_BYTES};
+use selvedge_line::congestion::{Congestion, PACKET_BYTES};
 use selvedge_types::{Duration, Rng, Time};
 use std::collections::VecDeque;
 

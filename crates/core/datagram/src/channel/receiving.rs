@@ -1,10 +1,10 @@
 //! Takes a channel's packets, and learns from them what became of its own.
 
 use super::Channel;
-use crate::datagram::ledger::Settled;
-use crate::datagram::passage::Passage;
-use crate::datagram::pieces::Joined;
-use crate::datagram::{Dropped, Flags, Header, Hearing, Opened};
+use crate::ledger::Settled;
+use crate::passage::Passage;
+use crate::pieces::Joined;
+use crate::{Dropped, Flags, Header, Hearing, Opened};
 use alloc::vec::Vec;
 use selvedge_types::net::{Frame, Lane};
 use selvedge_types::{Cx, Duration, Time};
@@ -21,11 +21,13 @@ const SMALL_FOR: Duration = Duration::from_secs(600);
 
 /// What a datagram has brought.
 pub struct Taken {
+    /// In the order in which they were added.
     pub frames: Vec<Frame>,
     /// How its sender hears this process.
     pub hearing: Hearing,
-    /// How many packets it was sent in, and whether one before it has been missed.
+    /// How many packets it was sent in.
     pub packets: u32,
+    /// Whether a packet before it has been missed.
     pub has_missed: bool,
     /// Whether none has passed it.
     pub is_newest: bool,

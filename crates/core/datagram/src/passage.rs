@@ -7,7 +7,7 @@
 use super::Hearing;
 use super::channel::{Channel, Taken};
 use super::ledger::{PATIENCE, Settled};
-use crate::transport::LOSSLESS_PACKETS;
+use selvedge_line::LOSSLESS_PACKETS;
 use selvedge_types::{Backoff, Cx, Duration, Time};
 
 /// The waits between pings that nobody answers. The longest is half a minute.
@@ -24,6 +24,7 @@ const LEAST_ROUND: Duration = Duration::from_secs(1);
 const SILENT_PEERS: u8 = 3;
 
 #[derive(Clone, Copy, Default)]
+/// Whether one way is known to work, and when to try it again.
 pub struct Passage {
     is_open: bool,
     pings: u8,
@@ -31,12 +32,15 @@ pub struct Passage {
 }
 
 impl Passage {
+    /// One that works.
     pub const OPEN: Passage = Passage { is_open: true, pings: 0, ping_at: Time(0) };
 
+    /// Whether it is known to work.
     pub fn is_open(&self) -> bool {
         self.is_open
     }
 
+    /// Closes it until the next echo.
     pub fn doubt(&mut self) {
         self.is_open = false;
     }
@@ -63,6 +67,7 @@ struct Round {
 /// The ways to and from one site.
 #[derive(Clone, Copy, Default)]
 pub struct Site {
+    /// The way there.
     pub passage: Passage,
     round: Round,
     silent_peers: u8,
@@ -123,6 +128,7 @@ impl Site {
         }
     }
 
+    /// One of its peers has answered neither a question nor the ping after it.
     pub fn on_silent_peer(&mut self) {
         self.silent_peers = self.silent_peers.saturating_add(1);
         if self.silent_peers >= SILENT_PEERS {

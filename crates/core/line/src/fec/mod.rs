@@ -12,7 +12,7 @@ mod decoder;
 mod encoder;
 
 pub use decoder::Decoder;
-pub(crate) use decoder::restore;
+pub use decoder::restore;
 pub use encoder::Encoder;
 
 use rustfs_erasure_codec::galois_8;
@@ -24,7 +24,8 @@ pub const HEADER_BYTES: usize = 5;
 const LABEL_BYTES: usize = 3;
 /// The most packets that share their parity.
 pub const GROUP_PACKETS: u8 = 32;
-pub(crate) const MOST_PARITY: u8 = 4;
+/// No group has more parity packets.
+pub const MOST_PARITY: u8 = 4;
 /// The place of a packet that is in no group.
 const UNPROTECTED: u8 = u8::MAX;
 /// Parity is added until a group is lost no more often than this.
@@ -60,7 +61,7 @@ pub fn parity_for(packets: u8, loss: f64) -> u8 {
 }
 
 /// Whether so much `parity` is enough for them.
-pub(crate) fn is_repairable(packets: u8, parity: u8, loss: f64) -> bool {
+pub fn is_repairable(packets: u8, parity: u8, loss: f64) -> bool {
     let sent = packets + parity;
     // The binomial chance of each number of losses, from none to `parity`.
     let mut chance: f64 = (0..sent).map(|_| 1.0 - loss).product();
@@ -73,7 +74,7 @@ pub(crate) fn is_repairable(packets: u8, parity: u8, loss: f64) -> bool {
 }
 
 /// Adds the symbol at `place` to each of its group's `rows` of parity.
-pub(crate) fn add_to_parity(rows: &mut [alloc::vec::Vec<u8>], place: u8, symbol: &[u8]) {
+pub fn add_to_parity(rows: &mut [alloc::vec::Vec<u8>], place: u8, symbol: &[u8]) {
     for (row, sum) in (0..).zip(rows) {
         add_scaled(sum, weight(row, place), symbol);
     }
