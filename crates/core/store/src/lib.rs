@@ -8,30 +8,22 @@
 extern crate alloc;
 
 mod bandwidth;
-mod block;
-mod failures;
-mod journal;
-mod queue;
 mod segments;
 mod space;
-#[cfg(feature = "testing")]
-pub mod testing;
 mod tuning;
 
 pub use bandwidth::Bandwidth;
-pub use journal::{Journal, JournalEnd, JournalNotice, Lsn};
 #[cfg(feature = "testing")]
 pub use segments::segment_files;
 pub use segments::{
     Extent, IndexBudget, Known, Loading, Presence, SegmentNotice, Segments, Span, Stats, Summary,
     has_segment,
 };
+#[cfg(feature = "testing")]
+pub use selvedge_disk::testing;
+pub use selvedge_journal::{Journal, JournalEnd, JournalNotice, Lsn};
 pub use space::Space;
 pub use tuning::{IndexTuning, Tuning};
-
-use alloc::string::{String, ToString};
-use selvedge_types::Duration;
-use selvedge_types::disk::{DiskError, DiskReply};
 
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] = &[
@@ -50,14 +42,3 @@ pub const PLANTED: &[&str] = &[
     "index-skips-replay",
     "index-hides-lost-names",
 ];
-
-/// How often a read is tried at once. A start then waits and tries again, and a body is fetched.
-const READ_TRIES: u8 = 3;
-
-/// How long a start tries to read a file at least, before it may go on without it.
-const READ_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Why a file operation did not give what was asked for.
-fn cause(result: Result<DiskReply, DiskError>) -> String {
-    result.map_or_else(|error| error.to_string(), |_| "the disk gave another kind of reply".into())
-}

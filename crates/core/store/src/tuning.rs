@@ -35,6 +35,13 @@ pub struct Tuning {
     pub index: IndexTuning,
 }
 
+impl From<Tuning> for selvedge_journal::Tuning {
+    fn from(tuning: Tuning) -> Self {
+        let Tuning { journal_file_bytes, batch_bytes, ride_per_member, retry, .. } = tuning;
+        Self { journal_file_bytes, batch_bytes, ride_per_member, retry }
+    }
+}
+
 /// How the index of chunks is stored. Its files may have been written under other values.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexTuning {

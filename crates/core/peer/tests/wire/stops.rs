@@ -210,7 +210,8 @@ fn holders_that_end_while_they_load_their_disks_need_no_order_beside_a_dead_one(
 fn drop_the_ends(disk: &mut Disk) {
     disk.remove_all("expect-");
     let mut bench = Bench { disk: disk.clone(), ..Bench::new(1) };
-    let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "roles", Default::default());
+    let mut journal =
+        Journal::open(&mut bench.cx(), Area::Roles, "roles", selvedge_store::Tuning::default());
     while let Some(done) = bench.step() {
         journal.on_disk(&mut bench.cx(), done);
     }

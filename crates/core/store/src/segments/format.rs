@@ -1,8 +1,8 @@
 //! The names and contents of segments and their index files.
 
-use crate::block::{HEADER, Header, Location};
 use alloc::{vec, vec::Vec};
 use core::iter::repeat_n;
+use selvedge_disk::block::{HEADER, Header, Location};
 use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, Pins, SmolStr};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smol_str::format_smolstr;

@@ -232,7 +232,7 @@ impl<T> Segments<T> {
                 self.loads.failing.remove(&place);
                 return self.end_if_whole(cx, number);
             }
-            Err(DiskError::Failed(_)) if tries < crate::READ_TRIES => {
+            Err(DiskError::Failed(_)) if tries < selvedge_disk::READ_TRIES => {
                 return self.jobs.start(cx, Job::Blocks(number, part, tries + 1), read(blocks));
             }
             Err(DiskError::Failed(why)) => {

@@ -7,9 +7,9 @@ use super::format::Place;
 use super::holdings::Holdings;
 use super::index::{ENTRY, Entry, Index, Label, Labels, Runs};
 use super::span::Span;
-use crate::block::{Header, Location};
 use alloc::borrow::Cow;
 use alloc::{collections::BTreeSet, vec, vec::Vec};
+use selvedge_disk::block::{Header, Location};
 use selvedge_types::{Bytes, Hash};
 use serde::{Deserialize, Serialize};
 

@@ -12,9 +12,9 @@ use super::loading::Goal;
 use super::scan::{Scan, Visitor, recorded};
 use super::span::{Span, word};
 use super::{AT_ONCE, PAUSE, STEP, SegmentNotice, Segments};
-use crate::failures::Failures;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{format, vec::Vec};
+use selvedge_disk::failures::Failures;
 use selvedge_types::disk::DiskError;
 use selvedge_types::{Cx, Event, Hash, Time};
 

@@ -37,7 +37,6 @@ pub use memory::IndexBudget;
 pub use span::{Span, Summary};
 pub use vanishing::has_segment;
 
-use crate::queue::DiskQueue;
 use crate::{Space, Tuning};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, vec::Vec};
@@ -50,6 +49,7 @@ use mending::Mending;
 use reading::{Purpose, Read, Unreadable};
 use recovery::Recovery;
 use scan::{Scan, Visitor};
+use selvedge_disk::queue::DiskQueue;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskTag};
 use selvedge_types::request::Refusal;
 use selvedge_types::{

@@ -85,7 +85,7 @@ impl Opening {
     ) {
         let bytes = match result {
             Ok(DiskReply::Data(bytes)) => bytes,
-            _ if tries < crate::READ_TRIES => {
+            _ if tries < selvedge_disk::READ_TRIES => {
                 return jobs.start(cx, Job::Opening((part, op.clone(), tries + 1).into()), op);
             }
             _ => Bytes::new(),

@@ -159,7 +159,7 @@ impl<T> Segments<T> {
                 u64::from(cx.now - read.began >= SLOW_READ && !read.purpose.is_background());
             self.unreadable = Unreadable::default();
         } else if matches!(result, Err(DiskError::Failed(_)))
-            && failures < crate::READ_TRIES
+            && failures < selvedge_disk::READ_TRIES
             && self.unreadable.failure.is_none()
         {
             return self.start_read(cx, Read { failures, ..read });

@@ -10,9 +10,9 @@ use super::opening::{Folder, Opening};
 use super::scan::{Scan, Visitor, recorded};
 use super::storing::{Stored, Storing};
 use super::{AT_ONCE, Extent, Job, Jobs, PAUSE, STEP, Segments, Span, markers};
-use crate::failures::Failures;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{format, vec::Vec};
+use selvedge_disk::failures::Failures;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Cx, Duration, Event, Hash, Pins, SmolStr, Time};
 
@@ -107,7 +107,7 @@ impl Recovery {
             }
             Err(error @ DiskError::Failed(_)) => self.wait(cx, "the data folder", &error),
             result => {
-                let why = crate::cause(result);
+                let why = selvedge_disk::cause(result);
                 cx.emit(Event::Fatal(format!("can't list the segments: {why}")));
             }
         }

@@ -5,8 +5,8 @@ use super::format::{self, Batch, BodyRange, File, Listed, Place};
 use super::index::Recorded;
 use super::{Job, Jobs};
 use crate::Tuning;
-use crate::block::{HEADER, Header};
 use alloc::vec::Vec;
+use selvedge_disk::block::{HEADER, Header};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Cx, Hash, SmolStr};
 
@@ -132,12 +132,12 @@ impl Scan {
             }
             Ok(DiskReply::Data(bytes)) if self.index_size.is_some() => self.on_index(cx, &bytes),
             Ok(DiskReply::Data(bytes)) => self.parse(cx, &bytes),
-            Err(_) if self.failures < crate::READ_TRIES => Step::Read,
+            Err(_) if self.failures < selvedge_disk::READ_TRIES => Step::Read,
             Err(DiskError::NotFound) if self.index_size.is_some() => self.without_index(cx),
             // An index says nothing that its segment does not.
             _ if self.index_size.is_some() && self.data_size.is_some() => self.without_index(cx),
             Err(error) => return Some((self, Some(error))),
-            odd => return Some((self, Some(DiskError::Failed(crate::cause(odd))))),
+            odd => return Some((self, Some(DiskError::Failed(selvedge_disk::cause(odd))))),
         };
         if matches!(step, Step::End) && self.sound <= self.synced.into() {
             self.proven.append(&mut self.last);

@@ -4,9 +4,9 @@ use super::counts::Finalising;
 use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place, Record, may_be_marked};
 use super::loading::Then;
 use super::{Job, Presence, SegmentNotice, Segments};
-use crate::failures::Failures;
-use crate::queue::Writes;
 use alloc::{collections::VecDeque, format, vec::Vec};
+use selvedge_disk::failures::Failures;
+use selvedge_disk::queue::Writes;
 use selvedge_types::disk::{DiskError, DiskOp};
 use selvedge_types::{Bytes, Cx, Event, Hash, Pins, Table, Time};
 

@@ -1,29 +1,32 @@
-//! The checksummed block that every file is made of. The crate's README has the layout.
+//! The checksummed block that every file is made of. The store's README has the layout.
 
 use alloc::{format, vec::Vec};
 use selvedge_types::{Bytes, Cx, Event};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 /// The size of a header.
-pub(crate) const HEADER: usize = 40;
+pub const HEADER: usize = 40;
 
 const VERSION: u8 = 1;
 
 /// Which kind of file a block belongs to.
-pub(crate) type Magic = [u8; 3];
+pub type Magic = [u8; 3];
 
 /// Where a block lies. A header is valid only there, so a copy of one of these files inside a
 /// payload is never taken for the real thing.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Location {
+pub struct Location {
+    /// The kind of its file.
     pub magic: Magic,
+    /// The number of that file.
     pub file: u64,
+    /// Where in it the header begins.
     pub offset: u64,
 }
 
 /// What comes before a payload. It has a checksum of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Header {
+pub struct Header {
     version: u8,
     /// The payload's length.
     pub len: u32,
@@ -53,6 +56,7 @@ impl Header {
         Header { version: VERSION, len: len.try_into().expect("blocks are bounded"), words, sum }
     }
 
+    /// The header as it is written at `location`.
     pub fn encode(&self, location: Location) -> Bytes {
         let mut bytes = Vec::with_capacity(HEADER);
         bytes.extend(location.magic);

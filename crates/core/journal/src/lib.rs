@@ -1,16 +1,22 @@
 //! An append-only log of records, with group commit and checkpoints.
+#![no_std]
+
+extern crate alloc;
 
 mod files;
 mod format;
 mod opening;
 mod replay;
 mod scarcity;
+mod tuning;
 
-use crate::{Tuning, block::Header, failures::Failures};
+pub use tuning::Tuning;
+
 use alloc::{collections::VecDeque, format, vec::Vec};
 use files::{Files, Job};
 use format::{Batch, File, Start};
 use replay::Replay;
+use selvedge_disk::{block::Header, failures::Failures};
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskTag};
 use selvedge_types::{Bytes, Cx, Duration, SmolStr, Time};
 use serde::{Deserialize, Serialize};
@@ -143,9 +149,9 @@ pub struct Journal {
 
 impl Journal {
     /// Starts to replay the files named `prefix-*`. Journals with other prefixes may share `area`.
-    pub fn open(cx: &mut Cx, area: Area, prefix: &str, tuning: Tuning) -> Journal {
+    pub fn open(cx: &mut Cx, area: Area, prefix: &str, tuning: impl Into<Tuning>) -> Journal {
         Journal {
-            tuning,
+            tuning: tuning.into(),
             files: Files::list(cx, area, prefix),
             replay: Some(Replay::default()),
             rereads: false,

@@ -166,7 +166,7 @@ impl Files {
     /// Starts a failed read again, unless it has been tried often enough.
     pub fn read_again(&mut self, cx: &mut Cx) -> bool {
         self.failed_reads = self.failed_reads.saturating_add(1);
-        (self.failed_reads < crate::READ_TRIES).then(|| self.read(cx)).is_some()
+        (self.failed_reads < selvedge_disk::READ_TRIES).then(|| self.read(cx)).is_some()
     }
 
     /// Reads the file that replay has come to, or the folder before that.

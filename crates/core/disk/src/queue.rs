@@ -30,11 +30,13 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// Background writes wait with their writer, which makes a batch of the turn's size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Writes {
+pub enum Writes {
+    /// There are none.
     #[default]
     None,
     /// They wait for the batch in flight.
     Blocked,
+    /// They wait for a turn.
     Ready,
 }
 
@@ -46,11 +48,13 @@ struct Turn {
     is_write: bool,
 }
 
+/// What is on the disk, and what waits for a turn.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct DiskQueue {
+pub struct DiskQueue {
     /// With what each counts as.
     waiting: VecDeque<(DiskTag, DiskOp, u64)>,
     spindle: Spindle,
+    /// Whether the writer has background work.
     pub writes: Writes,
     /// Whether each operation on the disk is of the turn, and how many are.
     running: Table<u64, bool>,
@@ -125,6 +129,7 @@ impl DiskQueue {
         self.writes != Writes::None && (self.waiting.is_empty() || !self.turn.is_write)
     }
 
+    /// Whether it is the turn of background writes.
     pub fn may_write(&self, now: Time) -> bool {
         self.is_write_next() && now >= self.next_turn()
     }
@@ -150,6 +155,7 @@ impl DiskQueue {
         }
     }
 
+    /// When the next turn is due.
     pub fn deadline(&self) -> Time {
         let has_work = match self.is_write_next() {
             true => self.writes == Writes::Ready,
@@ -171,6 +177,7 @@ impl DiskQueue {
         cx.disk(tag, op);
     }
 
+    /// Takes the end of any operation.
     pub fn on_done(&mut self, now: Time, tag: DiskTag) {
         if let Some((_, began)) = self.timed.take_if(|(id, _)| *id == tag.id) {
             self.delay = (self.delay * 7 + (now - began)) / 8;

@@ -1,7 +1,7 @@
 //! A journal's file names and batches.
 
-use crate::block::{HEADER, Header, Location};
 use alloc::{vec, vec::Vec};
+use selvedge_disk::block::{HEADER, Header, Location};
 use selvedge_types::{Bytes, SmolStr};
 use smol_str::format_smolstr;
 

@@ -49,7 +49,7 @@ impl Journal {
             }
             Err(error @ DiskError::Failed(_)) => self.read_later(cx, "the data folder", &error),
             result => {
-                let (prefix, why) = (self.files.prefix(), crate::cause(result));
+                let (prefix, why) = (self.files.prefix(), selvedge_disk::cause(result));
                 cx.emit(Event::Fatal(format!("can't list the {prefix} journal: {why}")));
             }
         }
@@ -86,7 +86,7 @@ impl Journal {
                         self.files.set_aside();
                     }
                 }
-                cx.warn(format!("going on without {name}: {}", crate::cause(result)));
+                cx.warn(format!("going on without {name}: {}", selvedge_disk::cause(result)));
                 replay.damage();
                 // A later start may read the file, and must not take new batches for repeats of its.
                 replay.highest = replay.highest.max(past(file));

@@ -2,8 +2,8 @@
 
 use super::format::{self, Batch, Start};
 use super::{JournalEnd, JournalNotice};
-use crate::block::{HEADER, Header};
 use alloc::{collections::VecDeque, vec, vec::Vec};
+use selvedge_disk::block::{HEADER, Header};
 use selvedge_types::{Bytes, Cx};
 
 /// What the files read so far have shown.

@@ -5,9 +5,10 @@ use selvedge_types::{Backoff, Cx, Duration, Time};
 
 /// A run of failures, and when to try again.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Failures {
+pub struct Failures {
     failures: u32,
     since: Time,
+    /// When to try again.
     pub until: Time,
     /// The last failure of the run.
     pub error: Option<DiskError>,
@@ -25,6 +26,7 @@ impl Failures {
         self.failures == 1
     }
 
+    /// Ends the run.
     pub fn succeed(&mut self) {
         *self = Failures::default();
     }
@@ -39,6 +41,7 @@ impl Failures {
         self.since().is_some_and(|since| now - since >= crate::READ_TIMEOUT)
     }
 
+    /// Whether the last try failed.
     pub fn is_failing(&self) -> bool {
         self.failures > 0
     }
