@@ -14,6 +14,7 @@ mod relay;
 
 pub use hosts::peer_addresses;
 pub use namespace::{Namespace, isolate};
+pub use relay::RELAY_THREAD;
 
 use anyhow::Result;
 use hosts::{Hosts, Role};

@@ -19,6 +19,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+/// The name of its threads.
+pub const RELAY_THREAD: &str = "relay";
 /// No thread sleeps for less, so a packet may be this late.
 const GRAIN: Duration = Duration::from_micros(200);
 /// How soon an idle thread sees that the relay has stopped.
@@ -122,7 +124,7 @@ impl Relay {
 }
 
 fn spawn(run: impl FnOnce() + Send + 'static) -> Result<()> {
-    std::thread::Builder::new().name("relay".into()).spawn(|| {
+    std::thread::Builder::new().name(RELAY_THREAD.into()).spawn(|| {
         // Only a privileged user may, and the relay works without it.
         _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), PRIORITY);
         run();

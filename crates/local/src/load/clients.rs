@@ -9,7 +9,7 @@ use selvedge_scenario::{
 };
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, Hash, Time};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::mpsc;
 
 /// Keeps the sleep of a source that has no deadline within what timers take.
@@ -29,8 +29,8 @@ pub struct Target {
 pub struct Clients {
     workload: Arc<Workload>,
     pub at: Vec<(usize, Client)>,
-    /// They carry some of the requests in the clients' place.
-    gateways: Option<Arc<Gateways>>,
+    /// By site: they carry some of the requests in its client's place.
+    gateways: BTreeMap<usize, Arc<Gateways>>,
 }
 
 impl Clients {
@@ -51,11 +51,12 @@ impl Clients {
             };
             at.push((site, Client::start(options)?));
         }
-        Ok(Clients { workload: target.workload.clone(), at, gateways: None })
+        Ok(Clients { workload: target.workload.clone(), at, gateways: BTreeMap::new() })
     }
 
-    pub fn through(&self, gateways: Gateways) -> Clients {
-        Clients { gateways: Some(Arc::new(gateways)), ..self.clone() }
+    pub fn through(&self, of_site: impl Fn(usize) -> Arc<Gateways>) -> Clients {
+        let gateways = self.at.iter().map(|&(site, _)| (site, of_site(site))).collect();
+        Clients { gateways, ..self.clone() }
     }
 
     pub async fn preload(&self, part: Part) -> Result<Vec<Findings>> {
@@ -120,8 +121,8 @@ impl Clients {
         sources: impl Iterator<Item = S>,
         end: Time,
     ) -> Result<Vec<S>> {
-        let spawn = |(source, (_, client)): (S, &(usize, Client))| {
-            tokio::spawn(drive(client.clone(), self.gateways.clone(), source, end))
+        let spawn = |(source, (site, client)): (S, &(usize, Client))| {
+            tokio::spawn(drive(client.clone(), self.gateways.get(site).cloned(), source, end))
         };
         let mut sources_done = Vec::new();
         for task in sources.zip(&self.at).map(spawn).collect::<Vec<_>>() {

@@ -8,7 +8,7 @@ use hyper::{Request, Response, StatusCode};
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use parking_lot::Mutex;
-use selvedge_scenario::TIMEOUT;
+use selvedge_scenario::{Share, TIMEOUT};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Generation, Time};
@@ -28,8 +28,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 pub struct GatewayOptions {
     /// Their HTTP addresses.
     pub addresses: Vec<SocketAddr>,
-    /// How many in 100 requests go through them.
-    pub percent: u8,
+    /// The share of the requests that go through them.
+    pub share: Share,
 }
 
 /// Idempotency keys that only one call at a time uses.
@@ -93,8 +93,8 @@ impl Gateways {
 
     /// Whether the request with this number goes through a gateway. Those that do are evenly spaced.
     pub fn carries(&self, request: u64) -> bool {
-        let percent = u64::from(self.options.percent);
-        !self.options.addresses.is_empty() && request * percent % 100 < percent
+        let ppm = u64::from(self.options.share.0);
+        !self.options.addresses.is_empty() && request * ppm % 1_000_000 < ppm
     }
 
     /// Tries one gateway after another, for as long as a native client would.

@@ -24,6 +24,7 @@ use selvedge_scenario::{Bodies, Errands, Part, PlacementLog, Scenario, Workload}
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, Time, ViewVersion};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// How often the holders of the slots are noted.
 const VIEW_POLL: Duration = Duration::from_millis(100);
@@ -108,7 +109,8 @@ pub fn load(reach: Reach, options: LoadOptions) -> Result<()> {
 
         let (before, mut placements) = (clients.wan_bytes().await, PlacementLog::default());
         let salt = start.0 + ((sites[0] as u64) << 16 | u64::from(part.index));
-        let callers = clients.through(Gateways::new(gateways, &target.credentials.token, salt));
+        let gateways = Arc::new(Gateways::new(gateways, &target.credentials.token, salt));
+        let callers = clients.through(|_| gateways.clone());
         let records = tokio::select! {
             records = callers.load(part, start) => records?,
             () = follow(&clients.at[0].1, &mut placements), if part.index == 0 => unreachable!(),

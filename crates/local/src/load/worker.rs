@@ -1,6 +1,6 @@
 //! A process that carries some sites' load for a live run, and takes its cues on standard input.
 
-use super::{Clients, Share, Target, runtime};
+use super::{Clients, GatewayOptions, Gateways, Share, Target, runtime};
 use anyhow::{Context, Result, bail};
 use selvedge_client::{ClientCredentials, Faults};
 use selvedge_scenario::{Bodies, Part, Scenario, Workload};
@@ -35,6 +35,8 @@ pub struct Setup {
     pub seed: u64,
     pub sites: Vec<usize>,
     pub seeds: Vec<SocketAddr>,
+    /// Each founder's HTTP address.
+    pub gateways: Vec<SocketAddr>,
     pub credentials: PathBuf,
     pub faults: PathBuf,
 }
@@ -65,7 +67,12 @@ pub fn work() -> Result<()> {
     let (sites, path) = loop {
         match next()? {
             Cue::Load { start } => {
-                let clients = clients.clone();
+                let clients = clients.through(|site| {
+                    let peers = target.workload.topology().members(site);
+                    let addresses = peers.map(|peer| setup.gateways[peer]).collect();
+                    let options = GatewayOptions { addresses, share: scenario.loads()[0].1.http };
+                    Arc::new(Gateways::new(options, &target.credentials.token, site as u64))
+                });
                 load = Some(runtime.spawn(async move {
                     let before = clients.wan_bytes().await;
                     let records = clients.load(Part::default(), start).await;

@@ -1,8 +1,10 @@
-//! Whether this machine can carry a scenario, and what its peers have used.
+//! Whether this machine can carry a scenario, and what its processes have used.
 
+use crate::internet::RELAY_THREAD;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use procfs::{Current, Meminfo, process::Process};
+use procfs::process::{Process, Stat};
+use procfs::{Current, Meminfo};
 use selvedge_scenario::{Load, Scenario};
 use std::path::Path;
 
@@ -50,12 +52,31 @@ pub fn check(scenario: &Scenario, scratch: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The CPU seconds of the processes `pids`, and of every child that has been waited for.
-pub fn cpu_seconds(pids: impl Iterator<Item = u32>) -> Result<f64> {
-    let stats = pids.filter_map(|pid| Process::new(pid as i32).ok()?.stat().ok());
-    let running: u64 = stats.map(|stat| stat.utime + stat.stime).sum();
-    let own = Process::myself()?.stat()?;
-    Ok((running as f64 + (own.cutime + own.cstime) as f64) / procfs::ticks_per_second() as f64)
+/// The CPU seconds that each part of a run has taken so far.
+pub struct Cpu {
+    pub peers: f64,
+    pub clients: f64,
+    pub network: f64,
+}
+
+impl Cpu {
+    /// Every child that has been waited for counts as a peer.
+    pub fn read(
+        peers: impl Iterator<Item = u32>,
+        clients: impl Iterator<Item = u32>,
+    ) -> Result<Cpu> {
+        let stat = |pid: u32| Process::new(pid as i32).ok()?.stat().ok();
+        let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
+        let ticks = |stat: Stat| stat.utime + stat.stime;
+        let runner = Process::myself()?;
+        let ended = runner.stat().map(|own| own.cutime + own.cstime)? as u64;
+        let threads = runner.tasks()?.filter_map(|thread| thread.ok()?.stat().ok());
+        Ok(Cpu {
+            peers: seconds(ended + peers.filter_map(stat).map(ticks).sum::<u64>()),
+            clients: seconds(clients.filter_map(stat).map(ticks).sum()),
+            network: seconds(threads.filter(|it| it.comm == RELAY_THREAD).map(ticks).sum()),
+        })
+    }
 }
 
 /// The most memory that a running process has held, in MB.

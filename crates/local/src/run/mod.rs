@@ -98,6 +98,7 @@ pub fn run(options: &RunOptions, workloads: Vec<Script>) -> Result<Report> {
         seed: options.seed,
         sites: (0..scenario.fabric.sites).collect(),
         seeds,
+        gateways: (0..scenario.fabric.peers).map(|it| stage.fleet.folder.ports.http(it)).collect(),
         credentials: stage.fleet.folder.file("write.toml"),
         faults: stage.switch.clone(),
     };
@@ -166,7 +167,7 @@ impl Run {
             users.spawn(selvedge_sim::Stage::Run, site, start, start + duration);
         }
         let mut director = Director::new(&self.workload, start);
-        // The peers' CPU time and the relay's counts, at the start of the load and at its end.
+        // The CPU time and the relay's counts, at the start of the load and at its end.
         let (mut cpu, mut relayed, mut counts) = (Vec::new(), Vec::new(), Vec::new());
         while !workers.have_finished(2)?
             || !users.have_finished()?
@@ -179,7 +180,7 @@ impl Run {
                 let fleet = &self.stage.fleet;
                 relayed.extend(fleet.network.as_ref().map(Emulator::counts));
                 let pids = || fleet.running().filter_map(|peer| fleet.pid(peer));
-                cpu.push(capacity::cpu_seconds(pids())?);
+                cpu.push(capacity::Cpu::read(pids(), workers.pids())?);
                 counts.push(counts::Counts::read(pids())?);
             }
             self.direct(&mut director, &mut workers, &users)?;
@@ -222,7 +223,12 @@ impl Run {
         self.evidence.timeline = director.into_timeline();
         self.stage.chronicle.note_repairs(&mut self.evidence.timeline);
         self.evidence.end = now();
-        let mut report = Report { wan_bytes, peer_cpu_s: Some(cpu[1] - cpu[0]), ..self.report() };
+        let mut report = Report {
+            wan_bytes,
+            peer_cpu_s: Some(cpu[1].peers - cpu[0].peers),
+            client_cpu_s: Some(cpu[1].clients - cpu[0].clients),
+            ..self.report()
+        };
         let frames = self.stage.chronicle.frames(start, duration);
         report.set_cost(counts[1].since(&counts[0], frames, !relayed.is_empty()));
         if let Some(detail) = lingering {
@@ -235,6 +241,7 @@ impl Run {
         report.workloads = (users.figures.count > 0).then_some(users.figures);
         if let [before, after] = relayed[..] {
             report.wan_bytes = after.bytes - before.bytes;
+            report.network_cpu_s = Some(cpu[1].network - cpu[0].network);
             report.overflowed_packets = Some(after.overflows - before.overflows);
         }
         Ok(report)

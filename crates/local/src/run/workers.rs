@@ -63,6 +63,10 @@ impl Workers {
         self.children.len()
     }
 
+    pub fn pids(&self) -> impl Iterator<Item = u32> {
+        self.children.iter().map(Child::id)
+    }
+
     pub fn cue(&mut self, worker: usize, cue: &Cue) -> Result<()> {
         let input = self.children[worker].stdin.as_mut().context("no pipe")?;
         let line = serde_json::to_string(cue)? + "\n";

@@ -112,6 +112,8 @@ pub struct Load {
     pub role_skew: f64,
     /// The share of chunk reads aimed at chunks acknowledged in the last second.
     pub read_recent: f64,
+    /// In `run`, the share of requests that go through the gateways of the client's own site.
+    pub http: Share,
 }
 
 impl Default for Load {
@@ -124,6 +126,7 @@ impl Default for Load {
             chunk_skew: 0.0,
             role_skew: 0.0,
             read_recent: 0.0,
+            http: Share(0),
         }
     }
 }
@@ -179,6 +182,7 @@ impl Phase {
             chunk_skew: self.chunk_skew.unwrap_or(load.chunk_skew),
             role_skew: self.role_skew.unwrap_or(load.role_skew),
             read_recent: self.read_recent.unwrap_or(load.read_recent),
+            http: load.http,
         }
     }
 }

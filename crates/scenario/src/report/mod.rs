@@ -106,6 +106,12 @@ pub struct Report {
     pub peak_rss_mb: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub peer_cpu_s: Option<f64>,
+    /// Of the load's clients, with the making of its requests and the checking of their answers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub client_cpu_s: Option<f64>,
+    /// Of the relay that imitates a `[network]`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub network_cpu_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub per_request: Option<Cost>,
     #[serde(skip_serializing_if = "Option::is_none")]

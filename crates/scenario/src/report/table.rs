@@ -93,8 +93,12 @@ impl fmt::Display for Report {
         if self.stand_in_bodies {
             row("chunk bodies", "stand-ins, charged at full size".into())?;
         }
-        if let Some(cpu_s) = self.peer_cpu_s {
-            row("peer CPU", format!("{cpu_s:.1} s"))?;
+        for (name, cpu_s) in [
+            ("peer CPU", self.peer_cpu_s),
+            ("client CPU", self.client_cpu_s),
+            ("network CPU", self.network_cpu_s),
+        ] {
+            cpu_s.map_or(Ok(()), |cpu_s| row(name, format!("{cpu_s:.1} s")))?;
         }
         if let Some(super::Cost { frames, packets, wakeups }) = self.per_request {
             let packets = packets.map(|it| format!("{it:.1} packets, ")).unwrap_or_default();

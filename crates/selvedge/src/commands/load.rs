@@ -4,7 +4,7 @@ use super::scenario_file;
 use crate::Program;
 use selvedge_live::ClientCredentials;
 use selvedge_local::{GatewayOptions, LoadOptions, Reach};
-use selvedge_scenario::Part;
+use selvedge_scenario::{Part, Share};
 use selvedge_types::{Duration, Time};
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
@@ -89,7 +89,8 @@ pub fn run(args: Args, _: &Program) -> anyhow::Result<ExitCode> {
     sites.sort_unstable();
     sites.dedup();
     let start = Time(0) + Duration::from_secs(args.start.into());
-    let gateways = GatewayOptions { addresses: args.gateways, percent: args.gateway_percent };
+    let share = Share(u32::from(args.gateway_percent) * 10_000);
+    let gateways = GatewayOptions { addresses: args.gateways, share };
     selvedge_local::load(
         reach,
         LoadOptions { gateways, seed, start, sites, part, keep_links, settle, out },

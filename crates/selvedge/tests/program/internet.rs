@@ -35,4 +35,5 @@ fn chunks_cross_the_lines_and_no_promise_breaks() {
     // A second copy can't be stored sooner than a line carries 64 KiB, which is 131 ms.
     assert!(report["chunks_by_size"]["65536"]["p50_ms"].as_f64() > Some(131.0), "{report}");
     assert!(report["wan_bytes"].as_u64() > Some(65536), "{report}");
+    assert!(report["network_cpu_s"].is_f64(), "{report}");
 }

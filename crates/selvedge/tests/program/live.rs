@@ -229,3 +229,25 @@ fn the_peers_of_up_divide_the_memory() {
     let budget = |peer| fabric.status(peer).unwrap()["role_memory_budget"].as_u64().unwrap();
     assert_eq!((0..3).map(budget).max(), Some(selvedge_live::available_memory() / 3 / 5 * 2));
 }
+
+#[test]
+fn a_fifth_of_a_load_goes_through_its_own_sites_gateways_and_the_report_has_the_clients_cpu() {
+    let scratch = tempfile::tempdir().unwrap();
+    let scenario = r#"
+        name = "http"
+        duration = "2s"
+        fabric = { peers = 3, sites = 3, roles = 3, slots = 8 }
+        load = { rate = 900, preload_chunks = 20, http = "20%" }
+        fault = [{ at = "1s", kind = "kill", who = "site:0" }]
+    "#;
+    std::fs::write(scratch.path().join("x.toml"), scenario).unwrap();
+    let report = report(selvedge(scratch.path(), "run x.toml --json").output().unwrap());
+    // A native client outlives its site's peers, and a gateway does not.
+    let [sent, failed] = ["sent", "failed"].map(|key| {
+        let kinds = report["stranded"].as_object().unwrap().values();
+        kinds.map(|kind| kind[key].as_f64().unwrap()).sum::<f64>()
+    });
+    assert!((0.1..0.3).contains(&(failed / sent)), "{report}");
+    assert!(report["client_cpu_s"].as_f64() > Some(0.0), "{report}");
+    assert!(report["network_cpu_s"].is_null(), "{report}");
+}
