@@ -53,6 +53,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Background work gets a disk's spare time](disk-queue.md)
 - [Datasets are trees of chunks, under a catalog's pin](datasets.md)
 - [A check of datasets](datasets-checked.md)
+- [A publisher asks the holders about every chunk](datasets-ask-the-holders.md)
 
 ### Roles
 

@@ -7,7 +7,6 @@ use crate::Client;
 use futures_util::{Stream, stream};
 use selvedge_dataset::{Built, Chunk, Entry, Error, Known, Node, Options, Result, Sink, Source};
 use selvedge_dataset::{Survey, Version};
-use selvedge_types::Bytes;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -60,10 +59,7 @@ impl Sink for Pass {
         match &self.known {
             None => self.survey.chunk(chunk),
             Some(known) if known.has(&chunk.hash) => Ok(()),
-            Some(_) => {
-                let chunk = Built::Chunk(chunk.hash, Bytes::copy_from_slice(chunk.bytes));
-                self.listener.blocking_send(Ok(chunk)).map_err(|_| unheard())
-            }
+            Some(_) => self.listener.blocking_send(Ok(chunk.into())).map_err(|_| unheard()),
         }
     }
 }

@@ -4,6 +4,7 @@ use alloc::string::{String, ToString};
 use selvedge_role::CallError;
 use selvedge_types::file::FileError;
 use selvedge_types::operation::{Failure, RoleError};
+use selvedge_types::request::Refusal;
 
 /// The result of anything done to a dataset.
 pub type Result<T = (), E = Error> = core::result::Result<T, E>;
@@ -26,6 +27,14 @@ pub enum Error {
     /// The fabric could not do it. A file that is taken down is [`Failure::Gone`].
     #[error(transparent)]
     Fabric(#[from] Failure),
+}
+
+impl Error {
+    /// Whether a chunk was refused because it has been taken down.
+    pub(crate) fn is_takedown(&self) -> bool {
+        matches!(self, Error::Fabric(Failure::Gone(cause)) | Error::Role(RoleError::Rejected(cause))
+            if Refusal::is_takedown(cause))
+    }
 }
 
 impl From<CallError> for Error {

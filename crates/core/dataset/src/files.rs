@@ -113,9 +113,9 @@ impl Files {
 struct Unknown(Known, Vec<Result<Built>>);
 
 impl Sink for Unknown {
-    fn chunk(&mut self, Chunk { hash, bytes, .. }: Chunk) -> Result {
-        if !self.0.has(&hash) {
-            self.1.push(Ok(Built::Chunk(hash, Bytes::copy_from_slice(bytes))));
+    fn chunk(&mut self, chunk: Chunk) -> Result {
+        if !self.0.has(&chunk.hash) {
+            self.1.push(Ok(chunk.into()));
         }
         Ok(())
     }

@@ -37,10 +37,10 @@ pub use described::{Described, escape};
 pub use error::{Error, Result};
 pub use files::Files;
 pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, Totals, join};
-pub use publish::{Built, Options, Source};
+pub use publish::{Built, Options, Source, Unsent};
 pub use read::{Listing, Walk};
 pub use store::{Fabric, Store};
 pub use survey::{Known, Survey};
 
 /// The bugs that a build with the `planted` feature can switch on.
-pub const PLANTED: &[&str] = &["commit-trusts-dropped-pin", "commit-forgets-base"];
+pub const PLANTED: &[&str] = &["commit-trusts-dropped-pin"];

@@ -261,6 +261,15 @@ impl Page {
         })
     }
 
+    /// Its files, with their names.
+    pub fn files(&self) -> impl Iterator<Item = (&[u8], &File)> {
+        let entries = if let Page::Entries(entries) = self { &entries[..] } else { &[] };
+        entries.iter().filter_map(|entry| match &entry.kind {
+            Kind::File(file) => Some((&entry.name[..], file)),
+            _ => None,
+        })
+    }
+
     /// How many levels of pages lie under it in its folder.
     pub fn height(&self) -> u16 {
         if let Page::Branches { depth, .. } = self { u16::from(*depth) + 1 } else { 0 }

@@ -1,15 +1,20 @@
 //! Stores what a new version adds, and commits it.
+//!
+//! **No commit is sent until the holders of each of the tree's chunks have said, during this
+//! publication, that they have it under the draft's pin.**
 
-use crate::catalog::{Base, Commit, Draft, LEASE};
-use crate::{Catalog, Datasets, Error, Known, Node, Result, Settings, Store, Survey, Version};
-use alloc::{collections::BTreeSet, format};
+use crate::catalog::{Commit, Draft, LEASE};
+use crate::page::{Page, join};
+use crate::{
+    Catalog, Chunk, Datasets, Error, Known, Node, Result, Settings, Store, Survey, Version,
+};
+use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
 use core::future::ready;
 use core::pin::pin;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, try_join_all};
 use futures_util::{Stream, TryStreamExt};
 use selvedge_types::file::overlap;
-use selvedge_types::operation::{Failure, RoleError};
-use selvedge_types::request::Refusal;
+use selvedge_types::operation::Failure;
 use selvedge_types::{Bytes, Duration, Hash};
 
 /// The most chunks under way.
@@ -23,8 +28,7 @@ const COMMITS: usize = 6;
 
 /// A tree to publish.
 pub trait Source {
-    /// Builds the tree into a [`Survey`]. One that can be read only once gives an empty survey,
-    /// and all the pages of the last version are then read.
+    /// Builds the tree into a [`Survey`].
     fn survey(&mut self) -> impl Future<Output = Result<Survey>>;
 
     /// Builds the tree, and gives each chunk that is not `known`, and then the root.
@@ -34,10 +38,33 @@ pub trait Source {
 /// What a [`Source`] gives.
 #[derive(Clone, Debug)]
 pub enum Built {
-    /// A chunk to store, with its hash.
-    Chunk(Hash, Bytes),
+    /// A chunk to store.
+    Chunk(Unsent),
     /// The root's top page.
     Root(Node),
+}
+
+/// A copy of a [`Chunk`].
+#[derive(Clone, Debug)]
+pub struct Unsent {
+    hash: Hash,
+    bytes: Bytes,
+    path: Vec<u8>,
+    is_piece: bool,
+}
+
+impl From<Chunk<'_>> for Built {
+    fn from(Chunk { hash, bytes, path, offset }: Chunk) -> Built {
+        let (bytes, path) = (Bytes::copy_from_slice(bytes), path.into());
+        Built::Chunk(Unsent { hash, bytes, path, is_piece: offset.is_some() })
+    }
+}
+
+fn taken_down(what: &str, path: &[u8]) -> Error {
+    let path = String::from_utf8_lossy(if path.is_empty() { b"." } else { path });
+    Error::Invalid(format!(
+        "{what} {path:?} has been taken down, so nothing was published; change it or leave it out"
+    ))
 }
 
 /// What else a publication does, in the same step.
@@ -47,10 +74,6 @@ pub struct Options {
     pub keep: Option<u64>,
     /// Changes the dataset's settings.
     pub settings: Settings,
-    /// Asks the holders about every chunk, and takes none on the last version's word.
-    // Stores again what an accepted loss took. Off, since its requests follow the dataset and not
-    // the change. Turn it on after `accept-loss` or `declare-lost`. See journal/datasets.md.
-    pub repair: bool,
 }
 
 impl<S: Store> Datasets<S> {
@@ -63,13 +86,11 @@ impl<S: Store> Datasets<S> {
         options: Options,
     ) -> Result<Version> {
         crate::check_name(name)?;
-        let Options { keep, settings, repair } = options;
+        let Options { keep, settings } = options;
         if keep == Some(0) {
             return Err(Error::Invalid("keep at least 1 version".into()));
         }
         let mut draft = self.0.call(Catalog::of(name).begin(name.into())).await?;
-        draft.base.take_if(|_| repair);
-        draft.is_resumed |= repair;
         draft.quota = settings.quota.unwrap_or(draft.quota);
         let mut added = 0;
         let stored = {
@@ -88,7 +109,7 @@ impl<S: Store> Datasets<S> {
         };
         let catalog = Catalog::of(name);
         match &error {
-            Error::Fabric(Failure::Gone(cause)) if !Refusal::is_takedown(cause) => {
+            Error::Fabric(Failure::Gone(cause)) => {
                 self.0.call(catalog.abandon(name.into(), id, 0)).await?;
                 self.0.call(catalog.replace_pin(pin)).await?;
                 let cause = format!("{cause}, so nothing was published; publish it again");
@@ -110,10 +131,8 @@ impl<S: Store> Datasets<S> {
         added: &mut u64,
     ) -> Result<Node> {
         let known = match &draft.base {
-            Some(base) if base.pin == draft.pin || self.has_its_pin(base).await? => {
-                source.survey().await?.against(&self.0, base.root).await?
-            }
-            _ => Known::default(),
+            Some(base) => source.survey().await?.against(&self.0, base.root, draft.pin).await?,
+            None => Known::default(),
         };
         let (mut root, mut recent) = (None, BTreeSet::new());
         let writes = source.build(known).try_filter_map(|built| {
@@ -121,9 +140,7 @@ impl<S: Store> Datasets<S> {
                 recent.clear();
             }
             ready(Ok(match built {
-                Built::Chunk(hash, bytes) => {
-                    recent.insert(hash).then(|| self.store(draft, hash, bytes))
-                }
+                Built::Chunk(chunk) => recent.insert(chunk.hash).then(|| self.store(draft, chunk)),
                 Built::Root(node) => {
                     root = Some(node);
                     None
@@ -136,28 +153,30 @@ impl<S: Store> Datasets<S> {
             crate::catalog::check_quota(&draft.name, *added, draft.quota)?;
         }
         drop(stored);
-        let root = root.ok_or_else(|| Error::Invalid("the tree ended before its root".into()))?;
-        // A tree that adds nothing has yet to learn whether an operator has dropped the pin.
-        if *added == 0 {
-            self.0.keep(draft.pin, root.hash).await?;
-        }
-        Ok(root)
+        root.ok_or_else(|| Error::Invalid("the tree ended before its root".into()))
     }
 
-    /// An operator may have dropped it, which no write under a later pin would show.
-    async fn has_its_pin(&self, base: &Base) -> Result<bool> {
-        match self.0.keep(base.pin, base.root).await {
-            Err(Error::Fabric(Failure::Gone(_)) | Error::Role(RoleError::Rejected(_))) => Ok(false),
-            kept => kept.map(|_| true),
+    async fn store(&self, draft: &Draft, chunk: Unsent) -> Result<u64> {
+        let Unsent { hash, bytes, path, is_piece } = chunk;
+        if !is_piece && let Some(page) = Page::decode(&bytes) {
+            let check =
+                |(name, file): (&[u8], &crate::File)| self.check_ban(file.ban(), join(&path, name));
+            let checks = Vec::from_iter(page.files().map(check));
+            try_join_all(checks).await?;
         }
-    }
-
-    async fn store(&self, draft: &Draft, hash: Hash, bytes: Bytes) -> Result<u64> {
         let size = bytes.len() as u64;
-        if !(draft.is_resumed && self.0.keep(draft.pin, hash).await?) {
-            self.0.put(draft.pin, bytes).await?;
+        let stored = async {
+            let is_kept = draft.is_resumed && self.0.keep(draft.pin, hash).await?;
+            if is_kept { Ok(()) } else { self.0.put(draft.pin, bytes).await }
+        };
+        match stored.await {
+            Err(error) if error.is_takedown() => Err(taken_down("a chunk of", &path)),
+            stored => stored.map(|()| size),
         }
-        Ok(size)
+    }
+
+    async fn check_ban(&self, ban: Hash, path: Vec<u8>) -> Result {
+        if self.0.is_banned(ban).await? { Err(taken_down("the file", &path)) } else { Ok(()) }
     }
 
     /// Ends only with an error. No safety rests on it: it saves a long upload from being refused.

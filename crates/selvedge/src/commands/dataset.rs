@@ -33,10 +33,6 @@ enum Action {
         /// Retire all but the newest N versions, in the same step
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
         keep: Option<u64>,
-        /// Check every chunk, and store again any that the fabric has lost
-        // Off. `repair` in the dataset crate's `Options` gives the gain, the reason and the journal entry.
-        #[arg(long)]
-        repair: bool,
         #[command(flatten)]
         changes: Changes,
         #[command(flatten)]
@@ -142,8 +138,8 @@ fn address() -> impl TypedValueParser<Value = Address> {
 
 pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
     match action {
-        Action::Publish { name, folder, keep, repair, changes, fabric } => {
-            let options = Options { keep, repair, settings: changes.into() };
+        Action::Publish { name, folder, keep, changes, fabric } => {
+            let options = Options { keep, settings: changes.into() };
             fabric.run(async |session| publish(session, &name, &folder, options).await)
         }
         Action::List { fabric } => fabric.run(list),

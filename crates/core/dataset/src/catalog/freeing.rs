@@ -98,9 +98,7 @@ pub(super) async fn carry(flow: Flow<'_, Catalog>, pin: PinId, place: u64, batch
     }
     flow.step("carried", |me, cx| {
         assert_eq!(me.pin, Some(pin), "the pin changes only between steps");
-        if !is_whole {
-            (me.doubted, me.met_hole) = (me.drafts, true);
-        }
+        me.met_hole |= !is_whole;
         TO_CARRY.remove(cx, &place);
         batch.pages.iter().for_each(|page| OPENED.insert(cx, &slot_of(page), &(pin, *page)));
         push(cx, pin, &children)

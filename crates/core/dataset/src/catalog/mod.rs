@@ -1,7 +1,7 @@
 //! The role that has datasets' versions, and the pin that keeps their chunks.
 //!
 //! **Every chunk of a kept version has a pin that the catalog has not dropped.** A version records
-//! the oldest pin that it needs, which is its base's if it left chunks out. A commit is refused
+//! the pin that all its chunks have, those that were not sent included. A commit is refused
 //! once that pin is dropped, and no pin is dropped while a version records it.
 
 mod freeing;
@@ -36,8 +36,6 @@ pub struct Catalog {
     pins: u64,
     /// How many drafts have begun.
     drafts: u64,
-    /// A walk found a hole, so no version of a draft up to this one serves as a base.
-    doubted: u64,
     /// The sum of what the kept versions have added.
     live: u64,
     /// About how many bytes under `pin` no version needs.
@@ -72,15 +70,9 @@ impl Catalog {
     }
 
     fn open_draft(&mut self, cx: &mut Context, name: &String) -> Result<Draft> {
-        let latest = versions::latest(cx, name)?;
-        let is_doubted = latest.as_ref().is_some_and(|it| it.draft <= self.doubted);
-        let base = latest.filter(|_| !is_doubted).map(|it| Base {
-            number: it.version.number,
-            root: it.version.root.hash,
-            pin: it.pin,
-        });
-        let is_resumed =
-            is_doubted || CUT_SHORT.contains(cx, name) || DRAFTS.under(cx, name).next().is_some();
+        let latest = versions::latest(cx, name)?.map(|it| it.version);
+        let base = latest.map(|it| Base { number: it.number, root: it.root.hash });
+        let is_resumed = CUT_SHORT.contains(cx, name) || DRAFTS.under(cx, name).next().is_some();
         let quota = DATASETS.get(cx, name)?.map_or(0, |it| it.quota);
         let pin = self.pin.ok_or(reject("the catalog has no pin"))?;
         self.drafts += 1;
@@ -106,8 +98,7 @@ impl Catalog {
             "that publication has ended, or its publisher was silent for too long; publish it again"
         );
         ensure!(
-            self.is_live(draft.pin) && self.is_live(draft.rests_on())
-                || cx.bug("commit-trusts-dropped-pin"),
+            self.is_live(draft.pin) || cx.bug("commit-trusts-dropped-pin"),
             "the publisher was silent for so long that some of its chunks may have been freed; \
              nothing was published, so publish it again"
         );
@@ -136,7 +127,7 @@ impl Catalog {
     pub fn renew(&mut self, cx: &mut Context, draft: Draft) -> Result {
         self.check_draft(cx, &draft)?;
         if versions::made_from(cx, &draft)?.is_none() {
-            DRAFTS.insert(cx, &(draft.name.clone(), draft.id), &draft.rests_on());
+            DRAFTS.insert(cx, &(draft.name.clone(), draft.id), &draft.pin);
             let lapse = Catalog::at(cx.name()).abandon(draft.name, draft.id, 0);
             cx.set_timer(&format!("draft-{}", draft.id), LEASE, lapse);
         }
@@ -227,7 +218,7 @@ impl Catalog {
     /// Moves on from a pin that an operator has dropped.
     pub fn replace_pin(&mut self, cx: &mut Context, pin: PinId) {
         if self.pin == Some(pin) {
-            (self.wants_pin, self.doubted) = (true, self.drafts);
+            self.wants_pin = true;
             self.go_on(cx, Duration::ZERO);
         }
     }

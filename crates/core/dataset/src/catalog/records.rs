@@ -10,7 +10,7 @@ pub(super) const DATASETS: Map<String, Record> = Map::new("d");
 pub(super) const VERSIONS: Map<(String, u64), Held> = Map::new("v");
 /// The versions, by their [pins](Held::pin).
 pub(super) const BY_PIN: Map<(u64, (String, u64)), ()> = Map::new("p");
-/// The publications under way, each with the oldest pin that it needs.
+/// The publications under way, each with its pin.
 pub(super) const DRAFTS: Map<(String, u64), PinId> = Map::new("o");
 /// The datasets for which a publication that was cut short may have left chunks.
 pub(super) const CUT_SHORT: Map<String, ()> = Map::new("c");
@@ -79,7 +79,7 @@ pub struct Draft {
     pub id: u64,
     /// The pin to write under.
     pub pin: PinId,
-    /// A version whose chunks may be left out.
+    /// A version whose chunks the holders are likely to have.
     pub base: Option<Base>,
     /// Whether the holders may have chunks beyond the base's, so that it pays to ask them first.
     pub is_resumed: bool,
@@ -95,22 +95,13 @@ pub struct Base {
     pub number: u64,
     /// Its root.
     pub root: Hash,
-    /// It is whole while this pin and the draft's are live, even if it is retired.
-    pub pin: PinId,
 }
 
-impl Draft {
-    /// The oldest pin that it needs.
-    pub(super) fn rests_on(&self) -> PinId {
-        self.base.map_or(self.pin, |base| base.pin)
-    }
-}
-
-/// A publisher's word that each chunk under `root` is in the draft's base, or stored under its pin.
+/// A publisher's word that the holders have each chunk of `root`'s tree under the draft's pin.
 #[stored(closed, crate = selvedge_role)]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
-    /// What `begin` gave, without a base that was not used.
+    /// What `begin` gave.
     pub draft: Draft,
     /// The tree.
     pub root: Node,

@@ -53,7 +53,7 @@ impl Catalog {
         self.recount(&mut record, 0, added);
 
         let version = Version { number: record.last, root, published_ms: cx.now_ms(), added };
-        let pin = if cx.bug("commit-forgets-base") { draft.pin } else { draft.rests_on() };
+        let pin = draft.pin;
         let key = (name.clone(), version.number);
         let held = Held { version, pin, draft: draft.id, drafts: self.drafts, rest: Rest::NONE };
         VERSIONS.insert(cx, &key, &held);

@@ -2,7 +2,7 @@
 
 use crate::memory::{Contents, Memory, chunks_of, draw, files, noise, now};
 use selvedge_dataset::catalog::{Commit, LEASE};
-use selvedge_dataset::{Catalog, Cuts, Error, Options, Settings, Store};
+use selvedge_dataset::{Catalog, Cuts, Error, Kind, Options, Settings, Store};
 use selvedge_types::Hash;
 
 /// Version 2 leaves out what version 1 has. Before it commits, version 1 is retired and `seconds` pass.
@@ -113,15 +113,40 @@ fn a_catalog_whose_pin_was_dropped_takes_whole_versions_again() {
 }
 
 #[test]
-fn a_repair_stores_only_what_was_lost() {
-    let (fabric, tree) = (Memory::default(), draw(1, 30));
-    let before = fabric.publish("obs", &tree, None).unwrap().added;
-    let (_, (lost, _)) = fabric.world().chunks.pop_first().unwrap();
-    assert!(matches!(fabric.read("obs"), Err(Error::Broken(_))));
-    let options = Options { repair: true, ..Options::default() };
-    now(fabric.datasets().publish("obs", files(Cuts::TINY, &tree), options)).unwrap();
-    assert_eq!(fabric.world().sent, before + lost.len() as u64);
-    assert_eq!(fabric.read("obs@1").unwrap(), tree);
+fn a_new_version_stores_again_whichever_chunk_its_base_has_lost() {
+    let tree = draw(1, 30);
+    for hash in chunks_of(&[&tree]) {
+        let (fabric, mut changed) = (Memory::default(), tree.clone());
+        let before = fabric.publish("obs", &tree, None).unwrap().added;
+        let (lost, _) = fabric.world().chunks.remove(&hash).unwrap();
+        assert!(matches!(fabric.read("obs"), Err(Error::Broken(_))));
+        fabric.publish("obs", &tree, None).unwrap();
+        assert_eq!(fabric.world().sent, before + lost.len() as u64);
+        assert_eq!(fabric.read("obs@1").unwrap(), tree);
+
+        fabric.world().chunks.remove(&hash);
+        fabric.world().lists_losses = true;
+        changed.insert(b"a/new".into(), noise(9, 200));
+        fabric.publish("obs", &changed, None).unwrap();
+        assert_eq!(fabric.read("obs@3").unwrap(), changed);
+    }
+}
+
+#[test]
+fn a_file_or_a_chunk_that_is_taken_down_is_named_and_gets_no_version() {
+    for (size, is_ban) in [(9, true), (200, true), (9000, true), (200, false)] {
+        let (fabric, mut tree) = (Memory::default(), draw(1, 30));
+        tree.insert(b"b/bad".into(), noise(9, size));
+        fabric.publish("obs", &tree, None).unwrap();
+        let opened = now(fabric.datasets().open(&"obs/b/bad".parse().unwrap()));
+        let Kind::File(file) = opened.unwrap().1.kind else { panic!() };
+        fabric.world().taken_down.insert(if is_ban { file.ban() } else { file.hash() });
+        for name in ["obs", "other", "other"] {
+            let error = fabric.publish(name, &tree, None).unwrap_err().to_string();
+            assert!(error.contains(r#""b/bad" has been taken down"#), "{error}");
+        }
+        assert_eq!(fabric.publish("obs", &draw(1, 30), None).unwrap().number, 2);
+    }
 }
 
 /// Begins to publish the latest version's tree again, with no base.
@@ -180,9 +205,8 @@ fn no_version_builds_on_an_old_pin_that_an_operator_dropped_during_a_walk() {
 }
 
 #[test]
-#[should_panic(expected = "the fabric lacks chunk")]
-fn known_issue_a_new_version_inherits_what_its_base_has_lost() {
+fn a_new_version_does_not_inherit_what_its_base_has_lost() {
     let (fabric, tree) = lose_a_piece();
     fabric.publish("obs", &tree, None).unwrap();
-    fabric.read("obs@2").unwrap();
+    assert_eq!(fabric.read("obs@2").unwrap(), tree);
 }

@@ -4,7 +4,7 @@ use futures_util::FutureExt;
 use selvedge_dataset::{Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Version};
 use selvedge_role::{Effect, Env, Input, Registry, State, Turn, outbox, reject};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
-use selvedge_types::request::CallId;
+use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Duration, Generation, Hash, PinId, Probe, Rng, RoleId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -24,6 +24,11 @@ pub struct World {
     pub sent: u64,
     /// Writes fail once so many bytes have been sent.
     pub cut_at: Option<u64>,
+    /// How many of the requests only asked to keep a chunk.
+    pub keeps: u64,
+    /// Whether what is absent reads as lost, as it does until the loss is accepted.
+    pub lists_losses: bool,
+    pub taken_down: BTreeSet<Hash>,
     pub before_commit: Option<Box<dyn FnOnce() + Send>>,
     generation: Generation,
     resolved: Vec<(CallId, Generation, selvedge_role::Result<Bytes>)>,
@@ -95,6 +100,10 @@ impl World {
     }
 
     fn keep(&mut self, pin: PinId, hash: Hash) -> Outcome {
+        if self.taken_down.contains(&hash) {
+            self.chunks.remove(&hash);
+            return Err(Failure::Gone(Refusal::TakenDown.to_string()));
+        }
         if !self.pins.contains(&pin) {
             self.drop_pin(pin);
             return Err(Failure::Gone("the pin is dropped".into()));
@@ -104,6 +113,12 @@ impl World {
     }
 
     fn get(&self, hash: Hash) -> Outcome {
+        if self.lists_losses && !self.chunks.contains_key(&hash) {
+            return Err(Failure::Refused {
+                cause: "lost".into(),
+                retry_after: Failure::OPERATOR_WAIT,
+            });
+        }
         Ok(self.chunks.get(&hash).map_or(Done::Absent, |(bytes, _)| Done::Chunk(bytes.clone())))
     }
 
@@ -171,6 +186,7 @@ impl World {
 
     fn execute(&mut self, operation: Operation) -> Outcome {
         (self.requests, self.serial) = (self.requests + 1, self.serial + 1);
+        self.keeps += u64::from(matches!(operation, Operation::Keep { .. }));
         match operation {
             Operation::Get(hash) => self.get(hash),
             Operation::Keep { hash, pin, .. } => self.keep(pin, hash),
@@ -220,8 +236,8 @@ impl Fabric for Memory {
         std::future::pending().await
     }
 
-    fn lists_takedown(&self, _: &Hash) -> Option<bool> {
-        Some(false)
+    fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
+        Some(self.world().taken_down.contains(hash))
     }
 }
 

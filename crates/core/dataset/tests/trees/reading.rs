@@ -75,7 +75,13 @@ impl Source for Raw {
     fn build(self, _: Known) -> impl Stream<Item = Result<Built>> {
         let hash = Hash::of(&self.0);
         let root = Built::Root(Node { hash, totals: Totals::default() });
-        stream::iter([Built::Chunk(hash, self.0.into()), root].map(Ok))
+        stream::iter(
+            [
+                selvedge_dataset::Chunk { hash, bytes: &self.0, path: b"", offset: None }.into(),
+                root,
+            ]
+            .map(Ok),
+        )
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a version stores and asks for follows its change, and not the dataset.
+//! What a version stores and reads follows its change, and not the dataset.
 
 use crate::memory::{Contents, Memory, files, noise, now};
 use selvedge_dataset::{Cuts, Options};
@@ -11,11 +11,13 @@ fn a_few_bytes_inserted_or_a_folder_renamed_cost_little() {
     let fabric = Memory::default();
     let cost = |tree: &Contents| {
         fabric.world().requests = 0;
+        fabric.world().keeps = 0;
         fabric.world().sent = 0;
         now(fabric.datasets().publish("obs", files(Cuts::STANDARD, tree), Options::default()))
             .unwrap();
         let world = fabric.world();
-        (world.requests, world.sent)
+        assert!(world.keeps <= world.chunks.len() as u64);
+        (world.requests - world.keeps, world.sent)
     };
     assert!(cost(&tree).0 > 2000);
     tree.get_mut(&b"large"[..]).unwrap().splice(1000..1000, *b"eighteen new bytes");

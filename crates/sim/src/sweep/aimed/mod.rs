@@ -22,7 +22,7 @@ const SCENARIOS: &[&str] = &[
     include_str!("window-forgets-numbers.toml"),
     include_str!("index-hides-lost-names.toml"),
     include_str!("ended-visit-returns.toml"),
-    include_str!("commit-forgets-base.toml"),
+    include_str!("commit-trusts-dropped-pin.toml"),
 ];
 
 /// Each is played once in this many seeds.
