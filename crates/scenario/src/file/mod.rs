@@ -285,6 +285,9 @@ pub struct Expect {
     pub role_read_p99_ms: Option<u64>,
     pub role_write_p99_ms: Option<u64>,
     pub other_roles_p99_ms: Option<u64>,
+    pub chunk_get_p99_ms: Option<u64>,
+    pub chunk_put_p99_ms: Option<u64>,
+    pub running_marked_down: Option<u64>,
 }
 
 fn is_false(flag: &bool) -> bool {

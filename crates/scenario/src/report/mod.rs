@@ -254,6 +254,7 @@ impl Report {
         let unforced = of_roles(self.longest_unforced_gap_ms);
         let changes = of_roles(self.generation_changes as f64);
         let most_changes = of_roles(self.most_generation_changes as f64);
+        let marked_down = self.running_marked_down as f64;
         for (key, limit, figure) in [
             ("failed", expect.failed, failed),
             ("acknowledged_lost", expect.acknowledged_lost, lost),
@@ -266,6 +267,9 @@ impl Report {
             ("role_read_p99_ms", expect.role_read_p99_ms, p99(Kind::RoleRead)),
             ("role_write_p99_ms", expect.role_write_p99_ms, p99(Kind::RoleWrite)),
             ("other_roles_p99_ms", expect.other_roles_p99_ms, self.strain.other_roles_p99_ms),
+            ("chunk_get_p99_ms", expect.chunk_get_p99_ms, p99(Kind::ChunkGet)),
+            ("chunk_put_p99_ms", expect.chunk_put_p99_ms, p99(Kind::ChunkPut)),
+            ("running_marked_down", expect.running_marked_down, Some(marked_down)),
         ] {
             let Some(limit) = limit else { continue };
             let detail = match figure {

@@ -333,6 +333,8 @@ fn an_expectation_fails_if_nothing_was_measured_for_it() {
     for (key, roles, load) in [
         ("role_read_p99_ms", 1, reads),
         ("role_write_p99_ms", 1, reads),
+        ("chunk_put_p99_ms", 1, reads),
+        ("chunk_get_p99_ms", 1, ""),
         ("other_roles_p99_ms", 1, "load = { rate = 10, mix = { role_read = 1 } }"),
         ("failed", 1, ""),
         ("acknowledged_lost", 1, ""),
