@@ -22,7 +22,14 @@ Further testers on live peers broke each of these. The kept reply counts as the 
 
 Dropping the replies at the receiver's deletion, or after a time, lost too: a caller that asks again would get an error for a call that has run.
 
+## Callers that live
+
+A reply still stayed while its caller lived and made no other call, even in a deleted role. Now the keeper sends such a caller a reminder, which runs no code, and the caller answers with the empty message.
+A deleted role reminds all who have a large reply. One that lives spares the first MiB of them, and any caller that has called within a minute, so a full role still has the room that the second attempt above took away.
+
+It is safe because the rule for dropping a reply is unchanged: only the caller's next message replaces it. That message queues behind the call, and leaves only once the call's result has committed.
+So a reminder that comes early, twice or from a deposed owner frees nothing that can still be asked for. `a_caller_that_is_reminded_before_it_has_its_reply_still_gets_it` plays the early one.
+
 ## Still open
 
-A reply stays while its caller lives and makes no other call, even in a deleted role: `known_issue_a_deleted_role_keeps_its_last_reply_to_a_role_that_lives`. So does a small one, and one that an older release took. A full role makes a read wait whose reply is larger than the last.
-A whole fix would keep such replies in an account of their own, which no method's growth could borrow from.
+A reply of up to 1 KiB stays with its sender's message number. So do the large ones of a role that an older release deleted, until it is deleted again. A full role makes a read wait whose reply is larger than the last.

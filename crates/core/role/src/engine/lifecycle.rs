@@ -220,6 +220,7 @@ impl Runner<'_> {
             cx.lifecycle.deletion = Some(Deletion::Done);
             cx.save_lifecycle();
             cx.expire_after_deletion();
+            cx.remind_after_deletion();
             self.turn.mark = Some("role-deleted");
             self.stamp();
         }

@@ -6,6 +6,7 @@ mod calls;
 mod expiry;
 pub(crate) mod flows;
 mod invariants;
+mod kept_replies;
 pub(crate) mod layout;
 pub(crate) mod lifecycle;
 pub(crate) mod lift;

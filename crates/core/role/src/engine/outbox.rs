@@ -1,23 +1,16 @@
 //! Effects that wait to be done, and what happens when they are.
 
+use super::kept_replies;
 use super::layout::{self, Space};
 use super::messages::Subject;
-use super::overlay::{Direction, Span};
 use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::error::{shorten, within};
 use crate::api::flow::Waiter;
 use crate::{Context, Effect, Result, State, limits};
-use alloc::vec::Vec;
 use core::ops::Bound;
 use selvedge_types::operation::Invocation;
-use selvedge_types::{Bytes, Generation, Hash, Incarnation, RoleId};
-
-/// A larger reply is not left with the role that gave it, once its caller is deleted.
-const LARGE_REPLY: usize = 1024;
-
-/// The class of the notes of such replies, among the receivers.
-const KEEPERS: u64 = 3;
+use selvedge_types::{Bytes, Generation, Hash, Incarnation};
 
 /// The unfinished effects whose numbers are above `after`, in order. No number is 0.
 ///
@@ -82,7 +75,7 @@ impl Context<'_> {
     }
 
     /// Roles and resources are counted in separate `class`es, as they may share a name.
-    fn last_seq(&self, class: u64, receiver: &str) -> (Bytes, u64) {
+    pub(crate) fn last_seq(&self, class: u64, receiver: &str) -> (Bytes, u64) {
         let key = Space::Receivers.key(&[class], receiver.as_bytes());
         let last = self.store.get(&key).and_then(|seq| self.decode(seq));
         (key, last.unwrap_or(0))
@@ -93,24 +86,6 @@ impl Context<'_> {
         let seq = self.number_after(last);
         self.store.set(key, layout::encode(&seq));
         seq
-    }
-
-    /// A receiver keeps its last reply until the next message, and a deleted role would send none.
-    /// So this sends up to `most` empty ones, and says whether that was all.
-    pub(crate) fn release_replies(&mut self, most: usize) -> bool {
-        let span = Span::of_prefix(Space::Receivers.key(&[KEEPERS], &[]).into());
-        let notes = self.store.scan(span, Direction::Up).take(most);
-        let notes: Vec<_> =
-            notes.map(|(key, it)| (Bytes::copy_from_slice(key), it.clone())).collect();
-        for (key, note) in &notes {
-            self.store.remove(key.clone());
-            if let Some((role, seq)) = self.decode::<(RoleId, u64)>(note)
-                && self.last_seq(0, role.as_str()).1 == seq
-            {
-                self.ask(role, Bytes::new());
-            }
-        }
-        notes.len() < most
     }
 
     /// The lower half of a number counts, and the upper half is the owner's view. So a role that
@@ -131,7 +106,7 @@ impl Runner<'_> {
         let effect = (is_empty || is_long).then(|| self.cx.decode(&effect)).flatten();
         let is_outside =
             matches!(effect, Some(Effect::Outside { .. } | Effect::OutsideWithoutOrigin { .. }));
-        let is_large = result.as_ref().is_ok_and(|it| it.len() > LARGE_REPLY);
+        let is_large = kept_replies::is_large(&result);
         let is_chunk = match &effect {
             // An empty reply is no JSON. It says that the real one will come as a message.
             Some(Effect::Message { invocation, .. }) if is_empty => {
@@ -154,11 +129,7 @@ impl Runner<'_> {
             (None, _) => {}
         }
         if let Some(Effect::Message { invocation, seq }) = effect.filter(|_| is_large) {
-            let key = Space::Receivers.key(&[KEEPERS], invocation.role.as_str().as_bytes());
-            self.cx.store.set(key, layout::encode(&(invocation.role, seq)));
-            if self.cx.lifecycle.is_deleted() {
-                self.cx.release_replies(2);
-            }
+            self.cx.note_keeper(invocation.role, seq);
         }
     }
 

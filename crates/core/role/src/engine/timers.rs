@@ -44,12 +44,14 @@ impl Timer {
 pub(crate) enum Chore {
     Expiry,
     Replies,
+    Reminders,
 }
 
 impl Chore {
     /// These bytes are in no UTF-8, so no role can choose such a name.
     pub(crate) fn name(self) -> &'static [u8] {
         match self {
+            Chore::Reminders => &[0xFC],
             Chore::Expiry => &[0xFD],
             Chore::Replies => &[0xFE],
         }
@@ -73,7 +75,8 @@ impl Context<'_> {
     pub(crate) fn arm(&mut self, name: &[u8], due: u64, timer: &Timer) {
         self.disarm(name);
         self.ledger.timers += 1;
-        let is_wait = matches!(timer.action, Action::Resume(..)) && name != Chore::Expiry.name();
+        let is_wait = matches!(timer.action, Action::Resume(..))
+            && ![Chore::Expiry.name(), Chore::Reminders.name()].contains(&name);
         let record = match is_wait {
             true => layout::encode(&(due, self.limit_wait(name, due))),
             false => layout::encode(&due),
@@ -165,6 +168,9 @@ impl Runner<'_> {
         let Some(timer) = timer else { return };
         match &timer.action {
             Action::Resume(_, Ok(notes)) if name == Chore::Expiry.name() => self.cx.expire(notes),
+            Action::Resume(_, Ok(notes)) if name == Chore::Reminders.name() => {
+                self.cx.remind_callers(notes)
+            }
             Action::Resume(..) if name == Chore::Replies.name() => self.cx.ask_about_replies(),
             Action::Resume(waiter, result) => {
                 self.resume_flow(*waiter, result.clone(), timer.failures);

@@ -109,12 +109,54 @@ fn a_role_keeps_no_large_reply_for_a_role_that_was_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "the hub keeps")]
-fn known_issue_a_deleted_role_keeps_its_last_reply_to_a_role_that_lives() {
+fn a_deleted_role_keeps_no_large_reply_for_a_role_that_lives() {
     let mut world = world();
-    world.call(Till::at("a").fetch(100_000)).unwrap();
+    for caller in 0..20 {
+        world.call(Till::at(caller).fetch(100_000)).unwrap();
+    }
     delete(&mut world, "hub");
     assert_hub_is_small(&mut world);
+}
+
+#[test]
+fn a_role_keeps_a_mebibyte_of_replies_for_callers_that_have_gone_quiet() {
+    let (mut world, hub) = (world(), id("till/hub"));
+    world.fail_over(&hub);
+    world.roles.get_mut(&hub).unwrap().ballast = 2 << 20;
+    for caller in 0..300 {
+        let call = world.fresh_id();
+        world.send(&call, Till::at(caller).fetch(50_000));
+    }
+    world.run(180_000);
+    let left: usize = world.roles[&hub].state.values().map(|it| it.len()).sum();
+    assert!((900_000..1_100_000).contains(&left), "the hub keeps {left} bytes");
+    assert_eq!(world.roles[&hub].next_timer, None);
+    assert_eq!(world.call(Till::at("hub").refunds()), Ok(300), "each call ran once");
+}
+
+#[test]
+fn a_caller_that_is_reminded_before_it_has_its_reply_still_gets_it() {
+    let (mut world, hub, caller) = (world(), id("till/hub"), id("till/a"));
+    let call = world.fresh_id();
+    world.send(&call, Till::at("a").fetch(100_000));
+    // Each answer is lost.
+    let deliver = |world: &mut World, role: &selvedge_types::RoleId| {
+        let Some((_, Effect::Message { invocation: to, seq })) =
+            outbox(&world.roles[role].state, 0).next()
+        else {
+            panic!("no message")
+        };
+        let from = Fence { role: role.clone(), generation: Generation(1) };
+        let id = &CallId::Message { from, seq, backlog: 0 };
+        world.turn(&to.role, Input::Call { id, method: &to.method, args: &to.args });
+    };
+    deliver(&mut world, &caller);
+    delete(&mut world, "hub");
+    world.turn(&hub, Input::Timer);
+    deliver(&mut world, &hub);
+    assert_hub_is_small(&mut world);
+    assert_eq!(world.result(&call), Some(Ok(100_000)));
+    assert_eq!(world.call(Till::at("hub").refunds()), Ok(0), "the call did not run again");
 }
 
 #[test]
