@@ -35,6 +35,8 @@ pub struct DataPlaneTuning {
     pub memory_bytes: u64,
     /// The memory of the whole process, in which roles and the index of chunks both lie.
     pub total_memory_bytes: u64,
+    /// The most that the fences of roles' chunks may take, where memory and disk are ample.
+    pub fence_bytes: u64,
     /// The journal is not compacted below this size.
     pub checkpoint_bytes: u64,
     /// The most of its disk that the peer gives to its site's cache.
@@ -60,6 +62,7 @@ impl Default for DataPlaneTuning {
             unload_after: Duration::from_secs(300),
             memory_bytes: u64::MAX / 16,
             total_memory_bytes: u64::MAX / 4,
+            fence_bytes: 64 << 20,
             checkpoint_bytes: 32 << 20,
             cache_bytes: 4 << 30,
             size: None,
@@ -75,7 +78,7 @@ impl DataPlaneTuning {
     pub fn draw(rng: &mut Rng) -> DataPlaneTuning {
         let usual = DataPlaneTuning::default();
         let ms = Duration::from_millis;
-        DataPlaneTuning {
+        let drawn = DataPlaneTuning {
             timeout: rng.between(ms(300), ms(1500)),
             resend: rng.between(ms(150), ms(600)),
             question_interval: rng.pick(&[ms(0), ms(20), ms(100)]),
@@ -88,6 +91,10 @@ impl DataPlaneTuning {
             checkpoint_bytes: rng.pick(&[2 << 10, 32 << 10, usual.checkpoint_bytes]),
             cache_bytes: rng.pick(&[0, 2 << 10, 64 << 10, usual.cache_bytes]),
             ..usual
-        }
+        };
+        // Room for no fence, for two, or for all.
+        let is_small = drawn.checkpoint_bytes < usual.checkpoint_bytes;
+        let fence_bytes = if is_small { drawn.checkpoint_bytes / 128 } else { usual.fence_bytes };
+        DataPlaneTuning { fence_bytes, ..drawn }
     }
 }

@@ -441,6 +441,10 @@ impl DataPlane {
                 Some(Err(RoleError::Rejected(selvedge_role::Effect::NO_SUCH_CHUNK.into())))
             }
             Err(Failure::TooLarge(cause)) => Some(Err(RoleError::TooLarge(cause))),
+            Err(Failure::Fenced(least)) => {
+                let (owners, mut ocx) = self.owners();
+                return owners.on_fenced(cx, &mut ocx, op, least);
+            }
             // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
             Ok(Done::Report(_)) | Err(_) => None,
         };

@@ -9,7 +9,7 @@ use super::replicas::Replicas;
 use alloc::vec::Vec;
 use selvedge_role::Lifecycle;
 use selvedge_store::Lsn;
-use selvedge_types::{Cx, Duration, Fence, RoleId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, Fence, Generation, RoleId, Time, ViewVersion};
 
 /// Roughly what a checkpoint writes for each role besides its state, and for each slot.
 pub const ROLE_BYTES: u64 = 64;
@@ -188,7 +188,10 @@ fn write_slots(replicas: &mut Replicas, found: &Coverage, file: u64) -> Vec<Role
         if contents.caught_up_in > ViewVersion(0) {
             caught_up_in.push((slot, contents.caught_up_in));
         }
-        for (role, &generation) in &contents.fences {
+        if contents.fences.floor() > Generation(0) && !found.has_floor(file, slot) {
+            entries.push(Entry::Floor { slot, generation: contents.fences.floor() });
+        }
+        for (role, &generation) in contents.fences.iter() {
             if !found.has_fence(file, slot, role) {
                 entries
                     .push(Entry::Fence { slot, fence: Fence { role: role.clone(), generation } });

@@ -16,6 +16,7 @@ pub struct Coverage {
     states: Table<RoleId, u64>,
     seals: Table<RoleId, u64>,
     fences: Table<(SlotId, RoleId), u64>,
+    floors: Table<SlotId, u64>,
     marks: u64,
     /// Where the last snapshot began, and the last copy by a checkpoint.
     snapshot: u64,
@@ -58,6 +59,10 @@ impl Coverage {
                 self.fences.insert((*slot, fence.role.clone()), file);
                 None
             }
+            Entry::Floor { slot, generation } if *generation >= replicas.floor_of(*slot) => {
+                self.floors.insert(*slot, file);
+                None
+            }
             Entry::Marks { .. } => {
                 self.marks = file;
                 None
@@ -79,6 +84,10 @@ impl Coverage {
 
     pub fn has_fence(&self, file: u64, slot: SlotId, role: &RoleId) -> bool {
         self.fences.get(&(slot, role.clone())).is_some_and(|&since| since >= file)
+    }
+
+    pub fn has_floor(&self, file: u64, slot: SlotId) -> bool {
+        self.floors.get(&slot).is_some_and(|&since| since >= file)
     }
 
     pub fn has_marks(&self, file: u64) -> bool {

@@ -2,6 +2,7 @@
 
 use super::budget::Budget;
 use super::checkpoint::Checkpoint;
+use super::fences::Fences;
 use super::recovery::Recovery;
 use super::{Pos, Record, Replicas};
 use crate::DataPlaneTuning;
@@ -19,7 +20,7 @@ const SLOTS: u32 = 3;
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Image {
     roles: BTreeMap<RoleId, (Generation, Pos, State)>,
-    fences: BTreeMap<(SlotId, RoleId), Generation>,
+    fences: BTreeMap<SlotId, Fences>,
     caught_up: BTreeMap<SlotId, ViewVersion>,
     blank: bool,
 }
@@ -85,7 +86,9 @@ impl Process {
                 let copy = (replica.seal, replica.log.last(), replica.log.snapshot());
                 image.roles.insert(role.clone(), copy);
             }
-            image.fences.extend(contents.fences.iter().map(|(it, at)| ((slot, it.clone()), *at)));
+            if contents.fences != Fences::default() {
+                image.fences.insert(slot, contents.fences.clone());
+            }
             if contents.caught_up_in > ViewVersion(0) {
                 image.caught_up.insert(slot, contents.caught_up_in);
             }
@@ -120,6 +123,7 @@ fn change(replicas: &mut Replicas, rng: &mut Rng) {
         0 => replicas.drop_slot(slot),
         1 => replicas.forget_caught_up(rng.one_in(2)),
         2..4 => replicas.record_caught_up(slot, ViewVersion(rng.below(9)), Extent::default()),
+        4 if rng.one_in(2) => replicas.raise_floor(slot, Generation(rng.below(60))),
         4..6 => replicas.raise_fence(slot, &Fence { role, generation: Generation(rng.below(99)) }),
         6..9 => replicas.seal(&role, next),
         9..12 => {

@@ -41,7 +41,9 @@ impl Replicas {
         let changed = contents.sum.changed.iter().map(|role| term(role, &self.roles[role]));
         let fences =
             contents.fences.iter().map(|(role, fence)| hash([role.point(), 0, 0, fence.0]));
-        changed.chain(fences).fold(contents.sum.total, u64::wrapping_add)
+        let floor = Some(contents.fences.floor().0).filter(|&it| it > 0);
+        let floor = floor.map(|floor| hash([0, 0, 0, floor]));
+        changed.chain(fences).chain(floor).fold(contents.sum.total, u64::wrapping_add)
     }
 
     /// Makes the slot's later digests cheap.

@@ -40,6 +40,8 @@ pub enum Entry<'a> {
     Takedowns { heeded: Heeded, chunks: Extent },
     /// The peer has taken the place of a holder that had lost segments, and counts as one.
     Bereft(SlotId),
+    /// The slot refuses chunks from lower generations of any role. It replaces the fences up to it.
+    Floor { slot: SlotId, generation: Generation },
 }
 
 /// How many of the fabric's first takedowns the segments are known to heed.

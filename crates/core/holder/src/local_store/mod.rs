@@ -10,6 +10,7 @@ mod crash_tests;
 mod digest;
 mod disk;
 mod entry;
+mod fences;
 mod gated;
 mod gauge;
 mod log;
@@ -484,6 +485,7 @@ impl LocalStore {
     pub fn flush(&mut self, cx: &mut Cx) {
         self.share_space(cx);
         if self.me.is_some() && !self.closing && self.gauge.has_surveyed() {
+            self.thin_fences(cx);
             self.checkpoint.step(cx, &mut self.replicas, &self.gauge.budget);
         }
         self.gauge.budget.refused = None;

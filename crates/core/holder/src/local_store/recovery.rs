@@ -91,11 +91,8 @@ impl Recovery {
                     Added::Nothing => {}
                 }
             }
-            Entry::Fence { slot, fence } => {
-                let fences = &mut replicas.slots.entry(slot).or_default().fences;
-                let generation = fences.entry(fence.role).or_default();
-                *generation = fence.generation.max(*generation);
-            }
+            Entry::Fence { slot, fence } => _ = replicas.set_fence(slot, &fence),
+            Entry::Floor { slot, generation } => _ = replicas.set_floor(slot, generation),
             Entry::Bereft(slot) => _ = replicas.bereft.insert(slot),
             Entry::Dropped(slot) => {
                 replicas.forget(slot);

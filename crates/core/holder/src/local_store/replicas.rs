@@ -6,6 +6,7 @@ use super::carried::Carried;
 use super::copying::Copying;
 use super::digest::Sum;
 use super::entry::{Entry, Heeded};
+use super::fences::Fences;
 use super::log::{Log, page_of};
 use super::record::{Pos, Record};
 use crate::DataPlaneTuning;
@@ -15,7 +16,7 @@ use alloc::vec::Vec;
 use core::ops::Bound;
 use selvedge_role::State;
 use selvedge_store::{Extent, Journal, Lsn};
-use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, Table, ViewVersion};
+use selvedge_types::{Cx, Generation, PeerId, RoleId, SlotId, Table, ViewVersion};
 
 /// A puller may keep this many pages of records in a log's tail, beyond twice its usual size.
 const PINNED_PAGES: u64 = 32;
@@ -44,8 +45,8 @@ pub struct Replica {
 pub struct Contents {
     pub roles: Vec<RoleId>,
     pub(super) sum: Sum,
-    /// For each role that stored a chunk here, the highest generation that did.
-    pub fences: BTreeMap<RoleId, Generation>,
+    /// The generations below which it refuses roles' chunks.
+    pub fences: Fences,
     /// The disk had everything acknowledged before this epoch, or 0.
     pub caught_up_in: ViewVersion,
 }
@@ -74,6 +75,9 @@ pub struct Replicas {
     pub(super) tail_bytes: u64,
     /// The same for what their async calls hold, which is part of their states.
     pub(super) held_bytes: u64,
+    /// The size of every slot's fences, and whose turn it is to give some up.
+    pub(super) fence_bytes: u64,
+    pub(super) next_to_thin: SlotId,
     /// How many roles are deleted and packed.
     pub(super) packed: u64,
     /// The slots of the roles that were last taken out of their sums, oldest first.
@@ -106,6 +110,8 @@ impl Replicas {
             state_bytes: 0,
             tail_bytes: 0,
             held_bytes: 0,
+            fence_bytes: 0,
+            next_to_thin: SlotId(0),
             packed: 0,
             taken_out: VecDeque::new(),
             names: BTreeSet::new(),
@@ -327,21 +333,6 @@ impl Replicas {
         }
     }
 
-    /// The highest generation of `role` that has stored a chunk in `slot`.
-    pub fn fence_of(&self, slot: SlotId, role: &RoleId) -> Generation {
-        self.contents(slot)
-            .and_then(|contents| contents.fences.get(role).copied())
-            .unwrap_or_default()
-    }
-
-    /// Records the fence, unless the slot has one as high.
-    pub fn raise_fence(&mut self, slot: SlotId, fence: &Fence) {
-        if fence.generation > self.fence_of(slot, &fence.role) {
-            self.slots.entry(slot).or_default().fences.insert(fence.role.clone(), fence.generation);
-            self.write(&Entry::Fence { slot, fence: fence.clone() });
-        }
-    }
-
     /// Records that the slot has caught up in `epoch`, with the chunk files at `chunks`.
     pub fn record_caught_up(&mut self, slot: SlotId, epoch: ViewVersion, chunks: Extent) {
         let entry = self.set_caught_up(slot, epoch, chunks);
@@ -420,6 +411,7 @@ impl Replicas {
 
     pub(super) fn forget(&mut self, slot: SlotId) -> bool {
         let Some(contents) = self.slots.remove(&slot) else { return false };
+        self.fence_bytes -= contents.fences.bytes();
         for role in &contents.roles {
             let Some(replica) = self.roles.remove(role) else { continue };
             self.names.remove(role);

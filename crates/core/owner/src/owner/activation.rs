@@ -36,6 +36,8 @@ pub struct Activation {
     pub role: RoleId,
     pub slot: SlotId,
     pub generation: Generation,
+    /// The next generation is at least this, since a slot takes no chunk from a lower one.
+    least: Generation,
     /// This process, once the role runs.
     pub process: Incarnation,
     /// The version that the role needs, if this build has a lower one.
@@ -77,6 +79,7 @@ impl Activation {
             role,
             slot,
             generation: Generation(0),
+            least: Generation(0),
             phase: Phase::Waiting,
             gate: Gate::default(),
             outbox: Outbox::default(),
@@ -120,7 +123,7 @@ impl Activation {
         let old = core::mem::replace(self, Activation::new(self.role.clone(), self.slot));
         old.gate.abandon(cx, epoch);
         old.unfinished.values().for_each(|caller| caller.answer(cx, epoch, Response::Deposed));
-        (self.queued, self.armed) = (old.queued, old.armed);
+        (self.queued, self.armed, self.least) = (old.queued, old.armed, old.least);
         (self.is_declared, self.unload_at) = (old.is_declared, old.unload_at);
     }
 
@@ -137,6 +140,20 @@ impl Activation {
             self.step_down(cx, self.gate.epoch);
             self.advance(cx, ocx, shared);
         }
+    }
+
+    /// A slot takes no chunk from this generation. Only a rightful owner will get another.
+    pub fn rise_to(
+        &mut self,
+        cx: &mut Cx,
+        ocx: &mut OwnerCx,
+        shared: &mut Shared,
+        least: Generation,
+    ) {
+        cx.mark("owner-rises-to-floor");
+        self.least = least;
+        self.step_down(cx, self.gate.epoch);
+        self.advance(cx, ocx, shared);
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared, skipped: bool) {
@@ -176,7 +193,11 @@ impl Activation {
         match self.phase {
             Phase::Waiting if config.missing.is_empty() => {
                 let next = store.replicas.seal_of(role).next_in(store.view.version());
-                let Some(generation) = next else { return };
+                let Some(generation) = next.map(|it| it.max(self.least)) else { return };
+                assert!(
+                    generation.view() == store.view.version(),
+                    "{role} leaves its view's range"
+                );
                 assert!(generation > store.replicas.seal_of(role), "{role} reuses a generation");
                 cx.mark("owner-seals");
                 self.gate.enter(config.epoch, None);

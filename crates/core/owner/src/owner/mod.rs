@@ -273,6 +273,22 @@ impl Owners {
         }
     }
 
+    /// An effect was refused, since its generation is below `least`. If this peer lacks that view,
+    /// the effect is sent again, by when it has the view or has lost the role.
+    pub fn on_fenced(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, op: OpId, least: Generation) {
+        if let Some((role, generation, Target::Chunks(_))) = self.shared.effects.get(&op).cloned()
+            && generation < least
+            && least.view() <= ocx.store.view.version()
+        {
+            self.with(cx, ocx, &role, |it, cx, ocx, shared| {
+                if it.generation == generation {
+                    it.rise_to(cx, ocx, shared, least);
+                }
+            });
+        }
+        self.on_effect(cx, ocx, op, None);
+    }
+
     /// An outside resource answered an effect. After an error it is sent again.
     pub fn on_outside(
         &mut self,

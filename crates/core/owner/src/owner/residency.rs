@@ -175,6 +175,6 @@ impl Activation {
             && !self.is_resending()
             && self.unfinished.is_empty()
             && !store.replicas.working().contains(&self.role)
-            && reloads < MOST_RELOADS
+            && (reloads < MOST_RELOADS || self.generation.view() < store.view.version())
     }
 }

@@ -36,6 +36,14 @@ const SCRIPTS: &[&[Step]] = &[
     &[Append(X, 1), Put(X, 1), Append(Y, 2), Restart(A), Restart(B), Restart(C), Read(X)],
 ];
 
+/// Holders have no room for fences, so each gives way to a floor at once.
+#[rustfmt::skip]
+const FLOOR_SCRIPTS: &[&[Step]] = &[
+    &[FencedPut(X, 1, 9), Restart(A), Restart(B), Restart(C), FencedPut(Y, 2, 8), FencedPut(Y, 2, 9)],
+    &[Copy(A), Down(B), FencedPut(X, 1, 9), Up(B), RollBack(A), Wait, Down(C), FencedPut(Y, 2, 8), Up(C)],
+    &[FencedPut(X, 1, 9), Replace(A), Wipe(B), Wait, Down(C), FencedPut(Y, 2, 8), Up(C)],
+];
+
 /// Readers can't reach the first owner, so they poll the replicas while it goes on writing.
 const POLLED_SCRIPTS: &[&[Step]] = &[
     &[
@@ -108,7 +116,8 @@ const GROWTH_SCRIPTS: &[&[Step]] = &[
 ];
 
 fn scripts() -> impl Iterator<Item = &'static [Step]> + Clone {
-    let kinds = [SCRIPTS, POLLED_SCRIPTS, LOSS_SCRIPTS, RESTART_SCRIPTS, GROWTH_SCRIPTS];
+    let kinds =
+        [FLOOR_SCRIPTS, SCRIPTS, POLLED_SCRIPTS, LOSS_SCRIPTS, RESTART_SCRIPTS, GROWTH_SCRIPTS];
     kinds.into_iter().flatten().copied()
 }
 
@@ -124,6 +133,8 @@ fn run(
 ) -> Result<usize, String> {
     let mut world = if matches!(script, [Hold(_), Append(..), ..]) {
         World::without_tails(bug)
+    } else if FLOOR_SCRIPTS.contains(&script) {
+        World::without_fences(bug)
     } else {
         World::new(bug)
     };
@@ -232,6 +243,14 @@ fn the_check_finds_planted_bugs_in_polls() {
     let bugs = ["poll-ignores-later-record", "replica-reads-in-doubt"];
     let is_missed = |bug: &&'static str| sample(POLLED_SCRIPTS, 3000, Some(bug)).is_ok();
     assert_eq!(bugs.into_iter().filter(is_missed).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn the_check_finds_a_floor_that_is_forgotten() {
+    for bug in ["fences-go-without-floor", "level-skips-floor"] {
+        assert!(sample(FLOOR_SCRIPTS, 300, Some(bug)).is_err(), "{bug}");
+    }
+    sample(FLOOR_SCRIPTS, 300, None).unwrap_or_else(|why| panic!("{why}"));
 }
 
 #[test]

@@ -127,6 +127,13 @@ impl World {
         World::with(bug, tuning, &[], RULES)
     }
 
+    /// Its holders keep only floors.
+    pub fn without_fences(bug: Option<&'static str>) -> World {
+        let mut tuning = Tuning::default();
+        tuning.data_plane.fence_bytes = 0;
+        World::with(bug, tuning, &[], RULES)
+    }
+
     pub fn with_old_builds(nodes: &[usize]) -> World {
         World::with(None, Tuning::default(), nodes, RULES)
     }

@@ -3,8 +3,8 @@
 use crate::fabric::{Fabric, PEERS};
 use selvedge_role::{Call, Context, Control, Flow, Map, Registry, Result, reject, role, stored};
 use selvedge_types::disk::DiskState;
-use selvedge_types::operation::{Failure, Invocation, Operation, Outcome};
-use selvedge_types::{Bytes, Duration, Hash, RoleId};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
+use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, OpId, RoleId};
 
 const BUDGET: u64 = 256 << 10;
 const ITEMS: Map<u64, String> = Map::new("items");
@@ -35,6 +35,10 @@ impl Depot {
     pub async fn file(cx: Flow<'_, Self>, part: Hash) -> Result {
         cx.get(part).await?;
         cx.call(Depot::at("index").keep(0, 5)).await
+    }
+
+    pub async fn ship(cx: Flow<'_, Self>) -> Result<Hash> {
+        cx.put("parcel").await
     }
 
     async fn nap(cx: Flow<'_, Self>) -> Result<String> {
@@ -250,6 +254,32 @@ fn chunks_keep_to_the_budget_of_each_holder_and_stop_no_call_there() {
         let part = store(&mut fabric, BUDGET as usize);
         assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("a").file(part))), Ok(()));
     }
+}
+
+#[test]
+fn a_floor_refuses_stale_owners_and_a_rightful_one_rises_above_it() {
+    let mut fabric = fabric();
+    fabric.tuning = Default::default();
+    fabric.tuning.data_plane.fence_bytes = 0;
+    restart(&mut fabric);
+    let ship = |fabric: &mut Fabric| match call(fabric, Depot::at(0).ship()) {
+        Ok(Done::Reply { generation, result: Ok(_) }) => generation,
+        other => panic!("{other:?}"),
+    };
+    let put = |fabric: &mut Fabric, role: &str, generation| {
+        let fence = Some(Fence { role: role.parse().unwrap(), generation });
+        let op = OpId(1 << 40 | fabric.outcomes.len() as u64);
+        let operation = Operation::Put { bytes: "parcel".into(), fence };
+        fabric.give(0, selvedge_peer::Input::Submit { op, operation });
+        fabric.wait(2);
+        fabric.outcome(op).unwrap().clone()
+    };
+    let old = ship(&mut fabric);
+    let floor = Generation(old.0 + 5);
+    put(&mut fabric, "list/other", floor).unwrap();
+    assert_eq!(ship(&mut fabric), floor);
+    restart(&mut fabric);
+    assert_eq!(put(&mut fabric, "list/0", old), Err(Failure::Fenced(floor)));
 }
 
 /// Makes and deletes `count` roles, and then makes one again after a restart.

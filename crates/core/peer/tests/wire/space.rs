@@ -369,10 +369,8 @@ fn known_issue_a_role_journal_that_has_filled_its_disk_takes_no_deletion() {
     assert!(outcome.is_ok(), "the role could not be deleted: {outcome:?}");
 }
 
-/// A role's writes leave a fence in each slot that they reach, whatever becomes of the role.
 #[test]
-#[should_panic(expected = "the disks stay full")]
-fn known_issue_the_fences_of_dropped_chunks_fill_a_disk() {
+fn the_fences_of_dropped_chunks_fill_no_disk() {
     let mut full = Full::with_disks_of(SIZE / 2);
     let pin = full.pin("all");
     for number in 0..6000 {

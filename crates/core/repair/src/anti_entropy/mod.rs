@@ -309,8 +309,18 @@ impl AntiEntropy {
         from: PeerId,
         report: Report,
     ) {
-        let Report { slot, epoch, copy, same_chunks, is_suspect, logs, fences, after, until } =
-            report;
+        let Report {
+            slot,
+            epoch,
+            copy,
+            same_chunks,
+            is_suspect,
+            logs,
+            fences,
+            floor,
+            after,
+            until,
+        } = report;
         let current = store.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
         // This answers an earlier question. The present one will now never be asked, and it might
         // have shown the member that it lacks something.
@@ -332,6 +342,9 @@ impl AntiEntropy {
         // This disk may have lost the very record that would keep such a chunk out.
         if is_suspect && !same_chunks && store.wholly_trusted_slot(slot).is_none() {
             store.suspect(slot);
+        }
+        if !cx.bug("level-skips-floor") {
+            store.replicas.raise_floor(slot, floor);
         }
         for fence in &fences {
             store.replicas.raise_fence(slot, fence);

@@ -82,6 +82,8 @@ pub struct Report {
     /// Each role's seal and last place.
     pub logs: Vec<(RoleId, Generation, Pos)>,
     pub fences: Vec<Fence>,
+    /// Every page has it, since it may have replaced fences that an earlier page had yet to reach.
+    pub floor: Generation,
     /// The lists cover the roles between these, `until` included. `None` sets no bound.
     pub after: Option<RoleId>,
     pub until: Option<RoleId>,
@@ -103,7 +105,7 @@ fn logs(store: &LocalStore, slot: SlotId) -> impl Iterator<Item = (&RoleId, Gene
 }
 
 fn fences(store: &LocalStore, slot: SlotId) -> impl Iterator<Item = (&RoleId, &Generation)> {
-    store.replicas.contents(slot).into_iter().flat_map(|contents| &contents.fences)
+    store.replicas.contents(slot).into_iter().flat_map(|contents| contents.fences.iter())
 }
 
 /// Fills in one page of the lists. Pages go by name, since a restart may change any other order.
@@ -140,8 +142,19 @@ pub fn answer(
             (CopyState::own(store, slot, held), store.chunks.summary(slot) == chunks);
         let (logs, fences, after) = (Vec::new(), Vec::new(), after.clone());
         let is_suspect = store.slots.is_suspect(slot);
-        let mut report =
-            Report { slot, epoch, copy, same_chunks, is_suspect, logs, fences, after, until: None };
+        let floor = store.replicas.floor_of(slot);
+        let mut report = Report {
+            slot,
+            epoch,
+            copy,
+            same_chunks,
+            is_suspect,
+            logs,
+            fences,
+            floor,
+            after,
+            until: None,
+        };
         let same_roles = store.replicas.digest(slot) == roles;
         if !same_roles {
             list(store, &mut report);
@@ -186,6 +199,7 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
             is_suspect: false,
             logs,
             fences,
+            floor: Generation(0),
             after,
             until: None,
         }

@@ -7,7 +7,9 @@ use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, Fence, Hash, PeerId, PinId, Pins, RoleId, SlotId, ViewVersion};
+use selvedge_types::{
+    Cx, Fence, Generation, Hash, PeerId, PinId, Pins, RoleId, SlotId, ViewVersion,
+};
 use serde::{Deserialize, Serialize};
 
 /// One thing that a peer may not delete unasked.
@@ -18,6 +20,7 @@ pub(super) enum Item {
     /// A role's log, up to here.
     Log(RoleId, Pos),
     Fence(Fence),
+    Floor(Generation),
 }
 
 /// Part of one leftover.
@@ -85,6 +88,10 @@ pub(super) fn answer(
             }
             Item::Fence(fence) => {
                 store.replicas.raise_fence(slot, &fence);
+                true
+            }
+            Item::Floor(floor) => {
+                store.replicas.raise_floor(slot, floor);
                 true
             }
             _ => false,

@@ -151,5 +151,6 @@ fn role_items(store: &LocalStore, slot: SlotId) -> Vec<Item> {
     let logs = logs.filter(|(_, last)| *last > Pos::default());
     let fence = |(role, &generation)| Item::Fence(Fence { role: Clone::clone(role), generation });
     let logs = logs.map(|(role, last)| Item::Log(role.clone(), last));
-    logs.chain(contents.fences.iter().map(fence)).collect()
+    let floor = Some(contents.fences.floor()).filter(|it| it.0 > 0).map(Item::Floor);
+    logs.chain(contents.fences.iter().map(fence)).chain(floor).collect()
 }
