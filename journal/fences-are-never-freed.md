@@ -20,11 +20,13 @@ Past that, its slots take turns to raise their floor to their median fence, and 
 **Why it is safe.**
 
 - For each holder and role, the greater of fence and floor never falls. That is all that the earlier argument asked of a fence.
+- An acknowledgement waits for the whole journal, and so for a floor that another role's write has just raised.
 - One journal record raises the floor and forgets the fences, so a crash keeps one or the other. A checkpoint writes the floor again.
 - Floors travel wherever fences do: in digests, on every page of a report, and in handovers. Both merge by taking the greater, so an old or empty disk has them before it is trusted.
 - A deposed owner gains nothing from being refused. It takes generations only from a view that names it the owner, and sends nothing before a quorum has committed a record of the new one.
 
-A rightful owner can always pass, since a floor is a generation of a view that its holder had seen.
+A rightful owner can always pass, since a floor is a generation of a view that its holder had seen. A fence of a later view stays a fence.
+Repair copies chunks without regard to floors, as it does to fences. Only acknowledgements are fenced.
 
 **Cost.** One activation for each long-lived role that meets a floor, and only where fences have outgrown their share. A role that is lifted past the middle of a view's generations stays loaded until the next view.
 

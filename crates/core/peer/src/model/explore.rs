@@ -40,6 +40,8 @@ const SCRIPTS: &[&[Step]] = &[
 #[rustfmt::skip]
 const FLOOR_SCRIPTS: &[&[Step]] = &[
     &[FencedPut(X, 1, 9), Restart(A), Restart(B), Restart(C), FencedPut(Y, 2, 8), FencedPut(Y, 2, 9)],
+    // The second write needs no fence of its own, and may find the first one's floor unsynced.
+    &[FencedPut(X, 1, 9), FencedPut(Y, 2, 9), Kill(A), Kill(B), Restart(C), Restart(B), Restart(A), FencedPut(Y, 3, 8)],
     &[Copy(A), Down(B), FencedPut(X, 1, 9), Up(B), RollBack(A), Wait, Down(C), FencedPut(Y, 2, 8), Up(C)],
     &[FencedPut(X, 1, 9), Replace(A), Wipe(B), Wait, Down(C), FencedPut(Y, 2, 8), Up(C)],
 ];

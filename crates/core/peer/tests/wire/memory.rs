@@ -261,8 +261,9 @@ fn a_floor_refuses_stale_owners_and_a_rightful_one_rises_above_it() {
     let mut fabric = fabric();
     fabric.tuning = Default::default();
     fabric.tuning.data_plane.fence_bytes = 0;
+    fabric.tuning.data_plane.unload_after = Duration::from_secs(1);
     restart(&mut fabric);
-    let ship = |fabric: &mut Fabric| match call(fabric, Depot::at(0).ship()) {
+    let ship = |fabric: &mut Fabric| match call(fabric, Depot::at("a").ship()) {
         Ok(Done::Reply { generation, result: Ok(_) }) => generation,
         other => panic!("{other:?}"),
     };
@@ -278,8 +279,16 @@ fn a_floor_refuses_stale_owners_and_a_rightful_one_rises_above_it() {
     let floor = Generation(old.0 + 5);
     put(&mut fabric, "list/other", floor).unwrap();
     assert_eq!(ship(&mut fabric), floor);
+    // The last generation of this view, and then one of a view that a restore has forgotten.
+    let floor = Generation(Generation::first_in(old.view()).0 + 1023);
+    put(&mut fabric, "list/other", floor).unwrap();
+    put(&mut fabric, "list/forgotten", Generation(u64::MAX / 2)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(ship(&mut fabric), floor);
+        fabric.wait(5);
+    }
     restart(&mut fabric);
-    assert_eq!(put(&mut fabric, "list/0", old), Err(Failure::Fenced(floor)));
+    assert_eq!(put(&mut fabric, "list/a", old), Err(Failure::Fenced(floor)));
 }
 
 /// Makes and deletes `count` roles, and then makes one again after a restart.

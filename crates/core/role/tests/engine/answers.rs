@@ -160,6 +160,18 @@ fn a_caller_that_is_reminded_before_it_has_its_reply_still_gets_it() {
 }
 
 #[test]
+fn a_reminder_and_its_answer_create_no_deleted_role_again() {
+    let mut world = world();
+    world.call(Till::at("a").fetch(100_000)).unwrap();
+    for name in ["hub", "a"] {
+        delete(&mut world, name);
+        assert!(world.turn(&id(&format!("till/{name}")), Input::Timer).has_effects);
+    }
+    assert_hub_is_small(&mut world);
+    assert!(world.roles.values().all(|it| selvedge_role::Lifecycle::of(&it.state).is_deleted()));
+}
+
+#[test]
 fn raw_json_that_is_null_does_not_pass_for_none() {
     let mut world = world();
     let mut look_up = |stored: &str| {
