@@ -124,7 +124,17 @@ fn peers_whose_index_fills_their_memory_are_full_until_a_pin_is_dropped() {
         }
         full.assert_reads(chunk(0, 32));
         full.append("more").unwrap();
+        let sizes = |full: &Full| {
+            let peers = full.0.peers.iter().flatten();
+            Vec::from_iter(peers.map(|peer| peer.status(full.0.now()).index_memory_bytes))
+        };
+        let before = sizes(&full);
         full.restart();
+        full.assert_reads(chunk(0, 32));
+        // That room is no more than a table takes, and a start takes none.
+        for (before, after) in before.into_iter().zip(sizes(&full)) {
+            assert!((before - 256 * 72..before + 4096).contains(&after), "{before}, {after}");
+        }
     }
     full.drop_pin(pin);
     full.assert_sound();

@@ -2,7 +2,7 @@
 
 use crate::common;
 use crate::common::{Rig, SLOTS, chunk};
-use selvedge_store::{Presence, SegmentNotice, Segments, Space, Tuning};
+use selvedge_store::{IndexTuning, Presence, SegmentNotice, Segments, Space, Tuning};
 use selvedge_types::disk::DiskDone;
 use selvedge_types::{Duration, Rng, SlotId};
 
@@ -49,21 +49,28 @@ fn a_segment_that_was_skipped_is_left_as_it_is() {
 
 #[test]
 fn deleted_segments_are_wanted_again_even_after_a_power_cut() {
-    for seed in 0..50 {
-        let tuning = Tuning { index: Default::default(), ..Tuning::draw(&mut Rng::new(seed)) };
-        let mut rig = filled(seed, tuning);
+    for (seed, is_stored) in (0..50).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let rng = &mut Rng::new(seed);
+        let tuning = Tuning::draw(rng);
+        let index = if is_stored { IndexTuning::draw(rng) } else { IndexTuning::default() };
+        let mut rig = filled(seed, Tuning { index, ..tuning });
         rig.notices.clear();
         assert!(rig.put(40));
         rig.store.flush(&mut rig.bench.cx());
         // This write ends in a file that is deleted before the store hears of either.
         let late = rig.bench.step().unwrap();
-        let gone: Vec<_> = rig.bench.disk.files().map(|(name, _)| name.clone()).collect();
+        // With the runs, the names would go too. `index.rs` has that case.
+        let files = rig.bench.disk.files().map(|(name, _)| name.clone());
+        let gone: Vec<_> = files.filter(|name| !name.ends_with(".run")).collect();
         gone.iter().for_each(|name| rig.bench.disk.remove(name));
         for done in DiskDone::vanished(gone).take(1).chain([late]) {
             rig.store.on_disk(&mut rig.bench.cx(), done);
         }
-        assert_eq!((rig.store.stats().chunks, rig.store.stats().wanted), (0, 39));
+        // The counts follow once the runs have been read, but no answer waits for that.
+        assert!((1..40).all(|number| rig.store.lookup(&chunk(number).0) != Presence::Held));
+        assert!(is_stored || (rig.store.stats().chunks, rig.store.stats().wanted) == (0, 39));
         rig.wait(MINUTE);
+        assert_eq!((rig.store.stats().chunks, rig.store.stats().wanted), (0, 39));
         assert!(rig.notices.contains(&SegmentNotice::Stored { ticket: 40, ok: false }));
         assert!(rig.keep(1));
         rig.bench.crash();

@@ -62,8 +62,12 @@ impl Rig {
             if !self.step() && !self.store.is_open() {
                 // A large start pauses between its steps.
                 let next = self.store.deadline().max(self.bench.now);
-                let is_short = next <= self.bench.now + Duration::from_micros(1);
-                assert!(is_short || self.tuning.index != Default::default(), "the start sleeps");
+                // One that reads runs asks again for what was loading.
+                let longest = match self.tuning.index == Default::default() {
+                    true => Duration::from_micros(1),
+                    false => Duration::from_millis(100),
+                };
+                assert!(next <= self.bench.now + longest, "the start sleeps");
                 assert!(next <= end, "the store never opened");
                 self.bench.now = next;
             }

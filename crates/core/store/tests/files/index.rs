@@ -420,3 +420,56 @@ fn a_manifest_that_one_start_passed_over_is_never_used() {
     }
     assert!(!rig.reopen() && rig.reads_back(1));
 }
+
+/// The store asserts that a name stays known while it is in use.
+#[test]
+fn runs_that_go_bad_at_any_step_of_any_work_leave_its_names_known() {
+    let mut first = holding(60);
+    let wanted = Vec::from_iter((70..75).map(|number| (chunk(number).0, Pins::Permanent)));
+    first.store.want(&mut first.bench.cx(), wanted, 0).unwrap();
+    assert!((80..100).all(|number| first.keep(number)));
+    first.rot(22);
+    let cases = Vec::from_iter((0..3).flat_map(|fault| (0..120).map(move |step| (fault, step))));
+    cases.into_par_iter().for_each(|(fault, at)| {
+        let mut rig =
+            Rig::new(at, Tuning { compact_after: Duration::ZERO, ..first.tuning.clone() });
+        rig.bench.disk = first.bench.disk.clone();
+        rig.reopen();
+        let names = Vec::from_iter((0..102).map(|number| chunk(number).0));
+        // Known by a span, they are not in the cache of single names, which outlasts the runs anyway.
+        rig.ask(|store| store.pinned(Span::ALL));
+        let (store, cx) = (&mut rig.store, &mut rig.bench.cx());
+        (1..8).for_each(|number| store.forget(cx, &names[number]).unwrap());
+        for number in [21, 22, 101] {
+            store.put(cx, chunk(number).0, PinId::PERMANENT, chunk(number).1, number).unwrap();
+        }
+        store.ack(cx, names[23], PinId::PERMANENT, 23);
+        store.want(cx, vec![(names[35], Pins::TakenDown)], 35).unwrap();
+        (70..75).for_each(|it| store.fill(cx, chunk(it).0, chunk(it).1, it).unwrap());
+        store.read_for_repair(cx, names[45], 45);
+        for step in 0..400 {
+            let runs = if step == at { files(&rig, ".run") } else { Vec::new() };
+            for (run, bytes) in runs {
+                match fault {
+                    0 => rig.bench.disk.insert(&run, &[vec![0; bytes.len()].into()]),
+                    1 => rig.bench.disk.failing_reads = u32::MAX,
+                    _ => {
+                        rig.bench.disk.remove(&run);
+                        rig.report_vanished(vec![run]);
+                    }
+                }
+            }
+            rig.step();
+            // This meets the fault.
+            let _loading = rig.store.known(&names[step as usize * 7 % names.len()]);
+            rig.bench.now = rig.bench.now + Duration::from_millis(100);
+        }
+        rig.bench.disk.failing_reads = 0;
+        rig.wait(MINUTE);
+        assert!(rig.notices.iter().any(|it| matches!(it, SegmentNotice::Mended { .. })));
+        for ticket in [21, 22, 35, 101].into_iter().chain(70..75) {
+            assert!(rig.notices.contains(&SegmentNotice::Stored { ticket, ok: true }), "{ticket}");
+        }
+        assert!((8..=60).chain(70..75).all(|it| rig.reads_back(it) == (it != 35)), "{fault}, {at}");
+    });
+}

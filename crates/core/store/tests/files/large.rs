@@ -97,9 +97,13 @@ fn a_full_index_refuses_new_names_and_takes_bodies_and_takedowns() {
     rig.store.set_space(Space { is_measured: false, ..Space::AMPLE });
     // All are queued at once, so those that are on their way must count.
     let taken = (0..).take_while(|&number| put(&mut rig, number).is_ok()).count() as u64;
-    assert!((MIB / 80..MIB / 48).contains(&taken), "{taken}");
-    rig.settle();
-    let taken = (taken..).find(|&number| put(&mut rig, number).is_err()).unwrap();
+    assert!((MIB / 73..MIB / 71).contains(&taken), "{taken}");
+    // Those make room as they are packed into runs.
+    let taken = (0..10).fold(taken, |taken, _| {
+        rig.settle();
+        (taken..).find(|&number| put(&mut rig, number).is_err()).unwrap()
+    });
+    assert!((MIB / 52..MIB / 48).contains(&taken), "{taken}");
     rig.store.set_index_budget(BUDGET);
     assert!(rig.store.lacks_memory() && rig.store.room_in_index() == 0);
     assert_eq!(put(&mut rig, taken), Err(Refusal::Disk));
