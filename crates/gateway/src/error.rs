@@ -38,6 +38,10 @@ impl Error {
         self
     }
 
+    pub fn cause(&self) -> &str {
+        &self.cause
+    }
+
     pub fn invalid(cause: impl ToString) -> Error {
         Error::new(StatusCode::BAD_REQUEST, "invalid", cause)
     }

@@ -40,20 +40,24 @@ pub fn header(text: String) -> HeaderValue {
 
 /// Has `charge` count a large reply's memory until the last of it has been written.
 pub fn charged(reply: Reply, charge: impl FnOnce(usize) -> Result<Charge, Error>) -> Reply {
+    try_charged(reply, charge).unwrap_or_else(Error::into_reply)
+}
+
+pub fn try_charged(
+    reply: Reply,
+    charge: impl FnOnce(usize) -> Result<Charge, Error>,
+) -> Result<Reply, Error> {
     let stated = || reply.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
     let length = reply.body().size_hint().exact().or_else(stated);
-    let Some(length) = length.filter(|&length| length > SMALL_BYTES) else { return reply };
-    let charge = match charge(length.min(STREAM_BYTES) as usize) {
-        Ok(charge) => Arc::new(charge),
-        Err(refusal) => return refusal.into_reply(),
-    };
+    let Some(length) = length.filter(|&length| length > SMALL_BYTES) else { return Ok(reply) };
+    let charge = Arc::new(charge(length.min(STREAM_BYTES) as usize)?);
     let mut reply = reply.map(|body| {
         let keep = move |bytes| Bytes::from_owner(Charged { bytes, _charge: charge.clone() });
         let body = body.map_frame(move |frame| frame.map_data(&keep));
         Either::Right(body.map_err(std::io::Error::other).boxed_unsync())
     });
     reply.headers_mut().insert(CONTENT_LENGTH, length.into());
-    reply
+    Ok(reply)
 }
 
 struct Charged {

@@ -39,6 +39,7 @@ pub struct Server {
     closing: watch::Sender<()>,
     connections: Arc<Connections>,
     tls: watch::Sender<Option<Arc<ServerConfig>>>,
+    gateway: Arc<Gateway>,
     _parting: JoinSet<()>,
 }
 
@@ -49,19 +50,31 @@ impl Server {
         listener: TcpListener,
         tls: Option<Arc<ServerConfig>>,
     ) -> Server {
-        let (closing, mut watcher) = watch::channel(());
+        let closing = watch::Sender::new(());
         let tls = watch::Sender::new(tls);
         let (connections, gateway) = (gateway.connections.clone(), Arc::new(gateway));
         let mut parting = JoinSet::new();
         parting.spawn(crate::parting::follow(gateway.clone()));
-        let acceptor = Acceptor { gateway, tls: tls.subscribe(), closing: watcher.clone() };
+        let server = Server { closing, connections, tls, gateway, _parting: parting };
+        server.listen(listener, false);
+        server
+    }
+
+    /// Also serves public datasets through S3, with the same certificate and budgets.
+    pub fn serve_s3(&self, listener: TcpListener) {
+        self.listen(listener, true);
+    }
+
+    fn listen(&self, listener: TcpListener, is_s3: bool) {
+        let (gateway, tls) = (self.gateway.clone(), self.tls.subscribe());
+        let mut watcher = self.closing.subscribe();
+        let acceptor = Acceptor { gateway, tls, closing: watcher.clone(), is_s3 };
         tokio::spawn(async move {
             tokio::select! {
                 () = acceptor.accept(listener) => {}
                 _ = watcher.changed() => {}
             }
         });
-        Server { closing, connections, tls, _parting: parting }
     }
 
     /// Serves new connections with this certificate, unless it is bad or not valid now. Open ones go on.
@@ -86,6 +99,7 @@ struct Acceptor {
     gateway: Arc<Gateway>,
     tls: watch::Receiver<Option<Arc<ServerConfig>>>,
     closing: watch::Receiver<()>,
+    is_s3: bool,
 }
 
 impl Acceptor {
@@ -145,8 +159,11 @@ impl Acceptor {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         on: &Arc<Connection>,
     ) {
-        let gateway = &*self.gateway;
+        let (gateway, is_s3) = (&*self.gateway, self.is_s3);
         let service = service_fn(|request| async {
+            if is_s3 {
+                return Ok(Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await);
+            }
             Ok::<_, Infallible>(on.answering(routes::answer(gateway, on, request)).await)
         });
         {

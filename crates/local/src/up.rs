@@ -77,6 +77,7 @@ pub fn up(options: &UpOptions) -> Result<()> {
     let mut folder = Folder::open(&options.dir, &options.kinds, |existing| options.plan(existing))?;
     let (peers, manifest) = (folder.fabric.peers, options.dir.join("fabric.json"));
     folder.sharing = peers;
+    folder.serve_s3()?;
     remove(&manifest)?;
     let mut fleet = Fleet::new(folder, peers, None)?;
     fleet.start_founders()?;
@@ -149,6 +150,7 @@ fn write_manifest(path: &Path, folder: &Folder, pids: &[Option<u32>]) -> Result<
             "pid": pid,
             "address": folder.ports.links(peer).to_string(),
             "http": folder.ports.http(peer).to_string(),
+            "s3": folder.s3(peer),
             "dir": folder.data(peer).to_string_lossy(),
             "command": command.iter().map(|word| word.to_string_lossy()).collect::<Vec<_>>(),
         })

@@ -9,6 +9,7 @@
 //! | `cut`, `build` | Cutting files and folders into chunks |
 //! | `survey`, `publish` | Finding what a version adds, and storing it |
 //! | `read` | Looking up, listing and reading |
+//! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
 #![no_std]
 
@@ -22,6 +23,7 @@ mod datasets;
 mod described;
 mod error;
 mod files;
+mod keys;
 mod page;
 mod publish;
 mod read;
@@ -36,6 +38,7 @@ pub use datasets::Datasets;
 pub use described::{Described, escape};
 pub use error::{Error, Result};
 pub use files::Files;
+pub use keys::{Key, KeyQuery};
 pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, Totals, join};
 pub use publish::{Built, Options, Source, Unsent};
 pub use read::{Listing, Walk};

@@ -3,11 +3,12 @@
 use super::chunks::OCTETS;
 use crate::error::Error;
 use crate::reply::{self, Reply};
-use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch};
+use headers::{ETag, HeaderMapExt, IfMatch, IfModifiedSince, IfNoneMatch, IfUnmodifiedSince};
 use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use selvedge_types::{Bytes, Hash};
+use std::time::SystemTime;
 
 pub fn etag(hash: Hash) -> String {
     format!("\"{hash}\"")
@@ -21,11 +22,24 @@ pub fn unchanged(head: &Parts, hash: Hash) -> Result<Option<Reply>, Error> {
         return Err(failed("If-Match does not have the hash"));
     }
     let is_known = |it: IfNoneMatch| !it.precondition_passes(&tag());
-    Ok(head.headers.typed_get().is_some_and(is_known).then(|| {
-        let mut reply = reply::bytes(OCTETS, Bytes::new());
-        *reply.status_mut() = StatusCode::NOT_MODIFIED;
-        reply
-    }))
+    Ok(head.headers.typed_get().is_some_and(is_known).then(not_modified))
+}
+
+/// The same by dates, each of which counts only if no tag is given in its place.
+pub fn unchanged_since(head: &Parts, date: SystemTime) -> Result<Option<Reply>, Error> {
+    let lacks = |name| !head.headers.contains_key(name);
+    let is_stale = |it: IfUnmodifiedSince| lacks(IF_MATCH) && !it.precondition_passes(date);
+    if head.headers.typed_get().is_some_and(is_stale) {
+        return Err(failed("the file is newer than If-Unmodified-Since"));
+    }
+    let is_known = |it: IfModifiedSince| lacks(IF_NONE_MATCH) && !it.is_modified(date);
+    Ok(head.headers.typed_get().is_some_and(is_known).then(not_modified))
+}
+
+fn not_modified() -> Reply {
+    let mut reply = reply::bytes(OCTETS, Bytes::new());
+    *reply.status_mut() = StatusCode::NOT_MODIFIED;
+    reply
 }
 
 /// Refuses a write whose sender expects it to depend on what is there.

@@ -1,6 +1,6 @@
 //! Datasets under `/d/`, as plain folders and files.
 
-use super::conditions::{etag, unchanged};
+use super::conditions::{etag, unchanged, unchanged_since};
 use super::listing::{self, Row};
 use super::{Answer, files};
 use crate::auth::Granted;
@@ -11,12 +11,14 @@ use crate::{Gateway, public};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
 use percent_encoding::percent_decode_str;
-use selvedge_dataset::{Address, Dataset, Datasets, Entry, Fabric, File, Kind, Node, escape};
+use selvedge_dataset::{
+    Address, Dataset, Datasets, Entry, Fabric, File, Kind, Modified, Node, escape,
+};
 use selvedge_live::PeerHandle;
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, Hash, PinId};
 use selvedge_view::View;
-use std::{sync::Arc, time::UNIX_EPOCH};
+use std::{sync::Arc, time::SystemTime, time::UNIX_EPOCH};
 
 const VERSION: HeaderName = HeaderName::from_static("selvedge-version");
 
@@ -24,13 +26,13 @@ const VERSION: HeaderName = HeaderName::from_static("selvedge-version");
 const WINDOW: usize = 24;
 
 /// The most names in one answer.
-const PAGE: usize = 1000;
+pub const PAGE: usize = 1000;
 
 /// The end of the year 9999, which no HTTP date passes.
 const LAST_SECOND: i64 = 253_402_300_799;
 
 #[derive(Clone)]
-struct Peer(PeerHandle, Arc<View>);
+pub struct Peer(PeerHandle, Arc<View>);
 
 impl Fabric for Peer {
     fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
@@ -48,6 +50,16 @@ impl Fabric for Peer {
 
 pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
     let mut reply = route(gateway, on, head).await.unwrap_or_else(Error::into_reply);
+    confine(&mut reply);
+    reply
+}
+
+pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
+    Ok(Datasets(Peer(gateway.peer.clone(), gateway.view().await?)))
+}
+
+/// Lets any page read `reply`, and keeps a published one from doing harm.
+pub fn confine(reply: &mut Reply) {
     let headers = reply.headers_mut();
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     for (name, value) in [
@@ -60,7 +72,6 @@ pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
     ] {
         headers.insert(name, HeaderValue::from_static(value));
     }
-    reply
 }
 
 async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
@@ -73,7 +84,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Err(wrong) if head.headers.contains_key(header::AUTHORIZATION) => return Err(wrong),
         granted => granted.err(),
     };
-    let datasets = Datasets(Peer(gateway.peer.clone(), gateway.view().await?));
+    let datasets = of(gateway).await?;
     let mut parts = head.uri.path().splitn(5, '/').skip(2);
     let [name, version, path] = [(); 3].map(|()| parts.next().unwrap_or_default());
     if name.is_empty() {
@@ -101,14 +112,19 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     let mut reply = match &entry.kind {
         Kind::Folder(node) => folder(&datasets, head, *node).await?,
         _ if path.ends_with('/') => Err(Error::not_found(format!("{address} is not a folder")))?,
-        Kind::File(it) => file(&datasets, head, &entry, it).await?,
+        Kind::File(it) => file(&datasets, head, &address, &entry, it).await?,
         Kind::Link(target) => follow(&address, target)?,
     };
+    label(&mut reply, &address, &dataset);
+    Ok(reply)
+}
+
+/// Says which version `reply` is from, and who may keep it for how long.
+pub fn label(reply: &mut Reply, address: &Address, dataset: &Dataset) {
     let keeper = if dataset.is_public { "public" } else { "private" };
     let span = if address.version.is_some() { "max-age=31536000, immutable" } else { "no-cache" };
     reply.headers_mut().insert(header::CACHE_CONTROL, reply::header(format!("{keeper}, {span}")));
     reply.headers_mut().insert(VERSION, dataset.version.number.into());
-    Ok(reply)
 }
 
 async fn folder(datasets: &Datasets<Peer>, head: &Parts, node: Node) -> Answer {
@@ -125,11 +141,24 @@ async fn folder(datasets: &Datasets<Peer>, head: &Parts, node: Node) -> Answer {
     Ok(listing::reply(head, "entries", entries.iter().take(PAGE).map(Row::entry), next))
 }
 
-async fn file(datasets: &Datasets<Peer>, head: &Parts, entry: &Entry, file: &File) -> Answer {
+/// The nearest time that HTTP can state.
+pub fn date(modified: Modified) -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(modified.seconds.clamp(0, LAST_SECOND) as u64)
+}
+
+pub async fn file(
+    datasets: &Datasets<Peer>,
+    head: &Parts,
+    address: &Address,
+    entry: &Entry,
+    file: &File,
+) -> Answer {
     use headers::HeaderMapExt;
     datasets.check_not_banned(file).await?;
-    let hash = file.hash();
-    let mut reply = match unchanged(head, hash)? {
+    let (hash, date) = (file.hash(), date(entry.modified));
+    // A later version may have other bytes with the same date, or an older one.
+    let by_date = unchanged_since(head, date)?.filter(|_| address.version.is_some());
+    let mut reply = match unchanged(head, hash)?.or(by_date) {
         Some(reply) => reply,
         None => {
             let (reply, range) = files::begin(head, hash, file.bytes())?;
@@ -139,9 +168,8 @@ async fn file(datasets: &Datasets<Peer>, head: &Parts, entry: &Entry, file: &Fil
     };
     let kind =
         mime_guess::from_path(&*String::from_utf8_lossy(&entry.name)).first_or_octet_stream();
-    let age = Duration::from_secs(entry.modified.seconds.clamp(0, LAST_SECOND) as u64);
     reply.headers_mut().typed_insert(headers::ContentType::from(kind));
-    reply.headers_mut().typed_insert(headers::LastModified::from(UNIX_EPOCH + age));
+    reply.headers_mut().typed_insert(headers::LastModified::from(date));
     reply.headers_mut().insert(header::ETAG, reply::header(etag(hash)));
     Ok(reply)
 }

@@ -12,6 +12,7 @@ mod losses;
 mod page;
 mod placement;
 mod roles;
+pub mod s3;
 
 use crate::auth::Granted;
 use crate::connections::{Asked, Connection};

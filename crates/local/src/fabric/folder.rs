@@ -47,6 +47,7 @@ pub struct Folder {
     pub topology: Topology,
     pub authority: Authority,
     pub ports: Ports,
+    s3_ports: Option<Ports>,
     /// Among how many peers the machine's memory is divided. A scenario bounds its own roles.
     pub sharing: usize,
     _lock: File,
@@ -108,11 +109,23 @@ impl Folder {
                 fabric: scenario.fabric,
                 content,
                 ports,
+                s3_ports: None,
                 sharing: 1,
                 _lock: lock,
             })
         };
         open().with_context(|| format!("can't use the folder {}", path.display()))
+    }
+
+    /// Has each peer serve S3, on the same port each time if that is free.
+    pub fn serve_s3(&mut self) -> Result<()> {
+        let rng = &mut Rng::new(self.authority.fabric().0);
+        self.s3_ports = Some(Ports::choose(self.fabric.peers, rng)?);
+        Ok(())
+    }
+
+    pub fn s3(&self, peer: usize) -> Option<String> {
+        Some(self.s3_ports.as_ref()?.http(peer).to_string())
     }
 
     /// A file that belongs to the whole fabric.
@@ -156,6 +169,7 @@ impl Folder {
         flag("--site", site_name(self.topology.site_of(peer)).as_str().into());
         flag("--listen", self.ports.links(peer).to_string().into());
         flag("--http", self.ports.http(peer).to_string().into());
+        self.s3(peer).into_iter().for_each(|address| flag("--s3", address.into()));
         flag("--one-of", self.sharing.to_string().into());
         self.fabric.size_of(peer).into_iter().for_each(|it| flag("--size", it.to_string().into()));
         self.seeds(peer).iter().for_each(|seed| flag("--seed", seed.to_string().into()));

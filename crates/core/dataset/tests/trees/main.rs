@@ -1,6 +1,7 @@
 //! Datasets on a fabric in memory, whose every step the test chooses.
 
 mod catalog;
+mod keys;
 mod memory;
 mod reading;
 mod released;

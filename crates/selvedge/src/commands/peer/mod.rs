@@ -159,6 +159,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let addresses = Addresses::of(&args.options)?;
     let (settings, options) = (settings(&args, &addresses, program)?, &args.options);
     let http = resolve(options.http.as_deref().unwrap_or("127.0.0.1:8000"))?;
+    let s3 = options.s3.as_deref().map(resolve).transpose()?;
     let tls = match (&options.https_cert, &options.https_key) {
         (Some(certificate), Some(key)) => Some(selvedge_gateway::https(certificate, key)?),
         (None, None) => None,
@@ -186,6 +187,9 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
+    if let Some(address) = s3 {
+        server.serve_s3(selvedge_live::listen(address)?);
+    }
     tracing::info!(%site, %advertise, %http, "started");
 
     let mut signalled = async || {

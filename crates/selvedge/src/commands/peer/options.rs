@@ -46,6 +46,11 @@ pub struct Options {
     /// Where to serve HTTP [default: 127.0.0.1:8000]
     #[arg(long, env = "SELVEDGE_PEER_HTTP", value_name = "HOST:PORT")]
     pub http: Option<String>,
+    /// Also serves public datasets through S3 here, to anyone.
+    // Gains readers that speak only S3. Off, since it takes a second port. Turn it on wherever public
+    // datasets are read. See journal/datasets-over-s3.md.
+    #[arg(long, env = "SELVEDGE_PEER_S3", value_name = "HOST:PORT")]
+    pub s3: Option<String>,
     /// Serves HTTPS instead, with this certificate chain in PEM.
     // Keeps tokens and data secret on the way. Off, since it takes your own certificate, and the
     // gateway listens on loopback. Turn it on to serve other machines. The gain is not measured,
@@ -122,6 +127,7 @@ impl Options {
             weight: self.weight.or(file.weight),
             cache_mib: self.cache_mib.or(file.cache_mib),
             http: self.http.or(file.http),
+            s3: self.s3.or(file.s3),
             https_cert: self.https_cert.or(beside(file.https_cert)),
             https_key: self.https_key.or(beside(file.https_key)),
             allow_plain_http: self.allow_plain_http.or(file.allow_plain_http),

@@ -1,0 +1,143 @@
+"""Public datasets, read with the S3 tools that people have."""
+
+import os
+import random
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+import pytest
+import urllib3
+
+from .conftest import LIMIT_S, PROGRAM, Fabric
+
+FILES = {
+    "large.bin": random.Random(1).randbytes(20_000_000),
+    "empty": b"",
+    "a.csv": b"1,2\n",
+    "a/naïve +%20&<b>?.txt": b"odd",
+    **{f"many/{number}": str(number).encode() for number in range(1100)},
+}
+
+
+def selvedge(fabric: Fabric, *words: str | Path) -> None:
+    subprocess.run([PROGRAM, "dataset", *words, "--dir", fabric.folder], check=True)
+
+
+def run(*words: str | Path) -> str:
+    return subprocess.check_output(words, text=True, timeout=LIMIT_S)
+
+
+def contents(folder: Path) -> dict[str, bytes]:
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {str(path.relative_to(folder)): path.read_bytes() for path in files}
+
+
+@pytest.fixture
+def endpoint(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> str:
+    """Serves `FILES` as the public dataset `obs`, beside a private one."""
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "any")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "thing")
+    monkeypatch.chdir(tmp_path)
+    for name, data in FILES.items():
+        Path("tree", name).parent.mkdir(parents=True, exist_ok=True)
+        Path("tree", name).write_bytes(data)
+    Path("tree/link").symlink_to("a.csv")
+    selvedge(fabric, "publish", "obs", "tree", "--public")
+    selvedge(fabric, "publish", "secret", "tree")
+    return f"http://{fabric.peers[0]['s3']}"
+
+
+def test_the_aws_cli_syncs_signed_or_not(endpoint: str) -> None:
+    aws = ["aws", "--endpoint-url", endpoint, "s3"]
+    run(*aws, "sync", "s3://obs/latest", "copy", "--no-sign-request")
+    assert contents(Path("copy")) == FILES
+    assert run(*aws, "sync", "s3://obs/1", "copy") == ""
+    assert run(*aws, "ls").split()[2:] == ["obs"]
+    assert run(*aws, "ls", "s3://obs").split() == ["PRE", "1/", "PRE", "latest/"]
+    signed = run(*aws, "presign", "s3://obs/1/a.csv").strip()
+    assert urllib3.request("GET", signed).data == FILES["a.csv"]
+
+
+@pytest.mark.parametrize("listing", [1, 2])
+def test_rclone_copies(endpoint: str, listing: int) -> None:
+    remote = f":s3,provider=Other,list_version={listing},endpoint='{endpoint}':obs/latest"
+    run("rclone", "copy", "--retries=1", remote, "copy")
+    assert contents(Path("copy")) == FILES
+    run("rclone", "check", remote, "copy")
+
+
+def test_s3fs_lists_and_seeks(endpoint: str) -> None:
+    s3 = import_module("s3fs").S3FileSystem(anon=True, endpoint_url=endpoint)
+    assert s3.find("obs/1") == sorted(f"obs/1/{name}" for name in FILES)
+    assert s3.isdir("obs/latest/a") and not s3.exists("obs/latest/none")
+    with s3.open("obs/latest/large.bin") as file:
+        file.seek(12_345_678)
+        assert file.read(1000) == FILES["large.bin"][12_345_678:][:1000]
+
+
+def test_duckdb_reads_a_glob_of_parquet_files(fabric: Fabric, endpoint: str) -> None:
+    database = import_module("duckdb").connect(config={"autoinstall_known_extensions": False})
+    [package] = import_module("duckdb_extension_httpfs").__path__
+    database.load_extension(str(next(Path(package).rglob("*.duckdb_extension"))))
+    rows = "SELECT range % 12 AS month, range AS value FROM range(1000000)"
+    database.sql(f"COPY ({rows}) TO 'tables' (FORMAT parquet, PARTITION_BY month)")
+    selvedge(fabric, "publish", "Tide_tables", "tables", "--public")
+    where = f"ENDPOINT '{fabric.peers[0]['s3']}', URL_STYLE 'path', USE_SSL false"
+    database.sql(f"CREATE SECRET (TYPE s3, {where})")
+    found = database.sql("SELECT sum(value) FROM 's3://Tide_tables/latest/*/*.parquet'")
+    assert found.fetchall() == [(sum(range(1_000_000)),)]
+
+
+@contextmanager
+def refused(code: str) -> Iterator[None]:
+    with pytest.raises(import_module("botocore.exceptions").ClientError, match=rf"\({code}\)"):
+        yield
+
+
+@pytest.fixture
+def s3(endpoint: str) -> Any:
+    return import_module("botocore.session").Session().create_client("s3", endpoint_url=endpoint)
+
+
+def test_conditions_and_refusals(fabric: Fabric, s3: Any) -> None:
+    file = {"Bucket": "obs", "Key": "1/a.csv"}
+    head = s3.head_object(**file)
+    assert (head["ContentLength"], head["ContentType"]) == (4, "text/csv")
+    assert s3.get_object(**file, Range="bytes=-2", IfMatch=head["ETag"])["Body"].read() == b"2\n"
+    for code, change in [
+        ("304", {"IfNoneMatch": head["ETag"]}),
+        ("304", {"IfModifiedSince": head["LastModified"]}),
+        ("PreconditionFailed", {"IfMatch": '"other"'}),
+        ("PreconditionFailed", {"IfUnmodifiedSince": head["LastModified"] - timedelta(1)}),
+        ("InvalidRange", {"Range": "bytes=4-"}),
+        *[("NoSuchBucket", {"Bucket": name}) for name in ["secret", "none"]],
+        *[("NoSuchKey", {"Key": key}) for key in ["1/a", "1/a.csv/", "2/a.csv", "1/link", "x"]],
+    ]:
+        with refused(code):
+            s3.get_object(**file | change)
+    with refused("NoSuchBucket"):
+        s3.list_objects_v2(Bucket="secret")
+    with refused("AccessDenied"):
+        s3.put_object(**file, Body=b"new")
+    with refused("AccessDenied"):
+        s3.delete_object(**file)
+    selvedge(fabric, "set", "obs", "--private")
+    with refused("NoSuchBucket"):
+        s3.get_object(**file)
+
+
+def test_the_pages_of_a_listing_show_one_version(fabric: Fabric, s3: Any) -> None:
+    pages = iter(s3.get_paginator("list_objects_v2").paginate(Bucket="obs", Prefix="latest/"))
+    first = next(pages)
+    selvedge(fabric, "publish", "obs", "tree/a")
+    keys = [found["Key"] for page in [first, *pages] for found in page["Contents"]]
+    assert keys == sorted(f"latest/{name}" for name in FILES)

@@ -1,0 +1,136 @@
+//! Public datasets through the reading half of S3. A bucket is a dataset, and a key `VERSION/PATH`.
+//!
+//! `s3s` parses requests and writes listings and errors. An object is sent by the code that sends a
+//! file under `/d/`, so both have the same ranges, conditions and budgets.
+
+mod buckets;
+
+use super::datasets::{self, Peer};
+use crate::connections::{Asked, Connection};
+use crate::error::Error;
+use crate::reply::{self, Reply};
+use crate::{Gateway, public};
+use buckets::Buckets;
+use http_body_util::{Either, Full};
+use hyper::body::Incoming;
+use hyper::http::request::Parts;
+use hyper::{Method, Request, StatusCode};
+use percent_encoding::percent_decode_str;
+use s3s::service::S3ServiceBuilder;
+use s3s::{Body, HttpResponse, S3Error, S3ErrorCode, S3Result, s3_error};
+use selvedge_dataset::{Address, Dataset, Datasets, Kind};
+use std::sync::Arc;
+use tracing::instrument::WithSubscriber;
+
+/// Parameters that begin so sign a request, or say nothing about what it asks for.
+const IGNORED: [&str; 6] =
+    ["x-amz-", "x-id", "awsaccesskeyid", "signature", "expires", "response-"];
+
+/// Answers one request.
+pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<Incoming>) -> Reply {
+    let (mut exchange, (head, _)) = (gateway.metrics.begin(), request.into_parts());
+    exchange.route = "s3";
+    on.set_transfer(false);
+    let charge = |bytes| gateway.connections.charge_reply(on, bytes, Asked::Anonymously);
+    let charged = |reply| reply::try_charged(reply, charge).map_err(failed);
+    let mut reply = route(gateway, on, &head)
+        .await
+        .and_then(charged)
+        .unwrap_or_else(|error| whole(error.to_http_response().expect("an error can be written")));
+    datasets::confine(&mut reply);
+    gateway.metrics.observe(exchange, &head.method, reply)
+}
+
+async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Reply> {
+    match head.method {
+        Method::GET | Method::HEAD => gateway.begin_transfer(on).map_err(failed)?,
+        Method::OPTIONS => return Ok(public::preflight()),
+        _ => Err(s3_error!(AccessDenied, "S3 is read-only; use `selvedge dataset publish`"))?,
+    }
+    let datasets = datasets::of(gateway).await.map_err(failed)?;
+    let matters = |pair: &&str| {
+        let pair = pair.to_ascii_lowercase();
+        !pair.is_empty() && !IGNORED.iter().any(|start| pair.starts_with(start))
+    };
+    let query = Vec::from_iter(head.uri.query().unwrap_or_default().split('&').filter(matters));
+    let mut parts = head.uri.path().splitn(3, '/').skip(1);
+    let [bucket, key] = [(); 2].map(|()| parts.next().unwrap_or_default());
+    if !key.is_empty() && query.is_empty() {
+        return object(&datasets, head, bucket, &Vec::from_iter(percent_decode_str(key))).await;
+    }
+    // It gets no header, and so no signature: all that is served here is public.
+    let unsigned = Request::builder()
+        .method(&head.method)
+        .uri(format!("{}?{}", head.uri.path(), query.join("&")))
+        .body(Body::empty());
+    let mut service = S3ServiceBuilder::new(Buckets(datasets));
+    service.set_validation(buckets::Names);
+    let service = service.build();
+    // It would log each of a stranger's mistakes as an error.
+    let answer = service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?);
+    let answer = answer.with_subscriber(tracing::Dispatch::none()).await;
+    answer.map(whole).map_err(|_| s3_error!(InternalError))
+}
+
+async fn object(
+    datasets: &Datasets<Peer>,
+    head: &Parts,
+    bucket: &str,
+    key: &[u8],
+) -> S3Result<Reply> {
+    let absent =
+        || s3_error!(NoSuchKey, "there is no such file; a key is latest/PATH or NUMBER/PATH");
+    let address = Address::parse(&[bucket.as_bytes(), b"@", key].concat()).ok().filter(|it| {
+        let version = it.version.map_or("latest".into(), |number| number.to_string());
+        [version.as_bytes(), &it.path].join(&b'/') == key
+    });
+    let dataset = open(datasets, bucket, address.as_ref().and_then(|it| it.version)).await?;
+    let (address, dataset) = address.zip(dataset).ok_or_else(absent)?;
+    let entry = datasets.find(&dataset.version, &address.path).await.map_err(failed)?;
+    let entry = entry.ok_or_else(absent)?;
+    let Kind::File(file) = &entry.kind else { return Err(absent()) };
+    let mut reply = datasets::file(datasets, head, &address, &entry, file).await.map_err(failed)?;
+    datasets::label(&mut reply, &address, &dataset);
+    Ok(reply)
+}
+
+/// A public dataset at a version, unless that is not kept. A private one can't be told from none.
+async fn open(
+    datasets: &Datasets<Peer>,
+    bucket: &str,
+    version: Option<u64>,
+) -> S3Result<Option<Dataset>> {
+    let public = async |version| match datasets.resolve(bucket, version).await {
+        Err(selvedge_dataset::Error::NotFound(_) | selvedge_dataset::Error::Invalid(_)) => Ok(None),
+        found => found.map(|it| it.is_public.then_some(it)).map_err(failed),
+    };
+    match public(version).await? {
+        None if version.is_none() || public(None).await?.is_none() => {
+            Err(s3_error!(NoSuchBucket, "there is no public dataset of that name"))
+        }
+        found => Ok(found),
+    }
+}
+
+fn whole(answer: HttpResponse) -> Reply {
+    answer.map(|body| Either::Left(Full::new(body.bytes().expect("only objects are streamed"))))
+}
+
+fn failed(error: impl Into<Error>) -> S3Error {
+    let error: Error = error.into();
+    let (cause, (head, _)) = (error.cause().to_string(), error.into_reply().into_parts());
+    let code = match head.status {
+        StatusCode::GONE => S3ErrorCode::Custom("Gone".into()),
+        StatusCode::PRECONDITION_FAILED => S3ErrorCode::PreconditionFailed,
+        StatusCode::RANGE_NOT_SATISFIABLE => S3ErrorCode::InvalidRange,
+        StatusCode::SERVICE_UNAVAILABLE => S3ErrorCode::SlowDown,
+        StatusCode::NOT_FOUND => S3ErrorCode::NoSuchBucket,
+        status if status.is_client_error() => S3ErrorCode::InvalidRequest,
+        _ => S3ErrorCode::InternalError,
+    };
+    let (mut error, mut headers) = (S3Error::with_message(code, cause), head.headers);
+    headers.insert(hyper::header::CONTENT_TYPE, reply::header("application/xml".into()));
+    error.set_status_code(head.status);
+    error.set_headers(headers);
+    error
+}
