@@ -54,6 +54,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Datasets are trees of chunks, under a catalog's pin](datasets.md)
 - [A check of datasets](datasets-checked.md)
 - [A publisher asks the holders about every chunk](datasets-ask-the-holders.md)
+- [Python publishes a tar archive, and the gateway cuts it](datasets-from-python.md)
 - [Datasets over S3](datasets-over-s3.md)
 
 ### Roles

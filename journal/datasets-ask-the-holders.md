@@ -8,7 +8,7 @@ A publisher left out whatever the last version named. Once a chunk of that was l
 
 | Rule | Requests for a small change | Misses |
 |---|---|---|
-| Trust the base while a count of losses and takedowns in the view is unchanged | Follow the change | Every loss that no view records: a chunk that rotted on all its holders, or chunks that a restore brought back from before their catalog |
+| Trust the base while a count of losses and takedowns in the view is unchanged | Follow the change | Every loss that no view records: rot that the holders have met and no view lists yet, rot in a write just before a power cut, or a slot whose disks were all restored from before its catalog's |
 | The catalog walks the tree at each commit | Follow the dataset, in turns of 4 pages and 64 pieces | Nothing, but every page passes through the role's log, and small files lie in pages. One large version would hold up a sixteenth of all datasets |
 | The publisher asks the holders to pin each chunk that it leaves out | One of about 50 bytes for each chunk, 512 at once | A writer that calls `commit` by hand and lies |
 
@@ -22,4 +22,4 @@ A holder answers from its index. Rot that no read or scrub has met yet is not se
 
 ## What went
 
-`--repair`, a version's resting on its base's pin, and the catalog's doubt of bases after a hole. The planted bug `commit-forgets-base` had become the right behaviour, so its scenario now aims at `commit-trusts-dropped-pin`.
+The first reading of the folder, which found what to leave out: a publisher now reads it once, asks as it goes, and counts for the quota at the end. `--repair`, a version's resting on its base's pin, and the catalog's doubt of bases after a hole. The planted bug `commit-forgets-base` had become the right behaviour, so its scenario now aims at `commit-trusts-dropped-pin`.

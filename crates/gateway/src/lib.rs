@@ -1,5 +1,6 @@
 //! The HTTP gateway that every Selvedge peer serves. `openapi.json` describes it.
 
+mod archive;
 mod auth;
 mod certificate;
 mod connections;

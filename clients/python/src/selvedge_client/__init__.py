@@ -2,6 +2,7 @@
 
 from .answers import Reply
 from .client import Client, Pin, Placement
+from .datasets import Datasets
 from .errors import (
     RefusedError,
     RequestError,
@@ -12,6 +13,7 @@ from .errors import (
 
 __all__ = [
     "Client",
+    "Datasets",
     "Pin",
     "Placement",
     "RefusedError",

@@ -6,16 +6,17 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import nullcontext
 from pathlib import Path
 from typing import IO, Any, Literal, Self, TypedDict, cast
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
 from blake3 import blake3
 
 from . import answers
 from .answers import Reply
+from .datasets import Datasets
 from .errors import RequestError
 from .files import Upload, download
 from .keys import Keys
-from .transport import Transport
+from .transport import Transport, segment
 
 _ROLES_PER_PAGE = 1000
 
@@ -55,6 +56,7 @@ class Client:
     ) -> None:
         self._transport = Transport(peers, token, ca_file, timeout, patience)
         self._keys = Keys()
+        self.datasets = Datasets(self._transport)
 
     @classmethod
     def local(cls, folder: str | os.PathLike[str] = "selvedge-data") -> Self:
@@ -99,7 +101,7 @@ class Client:
         """Runs a method of the role `KIND/NAME` once. Calls with the same `key` count as one."""
         # A key is only good for the same bytes, whatever order the arguments were given in.
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
-        path = f"/v1/roles/{_role_path(role)}/{_segment(method)}"
+        path = f"/v1/roles/{_role_path(role)}/{segment(method)}"
         with self._keys.next() if key is None else nullcontext(key) as sent:
             return self._transport.request("POST", path, answers.reply, body, key=sent)
 
@@ -142,7 +144,7 @@ class Client:
 
     def create_pin(self, name: str) -> int:
         """Makes a pin, or finds the live one with this name, and gives its id."""
-        return int(self._ask("PUT", f"/v1/pins/{_segment(name)}", "id", name=name)["id"])
+        return int(self._ask("PUT", f"/v1/pins/{segment(name)}", "id", name=name)["id"])
 
     def pins(self) -> list[Pin]:
         """The live pins, oldest first."""
@@ -150,11 +152,11 @@ class Client:
 
     def drop_pin(self, pin: int) -> None:
         """Drops a pin for good, which frees the chunks that have no other."""
-        self._ask("DELETE", f"/v1/pins/{_segment(str(pin))}", dropped=int(pin))
+        self._ask("DELETE", f"/v1/pins/{segment(str(pin))}", dropped=int(pin))
 
     def take_down(self, name: str) -> None:
         """Erases a chunk whatever its pins, and refuses it from then on."""
-        self._ask("PUT", f"/v1/takedowns/chunks/{_segment(name)}", "chunks", hash=name.lower())
+        self._ask("PUT", f"/v1/takedowns/chunks/{segment(name)}", "chunks", hash=name.lower())
 
     def take_down_file(
         self, name: str, mode: Literal["name-only", "erase-parts"] | None = None
@@ -164,8 +166,8 @@ class Client:
         `name-only` records the parts and leaves them. `erase-parts` erases them, then or later,
         which breaks every other file that has one.
         """
-        query = "" if mode is None else f"?mode={_segment(mode)}"
-        path = f"/v1/takedowns/files/{_segment(name)}{query}"
+        query = "" if mode is None else f"?mode={segment(mode)}"
+        path = f"/v1/takedowns/files/{segment(name)}{query}"
         self._ask("PUT", path, "chunks", hash=name.lower())
 
     def space(self) -> dict[str, Any]:
@@ -182,7 +184,7 @@ class Client:
         return self._ask("GET", "/v1/status", "id", "ready")
 
     def _fetch(self, name: str) -> bytes:
-        path = f"/v1/chunks/{_segment(name)}"
+        path = f"/v1/chunks/{segment(name)}"
         return self._transport.request("GET", path, lambda it: answers.chunk(it, name))
 
     def _ask(self, method: str, path: str, *keys: str, **echoed: object) -> dict[str, Any]:
@@ -190,16 +192,11 @@ class Client:
 
 
 def _pinned(path: str, pin: int | None) -> str:
-    return path if pin is None else f"{path}?pin={_segment(str(pin))}"
-
-
-def _segment(text: str) -> str:
-    """Dots are escaped too, or a role named `..` would be a step up the path."""
-    return quote(text, safe="").replace(".", "%2E")
+    return path if pin is None else f"{path}?pin={segment(str(pin))}"
 
 
 def _role_path(role: str) -> str:
     kind, slash, name = role.partition("/")
     if not slash:
         raise ValueError(f"a role is KIND/NAME, and {role!r} is not")
-    return f"{_segment(kind)}/{_segment(name)}"
+    return f"{segment(kind)}/{segment(name)}"

@@ -5,11 +5,12 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from typing import Any, Protocol, TypeVar
+from urllib.parse import quote
 
 import urllib3
 from urllib3.connection import HTTPSConnection
@@ -99,12 +100,15 @@ class Transport:
         body: bytes | Blocks = b"",
         *,
         key: str | None = None,
+        headers: Mapping[str, str] | None = None,
+        is_harmless: Callable[[], bool] = lambda: True,
     ) -> T:
-        """Gives what `read` makes of a success. The request must be safe to send more than once.
+        """Gives what `read` makes of a success.
 
         An answer that `read` finds wrong sends it on, until every peer has given one.
+        After a try that may have run, `is_harmless` says whether another may follow.
         """
-        headers = dict(self._authorization)
+        headers = {**self._authorization, "Accept": "application/json", **(headers or {})}
         if key is not None:
             headers |= {"Idempotency-Key": header_of(key), "Content-Type": "application/json"}
         if body and isinstance(body, bytes):
@@ -116,6 +120,7 @@ class Transport:
         wrong: dict[str, str] = {}
         while True:
             peer = self._peers[turn % len(self._peers)]
+            is_in_doubt = True
             try:
                 response = self._pool.request(
                     method, peer + path, body=_blocks(body), headers=headers, timeout=timeout
@@ -130,7 +135,8 @@ class Transport:
                     ):
                         raise UnknownOutcomeError(cause, key) from error
                     raise error
-                may_have_run |= error.code != "refused"
+                is_in_doubt = error.code != "refused"
+                may_have_run |= is_in_doubt
                 if "Selvedge-Needs-Operator" in response.headers and not may_have_run:
                     raise RefusedError(cause)
                 not_before[turn % len(self._peers)] = time.monotonic() + _retry_after(response)
@@ -139,7 +145,10 @@ class Transport:
                 may_have_run = True
             except HTTPError as broken:
                 cause = f"{peer}: {broken}"
-                may_have_run |= not _was_never_sent(broken)
+                is_in_doubt = not _was_never_sent(broken)
+                may_have_run |= is_in_doubt
+            if is_in_doubt and not is_harmless():
+                raise UnknownOutcomeError(cause, key)
 
             # Patience runs from the first failure, or a long upload would get no second try.
             now = time.monotonic()
@@ -153,6 +162,11 @@ class Transport:
             self._current = turn
             time.sleep(wait + random.uniform(pause / 2, pause))
             pause = min(2 * pause, LONGEST_PAUSE)
+
+
+def segment(name: str) -> str:
+    """One step of a path. Dots are escaped too, or the name `..` would be a step up."""
+    return quote(name, safe="", errors="surrogateescape").replace(".", "%2E")
 
 
 def _blocks(body: bytes | Blocks) -> bytes | Iterator[bytes] | None:

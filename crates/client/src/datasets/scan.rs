@@ -16,13 +16,8 @@ const READ_BYTES: usize = 1 << 20;
 
 /// A sink that also follows the reading.
 pub trait Reader: Sink {
-    /// What is at `path`, if it needs none of its chunks. That is then left unread.
-    fn recall(&self, _path: &[u8]) -> Option<Entry> {
-        None
-    }
-
     /// Hears of each entry that has been read.
-    fn note(&mut self, path: &[u8], entry: &Entry);
+    fn note(&mut self, _path: &[u8], _entry: &Entry) {}
 
     /// Hears that so many more bytes of files are done.
     fn advance(&mut self, _bytes: u64) -> Result {
@@ -73,10 +68,6 @@ impl<'a, R: Reader> Scan<'a, R> {
 
     pub fn entry(&mut self, folder: &Folder, above: &[u8], name: &[u8]) -> Result<Entry> {
         let path = join(above, name);
-        if let Some(entry) = self.reader.recall(&path) {
-            self.reader.advance(entry.kind.totals().bytes)?;
-            return Ok(entry);
-        }
         let stat = folder.stat(name).map_err(|why| self.fault(&path, why));
         let time = stat.as_ref().map(modified).unwrap_or_default();
         let kind = stat.and_then(|stat| self.kind(folder, name, &path, &stat));

@@ -117,36 +117,44 @@ impl<'a> FileBuilder<'a> {
 }
 
 /// Builds one folder's pages.
-pub struct FolderBuilder<'a> {
+pub struct FolderBuilder {
     cuts: Cuts,
-    path: &'a [u8],
+    path: Vec<u8>,
     last: Vec<u8>,
+    /// The lengths of the keys that `last` begins with. A folder of such a name may yet come.
+    stems: Vec<usize>,
     entries: Open<Entry>,
     branches: Vec<Open<Branch>>,
 }
 
-impl<'a> FolderBuilder<'a> {
+impl FolderBuilder {
     /// For the folder at `path`.
-    pub fn new(cuts: Cuts, path: &'a [u8]) -> Result<Self> {
+    pub fn new(cuts: Cuts, path: &[u8]) -> Result<Self> {
         check_depth(path)?;
-        let (last, entries, branches) = Default::default();
-        Ok(FolderBuilder { cuts, path, last, entries, branches })
+        let (last, stems, entries, branches) = Default::default();
+        Ok(FolderBuilder { cuts, path: path.into(), last, stems, entries, branches })
     }
 
     /// Adds the entry with the next [key](Entry::key).
     pub fn push(&mut self, entry: Entry, sink: &mut dyn Sink) -> Result {
         entry.check()?;
         let key = entry.key();
-        if key <= self.last {
-            let path = crate::join(self.path, &key);
-            let path = String::from_utf8_lossy(&path);
-            return Err(Error::Invalid(format!("{path:?} comes twice, or out of order")));
+        self.stems.retain(|&length| key.starts_with(&self.last[..length]));
+        if key <= self.last || self.stems.contains(&entry.name.len()) {
+            return Err(self.misplaced(&key));
         }
+        self.stems.push(key.len());
         self.last = key;
         match self.entries.push(&self.cuts, 0, &self.last, entry) {
             true => self.close(0, sink),
             false => Ok(()),
         }
+    }
+
+    pub(crate) fn misplaced(&self, key: &[u8]) -> Error {
+        let path = crate::join(&self.path, key);
+        let path = String::from_utf8_lossy(&path);
+        Error::Invalid(format!("{path:?} comes twice, or out of order; tar sorts with --sort=name"))
     }
 
     /// Ends the folder, and gives its top page.
@@ -177,7 +185,7 @@ impl<'a> FolderBuilder<'a> {
                 (totals, Page::Branches { depth: depth as u8, branches })
             }
         };
-        let mut node = emit(sink, self.path, &page.encode(), None)?;
+        let mut node = emit(sink, &self.path, &page.encode(), None)?;
         node.totals = totals.into_iter().fold(node.totals, Totals::plus);
         if height == self.branches.len() {
             self.branches.push(Open::default());

@@ -12,7 +12,7 @@ pub struct Cuts {
     /// A piece has from half of this to three times as much.
     piece: usize,
     /// A page has from a quarter of this to four times as much.
-    page: usize,
+    pub(crate) page: usize,
 }
 
 /// An item counts for at least this, so that no page names very many chunks.
@@ -44,6 +44,12 @@ impl Default for Cuts {
     }
 }
 
+/// The length of an item's encoding.
+pub(crate) fn size(item: &impl serde::Serialize) -> usize {
+    let size = postcard::serialize_with_flavor(item, postcard::ser_flavors::Size::default());
+    size.expect("an item is encodable")
+}
+
 /// The items of a page or a list that is still open.
 pub(crate) struct Open<T> {
     pub items: Vec<T>,
@@ -59,8 +65,7 @@ impl<T> Default for Open<T> {
 impl<T: serde::Serialize> Open<T> {
     /// Adds an item, and says whether the page ends with it. That is drawn from its `key`.
     pub fn push(&mut self, cuts: &Cuts, height: usize, key: &[u8], item: T) -> bool {
-        let size = postcard::serialize_with_flavor(&item, postcard::ser_flavors::Size::default());
-        let weight = size.expect("an item is encodable").next_multiple_of(LEAST_WEIGHT);
+        let weight = size(&item).next_multiple_of(LEAST_WEIGHT);
         self.items.push(item);
         self.weight += weight;
         let is_drawn = xxh3_64_with_seed(key, height as u64) % (cuts.page as u64) < weight as u64;

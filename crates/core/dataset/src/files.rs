@@ -2,8 +2,8 @@
 
 use crate::build::check_depth;
 use crate::page::names;
-use crate::{Built, Chunk, Cuts, Entry, Error, FileBuilder, FolderBuilder, Kind, Known};
-use crate::{Modified, Node, Result, Sink, Source, Survey, join};
+use crate::{Built, Chunk, Cuts, Entry, Error, FileBuilder, FolderBuilder, Kind};
+use crate::{Modified, Node, Result, Sink, Source, join};
 use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
 use futures_util::{Stream, stream};
 use selvedge_types::Bytes;
@@ -25,7 +25,7 @@ type Folder = BTreeMap<Vec<u8>, (Modified, Item)>;
 #[derive(Clone, Debug)]
 enum Item {
     Bytes(Bytes),
-    Built(Kind),
+    Link(Bytes),
     Folder(Folder),
 }
 
@@ -47,13 +47,7 @@ impl Files {
 
     /// Adds a symbolic link.
     pub fn link(&mut self, path: impl AsRef<[u8]>, target: impl Into<Bytes>) -> Result {
-        self.built(path.as_ref(), Kind::Link(target.into()))
-    }
-
-    /// Adds what a builder has given, whose chunks went to the sink that the tree is written to.
-    #[doc(hidden)]
-    pub fn built(&mut self, path: &[u8], kind: Kind) -> Result {
-        self.set(path, Item::Built(kind))
+        self.set(path.as_ref(), Item::Link(target.into()))
     }
 
     fn set(&mut self, path: &[u8], item: Item) -> Result {
@@ -93,7 +87,7 @@ impl Files {
             let name = key.strip_suffix(b"/").unwrap_or(key);
             let path = join(path, name);
             let kind = match item {
-                Item::Built(kind) => kind.clone(),
+                Item::Link(target) => Kind::Link(target.clone()),
                 Item::Folder(inner) => Kind::Folder(self.write_folder(inner, &path, sink)?),
                 Item::Bytes(bytes) => self.write_file(bytes, &path, sink)?,
             };
@@ -110,27 +104,18 @@ impl Files {
     }
 }
 
-struct Unknown(Known, Vec<Result<Built>>);
-
-impl Sink for Unknown {
+impl Sink for Vec<Result<Built>> {
     fn chunk(&mut self, chunk: Chunk) -> Result {
-        if !self.0.has(&chunk.hash) {
-            self.1.push(Ok(chunk.into()));
-        }
+        self.push(Ok(chunk.into()));
         Ok(())
     }
 }
 
 impl Source for Files {
-    async fn survey(&mut self) -> Result<Survey> {
-        let mut survey = Survey::default();
-        self.write_to(&mut survey).map(|_| survey)
-    }
-
-    fn build(self, known: Known) -> impl Stream<Item = Result<Built>> {
-        let mut unknown = Unknown(known, Vec::new());
-        let root = self.write_to(&mut unknown).map(Built::Root);
-        unknown.1.push(root);
-        stream::iter(unknown.1)
+    fn build(self) -> impl Stream<Item = Result<Built>> {
+        let mut built = Vec::new();
+        let root = self.write_to(&mut built).map(Built::Root);
+        built.push(root);
+        stream::iter(built)
     }
 }

@@ -6,8 +6,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `page` | The stored format of a tree |
-//! | `cut`, `build` | Cutting files and folders into chunks |
-//! | `survey`, `publish` | Finding what a version adds, and storing it |
+//! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
+//! | `publish`, `survey` | Storing what a version adds, and counting it |
 //! | `read` | Looking up, listing and reading |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
@@ -29,6 +29,7 @@ mod publish;
 mod read;
 mod store;
 mod survey;
+mod tree;
 
 pub use address::{Address, check_name};
 pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
@@ -43,7 +44,7 @@ pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, To
 pub use publish::{Built, Options, Source, Unsent};
 pub use read::{Listing, Walk};
 pub use store::{Fabric, Store};
-pub use survey::{Known, Survey};
+pub use tree::TreeBuilder;
 
 /// The bugs that a build with the `planted` feature can switch on.
 pub const PLANTED: &[&str] = &["commit-trusts-dropped-pin"];

@@ -5,9 +5,8 @@
 
 use crate::catalog::{Commit, Draft, LEASE};
 use crate::page::{Page, join};
-use crate::{
-    Catalog, Chunk, Datasets, Error, Known, Node, Result, Settings, Store, Survey, Version,
-};
+use crate::survey::Survey;
+use crate::{Catalog, Chunk, Datasets, Error, Node, Result, Settings, Store, Version};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
 use core::future::ready;
 use core::pin::pin;
@@ -17,9 +16,6 @@ use selvedge_types::file::overlap;
 use selvedge_types::operation::Failure;
 use selvedge_types::{Bytes, Duration, Hash};
 
-/// The most chunks under way.
-const WINDOW: usize = 128;
-
 /// How many chunks are remembered, so that a repeated one is sent once.
 const RECENT: usize = 1 << 18;
 
@@ -28,11 +24,13 @@ const COMMITS: usize = 6;
 
 /// A tree to publish.
 pub trait Source {
-    /// Builds the tree into a [`Survey`].
-    fn survey(&mut self) -> impl Future<Output = Result<Survey>>;
+    /// The most chunks that the holders are being asked about.
+    const ASKED: usize = 512;
+    /// The most chunks that are being sent.
+    const SENT: usize = 128;
 
-    /// Builds the tree, and gives each chunk that is not `known`, and then the root.
-    fn build(self, known: Known) -> impl Stream<Item = Result<Built>>;
+    /// Gives each of the tree's chunks, and then its root.
+    fn build(self) -> impl Stream<Item = Result<Built>>;
 }
 
 /// What a [`Source`] gives.
@@ -57,6 +55,13 @@ impl From<Chunk<'_>> for Built {
     fn from(Chunk { hash, bytes, path, offset }: Chunk) -> Built {
         let (bytes, path) = (Bytes::copy_from_slice(bytes), path.into());
         Built::Chunk(Unsent { hash, bytes, path, is_piece: offset.is_some() })
+    }
+}
+
+impl Unsent {
+    /// Names its path if `error` is its takedown.
+    fn blame(&self, error: Error) -> Error {
+        if error.is_takedown() { taken_down("a chunk of", &self.path) } else { error }
     }
 }
 
@@ -124,55 +129,65 @@ impl<S: Store> Datasets<S> {
         Err(error)
     }
 
-    async fn upload(
-        &self,
-        draft: &Draft,
-        mut source: impl Source,
-        added: &mut u64,
-    ) -> Result<Node> {
-        let known = match &draft.base {
-            Some(base) => source.survey().await?.against(&self.0, base.root, draft.pin).await?,
-            None => Known::default(),
-        };
+    async fn upload<T: Source>(&self, draft: &Draft, source: T, added: &mut u64) -> Result<Node> {
         let (mut root, mut recent) = (None, BTreeSet::new());
-        let writes = source.build(known).try_filter_map(|built| {
+        let (mut survey, mut found) = (Survey::default(), 0);
+        let questions = source.build().try_filter_map(|built| {
             if recent.len() == RECENT {
                 recent.clear();
             }
             ready(Ok(match built {
-                Built::Chunk(chunk) => recent.insert(chunk.hash).then(|| self.store(draft, chunk)),
+                Built::Chunk(it) => {
+                    recent.insert((it.hash, it.is_piece)).then(|| self.ask(draft, it))
+                }
                 Built::Root(node) => {
                     root = Some(node);
                     None
                 }
             }))
         });
-        let mut stored = overlap(writes, WINDOW);
+        let writes = overlap(questions, T::ASKED).try_filter_map(|(chunk, is_kept)| {
+            match is_kept {
+                false => return ready(Ok(Some(self.send(draft, chunk)))),
+                true if draft.base.is_some() => {
+                    survey.add(chunk.hash, &chunk.bytes, chunk.is_piece)
+                }
+                true => found += chunk.bytes.len() as u64,
+            }
+            ready(Ok(None))
+        });
+        let mut stored = overlap(writes, T::SENT);
         while let Some(bytes) = stored.try_next().await? {
             *added += bytes;
             crate::catalog::check_quota(&draft.name, *added, draft.quota)?;
         }
         drop(stored);
+        *added += match draft.base {
+            Some(base) => survey.beyond(&self.0, base.root).await?,
+            None => found,
+        };
         root.ok_or_else(|| Error::Invalid("the tree ended before its root".into()))
     }
 
-    async fn store(&self, draft: &Draft, chunk: Unsent) -> Result<u64> {
-        let Unsent { hash, bytes, path, is_piece } = chunk;
-        if !is_piece && let Some(page) = Page::decode(&bytes) {
-            let check =
-                |(name, file): (&[u8], &crate::File)| self.check_ban(file.ban(), join(&path, name));
+    /// Says whether the holders have put a chunk under the draft's pin with no need of its bytes.
+    async fn ask(&self, draft: &Draft, chunk: Unsent) -> Result<(Unsent, bool)> {
+        if !chunk.is_piece
+            && let Some(page) = Page::decode(&chunk.bytes)
+        {
+            let check = |(name, file): (&[u8], &crate::File)| {
+                self.check_ban(file.ban(), join(&chunk.path, name))
+            };
             let checks = Vec::from_iter(page.files().map(check));
             try_join_all(checks).await?;
         }
-        let size = bytes.len() as u64;
-        let stored = async {
-            let is_kept = draft.is_resumed && self.0.keep(draft.pin, hash).await?;
-            if is_kept { Ok(()) } else { self.0.put(draft.pin, bytes).await }
-        };
-        match stored.await {
-            Err(error) if error.is_takedown() => Err(taken_down("a chunk of", &path)),
-            stored => stored.map(|()| size),
-        }
+        let is_kept = (draft.base.is_some() || draft.is_resumed)
+            && self.0.keep(draft.pin, chunk.hash).await.map_err(|it| chunk.blame(it))?;
+        Ok((chunk, is_kept))
+    }
+
+    async fn send(&self, draft: &Draft, chunk: Unsent) -> Result<u64> {
+        self.0.put(draft.pin, chunk.bytes.clone()).await.map_err(|it| chunk.blame(it))?;
+        Ok(chunk.bytes.len() as u64)
     }
 
     async fn check_ban(&self, ban: Hash, path: Vec<u8>) -> Result {

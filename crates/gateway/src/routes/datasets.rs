@@ -87,6 +87,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     let datasets = of(gateway).await?;
     let mut parts = head.uri.path().splitn(5, '/').skip(2);
     let [name, version, path] = [(); 3].map(|()| parts.next().unwrap_or_default());
+    let name = &*super::decode(name)?;
     if name.is_empty() {
         let mut all = datasets.list().await?;
         all.retain(|it| it.is_public || stranger.is_none());

@@ -11,6 +11,7 @@ mod listing;
 mod losses;
 mod page;
 mod placement;
+mod publishing;
 mod roles;
 pub mod s3;
 
@@ -153,6 +154,19 @@ async fn route(
             gateway.begin_transfer(on)?;
             let (role, method) = (parse_role(kind, name)?, Control::Delete.method());
             roles::call(gateway, granted, head, role, method, body).await
+        }
+        ["v1", "datasets", name] if head.method == Method::PATCH => {
+            is("dataset_change", "PATCH")?;
+            Box::pin(publishing::set(gateway, granted, head, &decode(name)?)).await
+        }
+        ["v1", "datasets", name] => {
+            is("dataset_publish", "POST").map_err(|_| Error::wrong_method("POST, PATCH"))?;
+            gateway.begin_transfer(on)?;
+            Box::pin(publishing::publish(gateway, granted, head, &decode(name)?, body)).await
+        }
+        ["v1", "datasets", name, version] => {
+            is("dataset_change", "DELETE")?;
+            Box::pin(publishing::retire(gateway, granted, &decode(name)?, version)).await
         }
         ["v1", "stored-roles"] => {
             is("roles", "GET")?;

@@ -33,7 +33,8 @@ pub fn any_port() -> SocketAddr {
 impl Fabric {
     pub async fn start() -> Fabric {
         let (authority, dir) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
-        let (registry, mut ports, mut members) = (Registry::stock(), Vec::new(), Vec::new());
+        let registry = Registry::stock().with_role::<selvedge_dataset::Catalog>();
+        let (mut ports, mut members) = (Vec::new(), Vec::new());
         for name in ["a", "b", "c"] {
             let port = TcpSocket::new_v4().unwrap();
             port.set_reuseaddr(true).unwrap();

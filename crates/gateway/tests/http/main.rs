@@ -125,11 +125,15 @@ async fn files_are_served_whole_and_by_range() {
 async fn every_described_read_is_served_with_its_fields() {
     let fabric = Fabric::start().await;
     let hash = fabric.put(ListBuilder::default().finish().1).await.to_string();
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", vec![0; 1024]).await.status, 201);
     let description = fabric.send("GET /v1/openapi.json", &[], "").await.json();
     for (path, item) in description["paths"].as_object().unwrap() {
         let Some(get) = item.get("get") else { continue };
         let path = path.replace("{hash}", &hash).replace("{kind}", "list").replace("{name}", "0");
-        let answer = fabric.ask(&format!("GET {path}"), "").await;
+        let path = path.replace("{dataset}", "obs").replace("{version}/{path}", "1/");
+        let headers =
+            [&fabric.bearer(selvedge_types::net::Access::Admin), "accept: application/json"];
+        let answer = fabric.send(&format!("GET {path}"), &headers, "").await;
         assert_eq!(answer.status, 200, "{path}");
         let schema = &get["responses"]["200"]["content"]["application/json"]["schema"];
         for field in schema["required"].as_array().into_iter().flatten() {

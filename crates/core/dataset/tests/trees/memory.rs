@@ -37,6 +37,14 @@ pub struct World {
 #[derive(Clone, Default)]
 pub struct Memory(Arc<Mutex<World>>);
 
+pub struct Nowhere;
+
+impl selvedge_dataset::Sink for Nowhere {
+    fn chunk(&mut self, _: selvedge_dataset::Chunk) -> Result {
+        Ok(())
+    }
+}
+
 pub fn now<T>(work: impl Future<Output = T>) -> T {
     let mut work = Box::pin(work);
     (0..1_000_000).find_map(|_| (&mut work).now_or_never()).expect("nothing here waits")

@@ -2,9 +2,7 @@
 
 use crate::memory::{Contents, Memory, draw, noise, now};
 use futures_util::{Stream, TryStreamExt, stream};
-use selvedge_dataset::{
-    Built, Error, Files, Kind, Known, Node, Options, Result, Source, Survey, Totals,
-};
+use selvedge_dataset::{Built, Error, Files, Kind, Node, Options, Result, Source, Totals};
 use selvedge_types::{Hash, Rng};
 
 #[test]
@@ -68,11 +66,7 @@ fn names_that_no_folder_can_have_are_refused() {
 struct Raw(Vec<u8>);
 
 impl Source for Raw {
-    async fn survey(&mut self) -> Result<Survey> {
-        Ok(Survey::default())
-    }
-
-    fn build(self, _: Known) -> impl Stream<Item = Result<Built>> {
+    fn build(self) -> impl Stream<Item = Result<Built>> {
         let hash = Hash::of(&self.0);
         let root = Built::Root(Node { hash, totals: Totals::default() });
         stream::iter(

@@ -63,6 +63,6 @@ fn the_sample_opens_whole_and_goes_on() {
 fn files_and_folders_are_cut_where_they_were() {
     let small = (0..2000).map(|it| (format!("{it}").into(), noise(it, 3 * it as usize)));
     let contents = small.chain([(b"large".into(), noise(0, 8 << 20))]).collect();
-    let root = files(Cuts::STANDARD, &contents).write_to(&mut selvedge_dataset::Survey::default());
+    let root = files(Cuts::STANDARD, &contents).write_to(&mut crate::memory::Nowhere);
     assert_eq!(format!("{:.16}", root.unwrap().hash), "07280876a2e0a0bb");
 }

@@ -1,7 +1,9 @@
 //! What a version stores and reads follows its change, and not the dataset.
 
-use crate::memory::{Contents, Memory, files, noise, now};
-use selvedge_dataset::{Cuts, Options};
+use crate::memory::{Contents, Memory, Nowhere, draw, files, noise, now};
+use selvedge_dataset::{
+    Content, Cuts, Entry, File, FileBuilder, Kind, Modified, Options, TreeBuilder,
+};
 
 #[test]
 fn a_few_bytes_inserted_or_a_folder_renamed_cost_little() {
@@ -29,4 +31,45 @@ fn a_few_bytes_inserted_or_a_folder_renamed_cost_little() {
     let (requests, bytes) = cost(&tree);
     assert!(requests < 8 && bytes < 1000, "{requests} requests, {bytes} bytes");
     assert!(fabric.read("obs").unwrap() == tree);
+}
+
+#[test]
+fn a_tree_that_is_built_path_by_path_is_the_same_however_large() {
+    for count in [0, 30, 5000] {
+        let contents = draw(count, count);
+        let mut paths = Vec::from_iter(
+            contents.keys().map(|it| Vec::from_iter(it.split(|&byte| byte == b'/'))),
+        );
+        // As `tar --sort=name` has them, which is not the order of their keys.
+        paths.sort();
+        let mut tree = TreeBuilder::new(Cuts::STANDARD);
+        let bytes = |path: &[u8]| [&contents[path][..], &[0; 3000]].concat();
+        for mut names in paths {
+            let mut file = FileBuilder::new(Cuts::STANDARD, b"");
+            file.write(&bytes(&names.join(&b'/')), &mut Nowhere).unwrap();
+            let (name, kind) =
+                (names.pop().unwrap().to_vec().into(), file.finish(false, &mut Nowhere).unwrap());
+            tree.add(&names, Entry { name, modified: Modified::default(), kind }, &mut Nowhere)
+                .unwrap();
+        }
+        let mut padded = Contents::from_iter(contents.keys().map(|it| (it.clone(), bytes(it))));
+        for number in 10_000..10_000 + count {
+            let (name, bytes) = (format!("z{}", number ^ 7), noise(number, 4000));
+            let kind = Kind::File(File {
+                is_executable: false,
+                content: Content::Inline(bytes.clone().into()),
+            });
+            padded.insert(name.clone().into(), bytes);
+            tree.add(
+                &[],
+                Entry { name: name.into(), modified: Modified::default(), kind },
+                &mut Nowhere,
+            )
+            .unwrap();
+        }
+        assert_eq!(
+            tree.finish(&mut Nowhere),
+            files(Cuts::STANDARD, &padded).write_to(&mut Nowhere)
+        );
+    }
 }

@@ -1,0 +1,122 @@
+"""Datasets through the Python client, and archives through the gateway."""
+
+import io
+import os
+import random
+import subprocess
+import tarfile
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+import pytest
+import urllib3
+from selvedge_client import Client, RequestError, UnknownOutcomeError
+
+from .conftest import PROGRAM, Fabric
+
+LARGE = random.Random(1).randbytes(9_000_000)
+
+
+@pytest.fixture
+def tree(tmp_path: Path) -> Path:
+    tree = tmp_path / "tree"
+    files = {"a.csv": b"1", "a/large": LARGE, "a/\udcff%?#" + "x" * 200: b"odd", "r\nun": b""}
+    for name, data in (files | {f"many/{it}": bytes(it) for it in range(1100)}).items():
+        (tree / name).parent.mkdir(parents=True, exist_ok=True)
+        (tree / name).write_bytes(data)
+    (tree / "empty").mkdir()
+    (tree / "r\nun").chmod(0o755)
+    (tree / "link").symlink_to("../\udcfe" + "y" * 200)
+    os.utime(tree / "a.csv", ns=(0, -1_500_000_001))
+    return tree
+
+
+def describe(folder: Path) -> dict[Path, object]:
+    def facts(path: Path) -> object:
+        content = path.readlink() if path.is_symlink() else path.is_dir() or path.read_bytes()
+        return path.lstat().st_mode, path.lstat().st_mtime_ns, content
+
+    return {path.relative_to(folder): facts(path) for path in folder.rglob("*")}
+
+
+def post(fabric: Fabric, body: bytes, token: str | None = None) -> urllib3.BaseHTTPResponse:
+    headers = {"Authorization": f"Bearer {token or fabric.token}"}
+    url = f"{fabric.url(0)}/v1/datasets/obs"
+    return urllib3.request("POST", url, body=body, headers=headers, timeout=60)
+
+
+def archive(*paths: str) -> bytes:
+    with tarfile.open(fileobj=(buffer := io.BytesIO()), mode="w") as tar:
+        for path in paths:
+            tar.addfile(tarfile.TarInfo(path))
+    return buffer.getvalue()
+
+
+def test_every_way_of_publishing_makes_the_same_tree(fabric: Fabric, tree: Path) -> None:
+    datasets = Client.local(fabric.folder).datasets
+    assert datasets.publish("obs", tree, public=True) == 1
+    subprocess.run([PROGRAM, "dataset", "publish", "obs", tree, "--dir", fabric.folder], check=True)
+    assert post(fabric, subprocess.check_output(["tar", "-cHpax", "."], cwd=tree)).status == 201
+    assert [it["added_bytes"] > 0 for it in datasets.versions("obs")] == [True, False, False]
+    assert datasets.fetch("obs", tree.with_name("copy")) == 3
+    assert describe(tree.with_name("copy")) == describe(tree)
+    assert len(list(datasets.ls("obs@1/many"))) == 1100
+    for start, stop in [(0, None), (5, 5), (7, 8_500_000), (8_999_999, 10**9), (10**9, None)]:
+        assert b"".join(datasets.read("obs/a/large", start, stop)) == LARGE[start:stop]
+
+
+def test_versions_are_retired_and_settings_changed(fabric: Fabric) -> None:
+    datasets = Client.local(fabric.folder).datasets
+    for number in range(1, 5):
+        assert datasets.publish("obs", {"a/b": bytes(number), "é\n" * 60: b""}, keep=3) == number
+    datasets.retire("obs", 4)
+    datasets.set("obs", public=True, quota=5000)
+    [found] = datasets.list()
+    assert (found["version"], found["kept_versions"], found["public"]) == (3, 2, True)
+    for address, cause in [("obs@4/a/b", "retired"), ("obs/a", "a folder"), ("obs/x", "no obs/x")]:
+        with pytest.raises(RequestError, match=cause):
+            list(datasets.read(address))
+    with pytest.raises(RequestError, match="quota"):
+        datasets.publish("obs", {"large": LARGE})
+
+
+def test_a_bad_tree_publishes_nothing(fabric: Fabric, tree: Path) -> None:
+    datasets = Client.local(fabric.folder).datasets
+    os.mkfifo(tree / "pipe")
+    with pytest.raises(OSError, match="pipe"):
+        datasets.publish("obs", tree)
+    with pytest.raises(FileNotFoundError):
+        datasets.publish("obs", tree / "none")
+    for body, cause in [
+        (b"", "cut short"),
+        (archive("a", "b")[:512], "cut short"),
+        (archive("a") + archive("b"), "more follows"),
+        (LARGE[:5000], "not a whole"),
+        (archive("x" * 2_000_000), "over 1 MiB"),
+        (archive("../a"), "no file system allows"),
+        (archive("a", "a"), "twice"),
+        (archive("a", "a.b", "a/b"), "twice"),
+        (archive("a/b", "c", "a/d"), "twice"),
+    ]:
+        answer = post(fabric, body)
+        assert answer.status == 400 and cause in answer.json()["cause"], answer.data
+    assert post(fabric, archive("a"), "wrong").status == 401
+    assert list(datasets.list()) == []
+
+
+class Mute(BaseHTTPRequestHandler):
+    """Takes a whole archive, and closes with no answer."""
+
+    def do_POST(self) -> None:
+        while self.rfile.readline() not in (b"0\r\n", b""):
+            pass
+
+
+def test_an_archive_is_sent_again_only_if_it_was_certainly_not_published(fabric: Fabric) -> None:
+    with HTTPServer(("127.0.0.1", 0), Mute) as mute:
+        threading.Thread(target=mute.handle_request).start()
+        peers = [f"http://127.0.0.1:{mute.server_port}", fabric.url(0)]
+        with pytest.raises(UnknownOutcomeError):
+            Client(peers, fabric.token).datasets.publish("obs", {"a": b"1"})
+    assert Client(peers, fabric.token).datasets.publish("obs", {"a": b"1"}) == 1

@@ -1,0 +1,114 @@
+"""A tree as a tar archive, from which a gateway builds a version."""
+
+import os
+import stat
+import tarfile
+from collections.abc import Iterator, Mapping
+from functools import cache
+
+from .transport import BLOCK_BYTES
+
+Tree = str | os.PathLike[str] | Mapping[str, bytes]
+
+
+class UnreadableError(Exception):
+    """Carries a local `OSError` through urllib3, which would take it for the network's."""
+
+    def __init__(self, error: OSError) -> None:
+        super().__init__(error)
+        self.error = error
+
+
+class Archive:
+    """A folder, or files' bytes by their paths. It is read anew each time that it is sent."""
+
+    def __init__(self, tree: Tree) -> None:
+        self._tree = tree
+        self.files = self.size = 0
+        # A gateway publishes nothing until it has the end.
+        self.has_ended = False
+
+    def __len__(self) -> int:
+        """Its size is not known, so its answer is waited for as that to a large body is."""
+        return 1 << 30
+
+    def __iter__(self) -> Iterator[bytes]:
+        self.files = self.size = 0
+        self.has_ended = False
+        tree, block = self._tree, bytearray()
+        try:
+            for piece in self._given(tree) if isinstance(tree, Mapping) else self._folder(tree, ""):
+                block += piece
+                if len(block) >= BLOCK_BYTES:
+                    yield bytes(block)
+                    block.clear()
+        except OSError as error:
+            raise UnreadableError(error) from error
+        self.has_ended = True
+        yield bytes(block) + bytes(2 * tarfile.BLOCKSIZE)
+
+    def _given(self, files: Mapping[str, bytes]) -> Iterator[bytes]:
+        for path in sorted(files, key=os.fsencode):
+            info, data = tarfile.TarInfo(path), bytes(memoryview(files[path]))
+            info.size = len(data)
+            yield _header(info)
+            yield from (data[at : at + BLOCK_BYTES] for at in range(0, len(data), BLOCK_BYTES))
+            yield self._end_file(info.size)
+
+    def _folder(self, folder: str | os.PathLike[str], above: str) -> Iterator[bytes]:
+        for name in sorted(os.listdir(folder), key=os.fsencode):
+            path, info = os.path.join(folder, name), tarfile.TarInfo(above + name)
+            found = os.lstat(path)
+            yield _time(found.st_mtime_ns)
+            if stat.S_ISDIR(found.st_mode):
+                info.type = tarfile.DIRTYPE
+                yield _header(info)
+                yield from self._folder(path, f"{above}{name}/")
+            elif stat.S_ISLNK(found.st_mode):
+                info.type, info.linkname = tarfile.SYMTYPE, os.readlink(path)
+                yield _header(info)
+            elif stat.S_ISREG(found.st_mode):
+                info.mode, info.size = found.st_mode, found.st_size
+                yield _header(info)
+                yield from _read(path, found)
+                yield self._end_file(info.size)
+            else:
+                raise OSError(f"{path!r} is not a file, a folder or a symbolic link")
+
+    def _end_file(self, size: int) -> bytes:
+        self.files += 1
+        self.size += size
+        return bytes(-size % tarfile.BLOCKSIZE)
+
+
+def _header(info: tarfile.TarInfo) -> bytes:
+    """GNU's format, since a gateway can't read a line break in a pax record."""
+    return info.tobuf(tarfile.GNU_FORMAT, "utf-8", "surrogateescape")
+
+
+def _time(nanos: int) -> bytes:
+    """A pax header with the next entry's exact time, in a record that fills one block."""
+    seconds, fraction = divmod(abs(nanos), 10**9)
+    record = f"512 mtime={'-' * (nanos < 0)}{seconds}.{fraction:09}"
+    return _pax_header() + f"{record:0<511}\n".encode()
+
+
+@cache
+def _pax_header() -> bytes:
+    info = tarfile.TarInfo("time")
+    info.type, info.size = tarfile.XHDTYPE, tarfile.BLOCKSIZE
+    return _header(info)
+
+
+def _stamp(found: os.stat_result) -> tuple[int, ...]:
+    return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
+
+
+def _read(path: str, found: os.stat_result) -> Iterator[bytes]:
+    with open(path, "rb", buffering=0) as file:
+        left = found.st_size
+        while left and (block := file.read(min(left, BLOCK_BYTES))):
+            left -= len(block)
+            yield block
+        if left or file.read(1) or _stamp(os.fstat(file.fileno())) != _stamp(found):
+            raise OSError(f"{path!r} changed while it was read")
