@@ -170,6 +170,10 @@ impl Folder {
         flag("--listen", self.ports.links(peer).to_string().into());
         flag("--http", self.ports.http(peer).to_string().into());
         self.s3(peer).into_iter().for_each(|address| flag("--s3", address.into()));
+        if let Ports::Hosts(_) = self.ports {
+            // An imitated network has no way in or out.
+            flag("--allow-plain-http", "true".into());
+        }
         flag("--one-of", self.sharing.to_string().into());
         self.fabric.size_of(peer).into_iter().for_each(|it| flag("--size", it.to_string().into()));
         self.seeds(peer).iter().for_each(|seed| flag("--seed", seed.to_string().into()));

@@ -77,7 +77,8 @@ impl Ports {
     }
 
     pub fn http(&self, peer: usize) -> SocketAddr {
-        loopback(self.links(peer).port() + 1)
+        let links = self.links(peer);
+        SocketAddr::new(links.ip(), links.port() + 1)
     }
 }
 

@@ -8,7 +8,7 @@ const SCENARIO: &str = r#"
 name = "internet"
 duration = "4s"
 fabric = { peers = 3, sites = 3, roles = 3, slots = 8, wan_rtt = "20ms" }
-load = { rate = 8, mix = { chunk_put = 1 }, chunk_sizes = { 64KiB = 1 } }
+load = { rate = 8, mix = { chunk_put = 1 }, chunk_sizes = { 64KiB = 1 }, http = "20%" }
 network = { profile = "ordinary", line = "4Mbit/s", jitter = "2ms" }
 fault = [
     { at = "2s", kind = "power_loss", who = "peer:0", lasts = "500ms" },
@@ -35,5 +35,6 @@ fn chunks_cross_the_lines_and_no_promise_breaks() {
     // A second copy can't be stored sooner than a line carries 64 KiB, which is 131 ms.
     assert!(report["chunks_by_size"]["65536"]["p50_ms"].as_f64() > Some(131.0), "{report}");
     assert!(report["wan_bytes"].as_u64() > Some(65536), "{report}");
+    assert!(report["requests"]["chunk_put"]["failed"] == 0, "{report}");
     assert!(report["network_cpu_s"].is_f64(), "{report}");
 }
