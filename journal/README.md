@@ -103,6 +103,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The simulator](simulator.md)
 - [Making the simulator as slow as real machines](host-model.md)
 - [Modelling the internet](modelling-the-internet.md)
+- [A cheaper relay, but not a kinder one](a-cheaper-relay.md)
 - [Checking histories](checking-histories.md)
 - [Checking from outside](checking-from-outside.md)
 - [The sweep never drew what loses data](harsh-seeds.md)

@@ -4,6 +4,7 @@
 //! A relay in this process carries the IP packets between those, so the kernel's own TCP and UDP
 //! meet the delay, the loss, the lines and the faults.
 
+mod carrier;
 mod download;
 mod faults;
 mod hosts;
@@ -12,9 +13,9 @@ mod nat;
 mod packet;
 mod relay;
 
+pub use carrier::RELAY_THREAD;
 pub use hosts::peer_addresses;
 pub use namespace::{Namespace, isolate};
-pub use relay::RELAY_THREAD;
 
 use anyhow::Result;
 use hosts::{Hosts, Role};

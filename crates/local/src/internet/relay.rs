@@ -1,34 +1,21 @@
 //! Carries packets between the hosts.
 //!
-//! Each site has two threads. [`Outbound`] reads its hosts' devices, and takes what leaves the site
-//! through the uplink and the internet. [`Inbound`] holds what comes until it is due, and takes it
-//! through the downlink.
+//! Each site has two halves. [`Outbound`] takes what leaves the site through the uplink and the
+//! internet. [`Inbound`] holds what comes until it is due, and takes it through the downlink.
 
+use super::carrier;
 use super::faults::{Faults, Orphans};
-use super::hosts::{Host, Hosts, Role, SITE_MTU};
+use super::hosts::{Host, Hosts, Role};
 use super::nat::Nat;
 use super::packet::Header;
 use anyhow::Result;
-use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 use parking_lot::{Mutex, RwLock};
 use selvedge_scenario::{DOWNLOAD_ROUND_TRIP, Gateway, Internet, Line, Topology, Workload};
 use selvedge_types::{Duration, Rng, Time};
 use std::collections::BTreeMap;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
-
-/// The name of its threads.
-pub const RELAY_THREAD: &str = "relay";
-/// No thread sleeps for less, so a packet may be this late.
-const GRAIN: Duration = Duration::from_micros(200);
-/// How soon an idle thread sees that the relay has stopped.
-const LONGEST_SLEEP: Duration = Duration::from_millis(100);
-/// The packets read from one host before the others have a turn.
-const READS_IN_A_TURN: usize = 32;
-/// A relay that waits for a core adds delay that no scenario asked for.
-const PRIORITY: i32 = -15;
 
 /// The next thing that a held packet meets.
 #[derive(Clone, Copy)]
@@ -82,26 +69,16 @@ impl Relay {
             began: Instant::now(),
         });
         let mut rng = Rng::new(workload.seed());
-        for site in 0..=count {
-            let poll = Poll::new()?;
-            for (number, host) in
-                relay.hosts.all.iter().enumerate().filter(|(_, host)| host.site == site)
-            {
-                let device = &mut SourceFd(&host.device.as_raw_fd());
-                poll.registry().register(device, Token(number), Interest::READABLE)?;
-            }
+        let halves = (0..=count).map(|site| {
             let (gateway, rng) = (relay.internet.gateways.get(site).copied(), rng.fork());
-            let outbound =
-                Outbound { relay: relay.clone(), gateway, orphans: Orphans::default(), rng };
-            let inbound =
-                Inbound { relay: relay.clone(), site, gateway, held: BTreeMap::new(), serial: 0 };
-            spawn(move || outbound.run(poll))?;
-            spawn(move || inbound.run())?;
-        }
+            let outbound = Outbound { gateway, orphans: Orphans::default(), rng };
+            (outbound, Inbound { site, gateway, held: BTreeMap::new(), serial: 0 })
+        });
+        carrier::start(&relay, halves.collect())?;
         Ok(relay)
     }
 
-    fn now(&self) -> Time {
+    pub fn now(&self) -> Time {
         Time(0) + self.began.elapsed()
     }
 
@@ -123,22 +100,12 @@ impl Relay {
     }
 }
 
-fn spawn(run: impl FnOnce() + Send + 'static) -> Result<()> {
-    std::thread::Builder::new().name(RELAY_THREAD.into()).spawn(|| {
-        // Only a privileged user may, and the relay works without it.
-        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), PRIORITY);
-        run();
-    })?;
-    Ok(())
-}
-
 /// A packet that the host's kernel has no room for is lost like any other.
 fn deliver(to: &Host, packet: &[u8]) {
     _ = to.device.send(packet);
 }
 
-struct Outbound {
-    relay: Arc<Relay>,
+pub struct Outbound {
     /// Only its lines' upward halves are used.
     gateway: Option<Gateway>,
     orphans: Orphans,
@@ -146,27 +113,8 @@ struct Outbound {
 }
 
 impl Outbound {
-    fn run(mut self, mut poll: Poll) {
-        let (relay, mut buffer) = (self.relay.clone(), vec![0; SITE_MTU]);
-        let (mut events, mut readable) = (Events::with_capacity(256), Vec::new());
-        while !relay.is_stopped.load(Relaxed) {
-            let timeout = if readable.is_empty() { LONGEST_SLEEP } else { Duration::ZERO };
-            // It fails only when a signal interrupts it.
-            _ = poll.poll(&mut events, Some(timeout));
-            readable.extend(events.iter().map(|event| event.token().0));
-            readable.sort_unstable();
-            readable.dedup();
-            readable.retain(|&from| {
-                (0..READS_IN_A_TURN).all(|_| {
-                    let read = relay.hosts.all[from].device.recv(&mut buffer);
-                    read.map(|size| self.carry(&relay, from, &buffer[..size])).is_ok()
-                })
-            });
-        }
-    }
-
     /// Takes a packet as far as the other site's line. `None` means that it went no further.
-    fn carry(&mut self, relay: &Relay, from: usize, packet: &[u8]) -> Option<()> {
+    pub fn carry(&mut self, relay: &Relay, from: usize, packet: &[u8]) -> Option<()> {
         let header = Header::of(packet)?;
         let to = relay.hosts.at(*header.flow.to.ip())?;
         let (source, target) = (&relay.hosts.all[from], &relay.hosts.all[to]);
@@ -229,9 +177,8 @@ impl Outbound {
     }
 }
 
-struct Inbound {
-    relay: Arc<Relay>,
-    site: usize,
+pub struct Inbound {
+    pub site: usize,
     /// Only its lines' downward halves are used.
     gateway: Option<Gateway>,
     held: BTreeMap<(Time, u64), Held>,
@@ -239,27 +186,20 @@ struct Inbound {
 }
 
 impl Inbound {
-    fn run(mut self) {
-        let (relay, site) = (self.relay.clone(), self.site);
-        // Mail is never due sooner than this after it was posted, so nobody need wake this thread.
-        let others = (0..relay.sites.len()).filter(|&other| other != site);
-        let notice = match self.gateway.and_then(|gateway| gateway.client_line) {
-            Some(_) => Duration::ZERO,
-            None => {
-                others.map(|other| relay.one_way(other, site)).fold(LONGEST_SLEEP, Duration::min)
-            }
-        };
-        while !relay.is_stopped.load(Relaxed) {
-            let now = relay.now();
-            let mail = std::mem::take(&mut *relay.sites[site].mail.lock());
-            mail.into_iter().for_each(|(until, held)| self.hold(until, held));
-            while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= now) {
-                let ((at, _), held) = first.remove_entry();
-                self.advance(&relay, at, held);
-            }
-            let next = self.held.first_key_value().map_or(Time::NEVER, |((until, _), _)| *until);
-            std::thread::sleep(next.min(now + notice).max(now + GRAIN) - relay.now());
+    /// Mail from other sites is never due sooner than this after it was posted, so it need wake nobody.
+    pub fn notice(&self, relay: &Relay) -> Duration {
+        let others = (0..relay.sites.len()).filter(|&other| other != self.site);
+        others.map(|other| relay.one_way(other, self.site)).fold(Duration::MAX, Duration::min)
+    }
+
+    /// Moves on all that is due, and returns when more is.
+    pub fn release(&mut self, relay: &Relay, now: Time) -> Time {
+        relay.sites[self.site].mail.lock().drain(..).for_each(|(until, it)| self.hold(until, it));
+        while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= now) {
+            let ((at, _), held) = first.remove_entry();
+            self.advance(relay, at, held);
         }
+        self.held.first_key_value().map_or(Time::NEVER, |((until, _), _)| *until)
     }
 
     fn hold(&mut self, until: Time, held: Held) {
