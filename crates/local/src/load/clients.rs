@@ -4,16 +4,22 @@ use super::gateways::Gateways;
 use crate::now;
 use anyhow::Result;
 use selvedge_client::{Client, ClientCredentials, Faults, Options};
+use selvedge_links::Next;
 use selvedge_scenario::{
     Errands, Findings, Part, SiteLoad, SiteRecord, Source, Workload, site_name,
 };
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, Hash, Time};
-use std::{collections::BTreeMap, sync::Arc};
+use std::task::{Context, Poll};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use tokio::sync::mpsc;
 
 /// Keeps the sleep of a source that has no deadline within what timers take.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+/// With the alarm's own slack, a request leaves 1 ms late, unless an answer wakes the process sooner.
+/// That counts in its latency.
+const LAG: Duration = Duration::from_micros(500);
 
 /// How to reach the fabric, and what to ask of it.
 #[derive(Clone)]
@@ -126,7 +132,7 @@ impl Clients {
         };
         let mut sources_done = Vec::new();
         for task in sources.zip(&self.at).map(spawn).collect::<Vec<_>>() {
-            sources_done.push(task.await?);
+            sources_done.push(task.await??);
         }
         Ok(sources_done)
     }
@@ -138,26 +144,31 @@ pub async fn drive<S: Source>(
     gateways: Option<Arc<Gateways>>,
     mut source: S,
     end: Time,
-) -> S {
+) -> Result<S> {
     // It holds one entry at most for each open request, and those end within their patience.
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    let mut outcomes = Vec::new();
-    loop {
+    let round = |cx: &mut Context| {
+        while let Poll::Ready(Some((at, op, outcome))) = receiver.poll_recv(cx) {
+            source.finish(at, op, outcome);
+        }
         while let Some((op, operation)) = source.poll(now()) {
             let sender = sender.clone();
             let done = move |outcome| drop(sender.send((now(), op, outcome)));
-            match gateways.clone().filter(|gateways| gateways.carries(op.0)) {
+            match gateways.as_ref().filter(|gateways| gateways.carries(op.0)).cloned() {
                 Some(gateways) => {
                     drop(tokio::spawn(async move { done(gateways.execute(operation).await) }))
                 }
                 None => client.submit_with(operation, done),
             }
         }
-        if source.is_done() || now() >= end {
-            return source;
+        let now = now();
+        if source.is_done() || now >= end {
+            return Next::Exit(());
         }
-        let patience = (source.deadline().min(end) - now()).min(LONGEST_SLEEP);
-        drop(tokio::time::timeout(patience, receiver.recv_many(&mut outcomes, 1024)).await);
-        outcomes.drain(..).for_each(|(at, op, outcome)| source.finish(at, op, outcome));
-    }
+        Next::Wait(Some(
+            Instant::now() + (source.deadline().min(end) - now).min(LONGEST_SLEEP) + LAG,
+        ))
+    };
+    selvedge_links::drive(round)?.await;
+    Ok(source)
 }

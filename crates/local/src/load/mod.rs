@@ -25,6 +25,7 @@ use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, Time, ViewVersion};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use tokio::runtime::{Builder, Runtime};
 
 /// How often the holders of the slots are noted.
 const VIEW_POLL: Duration = Duration::from_millis(100);
@@ -74,11 +75,13 @@ pub(crate) fn open_files() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-/// Threads for the clients of this many sites.
-fn runtime(sites: usize) -> Result<tokio::runtime::Runtime> {
+/// Threads for the clients of this many sites. A lone one is the caller's, and works only in `block_on`.
+fn runtime(sites: usize) -> Result<Runtime> {
     open_files();
     let threads = std::thread::available_parallelism()?.get().min(sites).max(1);
-    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
+    let mut builder =
+        if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    Ok(builder.worker_threads(threads).enable_all().build()?)
 }
 
 /// Preloads, loads from the start time, reads back, and writes the record for [`crate::merge`].

@@ -41,12 +41,13 @@ pub struct Setup {
     pub faults: PathBuf,
 }
 
+fn next_cue() -> Result<Cue> {
+    Ok(serde_json::from_str(&std::io::stdin().lines().next().context("no cue")??)?)
+}
+
 /// Does what the `run` that started this process tells it to.
 pub fn work() -> Result<()> {
-    let mut lines = std::io::stdin().lines();
-    let mut next =
-        || -> Result<Cue> { Ok(serde_json::from_str(&lines.next().context("no cue")??)?) };
-    let Cue::Preload(setup) = next()? else { bail!("the first cue must be to preload") };
+    let Cue::Preload(setup) = next_cue()? else { bail!("the first cue must be to preload") };
     let scenario = Scenario::parse(&setup.scenario)?;
     let links = scenario.fabric.sites * scenario.most_peers();
     let asked = scenario.network.as_ref().and_then(|network| network.keep_links);
@@ -59,13 +60,14 @@ pub fn work() -> Result<()> {
     let faults = || Faults::load(&setup.faults).map(Arc::new);
     let runtime = runtime(setup.sites.len())?;
     let clients = runtime.block_on(Clients::connect(&target, &setup.sites, Some(faults()?)))?;
-    std::thread::sleep(target.keep_links.unwrap_or_default() * 5 / 4);
+    let opening = target.keep_links.unwrap_or_default() * 5 / 4;
+    runtime.block_on(async { tokio::time::sleep(opening).await });
     let findings = runtime.block_on(clients.preload(Part::default()))?;
     println!();
 
     let mut load = None;
     let (sites, path) = loop {
-        match next()? {
+        match runtime.block_on(runtime.spawn_blocking(next_cue))?? {
             Cue::Load { start } => {
                 let clients = clients.through(|site| {
                     let peers = target.workload.topology().members(site);

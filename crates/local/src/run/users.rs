@@ -27,7 +27,7 @@ pub struct Users {
     faults: PathBuf,
     rng: Rng,
     origin: Time,
-    running: Vec<(usize, JoinHandle<Task>)>,
+    running: Vec<(usize, JoinHandle<Result<Task>>)>,
     pub figures: WorkloadFigures,
     pub violations: Vec<Violation>,
 }
@@ -87,7 +87,7 @@ impl Users {
     /// Collects the tasks that have ended, and says whether all have.
     pub fn have_finished(&mut self) -> Result<bool> {
         for (site, task) in self.running.extract_if(.., |(_, task)| task.is_finished()) {
-            let mut task = self.sites[site].1.block_on(task)?;
+            let mut task = self.sites[site].1.block_on(task)??;
             self.figures.ok += task.ok;
             self.figures.failed += task.failed;
             let broken = task.take_broken().map(|detail| (Promise::Expectation, detail));
