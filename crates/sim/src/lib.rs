@@ -35,7 +35,7 @@ pub use run::{Options, Run};
 pub use selvedge_scenario::{Excuse, Report, Scenario, Violation};
 pub use settings::{HostSettings, Settings};
 pub use simulator::Simulator;
-pub use sweep::{Failure, MARKS, Sweep, draw, shrink, sweep};
+pub use sweep::{Failure, MARKS, Sweep, catch, draw, shrink, sweep};
 pub use trace::{Detail, Filter, Header, build, timeline};
 #[doc(hidden)]
 pub use users::{Script, Stage, Task};

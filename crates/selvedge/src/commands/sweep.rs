@@ -129,19 +129,8 @@ fn detect(args: &Args, program: &Program) -> Result<ExitCode> {
     if !args.json {
         writeln!(stdout(), "| Planted bug | Seeds to detection | Broken promise |\n|---|---|---|")?;
     }
-    for bug in selvedge_sim::planted()? {
-        let (simulator, mut seeds) = (simulator(program, Some(bug))?, args.seeds.clone());
-        let caught = loop {
-            let sweep = selvedge_sim::sweep(&simulator, seeds.clone(), 1, &|_| {})?;
-            match sweep.failures.into_iter().next() {
-                Some(first)
-                    if !sound.run(&selvedge_sim::draw(first.seed), first.seed)?.report.ok =>
-                {
-                    seeds.start = first.seed + 1;
-                }
-                first => break first,
-            }
-        };
+    let bugs = selvedge_sim::planted()?;
+    for (bug, caught) in bugs.iter().zip(selvedge_sim::catch(&sound, &bugs, args.seeds.clone())?) {
         let count = caught.as_ref().map(|first| first.seed - args.seeds.start + 1);
         let promise = caught.map(|first| <&str>::from(first.violation.promise));
         if !args.json {
