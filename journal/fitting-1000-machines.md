@@ -9,3 +9,15 @@ On one machine a packet costs a few microseconds, and every path carries 1,500 b
 The estimate of 50 µs a packet and 10 ms a megabyte was fitted to TCP and QUIC. Do datagrams use the large packets, and how much of one core do four peers, a client and the tunnel take at 150 requests a second?
 
 Twelve machines of one core answer that, in four sites. They also show whether `bench/many_hosts` works with a real loss of power.
+
+**Answer,** from one run of `c9545047`. No request failed, and none was lost. The median machine was 37 to 50% busy by its own count, and 56% as its host saw it.
+Its peers took 12% of the core, its client 5%, and the tunnel and the disk's drivers about 20%. It passed 2,100 to 2,800 packets a second, so bodies did use large packets.
+The storm p99 was 280 ms. All of it came from the site's return, when the p99 of one second was 1.7 s.
+
+The simulator gave the same fabric 15%, with the hosts of `lanternway-shared-hosts.toml` and no client on them. It gave the full size 30 to 35%, and no failure.
+So it is about three times too hopeful, and it says that sixty sites cost twice what four do. If both hold, the full size just fills its machines.
+
+## 2. What do sixty sites cost, and a first packet above 256 machines?
+
+Above 256 machines, a tunnel closes when it has been idle for half a minute, and the next packet waits for it. Direct datagrams need every machine to talk to every other.
+Neither one machine nor the simulator has that. 280 machines of one core are about the fewest that do: 1,120 peers in 60 sites, at 42,000 requests a second.
