@@ -21,3 +21,22 @@ So it is about three times too hopeful, and it says that sixty sites cost twice 
 
 Above 256 machines, a tunnel closes when it has been idle for half a minute, and the next packet waits for it. Direct datagrams need every machine to talk to every other.
 Neither one machine nor the simulator has that. 280 machines of one core are about the fewest that do: 1,120 peers in 60 sites, at 42,000 requests a second.
+
+**Answer,** from one run of `c9545047`. The provider listed no missing link, and the machines were full: the median one was 90% busy as its host saw it.
+5.4% of the requests failed, from the first seconds on. No write was lost and no answer was wrong, but nine running peers were marked down, and the promises of an owner and of one view in 30 s broke.
+By our mistake the site came back at 41 s instead of 27, which may have lengthened those waits.
+
+| For the median machine, 10 to 15 s into the load | 12 machines | 280 machines |
+|---|---|---|
+| Peers; client, in percent of the core | 9; 5 | 20; 6 |
+| Idle; stolen | 59; 2 | 28; 6, and up to 32 |
+| Packets a second, in and out | 2,100 | 4,400 |
+| The same before the load | 300 | 670 |
+| Datagrams received a second | 400 | 660 |
+| MB a second | 11 | 20 |
+| TCP dials a second | 2 | 18 |
+
+So about 70% of the packets were still TCP. The median peer had 249 links, each with its keepalives, and 18% of its frames were carried for others.
+Callers' own windows refused 86,000 requests, and peers 9,000. The run can't tell a first packet's delay from that of a full machine.
+
+We first suspected the second copy of each datagram, since no pair hears enough from the other to call its path lossless. In the simulator those are 1.6 of 22 packets a request.
