@@ -3,9 +3,9 @@
 use crate::folder;
 use crate::roles::{Indexer, KINDS, Mesh};
 use anyhow::{Context, Result, ensure};
-use selvedge::RoleId;
 use selvedge::cli::{Fabric, Session};
 use selvedge::client::Control;
+use selvedge::{RoleId, dataset};
 use serde_json::json;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -78,7 +78,7 @@ impl Command {
                 let release =
                     it.client.invoke(mesh(it).await?.indexer(&dataset).latest(dataset.clone()));
                 let release = release.await?.with_context(|| format!("there is no {dataset:?}"))?;
-                folder::fetch(&it.client, mesh(it).await?, &dataset, &release, &folder).await?;
+                folder::fetch(&it.client, &dataset, release.version, &folder).await?;
                 it.output.print(&release, || format!("fetched version {}", release.version))
             }),
             Command::Request { dataset, site, fabric } => fabric.run(async |it| {
@@ -139,20 +139,18 @@ async fn relay(session: &Session, site: String, folder: &Path) -> Result<()> {
     let coordinator = mesh.coordinator(&site);
     while let Some(work) = client.invoke(coordinator.claim(site.clone(), LEASE_SECONDS)).await? {
         // The newest release stands in for one that was deleted while the transfer waited.
-        let (indexer, dataset) = (mesh.indexer(&work.dataset), &work.dataset);
-        let release = match client
-            .invoke(indexer.release(dataset.clone(), work.release.version))
-            .await?
-        {
-            Some(release) => release,
-            None => client.invoke(indexer.latest(dataset.clone())).await?.unwrap_or(work.release),
+        let (datasets, dataset) = (client.datasets(), &work.dataset);
+        let found = match datasets.resolve(dataset, Some(work.release.version)).await {
+            Err(dataset::Error::NotFound(_)) => datasets.resolve(dataset, None).await,
+            found => found,
         };
-        let target = folder.join(dataset).join(release.version.to_string());
+        let version = found?.version.number;
+        let target = folder.join(dataset).join(version.to_string());
         if target.exists() {
             // The relay that fetched it may have ended before this step.
             folder::sync_name(&target)?;
         } else {
-            folder::fetch(client, mesh, dataset, &release, &target).await?;
+            folder::fetch(client, dataset, version, &target).await?;
         }
         client.invoke(coordinator.complete(work.lease)).await?;
         done.push(work.transfer);

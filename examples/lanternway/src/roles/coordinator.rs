@@ -53,8 +53,7 @@ impl Coordinator {
         dataset: String,
     ) -> Result<u64> {
         ensure!(is_name(&site), "{site:?} can't be a site's name");
-        let release = cx.call(mesh.indexer(&dataset).latest(dataset.clone())).await?;
-        let release = release.ok_or_else(|| reject(format!("there is no dataset {dataset:?}")))?;
+        let release = cx.call(mesh.indexer(&dataset).refresh(dataset.clone())).await?;
         cx.step("queue", |me, cx| {
             me.transfers += 1;
             QUEUED.insert(cx, &(site.clone(), me.transfers), &(dataset, release));

@@ -1,59 +1,37 @@
-//! Maps datasets to chunks.
+//! Lists the mesh's datasets, and tells the schedulers of new releases.
 
-use super::{Mesh, Scheduler, is_name, is_relative_path};
-use selvedge::{
-    Context, Duration, Flow, Hash, Map, PinId, Rest, Result, Stored, ensure, reject, role, stored,
-};
-use std::collections::BTreeSet;
-
-/// The most files in a release, so that indexing one fits in a turn.
-pub const MAX_FILES: usize = 5000;
+use super::{Mesh, Scheduler};
+use selvedge::dataset::{self, Datasets, Options};
+use selvedge::{Context, Flow, Map, Rest, Result, role, stored};
 
 /// How many of a dataset's newest releases are kept.
 pub const KEPT_RELEASES: u64 = 3;
 
-/// An upload that has not been published after this long is deleted.
-const UPLOAD_TIME: Duration = Duration::from_secs(24 * 3600);
-
-/// The most files in one reply.
-const PAGE: usize = 200;
-
-/// One file of a dataset. A manifest is a chunk with a JSON array of these.
-#[stored]
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
-    /// Where it goes in the dataset's folder.
-    pub path: String,
-    /// The hash of its chunk list.
-    pub hash: Hash,
+/// How every release is published.
+pub fn release_options() -> Options {
+    let settings = dataset::Settings { is_public: Some(true), quota: None };
+    Options { keep: Some(KEPT_RELEASES), settings }
 }
 
-/// One version of a dataset. It never changes.
+/// One version of a dataset, as the mesh knows it.
 #[stored]
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Release {
-    /// Counted from 1 for each dataset.
+    /// Its number.
     pub version: u64,
-    /// The chunk that lists its files.
-    pub manifest: Hash,
     /// How many files it has.
-    pub files: u32,
-    /// What keeps its chunks. A release from before there were pins is permanent.
+    pub files: u64,
+    /// How many of the dataset's releases the scheduler has been told of, with this one.
     #[serde(default)]
-    pub pin: PinId,
+    pub announced: u64,
 }
 
-/// Keeps the last few releases of its datasets, and drops the rest.
+/// Knows the newest release of each of its datasets.
 #[stored]
 #[derive(Default)]
 pub struct Indexer;
 
-const RELEASES: Map<(String, u64), Release> = Map::new("releases");
-const FILES: Map<(Hash, u32), Entry> = Map::new("files");
-/// The dataset of each pin whose release is still being uploaded.
-const UPLOADS: Map<u64, String> = Map::new("uploads");
-/// How many releases have each manifest, beyond the first.
-const REPEATS: Map<Hash, u64> = Map::new("repeats");
+const NEWEST: Map<String, Release> = Map::new("newest");
 /// Its one entry is the mesh that was proposed first.
 const FOUNDED: Map<u8, Mesh> = Map::new("founded");
 
@@ -66,98 +44,25 @@ impl Indexer {
         Ok(first)
     }
 
-    /// Gives the pin under which to upload the dataset's next release.
-    pub async fn begin(cx: Flow<'_, Self>, dataset: String) -> Result<PinId> {
-        ensure!(is_name(&dataset), "{dataset:?} can't be a dataset's name");
-        let name = cx.step("name", |_, cx| Ok(format!("release-{:016x}", cx.rng().u64())))?;
-        let pin = cx.create_pin(&name).await?;
-        cx.step("note", |_, cx| {
-            UPLOADS.insert(cx, &pin.0, &dataset);
-            cx.set_timer(&pin.to_string(), UPLOAD_TIME, Indexer::at(cx.name()).abandon(pin));
-            Ok(pin)
-        })
-    }
-
-    /// Makes the files in `manifest`, which were uploaded under `pin`, the dataset's next release.
-    pub async fn publish(
-        cx: Flow<'_, Self>,
-        dataset: String,
-        manifest: Hash,
-        pin: PinId,
-    ) -> Result<Release> {
-        let chunk = cx.get(manifest).await?.ok_or_else(|| reject("the manifest is not stored"))?;
-        let entries = parse_manifest(&chunk)?;
+    /// Looks up the dataset's latest version, and has it audited if it is new. Requests and audits
+    /// call this too, in case a publisher ended before it could.
+    pub async fn refresh(cx: Flow<'_, Self>, dataset: String) -> Result<Release> {
+        let found = Datasets(cx).resolve(&dataset, None).await?.version;
         cx.step("index", |me, cx| {
-            ensure!(UPLOADS.get(cx, &pin.0)? == Some(dataset.clone()), "no upload has pin {pin}");
-            UPLOADS.remove(cx, &pin.0);
-            cx.cancel_timer(&pin.to_string());
-            let version = me.latest(cx, dataset.clone())?.map_or(1, |last| last.version + 1);
-            let release =
-                Release { version, manifest, files: entries.len() as u32, pin, rest: Rest::NONE };
-            RELEASES.insert(cx, &(dataset.clone(), version), &release);
-            if FILES.get(cx, &(manifest, 0))?.is_some() {
-                let repeats = REPEATS.get(cx, &manifest)?.unwrap_or(0);
-                REPEATS.insert(cx, &manifest, &(repeats + 1));
+            let known = me.latest(cx, dataset.clone())?.unwrap_or_default();
+            if found.number <= known.version {
+                return Ok(known);
             }
-            for (number, entry) in (0..).zip(&entries) {
-                FILES.insert(cx, &(manifest, number), entry);
-            }
+            let (files, announced) = (found.root.totals.files, known.announced + 1);
+            let release = Release { version: found.number, files, announced, rest: Rest::NONE };
+            NEWEST.insert(cx, &dataset, &release);
             cx.send(Scheduler::at(cx.name()).watch(dataset.clone()));
-            if let Some(old) = version.checked_sub(KEPT_RELEASES) {
-                cx.send(Indexer::at(cx.name()).retire(dataset.clone(), old));
-            }
             Ok(release)
         })
     }
 
-    /// Deletes a release. The chunks that a newer one shares have that one's pin too.
-    fn retire(&mut self, cx: &mut Context, dataset: String, version: u64) -> Result {
-        let key = (dataset, version);
-        let release = RELEASES.get(cx, &key)?.filter(|it| it.pin != PinId::PERMANENT);
-        let Some(Release { manifest, files, pin, .. }) = release else { return Ok(()) };
-        RELEASES.remove(cx, &key);
-        match REPEATS.get(cx, &manifest)? {
-            Some(1) => _ = REPEATS.remove(cx, &manifest),
-            Some(repeats) => REPEATS.insert(cx, &manifest, &(repeats - 1)),
-            None => (0..files).for_each(|number| _ = FILES.remove(cx, &(manifest, number))),
-        }
-        cx.drop_pin(pin);
-        Ok(())
-    }
-
-    fn abandon(&mut self, cx: &mut Context, pin: PinId) -> Result {
-        UPLOADS.remove(cx, &pin.0);
-        cx.drop_pin(pin);
-        Ok(())
-    }
-
-    /// The dataset's newest release.
+    /// The newest release that it has seen of a dataset.
     pub fn latest(&self, cx: &Context, dataset: String) -> Result<Option<Release>> {
-        let mut releases = RELEASES.range_rev(cx, (dataset.clone(), 0)..=(dataset, u64::MAX));
-        Ok(releases.next().transpose()?.map(|(_, release)| release))
+        NEWEST.get(cx, &dataset)
     }
-
-    /// One of the dataset's releases, while it is kept.
-    pub fn release(&self, cx: &Context, dataset: String, version: u64) -> Result<Option<Release>> {
-        RELEASES.get(cx, &(dataset, version))
-    }
-
-    /// A page of a release's files, from the one numbered `from`.
-    pub fn files(&self, cx: &Context, manifest: Hash, from: u32) -> Result<Vec<Entry>> {
-        let entries = FILES.range(cx, (manifest, from)..=(manifest, u32::MAX));
-        entries.take(PAGE).map(|entry| Ok(entry?.1)).collect()
-    }
-}
-
-fn parse_manifest(chunk: &[u8]) -> Result<Vec<Entry>> {
-    let mut entries: Vec<Entry> = serde_json::from_slice(chunk).map_err(reject)?;
-    // A publisher wrote it, who must not set the fields of a later build.
-    entries.drop_rest();
-    ensure!(entries.len() <= MAX_FILES, "a release has at most {MAX_FILES} files");
-    let mut paths = BTreeSet::new();
-    for Entry { path, .. } in &entries {
-        ensure!(is_relative_path(path), "{path:?} is not a path inside the dataset");
-        ensure!(paths.insert(path), "{path:?} is listed twice");
-    }
-    Ok(entries)
 }

@@ -5,7 +5,7 @@ mod indexer;
 mod scheduler;
 
 pub use coordinator::{Assignment, Coordinator, CoordinatorRef, Tally};
-pub use indexer::{Entry, Indexer, IndexerRef, KEPT_RELEASES, MAX_FILES, Release};
+pub use indexer::{Indexer, IndexerRef, KEPT_RELEASES, Release, release_options};
 pub use scheduler::{Audit, Scheduler, SchedulerRef};
 
 use selvedge::{Hash, Operation, Order, Role, stored};
@@ -47,13 +47,7 @@ impl Mesh {
     }
 }
 
-/// Whether `path` names something inside a folder, wherever the folder is put.
-pub fn is_relative_path(path: &str) -> bool {
-    let is_plain = |part: &str| !matches!(part, "" | "." | "..") && !part.contains(['\0', '\\']);
-    path.len() <= 512 && path.split('/').all(is_plain)
-}
-
-/// Whether a dataset or a site may be called `name`.
+/// Whether a site may be called `name`.
 pub fn is_name(name: &str) -> bool {
-    name.len() <= 128 && !name.contains('/') && is_relative_path(name)
+    name.len() <= 128 && !matches!(name, "" | "." | "..") && !name.contains(['/', '\0', '\\'])
 }

@@ -1,14 +1,16 @@
 //! Audits datasets on timers, and lists the files that must be published again.
 
-use super::{Entry, Indexer};
-use selvedge::file::ChunkList;
+use super::Indexer;
+use futures_util::TryStreamExt;
+use selvedge::dataset::{self, Branch, Datasets, Kind, Node, join};
 use selvedge::{Context, Duration, Flow, Map, Result, role, stored};
 use std::collections::BTreeSet;
+use std::path::Path;
 
 const PERIOD: Duration = Duration::from_secs(600);
 
 /// How many files one audit looks at.
-const SAMPLE: usize = 4;
+const SAMPLE: u64 = 4;
 
 /// What the audits of a dataset have found.
 #[stored]
@@ -20,7 +22,7 @@ pub struct Audit {
     pub audited: u64,
     /// How many files have been looked at.
     pub checked: u64,
-    /// The files of that version that have a chunk missing.
+    /// The files and folders of that version that have a chunk missing, or are taken down.
     pub damaged: BTreeSet<String>,
 }
 
@@ -50,17 +52,19 @@ impl Scheduler {
     }
 
     async fn audit(cx: Flow<'_, Self>, dataset: String) -> Result {
-        let indexer = Indexer::at(cx.name());
-        let Some(release) = cx.call(indexer.latest(dataset.clone())).await? else { return Ok(()) };
-        let from =
-            cx.step("pick files", |_, cx| Ok(cx.rng().below(release.files.into()) as u32))?;
-        let mut sample = cx.call(indexer.files(release.manifest, from)).await?;
-        sample.truncate(SAMPLE);
-        let mut damaged = Vec::new();
-        for entry in &sample {
-            if !probe(cx, entry).await? {
-                damaged.push(entry.path.clone());
+        let release = cx.call(Indexer::at(cx.name()).refresh(dataset.clone())).await?;
+        let root = Datasets(cx).resolve(&dataset, Some(release.version)).await?.version.root;
+        let (mut sample, mut damaged) = (Vec::new(), Vec::new());
+        for _ in 0..SAMPLE.min(release.files) {
+            let mut path = Vec::new();
+            let probed = probe(cx, root, &mut path).await;
+            let path = String::from_utf8_lossy(&path).into_owned();
+            match probed {
+                Err(dataset::Error::Role(error)) => return Err(error),
+                Err(_) => damaged.push(path.clone()),
+                Ok(()) => {}
             }
+            sample.push(path);
         }
         cx.step("record", |me, cx| {
             let mut audit = me.report(cx, dataset.clone())?;
@@ -70,7 +74,9 @@ impl Scheduler {
                 (audit.audited, audit.damaged) = (release.version, BTreeSet::new());
             }
             if release.version == audit.audited {
-                audit.damaged.retain(|path| sample.iter().all(|entry| entry.path != *path));
+                audit
+                    .damaged
+                    .retain(|path| !sample.iter().any(|it| Path::new(it).starts_with(path)));
                 audit.damaged.extend(damaged);
             }
             AUDITS.insert(cx, &dataset, &audit);
@@ -79,18 +85,26 @@ impl Scheduler {
     }
 }
 
-/// Follows a random path from a file's name down to its bytes, and says whether all was there.
-async fn probe(cx: Flow<'_, Scheduler>, entry: &Entry) -> Result<bool> {
-    let mut hash = entry.hash;
-    loop {
-        let list = cx.get(hash).await?.and_then(|chunk| ChunkList::decode(&chunk).ok());
-        let Some(list) = list else { return Ok(false) };
-        if list.parts.is_empty() {
-            return Ok(true);
+/// Reads a random byte of a random file. `path` says how far it came.
+async fn probe(cx: Flow<'_, Scheduler>, root: Node, path: &mut Vec<u8>) -> dataset::Result {
+    let mut skip = cx.step("pick file", |_, cx| Ok(cx.rng().below(root.totals.files)))?;
+    let mut passes = |files| skip.checked_sub(files).map(|rest| skip = rest).is_some();
+    let mut listing = Datasets(cx).entries(root);
+    while let Some(entry) =
+        listing.next_but(&mut |it: &Branch| passes(it.node.totals.files)).await?
+    {
+        if passes(entry.kind.totals().files) {
+            continue;
         }
-        hash = cx.step("pick part", |_, cx| Ok(cx.rng().pick(&list.parts).hash))?;
-        if list.depth == 0 {
-            return Ok(cx.get(hash).await?.is_some());
+        *path = join(path, &entry.name);
+        match entry.kind {
+            Kind::Folder(node) => listing = Datasets(cx).entries(node),
+            Kind::File(file) => {
+                let at = cx.step("pick byte", |_, cx| Ok(cx.rng().below(file.bytes().max(1))))?;
+                return Datasets(cx).read(&file, at..at + 1, 1).await?.try_next().await.map(drop);
+            }
+            Kind::Link(_) => {}
         }
     }
+    Err(dataset::Error::Broken("a folder has fewer files than it says".into()))
 }

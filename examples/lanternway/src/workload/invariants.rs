@@ -1,9 +1,10 @@
 //! What must hold once the faults are over.
 
 use super::{Record, Setback, Tries, files, require};
-use crate::roles::{KEPT_RELEASES, Mesh, Release};
+use crate::roles::{KEPT_RELEASES, Mesh};
+use selvedge::Duration;
+use selvedge::dataset::{Error, Version};
 use selvedge::sim::{User, Verdict};
-use selvedge::{CallError, Duration, Failure};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How long messages and audits that are still under way get to end.
@@ -63,30 +64,27 @@ async fn check_dataset(
     user: &User,
     mesh: Mesh,
     dataset: &str,
-    published: &Tries<Release>,
+    published: &Tries<Version>,
 ) -> Result<(), Setback> {
-    let indexer = mesh.indexer(dataset);
-    let latest = user.call(indexer.latest(dataset.into())).await?;
-    let version = latest.map_or(0, |release| release.version);
+    let version = match user.datasets().resolve(dataset, None).await {
+        Err(Error::NotFound(_)) if published.done.is_empty() => return Ok(()),
+        found => found?.version.number,
+    };
     let told = published.done.len();
     require!(
         published.explains(version),
         "{dataset} has {version} releases after {told} publications"
     );
-    for release in &published.done {
-        let kept = user.call(indexer.release(dataset.into(), release.version)).await?;
-        if release.version + KEPT_RELEASES <= version {
-            let late = user.put_pinned(release.pin, "late".into()).await;
-            let is_dropped = matches!(late, Err(CallError::Fabric(Failure::Gone(_))));
-            require!(kept.is_none() && is_dropped, "{dataset} still has {release:?}");
-            continue;
-        }
-        require!(kept.as_ref() == Some(release), "{dataset} has {kept:?} in place of {release:?}");
-        files::verify(user, mesh, dataset, release).await?;
+    for &Version { number, root, .. } in &published.done {
+        let kept = files::root(user, dataset, number).await?;
+        let wanted = (number + KEPT_RELEASES > version).then_some(root);
+        require!(kept == wanted, "{dataset}@{number} is {kept:?} in place of {wanted:?}");
+        files::verify(user, dataset, number).await?;
     }
+    let announced = user.call(mesh.indexer(dataset).refresh(dataset.into())).await?.announced;
     let audit = user.call(mesh.scheduler(dataset).report(dataset.into())).await?;
     require!(
-        (audit.releases, audit.audited, audit.damaged.len()) == (version, version, 0),
+        (audit.releases, audit.audited, audit.damaged.len()) == (announced, version, 0),
         "{dataset} is at version {version}, and its scheduler has {audit:?}"
     );
     Ok(())

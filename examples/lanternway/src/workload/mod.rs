@@ -3,7 +3,8 @@
 mod files;
 mod invariants;
 
-use crate::roles::{Mesh, Release};
+use crate::roles::{Mesh, release_options};
+use selvedge::dataset::{self, Version};
 use selvedge::sim::{User, Verdict, Workload};
 use selvedge::{CallError, Duration, Failure};
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ pub struct Volunteers(pub Mesh);
 /// What one volunteer was told, by dataset or by site.
 #[derive(Default)]
 pub struct Record {
-    published: BTreeMap<String, Tries<Release>>,
+    published: BTreeMap<String, Tries<Version>>,
     requested: BTreeMap<String, Tries<u64>>,
     completed: BTreeMap<String, Tries<u64>>,
     newest_seen: BTreeMap<String, u64>,
@@ -51,6 +52,15 @@ impl From<CallError> for Setback {
                 Setback::Unavailable(error)
             }
             _ => Setback::Broken(format!("a call failed: {error}")),
+        }
+    }
+}
+
+impl From<dataset::Error> for Setback {
+    fn from(error: dataset::Error) -> Setback {
+        match error {
+            dataset::Error::Fabric(failure) => CallError::Fabric(failure).into(),
+            _ => Setback::Broken(error.to_string()),
         }
     }
 }
@@ -110,14 +120,20 @@ impl Workload for Volunteers {
 
 impl Record {
     async fn publish(&mut self, user: &User, mesh: Mesh, dataset: String) -> Result<(), Setback> {
-        let pin = user.call(mesh.indexer(&dataset).begin(dataset.clone())).await?;
-        let manifest = files::invent(user, pin).await?;
-        let release =
-            user.call(mesh.indexer(&dataset).publish(dataset.clone(), manifest, pin)).await;
-        if let Ok(release) = &release {
-            self.newest_seen.insert(dataset.clone(), release.version);
-        }
-        self.published.entry(dataset).or_default().note(release)
+        let published = match user
+            .datasets()
+            .publish(&dataset, files::invent(user)?, release_options())
+            .await
+        {
+            Err(dataset::Error::Fabric(failure)) => Err(CallError::Fabric(failure)),
+            // A publisher that was cut off for long must begin again.
+            Err(error) if error.to_string().ends_with("publish it again") => return Ok(()),
+            published => Ok(published?),
+        };
+        self.published.entry(dataset.clone()).or_default().note(published.clone())?;
+        user.call(mesh.indexer(&dataset).refresh(dataset.clone())).await?;
+        self.newest_seen.insert(dataset, published?.number);
+        Ok(())
     }
 
     async fn request(
@@ -143,7 +159,7 @@ impl Record {
         let coordinator = mesh.coordinator(&site);
         let claimed = user.call(coordinator.claim(site.clone(), LEASE_SECONDS)).await?;
         let Some(work) = claimed else { return Ok(()) };
-        files::verify(user, mesh, &work.dataset, &work.release).await?;
+        files::verify(user, &work.dataset, work.release.version).await?;
         if user.random(8) == 0 {
             // A slow relay races with its lease's timer, and with the next relay.
             user.sleep(Duration::from_millis(user.random(2000 * LEASE_SECONDS))).await;

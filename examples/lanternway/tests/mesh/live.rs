@@ -49,7 +49,7 @@ fn a_published_folder_comes_back_identical_while_a_site_restarts() {
     }
     eventually("the first release's space", || {
         let space = fabric.json(&["space"]);
-        space["pins"].as_array().unwrap().len() == 1 + 3
+        space["pins"].as_array().unwrap().len() == 1 + 1
             && space["total"]["disk_bytes"].as_u64().unwrap() < 9_000_001
     });
     fabric.json(&["fetch", "maps", "newest"]);
