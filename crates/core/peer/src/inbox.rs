@@ -13,7 +13,7 @@ use selvedge_types::{Duration, Time};
 /// A turn takes no more ordinary frames once it has lasted this long.
 const TURN: Duration = Duration::from_millis(4);
 /// It takes this many however slow the machine is, so that they share its cost.
-const LEAST_PER_TURN: usize = 16;
+const LEAST_PER_TURN: usize = 48;
 /// It goes on while more than this waits. The rest then queues in the sockets, and slows its senders.
 const MOST_BYTES: usize = 16 << 20;
 /// What a frame counts for, beside its own bytes.
@@ -153,12 +153,12 @@ mod tests {
     #[test]
     fn a_members_urgent_frame_passes_the_queue_without_hiding_it_and_a_clients_does_not() {
         let mut inbox = Inbox::default();
-        inbox.extend((1..=40).map(|number| frame(number, 1, Access::Peer, false)));
-        assert_eq!(turn(&mut inbox, TURN), Vec::from_iter(1..=16));
-        inbox.extend([frame(41, 2, Access::Admin, true), frame(42, 1, Access::Peer, true)]);
+        inbox.extend((1..=72).map(|number| frame(number, 1, Access::Peer, false)));
+        assert_eq!(turn(&mut inbox, TURN), Vec::from_iter(1..=48));
+        inbox.extend([frame(73, 2, Access::Admin, true), frame(74, 1, Access::Peer, true)]);
         let Some(Input::Frame { frame, pressure, .. }) = inbox.next(TURN) else { panic!() };
-        assert_eq!((frame.body[0], pressure.arrived), (42, Time(17)));
-        assert_eq!(turn(&mut inbox, Duration::ZERO), Vec::from_iter(17..=41));
+        assert_eq!((frame.body[0], pressure.arrived), (74, Time(49)));
+        assert_eq!(turn(&mut inbox, Duration::ZERO), Vec::from_iter(49..=73));
     }
 
     #[test]
@@ -173,9 +173,9 @@ mod tests {
     #[test]
     fn a_tick_follows_the_frames_of_its_turn_and_waits_for_no_more() {
         let mut inbox = Inbox::default();
-        inbox.extend((1..=20).map(|number| frame(number, 1, Access::Peer, false)));
+        inbox.extend((1..=52).map(|number| frame(number, 1, Access::Peer, false)));
         inbox.push(Input::Tick);
-        assert_eq!(turn(&mut inbox, TURN), Vec::from_iter((1..=16).chain([0])));
+        assert_eq!(turn(&mut inbox, TURN), Vec::from_iter((1..=48).chain([0])));
     }
 
     #[test]
