@@ -219,6 +219,12 @@ impl Peer {
         self.state.status(now.time)
     }
 
+    /// The same as [`Status::ready`], but quick while the peer is catching up.
+    pub fn is_ready(&self, now: Now) -> bool {
+        let data_plane = self.state.data_plane.as_ref();
+        data_plane.is_some_and(|it| it.health.backlog.is_empty(&it.store)) && self.status(now).ready
+    }
+
     /// Takes the links' totals for its status, since only they know where every client is.
     pub fn set_wan_bytes(&mut self, sent: u64, received: u64) {
         let counters = &mut self.state.counters;

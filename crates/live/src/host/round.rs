@@ -71,7 +71,7 @@ impl EventLoop {
         let Host { peer, clock, links, disk, logbook, boot_record, .. } = &mut self.host;
         let traffic = links.traffic();
         peer.set_wan_bytes(traffic.wan_bytes_sent, traffic.wan_bytes);
-        logbook.check(|| peer.status(clock.now()).ready, traffic.wan_bytes, peer.frames_received());
+        logbook.check(|| peer.is_ready(clock.now()), traffic.wan_bytes, peer.frames_received());
         // A checker must find an activation on record before it can see any of its effects.
         logbook.flush();
         links.flush();

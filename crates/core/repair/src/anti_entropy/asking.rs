@@ -45,6 +45,16 @@ fn retry_wait(store: &LocalStore, retries: u32) -> Duration {
     Backoff::new(2 * store.tuning.resend, 2).wait(retries)
 }
 
+impl Round {
+    /// Whether all that it waits for are questions that are still `is_queued`.
+    fn awaits_turn(&self, is_queued: impl Fn(PeerId) -> bool) -> bool {
+        let open = || self.sources.iter().filter(|it| !matches!(it.1, Progress::Taken(_)));
+        !self.is_urgent
+            && open().next().is_some()
+            && open().all(|(fellow, it)| matches!(it, Progress::Listed) && is_queued(*fellow))
+    }
+}
+
 impl AntiEntropy {
     pub(super) fn begin(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
         store.replicas.sum_up(slot);
@@ -78,8 +88,16 @@ impl AntiEntropy {
         if !round.is_urgent && store.wholly_trusted_slot(slot).is_none() {
             cx.mark("level-hurried");
             round.is_urgent = true;
+            self.watch(cx, store, slot);
             self.dispatch(cx, slot);
         }
+    }
+
+    /// The round's questions are about to be asked, so it is retried if they get nowhere.
+    fn watch(&mut self, cx: &Cx, store: &LocalStore, slot: SlotId) {
+        let Some(round) = self.rounds.get_mut(&slot) else { return };
+        round.retry_at = round.retry_at.min(cx.now + retry_wait(store, round.retries));
+        self.retry_at = self.retry_at.min(round.retry_at);
     }
 
     /// Puts the round's listed questions in the queue, or if it is urgent, asks them.
@@ -130,9 +148,16 @@ impl AntiEntropy {
         }
     }
 
-    pub(super) fn ask_all(&mut self, cx: &Cx, fellow: PeerId, interval: Duration) {
+    pub(super) fn ask_all(
+        &mut self,
+        cx: &Cx,
+        store: &LocalStore,
+        fellow: PeerId,
+        interval: Duration,
+    ) {
         for slot in self.queue.take(cx.now, interval, fellow) {
             self.flow.add(cx.now, fellow, slot, false);
+            self.watch(cx, store, slot);
         }
     }
 
@@ -169,7 +194,7 @@ impl AntiEntropy {
             let most = if site_of(fellow) == site_of(me) { 0 } else { MATES_PER_TURN };
             let mates = Vec::from_iter(self.queue.fellows().filter(is_mate).take(most));
             for fellow in [fellow].into_iter().chain(mates) {
-                self.ask_all(cx, fellow, interval);
+                self.ask_all(cx, store, fellow, interval);
                 let rest = delays.rest(cx.now, &store.view, fellow);
                 let rest = rest * if is_recovering { LATE_RECOVERY_SLOWDOWN } else { 1 };
                 if rest > interval {
@@ -191,8 +216,15 @@ impl AntiEntropy {
         delays: &Delays,
     ) {
         if cx.now >= self.retry_at {
-            let due = self.rounds.iter().filter(|(_, round)| round.retry_at <= cx.now);
-            for slot in due.map(|(&slot, _)| slot).collect::<Vec<_>>() {
+            let mut due = Vec::new();
+            for (&slot, round) in self.rounds.iter_mut().filter(|it| it.1.retry_at <= cx.now) {
+                // A late peer has thousands of these, and retrying them would only make it later.
+                match round.awaits_turn(|fellow| self.queue.has(fellow, slot)) {
+                    true => round.retry_at = Time::NEVER,
+                    false => due.push(slot),
+                }
+            }
+            for slot in due {
                 upcalls.unanswered.extend(self.blockers(store, slot));
                 self.retry(cx, store, pulls, slot, delays);
             }

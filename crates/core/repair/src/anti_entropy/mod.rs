@@ -267,7 +267,7 @@ impl AntiEntropy {
                     }
                 }
                 // The link is open now, and the questions share a packet with the answers.
-                self.ask_all(cx, from, asking::interval(store));
+                self.ask_all(cx, store, from, asking::interval(store));
             }
             AntiEntropyMessage::Reports(reports, number) => {
                 for report in reports {
@@ -557,15 +557,20 @@ impl AntiEntropy {
         core::mem::take(&mut self.compared)
     }
 
-    /// The slots that have not been compared in this epoch, though a holder is down or a round has
-    /// been retried. A member that went down or restarted may have been the only one to know that
-    /// this peer missed a write.
+    /// The slots that have not been compared in this epoch, though a holder is down, a round has
+    /// been retried, or a quorum was up before this peer. A member that went down or restarted may have
+    /// been the only one to know that this peer missed a write.
     pub fn uncompared<'a>(&'a self, store: &'a LocalStore) -> impl Iterator<Item = SlotId> + 'a {
         let is_open = |(_, progress): &(PeerId, Progress)| !matches!(progress, Progress::Taken(_));
+        let since = |peer| store.view.member(peer).map(|member| member.since);
+        let came_late = move |held: &Slot| {
+            held.config.is_quorum(|peer| since(peer) < store.me().and_then(since))
+        };
         let slots = store.slots.iter().filter(|(_, held)| !held.has_gathered());
         let slots = slots.filter(move |(slot, held)| match self.rounds.get(slot) {
             Some(round) => {
-                (held.has_loss() || round.retries > 0) && round.sources.iter().any(is_open)
+                (held.has_loss() || round.retries > 0 || came_late(held))
+                    && round.sources.iter().any(is_open)
             }
             None => held.has_loss(),
         });

@@ -26,6 +26,10 @@ impl QuestionQueue {
         self.slots.entry(fellow).or_default().insert(slot);
     }
 
+    pub fn has(&self, fellow: PeerId, slot: SlotId) -> bool {
+        self.slots.get(&fellow).is_some_and(|slots| slots.contains(&slot))
+    }
+
     /// What there is to ask of `fellow`, in its turn or out of it. That puts the next off by
     /// `interval`.
     pub fn take(&mut self, now: Time, interval: Duration, fellow: PeerId) -> BTreeSet<SlotId> {

@@ -49,6 +49,11 @@ impl Backlog {
         self.behind.iter().filter(|&(&slot, &end)| is_behind(store, slot, end)).count()
     }
 
+    /// Whether there are none.
+    pub fn is_empty(&self, store: &LocalStore) -> bool {
+        !self.behind.iter().any(|(&slot, &end)| is_behind(store, slot, end))
+    }
+
     /// Counts those slots, and the others that have lacked a body since the last look.
     pub fn look(&mut self, cx: &Cx, store: &LocalStore) -> (usize, usize) {
         let untrusted =
