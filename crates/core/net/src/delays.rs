@@ -4,6 +4,7 @@
 //! a dial would only make the next one later.
 
 use crate::share::Share;
+use arrayvec::ArrayVec;
 use selvedge_types::net::{LATE, Protocol, Sender};
 use selvedge_types::{Duration, PeerId, SiteId, Table, Time};
 use selvedge_view::View;
@@ -12,6 +13,22 @@ use selvedge_view::View;
 const OTHERS_FADE: Duration = Duration::from_secs(15);
 /// This process's own fades over this long, so that work which it has put off returns by degrees.
 const OWN_FADES: Duration = Duration::from_secs(4);
+/// Silences at more sites than this, each within `TOGETHER` of the last, are hosts' stalls and no cut.
+const FEW_SITES: usize = 2;
+const TOGETHER: Duration = Duration::from_secs(2);
+/// A process that has left a packet unread for this long has stalled itself.
+const STALL: Duration = Duration::from_millis(250);
+/// No stall is believed in for longer.
+const LONGEST_STALL: Duration = Duration::from_millis(1500);
+
+/// A run of overdue answers.
+#[derive(Clone, Default)]
+struct Silences {
+    began: Time,
+    until: Time,
+    sites: ArrayVec<SiteId, FEW_SITES>,
+    is_common: bool,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Reading {
@@ -30,6 +47,7 @@ impl Reading {
 pub struct Delays {
     own: Reading,
     share: Share,
+    silences: Silences,
     /// Of each peer whose last frame had any.
     peers: Table<PeerId, Reading>,
     /// The same for the last frame from each site. Its other peers may share that one's host or line.
@@ -63,6 +81,29 @@ impl Delays {
             self.peers.remove(&peer);
             self.sites.remove(&member.site);
         }
+    }
+
+    fn on_silence(&mut self, now: Time) -> &mut Silences {
+        if now >= self.silences.until {
+            self.silences = Silences { began: now, ..Silences::default() };
+        }
+        self.silences.until = now + TOGETHER;
+        &mut self.silences
+    }
+
+    /// This process has read a packet that `arrived` then.
+    pub(crate) fn on_read(&mut self, now: Time, arrived: Time) {
+        if now - arrived >= STALL {
+            self.on_silence(now).is_common = true;
+        }
+    }
+
+    /// Notes that an answer from `site` is overdue, and says whether a stall explains it.
+    pub(crate) fn is_stall(&mut self, now: Time, site: SiteId) -> bool {
+        let silences = self.on_silence(now);
+        silences.is_common |=
+            !silences.sites.contains(&site) && silences.sites.try_push(site).is_err();
+        silences.is_common && now - silences.began < LONGEST_STALL
     }
 
     /// This process's recent delay.

@@ -138,9 +138,14 @@ impl Gates {
         }
     }
 
+    /// Whether this process's own delays may be what makes its bodies late.
+    pub fn has_stalled(&self, now: Time) -> bool {
+        now < self.stalled_until
+    }
+
     /// A body that this process sent to `site` was late, or lost many packets.
     pub fn alarm(&mut self, cx: &mut Cx, site: SiteId) {
-        if cx.now < self.stalled_until {
+        if self.has_stalled(cx.now) {
             return;
         }
         cx.mark("body-alarms");

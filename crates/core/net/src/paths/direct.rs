@@ -149,6 +149,8 @@ impl Paths {
         arrived: Time,
     ) -> Option<Vec<Delivery>> {
         let view = self.view.as_ref()?;
+        self.gates.on_read(cx.now, arrived);
+        self.detours.delays.on_read(cx.now, arrived);
         if Header::read(bytes)?.is_clients() {
             return self.on_guests_packet(cx, &view.clone(), Packet { from, bytes, arrived });
         } else if let Some(rebuff) = Rebuff::read(bytes) {
@@ -168,7 +170,6 @@ impl Paths {
             Hearing::Lossy => self.shortcuts.on_lossy(site),
             Hearing::Unknown => {}
         }
-        self.gates.on_read(cx.now, arrived);
         if taken.is_alarming {
             self.gates.alarm(cx, site);
         }

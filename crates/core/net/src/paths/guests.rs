@@ -51,7 +51,7 @@ impl Paths {
     ) -> Option<Vec<Delivery>> {
         let Brought { ticket, access, taken } =
             self.guests.open(cx, view, &self.datagrams.members, self.me?, packet)?;
-        if taken.is_alarming {
+        if taken.is_alarming && !self.gates.has_stalled(cx.now) {
             self.guests.with(ticket, |_, guest| guest.no_bodies_until = cx.now + ALARMED_FOR);
         }
         let request = |outer: Frame| {
