@@ -8,5 +8,6 @@ pub mod delay;
 mod delay_probe;
 pub mod ingress_pacer;
 pub mod lobby;
+pub mod patience;
 pub mod transfers;
 pub mod window;

@@ -1,61 +1,92 @@
 //! The operations that wait for a caller's window, and which of them are refused.
 //!
 //! A program that limits its own requests in flight is only slowed down. One that has gone past that
-//! limit would fill any queue, so what it can't soon begin is refused.
+//! limit would fill any queue, so what it can't soon begin is *passed over*. That is served when the
+//! fabric has room again, and is refused only if the shortage lasts.
 
+use crate::patience::Patience;
 use crate::window::{Ticket, Window};
 use alloc::collections::VecDeque;
 use selvedge_types::{Duration, Time};
 
-/// The longest wait, for a caller that has lately gone past the limit.
+/// An operation that has waited this long is passed over, so that later ones are still in time.
+const PASSED_AFTER: Duration = Duration::from_millis(300);
+/// It goes first again once it has waited this long.
+const RECALLED_AFTER: Duration = Duration::from_secs(5);
+/// The longest wait while the shortage lasts.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
-/// It counts as such a caller until nothing has been refused for this long.
-const SHEDS_FOR: Duration = Duration::from_secs(2);
+/// A caller counts as past its limit until it has kept to it, with no refusal, for this long.
+const FLOODS_FOR: Duration = Duration::from_secs(2);
 
-/// A queue of operations, by their ids.
+/// Queues of operations, by their ids and when they were offered.
 #[derive(Clone, Debug, Default)]
 pub struct Lobby {
-    waiting: VecDeque<(u64, Time)>,
-    sheds_until: Time,
+    passed: VecDeque<(u64, Time)>,
+    fresh: VecDeque<(u64, Time)>,
+    floods_until: Time,
+    patience: Patience,
 }
 
 impl Lobby {
     /// Whether no operation waits.
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.oldest().is_none()
+    }
+
+    fn oldest(&self) -> Option<Time> {
+        self.passed.front().or(self.fresh.front()).map(|&(_, since)| since)
     }
 
     /// Queues an operation of a caller that `is_past_limit`, or not.
     pub fn push(&mut self, now: Time, id: u64, is_past_limit: bool) {
-        self.waiting.push_back((id, now));
+        self.fresh.push_back((id, now));
         if is_past_limit {
-            self.sheds_until = now + SHEDS_FOR;
+            self.floods_until = now + FLOODS_FOR;
         }
     }
 
     /// The next operation that `window` has room for. While some are refused that is the newest, so
     /// those that are served have hardly waited.
     pub fn admit(&mut self, now: Time, window: &mut Window) -> Option<(u64, Ticket)> {
-        let ticket = self.waiting.front().and_then(|_| window.enter(now));
+        let oldest = self.oldest()?;
+        let ticket = window.enter(now);
         if !window.is_tight() {
-            self.sheds_until = Time(0);
+            self.floods_until = Time(0);
         }
-        let (ticket, is_shedding) = (ticket?, now < self.sheds_until);
-        let (id, _) = if is_shedding { self.waiting.pop_back() } else { self.waiting.pop_front() }?;
+        let ticket = ticket?;
+        self.patience.on_begun(now, self.passed.len() + self.fresh.len() - 1, window.served_at());
+        let (id, _) = if now >= self.floods_until {
+            self.pop_oldest()
+        } else if self.patience.is_spent(now) {
+            self.fresh.pop_back().or_else(|| self.passed.pop_back())
+        } else if now - oldest >= RECALLED_AFTER {
+            self.pop_oldest()
+        } else {
+            let late = self.fresh.partition_point(|&(_, since)| now - since >= PASSED_AFTER);
+            self.passed.extend(self.fresh.drain(..late));
+            self.fresh.pop_front().or_else(|| self.passed.pop_front())
+        }?;
         Some((id, ticket))
+    }
+
+    fn pop_oldest(&mut self) -> Option<(u64, Time)> {
+        self.passed.pop_front().or_else(|| self.fresh.pop_front())
     }
 
     /// The next operation to refuse.
     pub fn pop_overdue(&mut self, now: Time) -> Option<u64> {
-        let is_due = self.deadline() <= now;
-        let (id, _) = self.waiting.pop_front_if(|_| is_due)?;
-        self.sheds_until = now + SHEDS_FOR;
-        Some(id)
+        if self.deadline() > now {
+            return None;
+        }
+        self.floods_until = now + FLOODS_FOR;
+        self.patience.on_refused(now);
+        self.pop_oldest().map(|(id, _)| id)
     }
 
     /// When there is one.
     pub fn deadline(&self) -> Time {
-        let due = self.waiting.front().map(|&(_, since)| since + LONGEST_WAIT);
-        due.filter(|&due| due < self.sheds_until).unwrap_or(Time::NEVER)
+        let due = self.oldest().map(|since| since + LONGEST_WAIT);
+        due.filter(|&due| due < self.floods_until && self.patience.is_spent(due))
+            .unwrap_or(Time::NEVER)
     }
 }

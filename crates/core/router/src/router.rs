@@ -14,6 +14,7 @@ use core::cmp::Reverse;
 use selvedge_flow::Place;
 use selvedge_flow::throttle::RetryBudget;
 use selvedge_load::lobby::Lobby;
+use selvedge_load::patience::Bench;
 use selvedge_load::transfers::Transfers;
 use selvedge_load::window::{Served, Window};
 use selvedge_net::{Paths, SlowStart};
@@ -78,8 +79,7 @@ pub struct Router {
     offered: usize,
     /// The answer that is being heard.
     hearing: Option<Served>,
-    /// How many of the operations have had to wait for an overloaded peer.
-    queued_for_peers: usize,
+    bench: Bench,
     /// An entry is live if it equals its operation's `wake`. The first always is.
     timers: BinaryHeap<Reverse<(Time, u64)>>,
     broken: Vec<PeerId>,
@@ -118,7 +118,7 @@ impl Router {
             transfers: Transfers::default(),
             offered: 0,
             hearing: None,
-            queued_for_peers: 0,
+            bench: Bench::default(),
             timers: BinaryHeap::new(),
             broken: Vec::new(),
             next_sweep: Time(0),
@@ -542,7 +542,7 @@ impl Router {
                 settled: None,
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
-                queued_for_peers: &mut self.queued_for_peers,
+                bench: &mut self.bench,
                 retry_budget: &mut self.retry_budget,
                 crowd,
                 was_queued: op.reservations.waits,
@@ -559,10 +559,17 @@ impl Router {
             let Run { is_queued, settled, wants_newer_view, .. } = run;
             wake = run.wake;
             if let Standing::Admitted(ticket) = op.standing
-                && (op.contacts.has_moved() || is_queued && !self.window.are_hosts_busy())
+                && (op.contacts.has_moved()
+                    || op.contacts.precedence.has_stood
+                    || is_queued && !self.window.are_hosts_busy())
             {
                 op.standing = Standing::Moving;
                 self.window.withdraw(ticket);
+            }
+            // It waits for a processor, and not for a line.
+            let is_barred = op.contacts.precedence.held_until > cx.now;
+            if let Some(began) = op.transfer_began.take_if(|_| is_barred) {
+                self.transfers.end(cx.now, began, false);
             }
             if op.contacts.moved > moved && op.task.is_on_behalf() {
                 self.moving.extend(op.caller.map(|caller| (caller, op.contacts.moved)));
@@ -615,7 +622,9 @@ impl Router {
             if outcome.is_ok() {
                 self.retry_budget.give_back(op.contacts.taken);
             }
-            self.queued_for_peers -= usize::from(op.contacts.precedence.waits > 0);
+            if op.contacts.precedence.waits > 0 {
+                self.bench.leave();
+            }
             self.flows.leave(id);
             self.flows.recount(&mut op.reservations, Reservations::default());
             match op.caller {

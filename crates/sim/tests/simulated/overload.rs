@@ -18,7 +18,7 @@ fn a_burst_of_role_requests_leaves_a_thin_line_free_when_it_ends() {
     }
 }
 
-/// These hosts serve about 1,500 requests a second.
+/// These hosts serve about 3,800 requests a second.
 fn slow_hosts(more: &str) -> String {
     format!(
         "name = 'x'
@@ -32,13 +32,13 @@ fn slow_hosts(more: &str) -> String {
 
 #[test]
 fn at_four_times_capacity_every_kind_is_served_in_time_and_the_rest_is_refused_at_once() {
-    let phases = "phase = [{ at = '2s', rate = 6000 }, { at = '6s', rate = 6000 }, \
+    let phases = "phase = [{ at = '2s', rate = 15000 }, { at = '6s', rate = 15000 }, \
         { at = '12s', rate = 700 }, { at = '13s', rate = 700 }]";
     for run in passing_runs(&slow_hosts(phases)) {
         let [_, _, during, _, after] = &run.report.goodput.phases[..] else { panic!() };
         let all = &during.all;
         println!("{all:?}");
-        assert!(all.timely > 6 * 1350 && all.served_p99_ms < Some(1000.0), "{all:?}");
+        assert!(all.timely > 6 * 3400 && all.served_p99_ms < Some(1000.0), "{all:?}");
         assert!(all.refused > 0 && all.refused_p99_ms < Some(200.0), "{all:?}");
         for kind in during.kinds.values() {
             assert!(10 * kind.timely * all.sent > 8 * all.timely * kind.sent, "{during:?}");
@@ -54,6 +54,35 @@ fn below_capacity_neither_a_pause_nor_a_sites_loss_has_the_window_refuse() {
             format!("fault = [{{ at = '4s', kind = '{kind}', who = '{who}', lasts = '2s' }}]");
         for run in passing_runs(&slow_hosts(&fault)) {
             assert_eq!(run.marks.get("router-window-refuses"), None, "{kind} of {who}");
+        }
+    }
+}
+
+#[test]
+fn hosts_with_a_quarter_to_spare_refuse_nothing_through_stalls_and_a_sites_loss() {
+    let stalls = "{ at = '2s', kind = 'pause', who = 'peers:30%', lasts = '400ms', every = '1s' }";
+    let freeze = "{ at = '2s', kind = 'pause', who = 'peers:100%', lasts = '700ms', every = '4s' }";
+    let loss = "{ at = '2s', kind = 'power_loss', who = 'site:0', lasts = '3s' }";
+    for fault in [freeze, stalls, loss] {
+        for run in passing_runs(&format!(
+            "name = 'x'
+            duration = '9s'
+            fabric = {{ peers = 48, sites = 6, roles = 150, slots = 512, wan_rtt = ['10ms', '120ms'] }}
+            network = {{ profile = 'ordinary', keep_links = '2s' }}
+            fault = [{fault}]
+            [load]
+            rate = 2480
+            preload_chunks = 500
+            mix = {{ chunk_get = 70, chunk_put = 3, role_read = 20, role_write = 7 }}
+            chunk_sizes = {{ 4KiB = 40, 16KiB = 25, 64KiB = 25, 256KiB = 10 }}
+            role_skew = 0.9
+            [sim]
+            stand_ins = true
+            cpu_cost_percent = 1500
+            host = {{ peers = 4, packet_us = 275, megabyte_us = 17000, handshake_us = 4000 }}"
+        )) {
+            let (busy, causes) = (run.busy_percent_by_second[1], run.report.failure_causes);
+            assert!((68..=82).contains(&busy) && causes.is_empty(), "{fault}: {busy}% busy, {causes:?}");
         }
     }
 }

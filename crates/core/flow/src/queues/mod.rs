@@ -98,6 +98,8 @@ struct Path {
     moved: (Time, Time),
     /// When anything last arrived, however small.
     arrived: Time,
+    /// When the last was sent or asked for.
+    sent: Time,
     /// How much longer than the baseline parts have lately taken.
     delay: Duration,
     /// What the last part took, and the average fall from one to the next.
@@ -171,6 +173,7 @@ impl Flow {
             waiting: Default::default(),
             moved: Default::default(),
             arrived: Time(0),
+            sent: Time(0),
             delay: Duration::ZERO,
             last_taken: Duration::ZERO,
             jitter: Duration::ZERO,

@@ -191,7 +191,9 @@ impl Flow {
             .paths
             .get(&to)
             .filter(|path| !path.account.has_room(now, stage, self.backlog.is_overloaded(now)));
-        full.map_or(self.line_moved, |path| path.arrived)
+        // Until a later part has passed its own, they may only be behind others' on the line.
+        full.filter(|path| path.sent < self.latest_arrived)
+            .map_or(self.line_moved, |path| path.arrived)
     }
 }
 

@@ -30,9 +30,9 @@ impl Distance {
         self.lateness.unwrap_or_default()
     }
 
-    /// Takes a period's `lateness`. The first is distance, and so is what lasts while the caller keeps up.
-    pub fn follow(&mut self, lateness: Duration, is_behind: bool) {
-        let goal = if is_behind { Duration::ZERO } else { lateness.min(self.get() + LONGEST_STEP) };
+    /// Takes a period's `lateness`. The first is distance, and so is what lasts, up to `most`.
+    pub fn follow(&mut self, lateness: Duration, most: Duration) {
+        let goal = lateness.min(most).min(self.get() + LONGEST_STEP);
         self.lateness =
             Some(self.lateness.map_or(lateness, |it| (it * (PARTS - 1) + goal) / PARTS));
     }

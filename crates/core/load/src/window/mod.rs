@@ -27,6 +27,8 @@ const TARGET: Duration = Duration::from_millis(150);
 const ONSET: Duration = Duration::from_millis(200);
 /// One answer counts as late from this on.
 const LATE_ANSWER: Duration = Duration::from_millis(100);
+/// It steers a tight window by no more than this, or a few slow peers would close it to all.
+const MOST_FROM_ONE: Duration = Duration::from_millis(500);
 /// Hosts whose delays add up to more have queues that matter, since an operation meets several.
 const BUSY: Duration = Duration::from_millis(15);
 /// It slackens when it has not been full for this long.
@@ -64,6 +66,7 @@ pub struct Window {
     size: f64,
     is_tight: bool,
     full_at: Time,
+    served_at: Time,
     /// The operations that have lately begun, by ticket, and whether each still counts.
     young: VecDeque<(Time, bool)>,
     first_ticket: u64,
@@ -101,6 +104,11 @@ impl Window {
         self.delay > BUSY
     }
 
+    /// When an operation was last served.
+    pub(crate) fn served_at(&self) -> Time {
+        self.served_at
+    }
+
     fn size(&self) -> f64 {
         self.size.max(if self.is_tight { LEAST_TIGHT } else { LEAST_SLACK })
     }
@@ -111,6 +119,10 @@ impl Window {
 
     /// Gives a place, if there is room.
     pub fn enter(&mut self, now: Time) -> Option<Ticket> {
+        if self.in_flight == 0 && now - self.served_at >= LAG_LIFE {
+            // An idle caller has heard nothing of the queues since.
+            (self.usual, self.delay, self.lag) = Default::default();
+        }
         let held = self.held();
         while let Some((_, counts)) = self.young.pop_front_if(|it| !it.1 || it.0 + held <= now) {
             self.first_ticket += 1;
@@ -159,6 +171,7 @@ impl Window {
     /// Frees the place of an operation that was served, and learns from its time.
     pub fn on_served(&mut self, now: Time, ticket: Ticket, served: Served) {
         self.leave(ticket);
+        self.served_at = now;
         let took = now - ticket.entered;
         let mut lateness = took.saturating_sub(served.round_trip).min(self.held() + ONSET);
         if served.has_worked {
@@ -173,6 +186,7 @@ impl Window {
         self.period.count(
             Served { round_trip: served.round_trip.min(took), ..served },
             lateness,
+            self.distance.get() + MOST_FROM_ONE,
             is_late,
         );
         if let Some(period) = self.period.end(now) {
@@ -185,10 +199,20 @@ impl Window {
         (self.usual, self.delay) = (period.round_trip() + lateness, period.delay());
         let was_full = self.full_at >= period.began;
         let is_short = was_full && period.offered > period.served + period.served / 4;
-        self.distance.follow(lateness * (!self.are_hosts_busy()).into(), is_short || self.is_tight);
+        // The distance is doubted while a steady queue stands on top of it. A window that is still
+        // opening, or has just overshot, says nothing against it.
+        let queue = lateness.saturating_sub(self.distance.get());
+        let is_behind =
+            (self.is_tight || is_short) && (LATE_ANSWER..MOST_FROM_ONE).contains(&queue);
+        let most = if self.is_tight || is_short { self.distance.get() } else { Duration::MAX };
+        self.distance
+            .follow(lateness * (!self.are_hosts_busy()).into(), most * (!is_behind).into());
         let (target, usual) = (self.distance.get() + TARGET, self.usual);
         let wanted = period.round_trip() + target;
         let fits = period.rate(now) * wanted.as_secs_f64();
+        // Some places may be taken by operations that are stuck, which the rate does not show.
+        let common = period.common_lateness();
+        let scaled = size * wanted.div_duration_f64(period.round_trip() + common).min(2.0);
         // The margin is a larger share of a small window, so the busiest caller yields first.
         let with_margin = |size: f64| size + libm::sqrt(size) / 2.0;
         if !self.is_tight {
@@ -201,7 +225,7 @@ impl Window {
             if self.arrears.is_overload(period, sign, self.in_flight) {
                 (self.size, self.is_tight, self.full_at) = (with_margin(fits), true, now);
             }
-        } else if lateness > target {
+        } else if common > target {
             self.size = (size + with_margin(fits)) / 2.0;
             let size = self.size() - LEAST_TIGHT;
             if !self.are_hosts_busy() {
@@ -209,8 +233,7 @@ impl Window {
                 return;
             }
         } else if was_full {
-            // Some places may be taken by operations that are stuck, so the rate is no guide here.
-            self.size = (size + with_margin(size * wanted.div_duration_f64(usual).min(2.0))) / 2.0;
+            self.size = (size + with_margin(scaled)) / 2.0;
         }
         self.distance.end_trial();
     }

@@ -15,13 +15,15 @@ pub(super) struct Period {
     /// Sums over those that were served.
     round_trips: Duration,
     lateness: Duration,
+    common: Duration,
     delays: Duration,
     /// For each group of peers, by how many its late answers outnumber the others.
     votes: [i16; 32],
 }
 
 impl Period {
-    pub fn count(&mut self, served: Served, lateness: Duration, is_late: bool) {
+    pub fn count(&mut self, served: Served, lateness: Duration, most: Duration, is_late: bool) {
+        self.common += lateness.min(most);
         self.served += 1;
         self.round_trips += served.round_trip;
         self.lateness += lateness;
@@ -47,6 +49,11 @@ impl Period {
 
     pub fn lateness(&self) -> Duration {
         self.lateness / self.served
+    }
+
+    /// The lateness, with a limit on what each answer counts for.
+    pub fn common_lateness(&self) -> Duration {
+        self.common / self.served
     }
 
     pub fn delay(&self) -> Duration {

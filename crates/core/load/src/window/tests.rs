@@ -34,6 +34,10 @@ struct Plant {
     extra_ms: u64,
     has_worked: bool,
     is_paused: bool,
+    /// What one operation in eight takes besides, all of them at one peer.
+    straggle_ms: u64,
+    /// What the peers say that their frames wait.
+    delay_ms: u64,
 }
 
 impl Plant {
@@ -50,11 +54,12 @@ impl Plant {
             (0..).zip(self.answers.remove(&ms).unwrap_or_default())
         {
             let (caller, by) = (&mut self.callers[who], PeerId(ms as u32 + place));
+            let by = if self.straggle_ms > 0 && offered % 8 == 0 { PeerId(0) } else { by };
             let (round_trip, has_worked) = (Duration::from_millis(ROUND_TRIP_MS), self.has_worked);
             caller.window.on_served(
                 now,
                 ticket,
-                Served { by, round_trip, delay: Duration::ZERO, has_worked },
+                Served { by, round_trip, delay: Duration::from_millis(self.delay_ms), has_worked },
             );
             caller.unfinished -= 1;
             caller.tally.served += 1;
@@ -77,7 +82,10 @@ impl Plant {
         }
         let served =
             self.queue.drain(..self.queue.len().min(CAPACITY * usize::from(!self.is_paused)));
-        self.answers.entry(ms + ROUND_TRIP_MS + self.extra_ms).or_default().extend(served);
+        for it in served {
+            let extra_ms = self.extra_ms + self.straggle_ms * u64::from(it.1 % 8 == 0);
+            self.answers.entry(ms + ROUND_TRIP_MS + extra_ms).or_default().push(it);
+        }
     }
 }
 
@@ -86,7 +94,7 @@ fn overload_is_served_at_capacity_and_in_time_and_ends_with_the_load() {
     for times in [2, 4, 20] {
         let (mut plant, rates) = (Plant::default(), [1000 * times; 2]);
         plant.run(2, [500; 2]);
-        plant.run(3, rates);
+        plant.run(5, rates);
         let [a, b] = plant.run(60, rates);
         assert!(
             a.served + b.served > 119_000 && a.slowest_ms.max(b.slowest_ms) < 500,
@@ -114,6 +122,38 @@ fn the_backlog_of_a_pause_is_served() {
     plant.run(3, [800; 2]);
     plant.is_paused = false;
     assert!(plant.run(20, [800; 2]).iter().all(|it| it.refused == 0 && it.served > 22 * 800 + 700));
+}
+
+#[test]
+fn a_shortage_that_passes_refuses_nothing() {
+    let mut plant = Plant::default();
+    let mut refused = plant.run(2, [700; 2])[0].refused;
+    for (seconds, rate, is_paused) in [(3, 1300, false), (1, 700, true), (8, 700, false)].repeat(3)
+    {
+        plant.is_paused = is_paused;
+        refused += plant.run(seconds, [rate; 2])[0].refused;
+    }
+    assert_eq!(refused, 0);
+    assert!(plant.run(2, [700; 2]).iter().all(|it| it.slowest_ms < 300));
+}
+
+#[test]
+fn one_slow_peer_does_not_keep_the_window_closed_after_an_overload() {
+    let mut plant = Plant { delay_ms: 20, ..Plant::default() };
+    plant.run(2, [500; 2]);
+    plant.straggle_ms = 3000;
+    plant.run(10, [4000; 2]);
+    plant.run(4, [800; 2]);
+    let [a, _] = plant.run(5, [800; 2]);
+    assert!(a.refused == 0 && a.served > 3900, "{a:?}");
+}
+
+#[test]
+fn an_idle_caller_forgets_the_queues_that_it_met() {
+    let (mut window, at) = (Window::default(), |ms: u64| Time(ms * 1_000_000));
+    window.on_lag(at(0), Duration::from_millis(400));
+    let entered = [5000, 5500, 6000].map(|ms| core::iter::from_fn(|| window.enter(at(ms))).count());
+    assert_eq!(entered, [64, 128, 256], "calls that are at work must not hold up the others");
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Keeps an operation back from peers that have said that they are overloaded.
 //!
 //! A few such operations wait, and gain priority as they do, so a caller that limits its own
-//! requests in flight is slowed down instead of refused. Any beyond those are refused at once.
+//! requests in flight is slowed down instead of refused. Any beyond those are refused, if that lasts.
 
 use super::{Heard, Obstacle, Run, Task};
 use alloc::string::String;
+use selvedge_load::patience::{LOOKS_WITHIN, Place};
 use selvedge_types::net::LONGEST_SEND_INTERVAL;
 use selvedge_types::operation::Failure;
 use selvedge_types::request::Refusal;
@@ -18,8 +19,12 @@ const FIRST_WAIT: Duration = Duration::from_millis(40);
 pub(crate) struct Precedence {
     /// The same at every peer, so that they all turn away the same operations.
     pub priority: u16,
-    /// How often it has been kept back.
+    /// When its caller's window let it begin.
+    pub admitted: Time,
+    /// How often it has been kept back since it got a seat.
     pub waits: u8,
+    /// Whether it has been kept back without one.
+    pub has_stood: bool,
     pub held_until: Time,
     /// Whether any peer has answered that it is busy.
     pub met_busy: bool,
@@ -68,16 +73,24 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
         .and_then(|role| run.view.owner(role))
         .is_some_and(|owner| run.health.send_interval(run.cx.now, owner) == LONGEST_SEND_INTERVAL);
     let precedence = &mut run.contacts.precedence;
-    if precedence.waits == 0 {
-        if *run.queued_for_peers >= run.tuning.max_queued || is_hopeless {
-            return Err(shed(run, task.blame(run.view, &refusal)));
+    let place = match precedence.waits {
+        0 if is_hopeless => Place::None,
+        0 => run.bench.join(run.cx.now, run.tuning.max_queued),
+        _ => Place::Seat,
+    };
+    let wait = match place {
+        Place::None => return Err(shed(run, task.blame(run.view, &refusal))),
+        Place::Standing => {
+            precedence.has_stood = true;
+            LOOKS_WITHIN * 3 / 4
         }
-        *run.queued_for_peers += 1;
-    }
-    let wait = Backoff::new(FIRST_WAIT, 3).wait(precedence.waits);
+        Place::Seat => {
+            precedence.waits = precedence.waits.saturating_add(1);
+            precedence.priority += (u16::MAX - precedence.priority) / 2;
+            Backoff::new(FIRST_WAIT, 3).wait(precedence.waits - 1)
+        }
+    };
     precedence.held_until = run.cx.now + run.cx.rng.between(wait / 2, wait);
-    precedence.waits = precedence.waits.saturating_add(1);
-    precedence.priority += (u16::MAX - precedence.priority) / 2;
     run.contacts.obstacle = Some(Obstacle { refusal, peer: None });
     run.contacts.forget_busy();
     run.reached(run.contacts.precedence.held_until);

@@ -2,7 +2,7 @@
 
 use super::Router;
 use crate::op::{OVERLOADED, Standing, Task};
-use selvedge_load::window::Served;
+use selvedge_load::window::{Served, Ticket};
 use selvedge_types::file::PART_BYTES;
 use selvedge_types::net::Sender;
 use selvedge_types::operation::Failure;
@@ -14,17 +14,6 @@ const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(240), Duration::from_m
 impl Router {
     /// Begins operation `id`, or has it wait for the window.
     pub(super) fn offer(&mut self, cx: &mut Cx, id: u64) {
-        if let Some(op) = self.ops.get_mut(&id) {
-            let is_file = match &op.task {
-                Task::Get(_) => Some(self.homes.reads_files()),
-                Task::Put(put) => Some(cx.probe.size_of(&put.bytes) as usize >= PART_BYTES),
-                _ => None,
-            };
-            let begin = |is_file| self.transfers.begin(cx.now, self.tuning.max_queued, is_file);
-            let is_counted = is_file.map(begin);
-            op.transfer_began = (is_counted == Some(true)).then_some(cx.now);
-            op.contacts.precedence.is_surplus = is_counted == Some(false);
-        }
         self.window.on_offered();
         self.offered += 1;
         self.lobby.push(
@@ -33,16 +22,39 @@ impl Router {
             self.window.is_tight() && self.offered > self.tuning.max_queued,
         );
         self.admit(cx);
+        if self.ops.get(&id).is_some_and(|op| matches!(op.standing, Standing::Waiting)) {
+            // This only sets its timer.
+            self.step(cx, id, Task::drive);
+        }
+    }
+
+    /// Gives operation `id` its place, unless it has ended or hardly has time left. A write that was
+    /// sent now and then given up would be in doubt.
+    fn seat(&mut self, cx: &mut Cx, id: u64, ticket: Ticket) {
+        let longest = self.tuning.budget * 9 / 10;
+        let Some(op) = self.ops.get_mut(&id).filter(|op| cx.now - op.contacts.moved <= longest)
+        else {
+            return self.window.leave(ticket);
+        };
+        let is_file = match &op.task {
+            Task::Get(_) => Some(self.homes.reads_files()),
+            Task::Put(put) => Some(cx.probe.size_of(&put.bytes) as usize >= PART_BYTES),
+            _ => None,
+        };
+        let begin = |is_file| self.transfers.begin(cx.now, self.tuning.max_queued, is_file);
+        let is_counted = is_file.map(begin);
+        op.transfer_began = (is_counted == Some(true)).then_some(cx.now);
+        // Chunks that wait for busy hosts keep their places in the window, which limits them.
+        op.contacts.precedence.is_surplus =
+            is_counted == Some(false) && !self.window.are_hosts_busy();
+        (op.standing, op.contacts.precedence.admitted) = (Standing::Admitted(ticket), cx.now);
+        self.step(cx, id, Task::drive);
     }
 
     /// Begins the operations that there is room for, and refuses those that have waited too long.
     pub(super) fn admit(&mut self, cx: &mut Cx) {
         while let Some((id, ticket)) = self.lobby.admit(cx.now, &mut self.window) {
-            match self.ops.get_mut(&id) {
-                Some(op) => op.standing = Standing::Admitted(ticket),
-                None => self.window.leave(ticket),
-            }
-            self.step(cx, id, Task::drive);
+            self.seat(cx, id, ticket);
         }
         while let Some(id) = self.lobby.pop_overdue(cx.now) {
             cx.mark("router-window-refuses");

@@ -103,12 +103,7 @@ impl Caller {
         self.edit(vec![Edit::Down { peer, incarnation: Incarnation(1), cause: Cause::Silent }]);
     }
 
-    /// Begins an operation at once, whatever the caller's window.
     pub fn submit(&mut self, operation: Operation) {
-        self.act(|router, cx| router.carry_on(cx, OpId(0), operation));
-    }
-
-    pub fn offer(&mut self, operation: Operation) {
         self.act(|router, cx| router.submit(cx, OpId(0), operation));
     }
 

@@ -8,6 +8,18 @@ use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Generation, Hash, PeerId};
 
+impl Caller {
+    /// Has a burst of calls answered at once, which opens the window to at least `size`.
+    pub fn open_window(&mut self, size: usize) {
+        (0..2 * size).for_each(|_| self.submit(call()));
+        let reply = Response::Reply { generation: Generation(1), result: Ok(Bytes::new()) };
+        while self.router.in_flight() > 0 {
+            self.drain().iter().for_each(|sent| self.answer(sent, reply.clone()));
+        }
+        assert!(std::iter::from_fn(|| self.outcome()).all(|outcome| outcome.is_ok()));
+    }
+}
+
 fn put(number: usize) -> Operation {
     Operation::Put { bytes: Bytes::copy_from_slice(&number.to_le_bytes()), fence: None }
 }
@@ -23,25 +35,42 @@ fn told(shed_below: u16) -> Caller {
 }
 
 #[test]
-fn requests_below_the_threshold_wait_while_few_do_and_are_otherwise_refused_unsent() {
-    let (mut caller, room) = (told(3 << 14), Tuning::default().max_queued);
-    (1..=1000).for_each(|number| caller.submit(put(number)));
-    let sent = caller.drain();
-    assert!(sent.iter().all(|sent| sent.request.priority >= 3 << 14));
-    assert!((245..=255).contains(&(sent.len() / 3)));
-    let refusals: Vec<_> = std::iter::from_fn(|| caller.outcome()).collect();
-    assert_eq!(refusals.len(), 1000 - sent.len() / 3 - room);
-    for refusal in refusals {
-        let Err(Failure::Refused { retry_after, .. }) = refusal else { panic!("{refusal:?}") };
-        assert!(retry_after > Duration::ZERO);
+fn requests_below_the_threshold_wait_while_few_do_or_it_is_brief_and_are_otherwise_refused_unsent()
+{
+    let (mut caller, room) = (Caller::warm(3, 3, 1), Tuning::default().max_queued);
+    let mut numbers = 0..;
+    // Gives how many were sent at once, and the failures so far.
+    let mut offer = |caller: &mut Caller, count| {
+        numbers.by_ref().take(count).for_each(|number| caller.submit(put(number)));
+        let sent = caller.drain();
+        assert!(sent.iter().all(|sent| sent.request.priority >= 3 << 14) || count == 1);
+        sent.iter().for_each(|sent| caller.answer(sent, Response::Stored));
+        let failures = std::iter::from_fn(|| caller.outcome()).filter_map(Result::err);
+        (sent.len() / 3, Vec::from_iter(failures))
+    };
+    caller.open_window(1000);
+    caller.shed_below = 3 << 14;
+    offer(&mut caller, 1);
+    let (sent, failures) = offer(&mut caller, 1000);
+    assert!((245..=255).contains(&sent) && failures.is_empty());
+    caller.wait(140);
+    assert_eq!(offer(&mut caller, 0), (room, vec![]));
+
+    for step in 0..100 {
+        caller.wait(50);
+        let (_, failures) = offer(&mut caller, 200);
+        assert_eq!(failures.is_empty(), 140 + 50 * (step + 1) < 4000);
+        let is_refusal =
+            |it| matches!(it, Failure::Refused { retry_after, .. } if retry_after > Duration::ZERO);
+        assert!(failures.into_iter().all(is_refusal));
     }
-    caller.wait(200);
-    assert_eq!(caller.drain().len(), 3 * room);
+    assert!(caller.router.in_flight() <= room + 200, "the others are refused at once");
 }
 
 #[test]
 fn a_backlog_is_repeated_sparingly_and_drains_as_fast_as_it_is_served() {
     let mut caller = Caller::warm(3, 3, 1);
+    caller.open_window(3000);
     (0..3000).for_each(|number| caller.submit(put(number)));
     assert_eq!(caller.drain().len(), 9000);
     caller.wait(4000);
@@ -145,14 +174,15 @@ fn a_silent_owner_is_tried_ever_more_seldom_and_the_backlog_follows_its_answer()
 }
 
 /// Answers every write 600 ms late from peers that say so, while `offers` adds to the number in
-/// flight. Gives how many were refused.
+/// flight. Gives how many were refused in the second of two runs of 10 s.
 fn refused_by_late_peers(offers: impl Fn(usize) -> usize) -> usize {
     let (mut caller, mut numbers) = (Caller::warm(3, 3, 1), 0..);
     let (mut on_their_way, mut refused) = (std::collections::VecDeque::from(vec![vec![]; 60]), 0);
     caller.delay_ms = 600;
-    for _ in 0..1000 {
+    for step in 0..2000 {
+        refused *= usize::from(step != 1000);
         let count = offers(caller.router.in_flight());
-        numbers.by_ref().take(count).for_each(|number| caller.offer(put(number)));
+        numbers.by_ref().take(count).for_each(|number| caller.submit(put(number)));
         on_their_way.push_back(caller.drain());
         caller.wait(10);
         on_their_way
@@ -170,4 +200,19 @@ fn the_window_refuses_only_a_caller_that_does_not_limit_itself() {
     let limit = Tuning::default().max_queued;
     assert_eq!(refused_by_late_peers(|in_flight| (limit - in_flight).min(3)), 0);
     assert!(refused_by_late_peers(|_| 3) > 2000);
+}
+
+#[test]
+fn what_waits_for_the_window_ends_in_its_time_and_is_not_sent_at_the_last_moment() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Get(Hash::of(b"late")));
+    let [sent] = caller.sent();
+    caller.now = caller.now + Duration::from_millis(400);
+    caller.answer_with(&sent, Response::Chunk, Bytes::from_static(b"late"));
+    assert!(matches!(caller.outcome(), Some(Ok(_))));
+    (0..5000).for_each(|number| caller.submit(put(number)));
+    caller.wait(10_000);
+    let outcomes: Vec<_> = std::iter::from_fn(|| caller.outcome()).collect();
+    let in_doubt = outcomes.iter().filter(|it| matches!(it, Err(Failure::Unknown(_)))).count();
+    assert!(outcomes.len() == 5000 && in_doubt <= 64 * 19, "{in_doubt} of {}", outcomes.len());
 }

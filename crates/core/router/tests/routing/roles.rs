@@ -237,6 +237,7 @@ fn a_kind_is_not_denied_from_a_view_that_is_unconfirmed_or_old() {
 fn results_that_wait_for_their_witnesses_have_a_budget() {
     let mut caller = Caller::new(3, 3, 1);
     for _ in 0..2 {
+        caller.open_window(200);
         (0..200).for_each(|_| caller.submit(Operation::Query(invocation("list"))));
         let queries = caller.drain().into_iter();
         for query in queries.filter(|it| matches!(it.request.kind, RequestKind::Query { .. })) {
