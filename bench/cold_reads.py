@@ -9,7 +9,7 @@ import json
 import subprocess
 from pathlib import Path
 
-from full_peer import Peer
+from full_peer import Peer, fabric
 
 
 def fio(peer: Peer, segments: list[Path], size: int) -> str:
@@ -36,7 +36,7 @@ def main() -> None:
     parser.add_argument("--size", type=int, default=65_536)
     args = parser.parse_args()
     programs = args.program or ["target/release/selvedge"]
-    peer = Peer(programs[0], args.dir)
+    [peer] = fabric(programs[0], args.dir)
     with peer.running():
         peer.ask("chunks", b"first")
     # It ends by `abort`, as a crash would.

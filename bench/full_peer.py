@@ -22,17 +22,14 @@ def free_address() -> str:
 
 
 class Peer:
-    """The sole founder of a new fabric."""
+    """One founder of a new fabric."""
 
-    def __init__(self, program: str, folder: Path) -> None:
-        links, self.http = free_address(), free_address()
-        self.links = links
-        init = [program, "init", f"--dir={folder}", f"--host=h,site,{links}", "--slots=49"]
-        subprocess.run(init, stdout=subprocess.DEVNULL, check=True)
-        self.data = folder / "hosts/h/data/h-0"
+    def __init__(self, program: str, folder: Path, host: str, links: str) -> None:
+        self.links, self.http = links, free_address()
+        self.data = folder / f"hosts/{host}/data/{host}-0"
         self.token = tomllib.loads((folder / "write.toml").read_text())["token"]
         self.command = [program, "peer", f"--dir={self.data}", "--site=site", "--log=error"]
-        self.command += [f"--credentials={folder}/hosts/h/credentials/h-0.toml"]
+        self.command += [f"--credentials={folder}/hosts/{host}/credentials/{host}-0.toml"]
         self.command += [f"--listen={links}", f"--http={self.http}"]
 
     @contextmanager
@@ -65,6 +62,17 @@ class Peer:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def fabric(program: str, folder: Path, count: int = 1, slots: int = 49) -> list[Peer]:
+    hosts = {f"h{number}": free_address() for number in range(count)}
+    init = [program, "init", f"--dir={folder}", f"--slots={slots}"]
+    init += [f"--host={host},site,{links}" for host, links in hosts.items()]
+    subprocess.run(init, stdout=subprocess.DEVNULL, check=True)
+    peers = [Peer(program, folder, host, links) for host, links in hosts.items()]
+    for peer in peers:
+        peer.command += [f"--seed={it.links}" for it in peers if it is not peer]
+    return peers
+
+
 def own_bytes(pid: int) -> float:
     return fields(f"/proc/{pid}/status")["RssAnon"] * 1024
 
@@ -77,7 +85,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=1_000_000)
     parser.add_argument("--size", type=int, default=4096)
     args = parser.parse_args()
-    peer, body = Peer(args.program, args.dir), os.urandom(args.size)
+    [peer], body = fabric(args.program, args.dir), os.urandom(args.size)
     with peer.running() as pid:
         name = json.loads(peer.ask("chunks", body))["hash"]
         empty = own_bytes(pid)

@@ -17,7 +17,7 @@ from contextlib import contextmanager, suppress
 from itertools import product
 from pathlib import Path
 
-from full_peer import Peer, own_bytes
+from full_peer import Peer, fabric, own_bytes
 from one_machine import fields
 
 Figures = dict[str, float]
@@ -99,7 +99,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="large-store-") as folder:
         stores: list[tuple[str, int, Peer, list[str], str]] = []
         for program, count in product(args.programs, args.counts):
-            peer = Peer(program, Path(folder) / str(len(stores)))
+            [peer] = fabric(program, Path(folder) / str(len(stores)))
             limit = ["prlimit", f"--data={args.memory_mib << 20}"]
             peer.command = [*limit, *peer.command, f"--memory-mib={args.memory_mib}"]
             with peer.running():

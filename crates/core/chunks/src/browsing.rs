@@ -6,12 +6,18 @@ use crate::message::{Bookmark, RepairMessage};
 use crate::shared::Shared;
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use selvedge_store::Presence;
+use selvedge_store::{Place, Presence};
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Cx, Hash, SlotId, Time};
+use selvedge_types::{Cx, Duration, Hash, SlotId, Time};
 
 /// The most names in one list.
 const PAGE: usize = 2048;
+
+/// A pass over the index is for at least so many names.
+const LEAST_FORESEEN: u64 = 8 * PAGE as u64;
+
+/// The pause after passing over a page of names that others have brought.
+const BREATH: Duration = Duration::from_millis(1);
 
 /// With more sources than this, each has so little of what is wanted that it must seek anyway.
 const MOST_SOURCES: usize = 6;
@@ -27,8 +33,11 @@ const MOST_ASKERS: usize = 16;
 
 #[derive(Clone, Debug)]
 struct Shelf {
-    /// What was wanted of its lists.
-    names: VecDeque<Hash>,
+    /// What may have been wanted of its lists.
+    names: VecDeque<(Hash, Place)>,
+    /// How many of the last of those wait for this pass over the index or the next, and for the next.
+    unready: usize,
+    unasked: usize,
     next: Option<Bookmark>,
     asked: Option<Time>,
     /// How many more names it may list.
@@ -44,6 +53,9 @@ pub(crate) struct Browser {
     rests_until: Time,
     /// Until when a list is worth waiting for.
     hopes_until: Time,
+    /// How many names a pass over the index is to serve, if one is needed.
+    foresight: Option<u64>,
+    is_skipping: bool,
 }
 
 /// This asks for no read, since a seek in the index costs what the order saves.
@@ -75,7 +87,8 @@ impl Browser {
         let slots = core::iter::successors(from(0), |slot| from(slot.0 + 1)).take(64);
         let sources = slots.filter_map(|slot| Some(shared.sources(slot, &shared.config(slot)?)));
         let (next, credit) = (Some(Bookmark::NEWEST), wanted * LISTED_PER_WANT);
-        let shelf = Shelf { names: VecDeque::new(), next, asked: None, credit };
+        let shelf =
+            Shelf { names: VecDeque::new(), unready: 0, unasked: 0, next, asked: None, credit };
         self.shelves.extend(sources.flatten().map(|source| (source, shelf.clone())));
         if self.shelves.len() > MOST_SOURCES {
             self.shelves.clear();
@@ -87,26 +100,42 @@ impl Browser {
         self.hopes_until = now + shared.tuning.pause * 4;
     }
 
-    /// Asks for the lists that will soon be needed.
-    pub fn ask(&mut self, cx: &mut Cx, shared: &Shared) {
+    /// Asks for the lists that will soon be needed, and has their names looked up.
+    pub fn ask(&mut self, cx: &mut Cx, shared: &mut Shared) {
         self.shelves.retain(|_, shelf| match shelf.asked {
             Some(at) => cx.now - at < shared.tuning.timeout,
             None => shelf.next.is_some() || !shelf.names.is_empty(),
         });
         self.consider(cx.now, shared);
+        if self.shelves.is_empty() {
+            return shared.store.end_foresight();
+        }
+        // Two sources list each name.
+        let share = |all| 2 * all as usize / self.shelves.len().max(2) - PAGE;
+        let enough = self.foresight.map_or(PAGE / 2, share);
         for (&source, shelf) in &mut self.shelves {
-            if let Some(from) = shelf.next.take_if(|_| shelf.names.len() < PAGE / 2) {
+            if let Some(from) = shelf.next.take_if(|_| shelf.names.len() < enough) {
                 shelf.asked = Some(cx.now);
                 cx.send(source, Lane::Data, &RepairMessage::Browse(from));
             }
+        }
+        let starves = |it: &Shelf| it.asked.is_none() && it.unasked == it.names.len();
+        if !shared.store.is_looking_ahead() && self.shelves.values().any(starves) {
+            self.shelves.values_mut().for_each(|it| it.unready = core::mem::take(&mut it.unasked));
+            shared.store.look_ahead();
+        }
+        match shared.store.is_looking_ahead() {
+            true => self.hope(cx.now, shared),
+            false => self.shelves.values_mut().for_each(|it| it.unready = it.unasked),
         }
     }
 
     pub fn on_listed(
         &mut self,
-        shared: &Shared,
+        cx: &mut Cx,
+        shared: &mut Shared,
         from: Endpoint,
-        mut names: Vec<Hash>,
+        mut names: Vec<(Hash, Place)>,
         next: Option<Bookmark>,
     ) {
         let Some(shelf) = self.shelves.get_mut(&from).filter(|it| it.asked.is_some()) else {
@@ -114,24 +143,57 @@ impl Browser {
         };
         names.truncate(PAGE);
         let listed = names.len().max(1) as u64;
-        names.retain(|name| is_wanted(shared, name));
+        let mut wanted = 0;
+        self.foresight = shared.store.foresight(LEAST_FORESEEN);
+        names.retain(|(name, _)| {
+            let is_wanted = is_wanted(shared, name);
+            wanted += u64::from(is_wanted);
+            is_wanted || self.foresight.is_some() && !shared.store.is_loaded(name)
+        });
+        if self.foresight.is_some() || shelf.unready > 0 {
+            names.iter().for_each(|(name, _)| shared.store.foresee(*name));
+            shelf.unready += names.len();
+            shelf.unasked += names.len();
+        }
         // More names may have been learned since it began.
-        shelf.credit = (shelf.credit + names.len() as u64 * LISTED_PER_WANT).saturating_sub(listed);
+        shelf.credit = (shelf.credit + wanted * LISTED_PER_WANT).saturating_sub(listed);
         (shelf.asked, shelf.next) = (None, next.filter(|_| shelf.credit > 0));
-        shelf.names.extend(names);
+        shelf.names.extend(&names);
+        if !names.is_empty() {
+            self.hope(cx.now, shared);
+        }
+        self.ask(cx, shared);
     }
 
     /// The sources that have names to take.
     pub fn sources(&self) -> Vec<Endpoint> {
-        self.shelves.iter().filter(|it| !it.1.names.is_empty()).map(|it| *it.0).collect()
+        self.shelves.iter().filter(|it| it.1.names.len() > it.1.unready).map(|it| *it.0).collect()
     }
 
     /// The next name on the disk of `source` that is still wanted.
-    pub fn take(&mut self, now: Time, shared: &Shared, source: Endpoint) -> Option<Hash> {
-        let names = &mut self.shelves.get_mut(&source)?.names;
-        let name = core::iter::from_fn(|| names.pop_front()).find(|it| is_wanted(shared, it))?;
-        self.hope(now, shared);
-        Some(name)
+    pub fn take(&mut self, now: Time, shared: &Shared, source: Endpoint) -> Option<(Hash, Place)> {
+        let Shelf { names, unready, .. } = self.shelves.get_mut(&source)?;
+        let most = PAGE.min(names.len() - *unready);
+        let next = core::iter::from_fn(|| names.pop_front())
+            .take(most)
+            .find(|it| is_wanted(shared, &it.0));
+        self.is_skipping |= next.is_none() && names.len() > *unready;
+        if next.is_some() || self.is_skipping {
+            self.hope(now, shared);
+        }
+        next
+    }
+
+    /// Frees the lists, if little more is wanted.
+    pub fn end(&mut self, shared: &mut Shared) {
+        if shared.store.wanted_count() < shared.tuning.browsed_from {
+            self.shelves.clear();
+            shared.store.end_foresight();
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        !self.shelves.is_empty()
     }
 
     pub fn forget(&mut self, source: Endpoint) {
@@ -139,8 +201,14 @@ impl Browser {
     }
 
     /// Until when to ask for nothing in order of name, which would make the sources seek.
-    pub fn holds_up_until(&self, now: Time) -> Option<Time> {
-        Some(self.hopes_until).filter(|&until| now < until && !self.shelves.is_empty())
+    pub fn holds_up_until(&mut self, now: Time, shared: &Shared) -> Option<Time> {
+        let is_waiting = self.shelves.values().any(|it| it.unready > it.unasked);
+        let until = match core::mem::take(&mut self.is_skipping) {
+            true => now + BREATH,
+            false if is_waiting => now + shared.tuning.pause / 4,
+            false => self.hopes_until,
+        };
+        Some(until).filter(|&until| now < until && !self.shelves.is_empty())
     }
 }
 
@@ -166,7 +234,7 @@ impl Lister {
         }
     }
 
-    pub fn on_listed(&mut self, cx: &mut Cx, segment: u32, names: &[Hash]) {
+    pub fn on_listed(&mut self, cx: &mut Cx, segment: u32, names: &[(Hash, Place)]) {
         for (to, Bookmark { skip, .. }) in self.0.extract_if(.., |_, it| it.segment == segment) {
             let rest = names.get(skip as usize..).unwrap_or_default();
             let next = match rest.len() > PAGE {

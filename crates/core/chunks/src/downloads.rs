@@ -6,6 +6,7 @@ use crate::shared::PER_BODY;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_flow::{Arrival, Assembly, Class, Destination, Flow, Stage};
+use selvedge_store::Place;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, Time};
 
@@ -28,6 +29,8 @@ pub(crate) struct Source {
     pub link: Endpoint,
     pub peer: PeerId,
     pub way: Destination,
+    /// Where it has listed the body.
+    pub listed: Option<Place>,
 }
 
 #[derive(Clone, Debug)]
@@ -154,7 +157,7 @@ impl Downloads {
         while let Some(id) = self.flow.poll(now) {
             let name = self.names[&id];
             let download = self.by_name.get_mut(&name).expect("a download has both entries");
-            let Source { link, peer, way } = download.source;
+            let Source { link, peer, way, listed } = download.source;
             let gap = download.parts.as_ref().map(|parts| parts.gap(download.next));
             let Some(gap) = gap.unwrap_or(Some(0..u32::MAX)) else { continue };
             let (offset, most) =
@@ -162,7 +165,7 @@ impl Downloads {
             let likely =
                 if download.parts.is_some() { most } else { most.min(self.usual_bytes as u32) };
             self.flow.launch(now, (id, peer, offset), way, Stage::Bulk, likely + PER_BODY as u32);
-            self.asks.entry((link, way)).or_default().push(Wanted { name, offset, most });
+            self.asks.entry((link, way)).or_default().push(Wanted { name, offset, most, listed });
             let (parts, since) = download.owed;
             (download.next, download.owed) =
                 (offset + most, (parts + 1, if parts > 0 { since } else { now }));
@@ -308,7 +311,7 @@ mod tests {
                     }
                     _ => panic!("it only asks for parts"),
                 };
-                for Wanted { name, offset, most } in parts {
+                for Wanted { name, offset, most, .. } in parts {
                     let body = alloc::vec![0; most.min(size - offset) as usize].into();
                     let part = Part { name, offset, total: size, held: Duration::ZERO, body };
                     if downloads.on_part(cx, source().link, part).is_some() {
@@ -322,7 +325,7 @@ mod tests {
 
     fn source() -> Source {
         let link = Endpoint::Peer(([10, 0, 0, 1], 7400).into());
-        Source { link, peer: PeerId(1), way: Destination::Peer(PeerId(1)) }
+        Source { link, peer: PeerId(1), way: Destination::Peer(PeerId(1)), listed: None }
     }
 
     #[test]

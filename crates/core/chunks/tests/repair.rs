@@ -452,7 +452,7 @@ fn mangled_messages_never_panic() {
                 digests: vec![RangeDigest { slot, epoch, name_losses: 0, span, summary }],
             },
             RepairMessage::Compared { round, comparisons: vec![comparison; count] },
-            RepairMessage::Fetch(vec![Wanted { name, offset: 1, most: 7 }; 3]),
+            RepairMessage::Fetch(vec![Wanted { name, offset: 1, most: 7, listed: None }; 3]),
             RepairMessage::Body { name, offset: 1, total: 9, held_us: 5 },
             RepairMessage::Unserved(vec![name]),
             RepairMessage::Rotten(name),

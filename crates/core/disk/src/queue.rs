@@ -1,28 +1,40 @@
 //! A disk's queue. Requests go to the disk at once, and background work takes turns in what is spare.
 //!
 //! A disk can't be made to drop what it has begun, so a request may wait for one turn. While there
-//! are requests, a turn is therefore sized to take about as long as a request does.
+//! are requests, a turn is therefore sized to take about as long as a request does, and an operation
+//! that is too large for one goes in slices.
 
-use alloc::collections::VecDeque;
-use selvedge_types::disk::{DiskOp, DiskTag};
+use alloc::{collections::VecDeque, vec::Vec};
+use core::ops::Range;
+use selvedge_types::disk::{DiskDone, DiskOp, DiskReply, DiskTag};
 use selvedge_types::spindle::Spindle;
 use selvedge_types::{Cx, Duration, Table, Time};
 
-/// What an operation that seeks counts as at least. A turn may always move this much.
+/// A turn may always move this much, and never more than that.
 const LEAST_BYTES: u64 = 256 << 10;
 const MOST_BYTES: u64 = 16 << 20;
+const MOST_SEEKS: u32 = 64;
 
-/// What a read that goes on from the last counts as at least.
-const LEAST_IN_ORDER: u64 = 4 << 10;
-
-/// An operation of up to this size shows the disk's delay, and not its bandwidth.
+/// An operation of up to this size shows the disk's delay, and a larger one its bandwidth.
 const SMALL_BYTES: u64 = 128 << 10;
+
+/// The bandwidth that is assumed until it has been measured.
+const FIRST_BYTES_PER_S: u64 = 32 << 20;
+
+/// A read goes on across a gap of up to this size, which takes less time than a seek.
+pub const GAP_BYTES: u32 = 512 << 10;
+
+/// The most that reads are joined to, so that the first can be sent on while the next are read.
+const JOINED_BYTES: u64 = 4 << 20;
+
+/// A read may be joined to one of so many before it, since several holders may ask at once.
+const JOINABLE: usize = 8;
 
 /// How long a turn may take at least, with and without requests.
 const BUSY_TURN: Duration = Duration::from_micros(300);
 const QUIET_TURN: Duration = Duration::from_millis(100);
 
-/// On a disk that requests never leave, background work has one turn for so many turns' time.
+/// On a disk that requests never leave, spare work has one turn for so many turns' time.
 const PATIENCE: u32 = 8;
 
 /// One slow turn must not hold the next up for long.
@@ -40,19 +52,35 @@ pub enum Writes {
     Ready,
 }
 
+/// How soon background work is needed. Each kind keeps its order, and they take turns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Need {
+    /// It waits for the disk to be idle, though not for ever.
+    #[default]
+    Spare,
+    /// It gets half of the disk's time, however busy that is.
+    Soon,
+}
+
 #[derive(Clone, Debug, Default)]
 struct Turn {
     began: Time,
     bytes: u64,
     operations: u32,
+    seeks: u32,
     is_write: bool,
 }
 
 /// What is on the disk, and what waits for a turn.
 #[derive(Clone, Debug, Default)]
 pub struct DiskQueue {
-    /// With what each counts as.
-    waiting: VecDeque<(DiskTag, DiskOp, u64)>,
+    /// By need.
+    waiting: [VecDeque<(DiskTag, DiskOp)>; 2],
+    last_need: Need,
+    /// The size of the slice that is on the disk, and what is left of its operation.
+    rest: Option<(DiskTag, u64, DiskOp)>,
+    /// What the slices of each read have given so far.
+    gathered: Table<u64, Vec<u8>>,
     spindle: Spindle,
     /// Whether the writer has background work.
     pub writes: Writes,
@@ -61,13 +89,17 @@ pub struct DiskQueue {
     in_turn: usize,
     /// Whether another store's requests are on the disk.
     pub is_shared: bool,
+    /// Whether a request takes a second seek, in an index.
+    pub requests_seek_twice: bool,
     /// The turn that is running, or else the last.
     turn: Turn,
     /// When the last one ended, how long it took, and how long for each operation.
     ended: Time,
     took: Duration,
     took_each: Duration,
-    bytes_per_s: u64,
+    /// What a seek adds to a turn. That is less than the delay if the disk does several at once.
+    per_seek: Duration,
+    bytes_per_s: Option<u64>,
     /// A moving mean of what a small operation takes on the idle disk, and the one that is being timed.
     delay: Duration,
     timed: Option<(u64, Time)>,
@@ -82,6 +114,26 @@ fn size(op: &DiskOp) -> u64 {
     }
 }
 
+/// Cuts `op` down to these of its bytes.
+fn slice(mut op: DiskOp, range: Range<u64>) -> DiskOp {
+    match &mut op {
+        DiskOp::Read { offset, len, .. } | DiskOp::ReadUncached { offset, len, .. } => {
+            (*offset, *len) = (*offset + range.start, (range.end - range.start) as u32);
+        }
+        DiskOp::Append { parts, .. } => {
+            let mut at = 0;
+            parts.retain_mut(|part| {
+                let len = part.len() as u64;
+                let [from, to] = [range.start, range.end].map(|it| it.clamp(at, at + len) - at);
+                (*part, at) = (part.slice(from as usize..to as usize), at + len);
+                from < to
+            });
+        }
+        _ => {}
+    }
+    op
+}
+
 impl DiskQueue {
     /// Keeps turns short until then.
     pub fn expect_requests(&mut self, until: Time) {
@@ -93,26 +145,70 @@ impl DiskQueue {
         self.run(cx, tag, op, false);
     }
 
-    /// Queues background work, which keeps its order.
-    pub fn push(&mut self, tag: DiskTag, op: DiskOp) {
-        let least = if self.spindle.seeks(&op) { LEAST_BYTES } else { LEAST_IN_ORDER };
-        let cost = size(&op).max(least);
-        self.waiting.push_back((tag, op, cost));
+    /// Queues background work.
+    pub fn push(&mut self, need: Need, tag: DiskTag, op: DiskOp) {
+        self.waiting[need as usize].push_back((tag, op));
     }
 
-    /// How many bytes a turn may move now.
-    pub fn turn_bytes(&self, now: Time) -> u64 {
-        let time = match now < self.busy_until {
-            true => BUSY_TURN.max(self.delay * 5 / 4),
+    /// Lengthens a spare read that `may` be, and that ends just before `range` of `file`, to take
+    /// that in too. Gives its tag.
+    pub fn join(
+        &mut self,
+        now: Time,
+        (file, range): (&str, Range<u64>),
+        may: impl Fn(DiskTag) -> bool,
+    ) -> Option<DiskTag> {
+        let most = JOINED_BYTES.min(self.turn_bytes(now));
+        let mut last = self.waiting[Need::Spare as usize].iter_mut().rev().take(JOINABLE);
+        last.find_map(|(tag, op)| {
+            let DiskOp::Read { file: own, offset, len } = op else { return None };
+            let gap = range.start.checked_sub(*offset + u64::from(*len))?;
+            let is_near = gap <= GAP_BYTES.into() && range.end - *offset <= most;
+            (is_near && own == file && may(*tag)).then(|| {
+                *len = (range.end - *offset) as u32;
+                *tag
+            })
+        })
+    }
+
+    /// Starts the spare work that can't wait any longer.
+    pub fn expedite(&mut self, cx: &mut Cx, is_urgent: impl Fn(DiskTag) -> bool) {
+        for (tag, op) in core::mem::take(&mut self.waiting[Need::Spare as usize]) {
+            if is_urgent(tag) { self.start(cx, tag, op) } else { self.push(Need::Spare, tag, op) }
+        }
+    }
+
+    fn turn_time(&self, now: Time) -> Duration {
+        match now < self.busy_until {
+            true => BUSY_TURN.max(self.delay * if self.requests_seek_twice { 9 } else { 5 } / 4),
             false => QUIET_TURN.max(self.delay * 4),
-        };
-        let bytes = self.bytes_per_s.saturating_mul(time.as_micros() as u64) / 1_000_000;
+        }
+    }
+
+    fn bandwidth(&self) -> u64 {
+        self.bytes_per_s.unwrap_or(FIRST_BYTES_PER_S)
+    }
+
+    /// How many bytes a turn may move now, after one seek.
+    pub fn turn_bytes(&self, now: Time) -> u64 {
+        let time = self.turn_time(now) - self.delay;
+        let bytes = self.bandwidth().saturating_mul(time.as_micros() as u64) / 1_000_000;
         bytes.clamp(LEAST_BYTES, MOST_BYTES)
     }
 
-    /// About how long the background work that is queued will take.
+    /// About how long the spare work that is queued will take.
     pub fn backlog(&self, now: Time) -> Duration {
-        self.took_each * self.waiting.len() as u32 * if now < self.busy_until { 3 } else { 1 }
+        let count = self.waiting[Need::Spare as usize].len() as u32;
+        self.took_each * count * if now < self.busy_until { 3 } else { 1 }
+    }
+
+    fn has(&self, need: Need) -> bool {
+        !self.waiting[need as usize].is_empty()
+    }
+
+    fn next_need(&self) -> Option<Need> {
+        let other = if self.last_need == Need::Soon { Need::Spare } else { Need::Soon };
+        [other, self.last_need].into_iter().find(|&need| self.has(need))
     }
 
     fn next_turn(&self) -> Time {
@@ -120,13 +216,14 @@ impl DiskQueue {
             return Time::NEVER;
         }
         // The rest leaves the processor and the line to requests too.
-        let turns = if self.running.is_empty() && !self.is_shared { 1 } else { PATIENCE };
+        let is_idle = self.running.is_empty() && !self.is_shared;
+        let turns = if is_idle || self.has(Need::Soon) { 1 } else { PATIENCE };
         (self.ended + LONGEST_WAIT.min(self.took * turns)).min(self.busy_until.max(self.ended))
     }
 
     /// Writes and all else take turns.
     fn is_write_next(&self) -> bool {
-        self.writes != Writes::None && (self.waiting.is_empty() || !self.turn.is_write)
+        self.writes != Writes::None && (self.next_need().is_none() || !self.turn.is_write)
     }
 
     /// Whether it is the turn of background writes.
@@ -136,63 +233,116 @@ impl DiskQueue {
 
     /// Starts a batch with background writes, as a turn.
     pub fn write(&mut self, cx: &mut Cx, tag: DiskTag, op: DiskOp) {
-        self.turn = Turn { began: cx.now, bytes: size(&op), operations: 0, is_write: true };
+        self.turn = Turn { began: cx.now, is_write: true, ..Turn::default() };
         self.run(cx, tag, op, true);
     }
 
     /// Begins a turn of what is queued, if one is due.
     pub fn flush(&mut self, cx: &mut Cx) {
-        if self.waiting.is_empty() || self.is_write_next() || cx.now < self.next_turn() {
-            return;
-        }
+        let is_due = |_: &Need| !self.is_write_next() && cx.now >= self.next_turn();
+        let Some(need) = self.next_need().filter(is_due) else { return };
+        (self.turn, self.last_need) = (Turn { began: cx.now, ..Turn::default() }, need);
         let most = self.turn_bytes(cx.now);
-        self.turn = Turn { began: cx.now, ..Turn::default() };
-        while let Some((tag, op, cost)) =
-            self.waiting.pop_front_if(|it| self.turn.bytes == 0 || self.turn.bytes + it.2 <= most)
+        while self.rest.is_none()
+            && self.waiting[need as usize].front().is_some_and(|it| self.fits(cx.now, &it.1))
+            && let Some((tag, mut op)) = self.waiting[need as usize].pop_front()
         {
-            self.turn.bytes += cost;
+            if size(&op) > most + most / 4 {
+                self.rest = Some((tag, most, slice(op.clone(), most..size(&op))));
+                op = slice(op, 0..most);
+            }
             self.run(cx, tag, op, true);
         }
+    }
+
+    /// Whether `op` may go in the turn that is beginning.
+    fn fits(&self, now: Time, op: &DiskOp) -> bool {
+        let (seeks, bytes) = (self.spindle.clone().seeks(op), self.turn.bytes + size(op));
+        let all_seeks = self.turn.seeks + u32::from(seeks);
+        let time =
+            self.per_seek * all_seeks + Duration::from_micros(bytes * 1_000_000 / self.bandwidth());
+        // What goes together may be done in any order, so a long read waits for the one that it follows.
+        self.in_turn == 0
+            || (seeks || size(op) <= SMALL_BYTES)
+                && (all_seeks <= MOST_SEEKS && bytes <= MOST_BYTES && time <= self.turn_time(now))
     }
 
     /// When the next turn is due.
     pub fn deadline(&self) -> Time {
         let has_work = match self.is_write_next() {
             true => self.writes == Writes::Ready,
-            false => !self.waiting.is_empty(),
+            false => self.next_need().is_some(),
         };
         if has_work { self.next_turn() } else { Time::NEVER }
     }
 
     fn run(&mut self, cx: &mut Cx, tag: DiskTag, op: DiskOp, is_of_turn: bool) {
-        let bytes = size(&op);
-        if self.running.is_empty() && !self.is_shared && bytes <= SMALL_BYTES {
-            self.timed = Some((tag.id, cx.now));
+        let (bytes, seeks) = (size(&op), self.spindle.seeks(&op));
+        if self.running.is_empty() && !self.is_shared && seeks && bytes <= SMALL_BYTES {
+            self.timed = Some((tag.id, cx.now)).filter(|_| !matches!(op, DiskOp::List { .. }));
         }
         if is_of_turn {
             self.in_turn += 1;
             self.turn.operations += 1;
+            self.turn.bytes += bytes;
+            self.turn.seeks += u32::from(seeks);
         }
         self.running.insert(tag.id, is_of_turn);
         cx.disk(tag, op);
     }
 
-    /// Takes the end of any operation.
-    pub fn on_done(&mut self, now: Time, tag: DiskTag) {
-        if let Some((_, began)) = self.timed.take_if(|(id, _)| *id == tag.id) {
+    /// Takes the end of any operation, and gives its result unless it has more slices.
+    pub fn on_done(&mut self, now: Time, mut done: DiskDone) -> Option<DiskDone> {
+        let id = done.tag.id;
+        if let Some((_, began)) = self.timed.take_if(|it| it.0 == id) {
+            if self.delay.is_zero() {
+                (self.delay, self.per_seek) = (now - began, now - began);
+            }
             self.delay = (self.delay * 7 + (now - began)) / 8;
         }
-        if self.running.remove(&tag.id) != Some(true) {
-            return;
+        if self.running.remove(&id) == Some(true) {
+            self.in_turn -= 1;
+            if self.in_turn == 0 {
+                self.end_turn(now);
+            }
         }
-        self.in_turn -= 1;
-        if self.in_turn == 0 {
-            (self.ended, self.took) = (now, now - self.turn.began);
-            self.took_each = self.took / self.turn.operations;
-            let rate = self.turn.bytes.max(LEAST_BYTES) * 1_000_000
-                / (self.took.as_micros() as u64).max(1);
-            // One turn that the page cache has answered says little of the next.
-            self.bytes_per_s = rate.min(2 * self.bytes_per_s.max(MOST_BYTES));
+        let goes_on = |(_, sliced, _): &(_, u64, _)| match &done.result {
+            Ok(DiskReply::Data(bytes)) => bytes.len() as u64 == *sliced,
+            result => result.is_ok(),
+        };
+        if let Some((tag, sliced, rest)) = self.rest.take_if(|it| it.0.id == id).filter(goes_on) {
+            if let Ok(DiskReply::Data(bytes)) = &done.result {
+                let whole = || Vec::with_capacity((sliced + size(&rest)) as usize);
+                self.gathered.entry(id).or_insert_with(whole).extend_from_slice(bytes);
+            }
+            self.waiting[self.last_need as usize].push_front((tag, rest));
+            return None;
+        }
+        if let (Some(mut all), Ok(DiskReply::Data(last))) =
+            (self.gathered.remove(&id), &mut done.result)
+        {
+            all.extend_from_slice(last);
+            *last = all.into();
+        }
+        Some(done)
+    }
+
+    /// One turn that the page cache has answered says little of the next, so each estimate at most doubles.
+    fn end_turn(&mut self, now: Time) {
+        let Turn { began, bytes, operations, seeks, is_write } = self.turn;
+        (self.ended, self.took) = (now, now - began);
+        if !is_write {
+            self.took_each = self.took / operations;
+        }
+        if let Some(each) = self.took.checked_div(seeks) {
+            self.per_seek = each.max(self.per_seek / 2).min(self.delay);
+        }
+        if bytes > SMALL_BYTES * u64::from(seeks.max(1))
+            || self.per_seek < self.delay / 2 && bytes > LEAST_BYTES
+        {
+            let moving = self.took.saturating_sub(self.per_seek * seeks).max(self.took / 4);
+            let rate = bytes * 1_000_000 / (moving.as_micros() as u64).max(1);
+            self.bytes_per_s = Some(rate.clamp(1, 2 * self.bandwidth().max(FIRST_BYTES_PER_S)));
         }
     }
 }

@@ -16,8 +16,8 @@ pub use bandwidth::Bandwidth;
 #[cfg(feature = "testing")]
 pub use segments::segment_files;
 pub use segments::{
-    Extent, IndexBudget, Known, Loading, Presence, SegmentNotice, Segments, Span, Stats, Summary,
-    has_segment,
+    Extent, IndexBudget, Known, Loading, Place, Presence, SegmentNotice, Segments, Span, Stats,
+    Summary, has_segment,
 };
 #[cfg(feature = "testing")]
 pub use selvedge_disk::testing;

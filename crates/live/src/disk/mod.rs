@@ -230,6 +230,7 @@ impl Disk {
 
     /// Starts an operation whose result [`Disk::poll`] will give.
     pub fn start_on_thread(&mut self, request: DiskRequest) {
+        self.spinning.iter_mut().for_each(|disk| disk.begin(request.tag));
         // A read covers only finished appends, so it needn't wait behind any.
         if let DiskOp::Read { .. } | DiskOp::ReadUncached { .. } = request.op
             && let Ok(turn) = self.shared.readers.reserve()

@@ -17,6 +17,9 @@ fn body(number: u64) -> Bytes {
 struct Platter {
     spindle: Spindle,
     results: VecDeque<(Time, DiskDone)>,
+    seeks: u64,
+    /// The bytes that have been scrubbed, and the microseconds that they took.
+    scrubbed: (u64, u64),
 }
 
 impl Platter {
@@ -32,8 +35,12 @@ impl Platter {
                 (_, Ok(DiskReply::Data(bytes))) => bytes.len(),
                 _ => 0,
             };
-            let us =
-                u64::from(self.spindle.seeks(&request.op)) * 8000 + bytes as u64 / BYTES_PER_US;
+            let seeks = u64::from(self.spindle.seeks(&request.op));
+            let us = seeks * 8000 + bytes as u64 / BYTES_PER_US;
+            self.seeks += seeks;
+            if matches!(request.op, DiskOp::ReadUncached { .. }) {
+                self.scrubbed = (self.scrubbed.0 + bytes as u64, self.scrubbed.1 + us);
+            }
             let free_at = self.results.back().map_or(bench.now, |it| it.0);
             self.results.push_back((free_at + Duration::from_micros(us), done));
         }
@@ -49,11 +56,19 @@ struct Rig {
 impl Rig {
     /// The first `holders` have every chunk.
     fn new(holders: usize) -> Rig {
-        let mut net = Net::new(1, 64, Tuning::default());
-        let chunks = Vec::from_iter((0..CHUNKS).map(body).map(|it| (Hash::of(&it), it)));
+        Rig::with(holders, Tuning::default(), (0..CHUNKS).map(body))
+    }
+
+    fn with(holders: usize, tuning: Tuning, bodies: impl Iterator<Item = Bytes>) -> Rig {
+        let mut net = Net::new(1, 64, tuning);
+        let chunks = Vec::from_iter(bodies.map(|it| (Hash::of(&it), it)));
         for some in chunks.chunks(100) {
-            for Node { bench, chunks, .. } in &mut net.nodes[..holders] {
+            for at in 0..holders {
                 for (name, body) in some {
+                    while net.nodes[at].chunks.store().known(name).is_err() {
+                        net.run(STEP);
+                    }
+                    let Node { bench, chunks, .. } = &mut net.nodes[at];
                     chunks.put(&mut bench.cx(), *name, PinId::PERMANENT, body.clone(), 0).unwrap();
                 }
             }
@@ -180,4 +195,63 @@ fn reads_go_before_a_scrub_that_has_found_rot() {
     chunks.recheck(&mut bench.cx(), rig.names[1]);
     let p99 = rig.run(30, |rig| rig.net.nodes[0].chunks.stats().rotten < 5);
     assert!(!p99.is_zero() && p99 <= 2 * quiet, "{p99:?} against {quiet:?}");
+}
+
+fn stored(table_names: usize) -> Tuning {
+    let mut tuning = Tuning::default();
+    let index = &mut tuning.store.index;
+    (index.table_names, index.shard_names, index.cached_names) = (table_names, table_names, 16);
+    tuning
+}
+
+fn tiny(number: u64) -> Bytes {
+    number.to_le_bytes().to_vec().into()
+}
+
+#[test]
+fn a_refill_between_stored_indexes_takes_no_seek_for_each_name() {
+    for sources in [1, 2] {
+        let mut rig = Rig::with(sources, stored(4000), (0..60_000).map(tiny));
+        rig.learn(0..64);
+        rig.run(0, |rig| rig.net.nodes[2].chunks.stats().chunks < 60_000);
+        let seeks = rig.platters.each_ref().map(|it| it.seeks);
+        println!("{seeks:?} seeks");
+        assert!(seeks.iter().all(|&it| it < 60_000 / 25), "{seeks:?}");
+        let end = rig.net.now + 2 * SECOND;
+        rig.run(0, |rig| rig.net.now < end);
+        assert!(rig.net.nodes[2].chunks.store().index_memory() < 1 << 20);
+    }
+}
+
+#[test]
+fn reads_go_before_the_upkeep_of_the_index() {
+    let mut rig = Rig::with(1, stored(100_000), (0..199_999).map(tiny));
+    let quiet = rig.quiet_p99(20);
+    let (Node { bench, chunks, .. }, last) = (&mut rig.net.nodes[0], tiny(1 << 40));
+    chunks.put(&mut bench.cx(), Hash::of(&last), PinId::PERMANENT, last, 0).unwrap();
+    // The table becomes a run, which is merged with the first.
+    let end = chunks.store().traffic().0 + 3 * 100_000 * 46;
+    let p99 = rig.run(20, |rig| rig.net.nodes[0].chunks.store().traffic().0 < end);
+    assert!(!p99.is_zero() && p99 <= 2 * quiet, "{p99:?} against {quiet:?}");
+}
+
+#[test]
+fn a_scrub_at_the_pace_of_8_tb_a_week_takes_a_sixth_of_the_disk() {
+    for rate in [0, 2, 10, 25] {
+        let mut tuning = stored(200);
+        let minute = |rig: &mut Rig| {
+            let end = rig.net.now + 60 * SECOND;
+            rig.run(rate, |rig| rig.net.now < end)
+        };
+        let quiet = minute(&mut Rig::with(1, tuning.clone(), (0..CHUNKS).map(body)));
+        let share = (CHUNKS * CHUNK_BYTES) as f64 / 8e12;
+        let store = &mut tuning.store;
+        (store.scrub_period, store.scrub_every) = (store.scrub_period.mul_f64(share), 6 * SECOND);
+        let mut rig = Rig::with(1, tuning, (0..CHUNKS).map(body));
+        let p99 = minute(&mut rig);
+        let (bytes, us) = rig.platters[0].scrubbed;
+        println!("scrubbed {bytes} bytes in {us} µs");
+        assert!(bytes > 12_000_000 * 60 && 8_000_000 * us / bytes < 7 * 24 * 3600 / 6);
+        assert!(p99 <= 2 * quiet, "{p99:?} against {quiet:?}");
+    }
 }

@@ -28,26 +28,26 @@ pub(crate) struct BodyRange {
 }
 
 impl BodyRange {
-    fn is_legal(self) -> bool {
+    pub fn is_legal(self) -> bool {
         self.offset < 2 * LIMIT && self.len as usize <= MAX_CHUNK_BYTES
     }
 }
 
 /// The segment that records a name, and the name's body unless it is only wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Place {
-    pub segment: u32,
-    pub body: Option<BodyRange>,
+pub struct Place {
+    pub(crate) segment: u32,
+    pub(crate) body: Option<BodyRange>,
 }
 
 impl Place {
     /// Where its body lies. Empty if it has none.
-    pub fn range(self) -> core::ops::Range<u32> {
+    pub(crate) fn range(self) -> core::ops::Range<u32> {
         self.body.map_or(0..0, |body| body.offset..body.offset + body.len)
     }
 
     /// The space that it takes.
-    pub fn cost(self) -> u64 {
+    pub(crate) fn cost(self) -> u64 {
         OVERHEAD + self.body.map_or(0, |body| u64::from(body.len))
     }
 }

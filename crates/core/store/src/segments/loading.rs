@@ -10,6 +10,7 @@ use super::storing::Stored;
 use super::writing::Write;
 use super::{Job, SegmentNotice, Segments};
 use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_disk::queue::Need;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
 
@@ -40,12 +41,14 @@ pub(super) enum Goal {
     Span,
     Merge,
     Recount,
+    Foresight(Vec<Hash>),
 }
 
 /// The reading of one span from all the runs that may have names in it.
 #[derive(Clone, Debug)]
 struct Gathering {
     goal: Goal,
+    need: Option<Need>,
     span: Span,
     /// Newest first.
     parts: Vec<(Blocks, Option<Bytes>)>,
@@ -56,7 +59,7 @@ struct Gathering {
 /// What waits for names.
 #[derive(Clone, Debug)]
 pub(super) enum Then<T> {
-    Tell(T),
+    Tell(T, Option<Need>),
     Read(Purpose<T>),
     Write(Write<T>),
 }
@@ -106,6 +109,10 @@ impl<T> Loads<T> {
         }
     }
 
+    pub fn is_merge(&self, number: u64) -> bool {
+        self.gatherings.get(&number).is_some_and(|it| matches!(it.goal, Goal::Merge))
+    }
+
     pub fn is_reading(&self, run: u32) -> bool {
         self.gatherings.values().flat_map(|it| &it.parts).any(|(blocks, _)| blocks.run == run)
     }
@@ -138,9 +145,18 @@ impl<T> Segments<T> {
     /// Reads what the index has on the disk for `names`, if anything, and then says `Loaded`.
     /// Returns whether it will. Names that can't be read just now are still [`Loading`] after that.
     pub fn load(&mut self, cx: &mut Cx, names: &[Hash], ticket: T) -> bool {
+        self.load_then(cx, names, Then::Tell(ticket, None))
+    }
+
+    /// The same in the disk's spare time.
+    pub fn load_for_repair(&mut self, cx: &mut Cx, names: &[Hash], ticket: T) -> bool {
+        self.load_then(cx, names, Then::Tell(ticket, Some(Need::Spare)))
+    }
+
+    fn load_then(&mut self, cx: &mut Cx, names: &[Hash], then: Then<T>) -> bool {
         let waits = !names.iter().all(|name| self.is_loaded(name));
         if waits {
-            self.wait_for(cx, names.into(), Then::Tell(ticket));
+            self.wait_for(cx, names.into(), then);
         }
         waits
     }
@@ -186,19 +202,27 @@ impl<T> Segments<T> {
         self.gather(cx, goal, span, self.holdings.index.runs.blocks_in(span).collect());
     }
 
-    fn gather(&mut self, cx: &mut Cx, goal: Goal, span: Span, blocks: Vec<Blocks>) {
-        match goal {
+    pub(super) fn gather(&mut self, cx: &mut Cx, goal: Goal, span: Span, blocks: Vec<Blocks>) {
+        let need = match goal {
             Goal::Names(_, Some(number)) => {
-                self.loads.waiters.entry(number).and_modify(|it| it.gatherings += 1);
+                let waiter = self.loads.waiters.get_mut(&number).expect("it waits for this");
+                waiter.gatherings += 1;
+                match &waiter.then {
+                    Then::Tell(_, need) => *need,
+                    Then::Read(purpose) => purpose.need(),
+                    Then::Write(_) => Some(Need::Soon),
+                }
             }
             Goal::Names(..) | Goal::Span => {
                 if self.loads.unawaited == 0 {
                     self.loads.progress_at = cx.now;
                 }
                 self.loads.unawaited += 1;
+                Some(Need::Soon)
             }
-            Goal::Merge | Goal::Recount => {}
-        }
+            Goal::Recount => Some(Need::Soon),
+            Goal::Merge | Goal::Foresight(_) => Some(Need::Spare),
+        };
         self.loads.issued += 1;
         let (number, mut parts) = (self.loads.issued, Vec::new());
         for blocks in blocks {
@@ -206,11 +230,13 @@ impl<T> Segments<T> {
             let bytes = resident.map(|(bytes, _)| bytes.slice(blocks.range.clone()));
             if bytes.is_none() {
                 cx.mark("index-reads");
-                self.jobs.start(cx, Job::Blocks(number, parts.len(), 1), read(&blocks));
+                self.jobs.start(cx, Job::Blocks(number, parts.len(), 1, need), read(&blocks));
             }
             parts.push((blocks, bytes));
         }
-        self.loads.gatherings.insert(number, Gathering { goal, span, parts, newer: Vec::new() });
+        self.loads
+            .gatherings
+            .insert(number, Gathering { goal, need, span, parts, newer: Vec::new() });
         self.end_if_whole(cx, number);
     }
 
@@ -233,7 +259,11 @@ impl<T> Segments<T> {
                 return self.end_if_whole(cx, number);
             }
             Err(DiskError::Failed(_)) if tries < selvedge_disk::READ_TRIES => {
-                return self.jobs.start(cx, Job::Blocks(number, part, tries + 1), read(blocks));
+                return self.jobs.start(
+                    cx,
+                    Job::Blocks(number, part, tries + 1, gathering.need),
+                    read(blocks),
+                );
             }
             Err(DiskError::Failed(why)) => {
                 self.unreadable.fail(&why);
@@ -265,7 +295,7 @@ impl<T> Segments<T> {
     fn end_if_whole(&mut self, cx: &mut Cx, number: u64) {
         let is_whole = |_: &u64, it: &mut Gathering| it.parts.iter().all(|it| it.1.is_some());
         let whole = self.loads.gatherings.extract_if(number..=number, is_whole).next();
-        if let Some((_, Gathering { goal, span, parts, newer })) = whole {
+        if let Some((_, Gathering { goal, span, parts, newer, .. })) = whole {
             let parts = parts.into_iter().filter_map(|(blocks, bytes)| Some((blocks, bytes?)));
             self.conclude_gathering(cx, goal, span, Some(entries_of(parts, span, newer)));
         }
@@ -297,6 +327,7 @@ impl<T> Segments<T> {
                 waiter.into_iter().for_each(|number| self.release(cx, number));
             }
             Goal::Span => all.into_iter().for_each(|all| index.cache.add_span(span, all)),
+            Goal::Foresight(names) => self.on_read_ahead(names, all),
             Goal::Merge => self.on_merged(cx, span, all),
             Goal::Recount => self.on_recounted(cx, span, all),
         }
@@ -312,7 +343,7 @@ impl<T> Segments<T> {
         let Some((_, Waiter { names, then, .. })) = last else { return };
         let ok = names.iter().all(|name| self.holdings.index.knows(name));
         match then {
-            Then::Tell(ticket) => self.notices.push_back(SegmentNotice::Loaded(ticket)),
+            Then::Tell(ticket, _) => self.notices.push_back(SegmentNotice::Loaded(ticket)),
             Then::Read(purpose) if ok => self.read_for(cx, names[0], purpose),
             Then::Read(purpose) => self.conclude(cx, names[0], None, purpose),
             Then::Write(write) => self.on_names_loaded(write, ok),
@@ -327,6 +358,12 @@ impl<T> Segments<T> {
 
     /// Reads some of what has been asked for in vain. Each flush ends with this.
     pub fn load_missed(&mut self, cx: &mut Cx) {
+        self.gather_missed(cx);
+        self.read_ahead(cx);
+        self.jobs.queue.flush(cx);
+    }
+
+    fn gather_missed(&mut self, cx: &mut Cx) {
         if cx.now < self.loads_due() {
             return;
         }
@@ -346,7 +383,7 @@ impl<T> Segments<T> {
             self.gather_names(cx, &mut next, None);
         }
         self.holdings.index.cache.missed_names.get_mut().extend(next);
-        self.load_missed(cx);
+        self.gather_missed(cx);
     }
 
     /// Frees what has not been used for a while, but for the names in `kept`.
@@ -354,7 +391,8 @@ impl<T> Segments<T> {
         let (index, names) = (&mut self.holdings.index, self.tuning.index.cached_names);
         let sweeps = now >= self.loads.swept_at + LINGER && index.cache.is_worth_sweeping(names);
         let lets_go = now >= self.storing.resident_until;
-        if !sweeps && !lets_go && index.walked.is_empty() {
+        let is_past = core::mem::take(&mut self.foresight.is_past);
+        if !sweeps && !lets_go && !is_past && index.walked.is_empty() {
             return;
         }
         kept.for_each(|name| index.keep(&name));
@@ -365,6 +403,9 @@ impl<T> Segments<T> {
         if sweeps {
             self.loads.swept_at = now;
             index.cache.sweep(names);
+        }
+        if is_past {
+            index.cache.foreseen.clear();
         }
         if lets_go {
             index.runs.resident.retain(|_, (_, until)| now < *until);

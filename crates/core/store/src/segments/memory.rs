@@ -54,6 +54,7 @@ impl<T> Segments<T> {
         (index.memory() + counts.memory() + self.storing.starved + self.writer.names * TABLE_BYTES)
             as u64
             + salvage.len() as u64 * LISTED_BYTES
+            + self.foresight_memory()
     }
 
     /// Whether so many names wait for the disk that no more should be asked for.

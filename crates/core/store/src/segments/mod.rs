@@ -6,6 +6,7 @@
 
 mod cells;
 mod counts;
+mod foresight;
 mod format;
 mod freeing;
 mod holdings;
@@ -30,6 +31,7 @@ mod upkeep;
 mod vanishing;
 mod writing;
 
+pub use format::Place;
 #[cfg(feature = "testing")]
 pub use format::segment_files;
 pub use index::{Known, Loading};
@@ -40,7 +42,8 @@ pub use vanishing::has_segment;
 use crate::{Space, Tuning};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, vec::Vec};
-use format::{File, Place};
+use foresight::Foresight;
+use format::File;
 use freeing::Freeing;
 use holdings::Holdings;
 use loading::Loads;
@@ -49,7 +52,7 @@ use mending::Mending;
 use reading::{Purpose, Read, Unreadable};
 use recovery::Recovery;
 use scan::{Scan, Visitor};
-use selvedge_disk::queue::DiskQueue;
+use selvedge_disk::queue::{DiskQueue, Need};
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskTag};
 use selvedge_types::request::Refusal;
 use selvedge_types::{
@@ -105,7 +108,7 @@ pub enum SegmentNotice<T> {
     /// Nothing is wanted in the slot any more.
     Filled(SlotId),
     /// The bodies that were written to a segment, in order. Some may be gone, or left out.
-    Listed { segment: u32, names: Vec<Hash> },
+    Listed { segment: u32, names: Vec<(Hash, Place)> },
     /// The end of a load.
     Loaded(T),
     /// A lost part of the index has been made again. Forgotten names may be back, and bodies may
@@ -161,7 +164,7 @@ enum Job<T> {
     /// A read for a start, and how often it has been tried.
     Opening(Box<(opening::Part, DiskOp, u8)>),
     /// The same for one part of a gathering.
-    Blocks(u64, usize, u8),
+    Blocks(u64, usize, u8, Option<Need>),
     Storing,
     /// The removal of what an earlier try left of an index file, and then its writing.
     Clear,
@@ -173,14 +176,18 @@ enum Job<T> {
 }
 
 impl<T> Job<T> {
-    /// Two changes to one file that are under way together must agree on this, to keep their order.
-    fn is_background(&self) -> bool {
+    /// `None` if a request waits for it. Two changes to one file that are under way together must
+    /// agree on this, to keep their order.
+    fn need(&self, is_starting: bool) -> Option<Need> {
         match self {
-            Job::Read(read) => read.purpose.is_background(),
-            Job::Scan(scan) => !matches!(scan.visitor, Visitor::Start | Visitor::Mending),
-            Job::Run(..) | Job::Clear | Job::Finalising(_) => true,
-            Job::Unmark(_) | Job::Remove(_) | Job::RemoveData(_) => true,
-            _ => false,
+            Job::Read(read) => read.purpose.need(),
+            Job::Run(..) | Job::Clear | Job::Finalising(_) => Some(Need::Spare),
+            Job::Unmark(_) | Job::Remove(_) | Job::RemoveData(_) => Some(Need::Spare),
+            _ if is_starting => None,
+            Job::Scan(scan) if scan.visitor == Visitor::Mending => Some(Need::Soon),
+            Job::Scan(_) | Job::Storing => Some(Need::Spare),
+            Job::Blocks(.., need) => *need,
+            _ => None,
         }
     }
 }
@@ -190,6 +197,7 @@ struct Jobs<T> {
     running: Table<u64, Job<T>>,
     started: u64,
     queue: DiskQueue,
+    is_starting: bool,
 }
 
 impl<T> Jobs<T> {
@@ -200,8 +208,10 @@ impl<T> Jobs<T> {
     }
 
     fn start(&mut self, cx: &mut Cx, job: Job<T>, op: DiskOp) {
-        let (is_background, tag) = (job.is_background(), self.add(job));
-        if is_background { self.queue.push(tag, op) } else { self.queue.start(cx, tag, op) }
+        match (job.need(self.is_starting), self.add(job)) {
+            (Some(need), tag) => self.queue.push(need, tag, op),
+            (None, tag) => self.queue.start(cx, tag, op),
+        }
     }
 }
 
@@ -232,6 +242,7 @@ pub struct Segments<T> {
     awaits_numbers: bool,
     holdings: Holdings,
     loads: Loads<T>,
+    foresight: Foresight,
     storing: Storing,
     mending: Option<Box<Mending>>,
     /// When the walk for the names of deleted segments goes on, and from where.
@@ -257,7 +268,12 @@ pub struct Segments<T> {
 impl<T> Segments<T> {
     /// Starts to recover the store of a fabric with `slots` slots.
     pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Segments<T> {
-        let mut jobs = Jobs { running: Table::default(), started: 0, queue: DiskQueue::default() };
+        let mut jobs = Jobs {
+            running: Table::default(),
+            started: 0,
+            queue: DiskQueue::default(),
+            is_starting: true,
+        };
         let recovery = Some(Recovery::start(cx, &mut jobs, tuning.retry).into());
         let holdings = Holdings::new(slots, &tuning);
         Segments {
@@ -279,6 +295,7 @@ impl<T> Segments<T> {
             awaits_numbers: false,
             holdings,
             loads: Loads::new(),
+            foresight: Foresight::default(),
             storing: Storing::new(),
             mending: None,
             vanishing: (Time::NEVER, Hash::default()),
@@ -545,11 +562,6 @@ impl<T> Segments<T> {
         self.read_for(cx, name, Purpose::Serve(ticket));
     }
 
-    /// The same in the disk's spare time.
-    pub fn read_for_repair(&mut self, cx: &mut Cx, name: Hash, ticket: T) {
-        self.read_for(cx, name, Purpose::Repair(ticket));
-    }
-
     /// Checks a body against its name. A bad one becomes wanted.
     pub fn recheck(&mut self, cx: &mut Cx, name: Hash) {
         if self.rechecking.len() < RECHECKS && self.rechecking.insert(name) {
@@ -609,7 +621,7 @@ impl<T> Segments<T> {
     /// Whether a wanted body would be taken now with most of the queue to spare.
     pub fn has_room(&self, now: Time) -> bool {
         self.admit(now).is_ok()
-            && self.writer.unsynced < self.tuning.unsynced_bytes / 6
+            && self.writer.unsynced < self.tuning.unsynced_bytes / 3
             && !self.is_short()
     }
 
@@ -647,12 +659,12 @@ impl<T> Segments<T> {
                 None => self.on_vanished(cx, &files),
             };
         }
-        self.jobs.queue.on_done(cx.now, done.tag);
+        let Some(done) = self.jobs.queue.on_done(cx.now, done) else { return };
         let Some(job) = self.jobs.running.remove(&done.tag.id) else { return };
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
-            (Job::Blocks(number, part, tries), result) => {
+            (Job::Blocks(number, part, tries, _), result) => {
                 self.on_blocks(cx, (number, part, tries), result);
             }
             (Job::Storing, result) => self.on_stored(cx, result.err()),
@@ -710,7 +722,7 @@ impl<T> Segments<T> {
             cx.mark("segment-damaged");
             cx.warn("a damaged segment has lost the names of some chunks".into());
         }
-        self.opening = Some(recovery.damaged);
+        (self.opening, self.jobs.is_starting) = (Some(recovery.damaged), false);
         self.torn = recovery.torn.clone();
         self.missed_segments = recovery.misses_segments;
         self.unmarked.segments = core::mem::take(&mut recovery.unmarked);
@@ -753,8 +765,8 @@ impl<T> Segments<T> {
             self.split_cells(cx);
         }
         self.store_index(cx);
+        self.jobs.queue.requests_seek_twice = !self.holdings.index.runs.is_empty();
         self.load_missed(cx);
-        self.jobs.queue.flush(cx);
     }
 
     /// When [`flush`](Segments::flush) is next needed.
@@ -765,7 +777,8 @@ impl<T> Segments<T> {
                 .deadline()
                 .min(self.freeing.due)
                 .min(self.vanishing.0)
-                .min(self.split_due()),
+                .min(self.split_due())
+                .min(self.foresight.deadline()),
             true => Time::NEVER,
         };
         let mending = self.mending.as_ref().map_or(Time::NEVER, |it| it.due);

@@ -5,10 +5,11 @@ use super::format::{File, Place};
 use super::index::{Entry, Known, Loading};
 use super::loading::Then;
 use super::writing::Waiter;
-use super::{Job, SegmentNotice, Segments, Span};
+use super::{Job, Jobs, SegmentNotice, Segments, Span};
 use alloc::{format, vec::Vec};
 use core::ops::Range;
-use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
+use selvedge_disk::queue::Need;
+use selvedge_types::disk::{DiskError, DiskOp, DiskReply, DiskTag};
 use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
 
 /// The disk counts as failing once this many bodies in a row could not be read.
@@ -51,8 +52,9 @@ pub(super) enum Purpose<T> {
 }
 
 impl<T> Purpose<T> {
-    pub fn is_background(&self) -> bool {
+    pub fn need(&self) -> Option<Need> {
         matches!(self, Purpose::Repair(_) | Purpose::Scrub | Purpose::Copy | Purpose::Regain(..))
+            .then_some(Need::Spare)
     }
 
     fn op(&self, segment: u32, range: Range<u32>) -> DiskOp {
@@ -103,7 +105,21 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn read_at(&mut self, cx: &mut Cx, name: Hash, place: Place, purpose: Purpose<T>) {
-        self.start_read(cx, Read { name, place, purpose, failures: 0, began: cx.now });
+        let read = Read { name, place, purpose, failures: 0, began: cx.now };
+        let (Purpose::Repair(_), Range { start, end }) = (&read.purpose, place.range()) else {
+            return self.start_read(cx, read);
+        };
+        // Holders ask for bodies one by one, in the order in which they lie.
+        let Jobs { queue, running, .. } = &mut self.jobs;
+        let is_run = |tag: DiskTag| matches!(running.get(&tag.id), Some(Job::Run(..)));
+        let extent = (&*File::Data.name(place.segment), start.into()..end.into());
+        match queue.join(cx.now, extent, is_run).and_then(|tag| running.get_mut(&tag.id)) {
+            Some(Job::Run(_, reads)) => reads.push(read),
+            _ => {
+                let op = read.purpose.op(place.segment, start..end);
+                self.jobs.start(cx, Job::Run(start, [read].into()), op);
+            }
+        }
     }
 
     /// Reads bodies that lie in one segment, in order, with one operation.
@@ -129,6 +145,10 @@ impl<T> Segments<T> {
         reads: Vec<Read<T>>,
         result: Result<DiskReply, DiskError>,
     ) {
+        let reads = match <[_; 1]>::try_from(reads) {
+            Ok([only]) => return self.on_read(cx, only, result),
+            Err(reads) => reads,
+        };
         let bytes = if let Ok(DiskReply::Data(bytes)) = &result { Some(bytes) } else { None };
         for read in reads {
             let Range { start: from, end: to } = read.place.range();
@@ -156,7 +176,7 @@ impl<T> Segments<T> {
         if result.is_ok() {
             // Background work may have spent the time in the queue.
             self.slow_reads +=
-                u64::from(cx.now - read.began >= SLOW_READ && !read.purpose.is_background());
+                u64::from(cx.now - read.began >= SLOW_READ && read.purpose.need().is_none());
             self.unreadable = Unreadable::default();
         } else if matches!(result, Err(DiskError::Failed(_)))
             && failures < selvedge_disk::READ_TRIES
@@ -175,21 +195,21 @@ impl<T> Segments<T> {
         }
         // A body that has yet to be salvaged may be a torn write.
         let is_proven = !self.holdings.salvage.contains(&(name, place));
+        let is_own = || self.holdings.index.knows(&name) && self.holdings.relies_on(&name, place);
         let is_good = |bytes: &Bytes| match &purpose {
-            Purpose::Serve(_) | Purpose::Repair(_) if is_proven => {
-                place.body.is_some_and(|body| body.len as usize == bytes.len())
-            }
+            Purpose::Serve(_) if is_proven => place.range().len() == bytes.len(),
+            Purpose::Repair(_) if is_proven && is_own() => place.range().len() == bytes.len(),
             Purpose::Compare(_, expected) => bytes == expected,
             _ => Hash::of(bytes) == name,
         };
         let body = match result {
             Ok(DiskReply::Data(bytes)) if is_good(&bytes) => Some((place, bytes)),
-            result if self.holdings.index.knows(&name) && self.holdings.relies_on(&name, place) => {
+            result if is_own() => {
                 self.on_bad(cx, name, place, result.err());
                 None
             }
-            // Compaction moved it and removed the file while the read waited, or the scrubber had
-            // not looked its name up.
+            // Compaction moved it and removed the file while the read waited, or its name had not
+            // been looked up.
             _ if !matches!(purpose, Purpose::Copy) => {
                 cx.mark("segment-read-overtaken");
                 return self.read_for(cx, name, purpose);

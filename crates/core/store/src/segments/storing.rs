@@ -210,6 +210,16 @@ impl<T> Segments<T> {
             storing.due = Time::NEVER;
             self.take_up_task(cx);
         }
+        // Upkeep yields to requests until writes are about to wait for it.
+        if self.storing.task.is_some()
+            && (self.holdings.index.runs.depth > DEEPEST * 2 / 3
+                || self.storing.unwritten > MOST_UNWRITTEN_BYTES / 2)
+        {
+            self.jobs.queue.expedite(cx, |tag| match self.jobs.running.get(&tag.id) {
+                Some(Job::Blocks(number, ..)) => self.loads.is_merge(*number),
+                job => matches!(job, Some(Job::Storing)),
+            });
+        }
     }
 
     /// Makes a run of the table.

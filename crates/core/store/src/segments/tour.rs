@@ -10,10 +10,8 @@ use super::upkeep::BREATH;
 use crate::Tuning;
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::vec::Vec;
+use selvedge_disk::queue::GAP_BYTES;
 use selvedge_types::{Cx, Hash, Time};
-
-/// A run reads across a gap of up to this size, which takes less time than a seek.
-const GAP_BYTES: u32 = 512 << 10;
 
 /// The most names in a run.
 const RUN_NAMES: usize = 1024;

@@ -34,6 +34,9 @@ const PASS_BYTES: u64 = 256 << 20;
 /// Each start leaves a small segment. They are merged once there are more than this.
 const SMALL_SEGMENTS: usize = 16;
 
+/// With so many bodies wanted, segments are not compacted for what records alone may have wasted.
+const REFILLING: u64 = 4096;
+
 /// How long a walk rests between strides.
 pub(super) const BREATH: Duration = Duration::from_millis(2);
 
@@ -236,9 +239,13 @@ impl<T> Segments<T> {
         let (space, lacks_room) = (self.space, self.space.for_copies < self.upkeep.largest);
         // A refill leaves records of names among the bodies, in room that the last bodies need.
         let is_starved = self.unfit > 0 && self.is_short();
+        // Copying the records of wanted names takes a seek for each, and their bodies soon replace them.
+        let is_refilling = self.wanted_count() >= REFILLING && !space.is_short;
+        let most_in_records = self.tuning.segment_names as u64 * 2 * format::OVERHEAD;
         let counts = &mut self.holdings.counts;
         counts.segments.retain(|&number, segment| {
-            let is_below = |sixteenths| segment.live * 16 < segment.size * sixteenths;
+            let waits = is_refilling && segment.size < segment.live + most_in_records;
+            let is_below = |sixteenths| !waits && segment.live * 16 < segment.size * sixteenths;
             let busy = if self.space.is_short { 14 } else { 8 };
             // One that was written when the disk was larger is split, while there is room for that.
             let is_sparse = segment.is_condemned
@@ -282,8 +289,9 @@ impl<T> Segments<T> {
             }
             if is_sparse {
                 sparse.push((segment.live, number));
-            } else if segment.live * 16
-                < self.space.segment_bytes.min(self.tuning.segment_bytes.into())
+            } else if !waits
+                && segment.live * 16
+                    < self.space.segment_bytes.min(self.tuning.segment_bytes.into())
                 && segment.names * 16 < self.tuning.segment_names as u64
             {
                 small.push((segment.live, number));

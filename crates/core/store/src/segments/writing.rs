@@ -214,8 +214,10 @@ impl<T> Segments<T> {
 
     fn begin_batch(&mut self, cx: &mut Cx) {
         let (writer, is_turn) = (&mut self.writer, self.jobs.queue.may_write(cx.now));
+        // A seek for each batch of the usual size would take an eighth of a spinning disk.
+        let limit = self.tuning.batch_bytes * if is_turn { 2 } else { 1 };
         if is_turn {
-            let most = self.tuning.batch_bytes.min(self.jobs.queue.turn_bytes(cx.now) as usize);
+            let most = limit.min(self.jobs.queue.turn_bytes(cx.now) as usize);
             let mut cost = 0;
             let fitting = writer.background.iter().take(BATCH_NAMES).take_while(|write| {
                 cost += write.cost();
@@ -238,7 +240,7 @@ impl<T> Segments<T> {
             return cx.emit(Event::Fatal("the data folder has used every segment number".into()));
         }
         let (mut cost, mut names) = (0, 0);
-        while cost < self.tuning.batch_bytes
+        while cost < limit
             && names < BATCH_NAMES
             && let Some(write) =
                 writer.queue.pop_front_if(|it| cost == 0 || fits(writer.size, cost + it.cost()))

@@ -3,7 +3,8 @@
 use crate::common::{Rig, SLOTS, chunk};
 use rayon::prelude::*;
 use selvedge_store::{IndexTuning, Loading, Presence, SegmentNotice, Space, Span, Summary, Tuning};
-use selvedge_types::{Bytes, Duration, PinId, Pins, Rng, SlotId, SmolStr};
+use selvedge_types::disk::{DiskDone, DiskError, DiskOp, DiskRequest};
+use selvedge_types::{Bytes, Duration, Hash, PinId, Pins, Rng, SlotId, SmolStr};
 use std::collections::BTreeSet;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -421,6 +422,24 @@ fn a_manifest_that_one_start_passed_over_is_never_used() {
     assert!(!rig.reopen() && rig.reads_back(1));
 }
 
+/// Fails them until a shard is given up. All other work stays where it is meanwhile.
+fn fail_reads_of_runs(rig: &mut Rig, names: &[Hash]) {
+    let end = rig.bench.now + MINUTE;
+    while rig.entries(Span::ALL).is_ok() {
+        for _ in 0..2 {
+            rig.bench.now = rig.bench.now + MINUTE / 60;
+            rig.store.flush(&mut rig.bench.cx());
+        }
+        assert!(rig.bench.now < end, "no shard was given up");
+        rig.store.load(&mut rig.bench.cx(), &names[80..100], 0);
+        let is_of_run = |it: &mut DiskRequest| matches!(&it.op, DiskOp::Read { file, .. } if file.ends_with(".run"));
+        while let Some(read) = { rig.bench.out.disk.extract_if(.., is_of_run).next() } {
+            let result = Err(DiskError::Failed("a bad sector".into()));
+            rig.store.on_disk(&mut rig.bench.cx(), DiskDone { tag: read.tag, result });
+        }
+    }
+}
+
 /// The store asserts that a name stays known while it is in use.
 #[test]
 fn runs_that_go_bad_at_any_step_of_any_work_leave_its_names_known() {
@@ -446,13 +465,13 @@ fn runs_that_go_bad_at_any_step_of_any_work_leave_its_names_known() {
         store.ack(cx, names[23], PinId::PERMANENT, 23);
         store.want(cx, vec![(names[35], Pins::TakenDown)], 35).unwrap();
         (70..75).for_each(|it| store.fill(cx, chunk(it).0, chunk(it).1, it).unwrap());
-        store.read_for_repair(cx, names[45], 45);
+        store.read_for_repair(cx, names[45], None, 45);
         for step in 0..400 {
             let runs = if step == at { files(&rig, ".run") } else { Vec::new() };
             for (run, bytes) in runs {
                 match fault {
                     0 => rig.bench.disk.insert(&run, &[vec![0; bytes.len()].into()]),
-                    1 => rig.bench.disk.failing_reads = u32::MAX,
+                    1 => fail_reads_of_runs(&mut rig, &names),
                     _ => {
                         rig.bench.disk.remove(&run);
                         rig.report_vanished(vec![run]);
@@ -460,13 +479,13 @@ fn runs_that_go_bad_at_any_step_of_any_work_leave_its_names_known() {
                 }
             }
             rig.step();
-            // This meets the fault.
-            let _loading = rig.store.known(&names[step as usize * 7 % names.len()]);
+            // This meets the fault, since it is too seldom to keep the span in memory.
+            let _loading = (step % 8 == 0).then(|| rig.store.pinned(Span::ALL));
             rig.bench.now = rig.bench.now + Duration::from_millis(100);
         }
-        rig.bench.disk.failing_reads = 0;
         rig.wait(MINUTE);
-        assert!(rig.notices.iter().any(|it| matches!(it, SegmentNotice::Mended { .. })));
+        let is_mended = rig.notices.iter().any(|it| matches!(it, SegmentNotice::Mended { .. }));
+        assert!(is_mended, "{fault}, {at}");
         for ticket in [21, 22, 35, 101].into_iter().chain(70..75) {
             assert!(rig.notices.contains(&SegmentNotice::Stored { ticket, ok: true }), "{ticket}");
         }

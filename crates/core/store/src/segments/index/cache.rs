@@ -1,8 +1,11 @@
 //! What has been read from the runs, and what has been asked for in vain.
 
-use super::entry::{Entry, Value, merge, part_of};
+use super::entry::{Entry, Key, Value, key, merge, part_of};
 use crate::segments::span::Span;
-use alloc::{collections::BTreeSet, vec::Vec};
+use alloc::{
+    collections::{BTreeMap, BTreeSet},
+    vec::Vec,
+};
 use core::cell::{Cell, RefCell};
 use selvedge_types::{Hash, Table};
 
@@ -34,6 +37,8 @@ pub(crate) struct Cache {
     names: Table<Hash, Kept<Value>>,
     /// How many of those the last sweep left.
     swept: usize,
+    /// Wanted names whose bodies are about to come. Each stays until it changes.
+    pub foreseen: BTreeMap<Key, Value>,
     /// All that the runs have in some spans.
     spans: Vec<(Span, Kept<Vec<Entry>>)>,
     /// The name that was last asked for, since a request asks several times.
@@ -44,7 +49,8 @@ pub(crate) struct Cache {
 
 impl Cache {
     pub fn name(&self, name: &Hash) -> Option<Entry> {
-        Some(Entry { name: *name, value: *self.names.get(name)?.get() })
+        let value = self.names.get(name).map(Kept::get).or_else(|| self.foreseen.get(&key(name)));
+        Some(Entry { name: *name, value: *value? })
     }
 
     pub fn span(&self, span: Span) -> Option<&[Entry]> {
@@ -81,6 +87,7 @@ impl Cache {
     /// Follows a change to one name.
     pub fn update(&mut self, entry: Entry) {
         self.last.set(Some(entry));
+        self.foreseen.remove(&key(&entry.name));
         self.names.get_mut(&entry.name).into_iter().for_each(|kept| kept.it = entry.value);
     }
 

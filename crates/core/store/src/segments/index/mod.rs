@@ -130,6 +130,20 @@ impl Index {
         }
     }
 
+    /// If the name is wanted, it stays known until it changes. `stored` gives its entry in the runs.
+    pub fn foresee(
+        &mut self,
+        name: &Hash,
+        stored: impl FnOnce() -> Known<Option<Entry>>,
+    ) -> Known<()> {
+        let wanted = self
+            .peek(name)
+            .or_else(|Loading| stored())?
+            .filter(|it| it.is_live() && it.is_wanted());
+        self.cache.foreseen.extend(wanted.map(|entry| (key(name), entry.value)));
+        Ok(())
+    }
+
     pub fn table_len(&self) -> usize {
         self.table.len()
     }
@@ -161,6 +175,7 @@ impl Index {
         }
         self.runs.take_stock();
         self.cache.drop_spans(|span| self.runs.is_lost(span));
+        self.cache.foreseen.clear();
         let known = self.cache.entries().filter(|it| self.runs.is_lost(Span::at(&it.name)));
         self.table.extend(known.map(|entry| (key(&entry.name), entry.value)));
         lost

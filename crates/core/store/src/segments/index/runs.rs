@@ -112,6 +112,17 @@ impl Runs {
         self.pieces_for(name).filter_map(blocks).collect()
     }
 
+    /// The same for sorted `names` of one shard, with one read for each piece.
+    pub fn blocks_for_all(&self, names: &[Hash]) -> Option<Vec<Blocks>> {
+        let shard = self.shards_of(Span::at(names.first()?)).find(|it| !it.is_lost())?;
+        let blocks = |piece: &Piece| {
+            let mut names = names.iter().filter(|name| piece.may_have(name)).map(Span::at);
+            let first = names.next()?;
+            piece.blocks(Span { last: names.next_back().unwrap_or(first).last, ..first })
+        };
+        Some(shard.pieces.iter().rev().filter_map(blocks).collect())
+    }
+
     /// What to read for `span`, newest first, once no shard of it is lost.
     pub fn blocks_in(&self, span: Span) -> impl Iterator<Item = Blocks> {
         let pieces = self.shards_of(span).flat_map(|shard| shard.mended().rev());
