@@ -1,6 +1,6 @@
 # A dead proposer plans nothing
 
-In a few seeds of `the-dead-hold-the-first-ranks.toml`, a peer was down for over 21 s and not out, with a grace time of 0.5 s. This is open.
+In a few seeds of `the-dead-hold-the-first-ranks.toml`, a peer was down for over 21 s and not out, with a grace time of 0.5 s.
 
 ## The trace
 
@@ -19,8 +19,20 @@ So the clocks and the planner are sound. But only the proposer that the view nam
 The delay is not rare. In the membership tests' world, eight seeds put the dead out 18 to 27 s after the last restart, and 4 to 8 s if their hosts refuse dials.
 The checker sees it only when a view has marked one of the dead down long before the others, so any shift of the schedule may show or hide it. The checker is right, and was left as it is.
 
-## Options, none built
+## The mend
 
-- A stand-in could put overdue peers out. That would satisfy the checker and repair nothing, since moves need the planner too.
-- A stand-in that has passed many dark ranks could name itself proposer in its view. That would end the repeated search as well, and seems the right mend.
-  It needs a new edit, and a rule that keeps an unsettled proposer while the settled are silent, without two peers taking turns across a cut link.
+A stand-in names itself proposer in the view that it decides (`Edit::Preside`), and a proposer stays until it settles, restarts or becomes unfit, or the roster changes.
+Two peers must not take turns across a cut link. So a stand-in does that only in the view that admits it, which happens once, or after passing three silent ranks, which are in different sites.
+
+| Eight seeds, from the last restart | All 44 out, s |
+|---|---|
+| Before | 18 to 27 |
+| Only after three silent ranks | 17 to 27 |
+| And in the view that admits it | 14 to 21 |
+
+The first guess, that the repeated searches cost the most, was wrong. One search did: the view that admits the rest puts all the dead before them, and the stand-in that decided it had passed only one rank.
+
+Now a peer that is down is out within a second. What is left is detection: 5 s of silence, and 5 s more for the few that have one living neighbour or none.
+The test therefore times three quarters of the dead, and the simulator's checker still times each from when it is down.
+
+A stand-in that only put overdue peers out would satisfy that checker and repair nothing, since moves need the planner too.

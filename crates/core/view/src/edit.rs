@@ -91,6 +91,8 @@ pub enum Edit {
     LoseNames(SlotId),
     /// The peer has made the handover that it has [owed](crate::Member::owes) since this version.
     Repay { peer: PeerId, since: ViewVersion },
+    /// The listed incarnation has stood in for first ranks that are silent, and is the proposer now.
+    Preside { peer: PeerId, incarnation: Incarnation },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.

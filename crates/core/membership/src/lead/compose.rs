@@ -12,6 +12,10 @@ const REQUESTS_PER_VIEW: usize = 1 << 14;
 /// The view that admits a fabric's first processes.
 const FIRST_START: ViewVersion = ViewVersion(2);
 
+/// Neighbouring ranks are in different sites, so one cut between two peers or sites does not hide
+/// this many in a row, and its sides don't take turns as the proposer.
+const MANY_RANKS: usize = 3;
+
 /// How many may join while `alive` members stay a majority without them. A view counts a member
 /// as up for seconds after it vanishes, so only those who have just voted are taken as alive.
 pub(super) fn room_for_joiners(view: &View, alive: usize) -> usize {
@@ -49,6 +53,18 @@ fn makes_pin(view: &View, edit: &Edit) -> bool {
     };
     view.find_pin(fence.as_ref().map(|fence| &fence.role), name).is_none()
         && view.check(edit).is_ok()
+}
+
+/// Makes this peer the proposer, if it stands in for many or has had to admit itself. A view prefers
+/// old members, and after the rest have restarted those are the dead. Each view would begin the search
+/// through their ranks again, and nobody would plan until the last of them was down.
+fn takeover(pcx: &ProposerCx) -> Option<Edit> {
+    let peer = pcx.proposer_client.leader().filter(|_| !pcx.is_helper)?;
+    let passed = pcx.view.succession().iter().take_while(|&&rank| rank != peer);
+    let silent = passed.filter(|&&it| pcx.view.is_up(it) && !pcx.pending.has_convicted(it));
+    // A process is admitted once, so that can't make two peers take turns either.
+    let enough = if pcx.me.is_none() { 1 } else { MANY_RANKS };
+    (silent.count() >= enough).then_some(Edit::Preside { peer, incarnation: pcx.incarnation })
 }
 
 /// The change that meets as many requests as the view allows, with at most `room` joiners.
@@ -125,6 +141,7 @@ pub(super) fn compose(
     if edits.is_empty() && !must_conclude {
         return None;
     }
+    edits.extend(takeover(pcx));
     // No process is admitted under older rules, so nothing else has to know them.
     if view.rules() < RULES {
         edits.insert(0, Edit::Rules(RULES));

@@ -1,11 +1,12 @@
 //! Applying a change: a copy of the view that shares all it does not write.
 
+use super::layout::is_fit_to_propose;
 use super::snapshot::{encode, member_term, row_term};
 use super::{Body, Delta, Fields, Rare, Row, View};
 use crate::{ApplyError, Change, Edit, Loss, Member, RULES};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{sync::Arc, vec::Vec};
-use selvedge_types::{Hash, PeerId, SlotId, ViewVersion};
+use selvedge_types::{Hash, Incarnation, PeerId, SlotId, ViewVersion};
 
 /// An edit that does not apply says why, and has changed nothing.
 pub(super) type Applied = Result<(), &'static str>;
@@ -23,6 +24,8 @@ pub(super) struct Draft<'a> {
     pub losses: Vec<Loss>,
     /// The version that the view gets once the edits are done, if that is not the next.
     skips_to: Option<ViewVersion>,
+    /// The stand-in that this change makes the proposer.
+    presider: Option<PeerId>,
     members: BTreeSet<PeerId>,
     slots: BTreeSet<SlotId>,
 }
@@ -74,7 +77,7 @@ impl<'a> Draft<'a> {
         let mut body = base.body.clone();
         body.header.version.0 += 1;
         let (members, slots, losses) = Default::default();
-        Draft { base, body, joined: 0, losses, skips_to: None, members, slots }
+        Draft { base, body, joined: 0, losses, skips_to: None, presider: None, members, slots }
     }
 
     pub fn version(&self) -> ViewVersion {
@@ -113,6 +116,7 @@ impl<'a> Draft<'a> {
             }
             Edit::LoseNames(slot) => self.lose_names(slot),
             Edit::Repay { peer, since } => self.repay(peer, since),
+            Edit::Preside { peer, incarnation } => self.preside(peer, incarnation),
             Edit::Rules(rules) => self.raise_rules(rules),
             Edit::Disk { .. }
             | Edit::Evict(_)
@@ -152,6 +156,25 @@ impl<'a> Draft<'a> {
         require(to.0 <= u32::MAX.into(), "an effect's number has no room for that version")?;
         self.skips_to = Some(to);
         Ok(())
+    }
+
+    fn preside(&mut self, peer: PeerId, incarnation: Incarnation) -> Applied {
+        require(self.body.header.rules >= 4, "the fabric's rules are too old for this edit")?;
+        let member = self.member(peer)?;
+        require(member.incarnation == Some(incarnation), "another process is listed")?;
+        require(is_fit_to_propose(member), "it is down, leaving, or can't write")?;
+        self.presider = Some(peer);
+        Ok(())
+    }
+
+    /// Who is the proposer although the view prefers others, which may be dead and not yet down:
+    /// a stand-in, until it settles or restarts, or the roster changes.
+    fn incumbent(&self) -> Option<PeerId> {
+        let standing = |body: &Body, peer: PeerId| {
+            body.members.get(peer.0).map(|it| (it.since, it.settled, body.roster_len))
+        };
+        let is_unchanged = |&it: &PeerId| standing(&self.body, it) == standing(&self.base.body, it);
+        self.presider.or(self.base.proposer().filter(|_| self.base.rules() >= 4).filter(is_unchanged))
     }
 
     pub fn member(&self, peer: PeerId) -> Result<&Member, &'static str> {
@@ -215,7 +238,7 @@ impl<'a> Draft<'a> {
         self.index_members();
         self.index_slots();
         self.body.header.link = Hash::of(&encode(&(self.base.digest, edits), Vec::new()));
-        self.body.header.proposer = self.body.choose_proposer();
+        self.body.header.proposer = self.body.choose_proposer(self.incumbent());
         // As if views with no edits followed. Whoever adopts it has then missed some.
         if let Some(version) = self.skips_to {
             // The link covers the random incarnations of this restore's processes.

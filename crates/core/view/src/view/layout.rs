@@ -64,6 +64,10 @@ fn group(sites: &[Vec<PeerId>], size: usize) -> Vec<Vec<PeerId>> {
     groups
 }
 
+pub(super) fn is_fit_to_propose(member: &Member) -> bool {
+    member.is_up() && member.can_write() && !member.draining
+}
+
 impl Body {
     fn layout(&self) -> &Layout {
         self.layout.get_or_init(|| Box::new(Layout::of(self)))
@@ -75,7 +79,10 @@ impl Body {
 
     /// The proposer stays while it can, because it keeps the planner's clocks. It avoids the
     /// largest site, whose loss is the worst one even without an election on top.
-    pub(super) fn choose_proposer(&self) -> Option<PeerId> {
+    pub(super) fn choose_proposer(&self, incumbent: Option<PeerId>) -> Option<PeerId> {
+        if incumbent.and_then(|peer| self.members.get(peer.0)).is_some_and(is_fit_to_propose) {
+            return incumbent;
+        }
         let sites = &self.layout().sites;
         let size = |member: &Member| sites[usize::from(member.site.0)].len();
         let largest = sites.iter().map(Vec::len).max().unwrap_or(0);
