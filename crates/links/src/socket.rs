@@ -81,9 +81,14 @@ pub fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Has the second socket of a shared port get the packets with this `start` and `end`, and the first
-/// all others.
-pub fn steer(socket: &std::net::UdpSocket, start: [u8; 2], end: [u8; 2]) -> io::Result<()> {
+/// Has the second socket of a shared port get the packets with this `start` and `end`, the third those
+/// that start with `quiet`, and the first all others.
+pub fn steer(
+    socket: &std::net::UdpSocket,
+    start: [u8; 2],
+    end: [u8; 2],
+    quiet: [u8; 2],
+) -> io::Result<()> {
     use nix::libc::{
         BPF_ABS, BPF_ALU, BPF_H, BPF_IND, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_LEN, BPF_MISC,
         BPF_RET, BPF_SUB, BPF_TAX, BPF_W, sock_filter, sock_fprog,
@@ -91,6 +96,8 @@ pub fn steer(socket: &std::net::UdpSocket, start: [u8; 2], end: [u8; 2]) -> io::
     let step = |code: u32, k: u32, jf| sock_filter { code: code as u16, jt: 0, jf, k };
     let mut program = [
         step(BPF_LD | BPF_H | BPF_ABS, 0, 0),
+        step(BPF_JMP | BPF_JEQ | BPF_K, u16::from_be_bytes(quiet).into(), 1),
+        step(BPF_RET | BPF_K, 2, 0),
         step(BPF_JMP | BPF_JEQ | BPF_K, u16::from_be_bytes(start).into(), 6),
         step(BPF_LD | BPF_W | BPF_LEN, 0, 0),
         step(BPF_ALU | BPF_SUB | BPF_K, 2, 0),

@@ -2,7 +2,7 @@
 //!
 //! | Bytes | In the clear, and authenticated |
 //! |---|---|
-//! | 1 | The lane, so that an adapter can put control first without a key |
+//! | 1 | The lane, so that an adapter can put control first without a key, or [`QUIET`] |
 //! | 1 | [`MARK`], which tells it from QUIC on the same port |
 //! | 4 | The sender's id, or a client's ticket |
 //! | 8 | Its number in that lane. The lane and the number are the nonce |
@@ -49,6 +49,8 @@ pub const MARK: u8 = 0xfe;
 /// The last bytes of a piece that need wake nobody, since others follow it. They come last because a
 /// kernel may join packets before it looks at them.
 pub const FOLLOWED: [u8; 2] = [MARK; 2];
+/// The first bytes of a datagram of the control lane that need wake nobody.
+pub const QUIET: [u8; 2] = [3, MARK];
 
 const HEADER_BYTES: usize = 14;
 /// What a datagram without frames takes.
@@ -66,6 +68,8 @@ pub fn packed_size(frame: &Frame) -> usize {
 pub struct Header {
     /// How urgent it is.
     pub lane: Lane,
+    /// Whether it begins with [`QUIET`].
+    pub is_quiet: bool,
     /// Who sent it.
     pub sender: PeerId,
     number: u64,
@@ -76,12 +80,14 @@ impl Header {
     pub fn read(packet: &[u8]) -> Option<Header> {
         let bytes = pass::past_preface(packet);
         let (&[first, MARK], rest) = bytes.split_first_chunk()? else { return None };
-        let lane = *[Lane::Control, Lane::Data, Lane::Bulk].get(usize::from(first))?;
+        let lane =
+            *[Lane::Control, Lane::Data, Lane::Bulk, Lane::Control].get(usize::from(first))?;
         let most = if lane == Lane::Bulk { MOST_PIECE_BYTES } else { MOST_BYTES };
         (HEADER_BYTES + TAG_BYTES..=most).contains(&bytes.len()).then_some(())?;
         let (sender, rest) = rest.split_first_chunk()?;
         Some(Header {
             lane,
+            is_quiet: first == QUIET[0],
             sender: PeerId(u32::from_le_bytes(*sender)),
             number: Some(u64::from_le_bytes(*rest.first_chunk()?)).filter(|&it| it < u64::MAX)?,
         })
@@ -99,7 +105,7 @@ impl Header {
 
     fn encode(self) -> [u8; HEADER_BYTES] {
         let mut bytes = [MARK; HEADER_BYTES];
-        bytes[0] = self.lane as u8;
+        bytes[0] = if self.is_quiet { QUIET[0] } else { self.lane as u8 };
         bytes[2..6].copy_from_slice(&self.sender.0.to_le_bytes());
         bytes[6..].copy_from_slice(&self.number.to_le_bytes());
         bytes

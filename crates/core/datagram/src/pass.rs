@@ -115,7 +115,12 @@ impl Rebuff {
 
     /// The packet for this address.
     pub fn to(self, to: SocketAddr) -> Datagram {
-        let header = Header { lane: Lane::Data, sender: self.member, number: self.ticket.0.into() };
+        let header = Header {
+            lane: Lane::Data,
+            is_quiet: false,
+            sender: self.member,
+            number: self.ticket.0.into(),
+        };
         let bytes = [&header.encode()[..], &[0; TAG_BYTES]].concat().into();
         Datagram { to, bytes, stride: Self::BYTES, weight: Self::BYTES, frames: Vec::new() }
     }

@@ -28,6 +28,8 @@ pub struct Flags {
     pub alarms: bool,
     /// How long ago the newest datagram that it has taken reached its machine.
     pub held_ms: u16,
+    /// It is of the control lane, and need wake nobody. Only its header says so.
+    pub is_quiet: bool,
 }
 
 /// What a receiver has seen of the packets from a site. Only it can tell when one copy of two is lost.
@@ -153,7 +155,7 @@ impl Session {
         let (mut bytes, receipt) =
             (Vec::with_capacity(size), self.windows[lane as usize].receipt());
         bytes.extend_from_slice(&self.preface);
-        self.seal_with(&mut bytes, lane, |text| {
+        self.seal_with(&mut bytes, lane, flags.is_quiet, |text| {
             write_text(text, flags, receipt, frames);
             if flags.is_padded {
                 text.resize(MOST_BYTES - TAG_BYTES, 0);
@@ -163,8 +165,14 @@ impl Session {
     }
 
     /// Appends to `out` a packet with the text that `write` adds.
-    fn seal_with(&mut self, out: &mut Vec<u8>, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) {
-        let header = Header { lane, sender: self.me, number: self.take_number(lane) };
+    fn seal_with(
+        &mut self,
+        out: &mut Vec<u8>,
+        lane: Lane,
+        is_quiet: bool,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let header = Header { lane, is_quiet, sender: self.me, number: self.take_number(lane) };
         let start = out.len();
         out.extend_from_slice(&header.encode());
         write(out);
@@ -200,7 +208,7 @@ impl Session {
         is_followed: bool,
         write: impl FnOnce(&mut Vec<u8>),
     ) {
-        self.seal_with(out, Lane::Bulk, write);
+        self.seal_with(out, Lane::Bulk, false, write);
         out.extend_from_slice(if is_followed { &FOLLOWED } else { &[0; 2] });
     }
 
@@ -314,7 +322,16 @@ fn parse(text: &Bytes) -> Option<(Flags, Receipt, Vec<Frame>)> {
         rest = after;
     }
     let held_ms = u16::from_le_bytes(*held);
-    let flags = Flags { wants_echo, has_copy, is_padded, hearing, has_spoilt, alarms, held_ms };
+    let flags = Flags {
+        wants_echo,
+        has_copy,
+        is_padded,
+        hearing,
+        has_spoilt,
+        alarms,
+        held_ms,
+        is_quiet: false,
+    };
     let receipt = Receipt { end: u64::from_le_bytes(*end), taken: u64::from_le_bytes(*taken) };
     Some((flags, receipt, frames))
 }

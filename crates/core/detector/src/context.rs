@@ -5,7 +5,7 @@ use crate::startup_grace::StartupGrace;
 use crate::suspicion::Convictions;
 use crate::{DetectorMessage, Stamp, Tuning};
 use alloc::{collections::VecDeque, sync::Arc};
-use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::net::{Endpoint, Lane, Manner, Mannered};
 use selvedge_types::{Cx, Duration, PeerId, Scale, Time, ViewVersion};
 use selvedge_view::{Cause, View};
 
@@ -27,7 +27,7 @@ pub(crate) struct DetectorCx {
     pub roster_changed: ViewVersion,
     /// Messages to itself, so that a peer can be its own delegate or aggregator with no special
     /// case.
-    pub loopback: VecDeque<DetectorMessage>,
+    pub loopback: VecDeque<(Manner, DetectorMessage)>,
     /// Hides the clock in stamps, so that an answer to an earlier process proves nothing.
     salt: u64,
 }
@@ -105,30 +105,45 @@ impl DetectorCx {
     }
 
     pub fn send(&mut self, cx: &mut Cx, to: PeerId, message: DetectorMessage) {
+        self.send_as(cx, to, Manner::Ordered, message);
+    }
+
+    pub fn send_as(&mut self, cx: &mut Cx, to: PeerId, manner: Manner, message: DetectorMessage) {
         if let Some(endpoint) = self.view.endpoint(to) {
-            self.reply(cx, endpoint, message);
+            self.reply(cx, endpoint, manner, message);
         }
     }
 
     /// Sends to an address, since the asker may be in a view that this peer has yet to see.
-    pub fn reply(&mut self, cx: &mut Cx, to: Endpoint, message: DetectorMessage) {
+    pub fn reply(&mut self, cx: &mut Cx, to: Endpoint, manner: Manner, message: DetectorMessage) {
         if self.view.endpoint(self.me) == Some(to) {
-            self.loopback.push_back(message);
+            self.loopback.push_back((manner, message));
         } else {
-            cx.send(to, Lane::Control, &message);
+            cx.send(to, Lane::Control, &Mannered(message, manner));
         }
     }
 
     pub fn ping(&mut self, cx: &mut Cx, peers: impl IntoIterator<Item = PeerId>) {
+        self.poll(cx, peers, false);
+    }
+
+    /// Routine pings wake those who get them, and their answers wait for this peer's next look.
+    pub fn poll(&mut self, cx: &mut Cx, peers: impl IntoIterator<Item = PeerId>, is_routine: bool) {
+        let manner = if is_routine { Manner::Routine } else { Manner::Ordered };
         let stamp = self.stamp(cx.now);
         for peer in peers {
-            self.send(cx, peer, DetectorMessage::Ping(stamp));
+            self.send_as(cx, peer, manner, DetectorMessage::Ping(stamp));
         }
     }
 
     pub fn is_up(&self) -> bool {
         self.view.is_up(self.me)
     }
+}
+
+/// The manner of a question or an answer, other than a ping.
+pub(crate) fn quiet_if(is_routine: bool) -> Manner {
+    if is_routine { Manner::Quiet } else { Manner::Ordered }
 }
 
 /// The members of `peer`'s group, up or down.

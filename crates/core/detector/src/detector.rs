@@ -1,13 +1,14 @@
 //! The state machine, which routes each input to the parts that it concerns.
 
-use crate::context::{DetectorCx, group};
+use crate::context::{DetectorCx, group, quiet_if};
 use crate::local_health::LocalHealth;
 use crate::quorum_check::{
     Grade, OrderedCheck, Poller, ProofCache, Prover, Question, Renewer, Timing, Vote,
 };
+use crate::rhythm::{EARLY, Rhythm};
 use crate::sleep::Sleep;
 use crate::suspicion::{
-    Aggregator, Duties, Observer, Prober, RejoinPolicy, SiteMonitor, aggregators,
+    Aggregator, Beacon, Duties, Observer, Prober, RejoinPolicy, SiteMonitor, aggregators,
 };
 use crate::{DetectorMessage, Stamp, Tuning};
 use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
@@ -63,6 +64,8 @@ struct Listed {
     /// When it voted for another roster that is still undecided, or last asked for the decision.
     roster_vote_at: Option<Time>,
     sleep: Sleep,
+    rhythm: Rhythm,
+    beacon: Beacon,
     observer: Observer,
     rejoin: RejoinPolicy,
     prober: Prober,
@@ -77,6 +80,16 @@ struct Listed {
     /// Whether the deadline was still to come when it was set.
     is_waiting: bool,
     new_proof: bool,
+}
+
+/// Where a message is from, and how it came.
+struct Origin {
+    from: Endpoint,
+    peer: PeerId,
+    view: ViewVersion,
+    /// When it reached this machine. No proof's age rests on that, since a kernel's stamp may be wrong.
+    arrived: Time,
+    is_routine: bool,
 }
 
 impl Detector {
@@ -108,7 +121,11 @@ impl Detector {
         if let (Some(listed), Some(peer)) = (&mut self.listed, envelope.sender.peer) {
             let view = envelope.sender.view;
             listed.dcx.newest = listed.dcx.newest.max(view);
-            listed.step(cx, |listed, cx| listed.on_message(cx, from, peer, view, message));
+            // What has lain for longer met a stall of this peer's, which counts for nobody's silence.
+            let arrived = cx.now.before(envelope.unread_for.min(Rhythm::interval(&listed.dcx)));
+            let origin =
+                Origin { from, peer, view, arrived, is_routine: envelope.manner.is_routine() };
+            listed.step(cx, |listed, cx| listed.on_message(cx, origin, message));
             listed.observer.on_delay(peer, envelope.sender.delay());
         }
         Ok(())
@@ -182,23 +199,21 @@ impl Detector {
         }
     }
 
-    /// Runs what is due.
-    pub fn tick(&mut self, cx: &mut Cx) {
-        if let Some(listed) = &mut self.listed {
-            while listed.deadline <= cx.now {
-                listed.step(cx, Listed::tick);
-            }
+    /// Ends a batch of inputs by starting the work that they called for, and what is due.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        let Some(listed) = &mut self.listed else { return };
+        if listed.rhythm.looks_from <= cx.now {
+            listed.step(cx, Listed::tick);
         }
+        while listed.deadline <= cx.now {
+            listed.step(cx, Listed::tick);
+        }
+        listed.rhythm.looks_from = listed.deadline.before(EARLY);
     }
 
-    /// Ends a batch of inputs by starting the work that they called for.
-    pub fn flush(&mut self, cx: &mut Cx) {
-        if let Some(listed) = &mut self.listed
-            && listed.prober.advance_round(cx.now, &listed.dcx)
-        {
-            listed.step(cx, |listed, cx| listed.prober.tick(cx, &mut listed.dcx));
-        }
-        self.tick(cx);
+    /// From when a batch of inputs must begin with the quiet frames that have come.
+    pub fn looks_from(&self) -> Time {
+        self.listed.as_ref().map_or(Time(0), |listed| listed.rhythm.looks_from)
     }
 
     /// When the next tick is wanted.
@@ -268,6 +283,8 @@ impl Listed {
             contact: OrderedCheck::of(Grade::Contact),
             roster_vote_at: None,
             sleep: Sleep::default(),
+            rhythm: Rhythm::default(),
+            beacon: Beacon::default(),
             observer: Observer::default(),
             rejoin: RejoinPolicy::default(),
             prober: Prober::default(),
@@ -300,9 +317,11 @@ impl Listed {
             self.site_monitors.iter_mut().for_each(|site_monitor| site_monitor.discount(span));
         }
         input(self, cx);
-        while let Some(message) = self.dcx.loopback.pop_front() {
+        while let Some((manner, message)) = self.dcx.loopback.pop_front() {
             if let Some(from) = self.dcx.view.endpoint(self.dcx.me) {
-                self.on_message(cx, from, self.dcx.me, self.dcx.view.version(), message);
+                let (peer, view) = (self.dcx.me, self.dcx.view.version());
+                let (arrived, is_routine) = (cx.now, manner.is_routine());
+                self.on_message(cx, Origin { from, peer, view, arrived, is_routine }, message);
             }
         }
         let proofs =
@@ -310,6 +329,7 @@ impl Listed {
         let proofs = proofs.min(self.confirmation.deadline()).min(self.contact.deadline());
         let others =
             proofs.min(self.observer.deadline()).min(self.prober.deadline()).min(self.warm.1);
+        let others = others.min(self.rhythm.deadline(&self.dcx)).min(self.beacon.deadline());
         self.deadline = self
             .site_monitors
             .iter()
@@ -383,20 +403,35 @@ impl Listed {
         }
     }
 
-    fn on_message(
-        &mut self,
-        cx: &mut Cx,
-        from: Endpoint,
-        peer: PeerId,
-        view: ViewVersion,
-        message: DetectorMessage,
-    ) {
+    fn on_message(&mut self, cx: &mut Cx, origin: Origin, message: DetectorMessage) {
+        let Origin { from, peer, view, arrived, is_routine } = origin;
         let (dcx, now) = (&mut self.dcx, cx.now);
-        let question = |stamp, max_lead| Question { from, peer, stamp, arrived: now, max_lead };
+        let question =
+            |stamp, max_lead| Question { from, peer, stamp, arrived: now, max_lead, is_routine };
+        let (manner, timing) =
+            (quiet_if(is_routine), |asked, lead| Timing { asked, answered: arrived, lead });
+        if is_routine
+            && peer != dcx.me
+            && matches!(message, DetectorMessage::Prove { .. } | DetectorMessage::Count { .. })
+        {
+            self.rhythm.attend(now);
+        }
         match message {
-            DetectorMessage::Beat => self.observer.on_life(peer, now),
+            DetectorMessage::Beat => self.observer.on_life(peer, arrived),
+            DetectorMessage::Watch { stamp, every, lease } => {
+                self.beacon.on_watch(peer, stamp, every, lease, (arrived, now));
+            }
+            DetectorMessage::Flash { stamp, held } => {
+                let Some(asked) = dcx.read(stamp, now) else { return };
+                let site = dcx.view.member(peer).map(|member| member.site);
+                for site_monitor in self.site_monitors.iter_mut().filter(|it| Some(it.site) == site)
+                {
+                    let round_trip = (arrived - asked).saturating_sub(held);
+                    site_monitor.on_flash(cx, dcx, peer, (asked, arrived), round_trip);
+                }
+            }
             DetectorMessage::Ping(stamp) if !dcx.counts_in(view) => {
-                dcx.reply(cx, from, DetectorMessage::Uncounted(stamp));
+                dcx.reply(cx, from, manner, DetectorMessage::Uncounted(stamp));
                 // Proofs are about to lapse, and the proposer may be gone.
                 if self.roster_vote_at.is_some_and(|at| now - at >= ROSTER_VOTE_PATIENCE) {
                     (self.roster_vote_at, self.confirmation.prover.awaits_decision) =
@@ -405,18 +440,18 @@ impl Listed {
             }
             // Its envelope tells the asker of the newer view.
             DetectorMessage::Count { .. } if !dcx.counts_in(view) && view < dcx.view.version() => {
-                dcx.reply(cx, from, DetectorMessage::Unproven);
+                dcx.reply(cx, from, manner, DetectorMessage::Unproven);
             }
-            DetectorMessage::Uncounted(stamp) => drop(self.on_answer(cx, peer, stamp)),
+            DetectorMessage::Uncounted(stamp) => drop(self.on_answer(cx, peer, stamp, arrived)),
             DetectorMessage::Ping(stamp) => {
                 let has_voted = dcx.voted > dcx.view.version() && !cx.bug("watch-hides-vote");
-                dcx.reply(cx, from, DetectorMessage::Pong { stamp, has_voted });
+                dcx.reply(cx, from, manner, DetectorMessage::Pong { stamp, has_voted });
             }
             DetectorMessage::Pong { stamp, has_voted } => {
                 let vote = Vote { peer, voted: voted(view, has_voted) };
-                let Some(asked) = self.on_answer(cx, peer, stamp) else { return };
+                let Some(asked) = self.on_answer(cx, peer, stamp, arrived) else { return };
                 let dcx = &mut self.dcx;
-                self.poller.on_pong(cx, dcx, vote, asked);
+                self.poller.on_pong(cx, dcx, vote, asked, arrived);
                 self.prover.on_pong(cx, dcx, &mut self.proof_cache, vote, asked);
                 for check in [&mut self.confirmation, &mut self.contact] {
                     check.prover.on_pong(cx, dcx, &mut check.proof_cache, vote, asked);
@@ -430,7 +465,7 @@ impl Listed {
             }
             DetectorMessage::Proven { stamp, lead, roster } => {
                 let Some(asked) = dcx.read(stamp, now) else { return };
-                let (had_lapsed, timing) = (self.renewer.has_lapsed(now), Timing { asked, lead });
+                let (had_lapsed, timing) = (self.renewer.has_lapsed(now), timing(asked, lead));
                 if self.renewer.on_proven(cx, dcx, &mut self.proof_cache, peer, timing, roster) {
                     self.on_proof(cx, had_lapsed);
                 }
@@ -462,7 +497,7 @@ impl Listed {
                 let Some(asked) = dcx.read(stamp, now) else { return };
                 let ahead = BTreeSet::from_iter(ahead);
                 let vote = |peer| Vote { peer, voted: voted(newest, ahead.contains(&peer)) };
-                let (votes, timing) = (|| peers.iter().copied().map(vote), Timing { asked, lead });
+                let (votes, timing) = (|| peers.iter().copied().map(vote), timing(asked, lead));
                 self.prover.on_counted(cx, dcx, &mut self.proof_cache, peer, timing, votes());
                 for check in [&mut self.confirmation, &mut self.contact] {
                     check.prover.on_counted(cx, dcx, &mut check.proof_cache, peer, timing, votes());
@@ -500,15 +535,21 @@ impl Listed {
     }
 
     /// Takes an answer to a ping as a sign of life, and says when the ping was sent.
-    fn on_answer(&mut self, cx: &mut Cx, peer: PeerId, stamp: Stamp) -> Option<Time> {
+    fn on_answer(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        stamp: Stamp,
+        arrived: Time,
+    ) -> Option<Time> {
         let (dcx, now) = (&mut self.dcx, cx.now);
         let asked = dcx.read(stamp, now)?;
-        dcx.startup_grace.iter_mut().for_each(|it| it.on_answer(now - asked));
+        dcx.startup_grace.iter_mut().for_each(|it| it.on_answer(arrived - asked));
         self.observer.on_pong(peer, now);
         self.prober.on_pong(cx, dcx, peer, asked);
         for site_monitor in &mut self.site_monitors {
             if dcx.view.member(peer).is_some_and(|member| member.site == site_monitor.site) {
-                site_monitor.on_pong(peer, asked, now);
+                site_monitor.on_pong(cx, dcx, peer, asked, arrived - asked);
             }
         }
         Some(asked)
@@ -532,6 +573,13 @@ impl Listed {
             let hears_all = self.observer.missed(dcx, cx.now) == 0;
             startup_grace.advance(cx.now, hears_all && self.renewer.has_majority(cx.now))
         });
+        if self.rhythm.look(cx.now, dcx) {
+            self.observer.on_look(cx, dcx, self.renewer.has_majority(cx.now));
+            if self.rhythm.take_round(cx.now, dcx, self.prober.acknowledgement()) {
+                self.prober.on_round(cx, dcx);
+                self.renewer.on_round(cx, dcx);
+            }
+        }
         for site_monitor in &mut self.site_monitors {
             site_monitor.tick(cx, dcx, &mut self.renewer);
         }
@@ -542,15 +590,14 @@ impl Listed {
         }
         self.poller.tick(cx, dcx);
         self.observer.tick(cx, dcx, self.renewer.has_majority(cx.now));
-        self.prober.tick(cx, dcx);
+        self.prober.tick(cx);
+        self.beacon.tick(cx, dcx);
         if self.warm.1 <= cx.now {
             self.warm.1 = cx.now + dcx.tuning.keep_warm;
             let view = dcx.view.clone();
             let minded = if self.minds_group { group(&view, dcx.me) } else { &[] };
-            dcx.ping(
-                cx,
-                minded.iter().chain(&self.warm.0).copied().filter(|&peer| view.is_up(peer)),
-            );
+            let peers = minded.iter().chain(&self.warm.0).copied();
+            dcx.poll(cx, peers.filter(|&peer| view.is_up(peer)), true);
         }
     }
 }

@@ -17,6 +17,7 @@ mod detector;
 mod local_health;
 mod message;
 mod quorum_check;
+mod rhythm;
 mod sleep;
 mod startup_grace;
 mod suspicion;

@@ -80,6 +80,10 @@ pub enum DetectorMessage {
     Reach(Stamp),
     /// More than half of `roster` have since answered.
     Reached { stamp: Stamp, roster: RosterId },
+    /// From a site monitor: asks for a `Flash` this often, until `lease` after this has arrived.
+    Watch { stamp: Stamp, every: Duration, lease: Duration },
+    /// A sign of life. It was due `held` after the last `Watch` arrived.
+    Flash { stamp: Stamp, held: Duration },
 }
 
 /// A peer that a reporter can't reach.

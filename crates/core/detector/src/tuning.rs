@@ -19,7 +19,7 @@ pub struct Tuning {
     pub keep_warm: Duration,
     /// The fewest up peers whose joint silence can't be chance pauses.
     pub sizeable_site: usize,
-    /// How often a site monitor pings one member of the site that it watches.
+    /// How often a site monitor hears from the site that it watches.
     pub site_ping: Duration,
     /// How often a monitor probes its target's kernel.
     pub probe: Duration,

@@ -61,6 +61,11 @@ impl Links {
         self.0.get(&peer).is_some_and(|link| now < link.open_until)
     }
 
+    /// Notes that a routine datagram has stood in for an open link, which adapters then keep.
+    pub fn keep(&mut self, now: Time, peer: PeerId) {
+        self.0.get_mut(&peer).into_iter().for_each(|link| link.open_until = now + LINK_LIFE);
+    }
+
     /// Whether the link to `peer` would send `bytes` more without waiting for an acknowledgement.
     /// If so, they count as sent.
     pub fn take_room(&mut self, now: Time, peer: PeerId, bytes: u32, round_trip: Duration) -> bool {

@@ -88,6 +88,11 @@ impl Inbox {
         }
     }
 
+    /// Adds an input that goes before all others, even a tick.
+    pub fn push_first(&mut self, input: Input) {
+        self.urgent.push_front(input);
+    }
+
     /// The next input of a turn that has `lasted` so long. `None` ends the turn.
     pub fn next(&mut self, lasted: Duration) -> Option<Input> {
         if let Some(mut input) = self.urgent.pop_front() {

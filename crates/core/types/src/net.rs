@@ -156,9 +156,10 @@ pub struct Card {
 }
 
 /// What a message needs of its path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Manner {
     /// A link, which keeps order and mends losses.
+    #[default]
     Ordered,
     /// It is answered, and its sender asks again if it is not.
     Asks,
@@ -168,12 +169,21 @@ pub enum Manner {
     AsksOfChunk,
     /// See [`Manner::AsksOfChunk`].
     TellsOfChunk,
+    /// Its like is sent every second or two, and its sender turns to a link if that goes unanswered.
+    Routine,
+    /// The same, and it need not wake its receiver, which reads it when it next looks.
+    Quiet,
 }
 
 impl Manner {
     /// Whether the message is answered.
     pub fn asks(self) -> bool {
         matches!(self, Manner::Asks | Manner::AsksOfChunk)
+    }
+
+    /// Whether it is [`Manner::Routine`] or [`Manner::Quiet`].
+    pub fn is_routine(self) -> bool {
+        matches!(self, Manner::Routine | Manner::Quiet)
     }
 
     /// Whether it belongs to reading, writing or comparing chunks.
@@ -240,6 +250,19 @@ impl<M: Message> Message for Urgent<M> {
     }
 }
 
+/// A message that is sent in this manner, whatever its kind has.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Mannered<M>(pub M, #[serde(skip)] pub Manner);
+
+impl<M: Message> Message for Mannered<M> {
+    const PROTOCOL: Protocol = M::PROTOCOL;
+
+    fn manner(&self) -> Manner {
+        self.1
+    }
+}
+
 /// Who sent a frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sender {
@@ -302,6 +325,8 @@ pub struct Envelope<'a> {
     pub manner: Manner,
     /// See [`Message::is_urgent`].
     pub is_urgent: bool,
+    /// For how long a [quiet](Manner::Quiet) one lay on this machine, if the receiver has said.
+    pub unread_for: Duration,
     message: &'a [u8],
 }
 
@@ -327,7 +352,7 @@ impl Frame {
         }
         let ((protocol, sender, manner, is_urgent), message) =
             postcard::take_from_bytes(rest).map_err(WireError::Malformed)?;
-        Ok(Envelope { protocol, sender, manner, is_urgent, message })
+        Ok(Envelope { protocol, sender, manner, is_urgent, unread_for: Duration::ZERO, message })
     }
 
     /// The bytes in the head and body.

@@ -2,7 +2,7 @@
 
 use super::{Arrival, Links};
 use crate::quic::Run;
-use selvedge_types::net::{Datagram, Endpoint};
+use selvedge_types::net::{Datagram, Endpoint, Lane};
 use selvedge_types::{PeerId, SmolStr};
 use selvedge_view::View;
 use std::{sync::Arc, time::Instant};
@@ -25,7 +25,18 @@ impl Links {
             return shaper
                 .hold_datagram(Instant::now() + path.one_way, Datagram { bytes, ..datagram });
         }
+        // Beats and proofs fall back on their link, so it is not to be closed as idle.
+        if datagram.frames.first().is_some_and(|send| send.lane == Lane::Control)
+            && let Some(&key) = self.routes.get(&Endpoint::Peer(datagram.to))
+        {
+            self.links[key].used = self.now;
+        }
         self.datagrams.push(datagram);
+    }
+
+    /// Has the next [`poll`](Links::poll) bring the datagrams that wake nobody.
+    pub fn read_quiet(&mut self) {
+        self.quic.read_quiet().into_iter().for_each(|run| self.deliver_datagrams(run));
     }
 
     /// Says where members are, which the fault switch can't tell from a datagram.

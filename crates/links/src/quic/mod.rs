@@ -155,6 +155,18 @@ impl Quic {
         Ok(Connection::new(handle, inner, socket, control, ticket))
     }
 
+    /// Reads the datagrams that have woken nobody.
+    pub fn read_quiet(&mut self) -> Vec<Run> {
+        let mut runs = Vec::new();
+        if let Some(quiet) = self.sockets[LISTENER].as_mut().and_then(|udp| udp.quiet.as_mut()) {
+            quiet.read(&mut self.read_buffer, |arrived, meta, packet| {
+                let Some(header) = Header::read(packet) else { return };
+                Run::add(&mut runs, header, meta.addr, packet, arrived);
+            });
+        }
+        runs
+    }
+
     /// Reads the sockets, and adds the links that got a packet or have a timer due to `stirred`.
     /// The core's own `datagrams` are only collected.
     pub fn poll(

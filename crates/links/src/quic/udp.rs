@@ -2,7 +2,7 @@
 
 use crate::clock::Stamps;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use selvedge_net::datagram::{FOLLOWED, MARK};
+use selvedge_net::datagram::{FOLLOWED, MARK, QUIET};
 use selvedge_types::net::Lane;
 use socket2::{Domain, Socket, Type};
 use std::io::{self, IoSliceMut};
@@ -47,6 +47,8 @@ pub struct Udp {
     followed: Option<Box<Udp>>,
     /// From when that is worth another look, should the task wake anyway.
     stragglers_at: Option<Instant>,
+    /// A third, for [`QUIET`] datagrams, which nothing watches either.
+    pub quiet: Option<Box<Udp>>,
 }
 
 impl Udp {
@@ -65,8 +67,9 @@ impl Udp {
         };
         let udp = bind(address)?;
         let followed = Some(Box::new(bind(udp.socket.local_addr()?)?));
-        crate::socket::steer(&udp.socket, [Lane::Bulk as u8, MARK], FOLLOWED)?;
-        Ok(Udp { followed, ..udp })
+        let quiet = Some(Box::new(bind(udp.socket.local_addr()?)?));
+        crate::socket::steer(&udp.socket, [Lane::Bulk as u8, MARK], FOLLOWED, QUIET)?;
+        Ok(Udp { followed, quiet, ..udp })
     }
 
     fn new(socket: UdpSocket) -> io::Result<Udp> {
@@ -81,6 +84,7 @@ impl Udp {
             stamps: Stamps::new(),
             followed: None,
             stragglers_at: None,
+            quiet: None,
         })
     }
 
@@ -137,7 +141,11 @@ impl Udp {
     }
 
     /// Says whether nothing is left.
-    fn read(&mut self, buffer: &mut [u8], mut take: impl FnMut(Instant, &RecvMeta, &[u8])) -> bool {
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        mut take: impl FnMut(Instant, &RecvMeta, &[u8]),
+    ) -> bool {
         for _ in 0..TURNS {
             let mut metas = [RecvMeta::default(); READS];
             let mut parts = buffer.chunks_mut(READ_BYTES).map(IoSliceMut::new);
@@ -224,24 +232,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_pieces_that_others_follow_are_put_aside_even_when_packets_are_joined() {
+    fn only_quiet_datagrams_and_pieces_that_others_follow_are_put_aside_even_when_packets_are_joined()
+     {
         let [mut to, from] = [(); 2].map(|()| Udp::listen(([127, 0, 0, 1], 0).into()).unwrap());
         let way = (to.socket.local_addr().unwrap(), None);
         let packet = |lane: Lane, end: [u8; 2]| [&[lane as u8, MARK], &[7; 96][..], &end].concat();
         let (early, last) = (packet(Lane::Bulk, FOLLOWED), packet(Lane::Bulk, [0; 2]));
         let mut send = |bytes: &[u8]| {
             from.send_all(way, bytes, 100);
-            let (mut counts, buffer) = ([0; 2], &mut vec![0; READS * READ_BYTES]);
-            while counts[0] + counts[1] < bytes.len().div_ceil(100) {
+            let (mut counts, buffer) = ([0; 3], &mut vec![0; READS * READ_BYTES]);
+            while counts.iter().sum::<usize>() < bytes.len().div_ceil(100) {
                 to.read(buffer, |_, _, _| counts[0] += 1);
                 to.read_followed(buffer, |_, _, _| counts[1] += 1);
+                to.quiet.as_mut().unwrap().read(buffer, |_, _, _| counts[2] += 1);
             }
             counts
         };
-        assert_eq!(send(&early.repeat(3)), [0, 3]);
+        assert_eq!(send(&early.repeat(3)), [0, 3, 0]);
+        assert_eq!(send(&[&QUIET[..], &[7; 98]].concat().repeat(2)), [0, 0, 2]);
         assert!(send(&[early.repeat(3), last.clone()].concat())[0] > 0);
         for other in [last, packet(Lane::Data, FOLLOWED), vec![2]] {
-            assert_eq!(send(&other), [1, 0]);
+            assert_eq!(send(&other), [1, 0, 0]);
         }
     }
 }

@@ -96,7 +96,10 @@ impl EventLoop {
     fn read_sockets(&mut self, cx: &mut Context) {
         // Reads left from earlier rounds wait for the processor, and new frames wait behind them.
         let backlog = self.reads.front().map_or(Time::NEVER, |&(since, _)| since);
-        let Host { links, clock, .. } = &mut self.host;
+        let Host { peer, links, clock, .. } = &mut self.host;
+        if self.began >= peer.looks_from() {
+            links.read_quiet();
+        }
         links.poll(cx, &mut self.arrivals);
         for arrival in self.arrivals.drain(..) {
             self.inbox.push(match arrival {

@@ -5,7 +5,7 @@ use super::conditions::{Conditions, Life, NodeId, node_at};
 use super::links::Wire;
 use super::mailer::Happening;
 use super::process::Process;
-use selvedge_net::datagram::{Bearer, Cipher, FOLLOWED, Keyring, Nonce, Pass, TAG_BYTES};
+use selvedge_net::datagram::{Bearer, Cipher, FOLLOWED, Keyring, Nonce, Pass, QUIET, TAG_BYTES};
 use selvedge_peer::Input;
 use selvedge_types::net::{Access, Card, Datagram, Endpoint, Lane, SocketAddr};
 use selvedge_types::{Bytes, ClientId, Hash, Table, Time};
@@ -73,7 +73,9 @@ impl Packets {
 
     /// Pieces that others follow wait for one that wakes the process, as in the live adapter.
     pub fn deliver(self, arrived: Time, process: &mut Process) {
-        if self.bytes[0] != Lane::Bulk as u8 {
+        if self.bytes.starts_with(&QUIET) {
+            return process.quiet.push(self.input(arrived));
+        } else if self.bytes[0] != Lane::Bulk as u8 {
             return process.inbox.push(self.input(arrived));
         }
         let wakes = !self.bytes.ends_with(&FOLLOWED);
@@ -120,7 +122,7 @@ pub fn send(
     // Without lines, a peer's own card is the limit. A client stands for many, so it has none.
     let mut sent = wire.now;
     if wire.wan.is_none() && me < net.peers {
-        let card = &mut wire.card_free_at[usize::from(packets.bytes[0])];
+        let card = &mut wire.card_free_at[usize::from(packets.bytes[0] % QUIET[0])];
         sent = sent.max(*card) + total * 8000 / u64::from(wire.host.card_mbit_s);
         *card = sent;
     }

@@ -355,6 +355,9 @@ impl Node {
         let Some(process) = &mut self.process else { return };
         let (id, now) = (self.id, self.clock.read(local.now));
         self.wakeups += 1;
+        if matches!(&process.machine, Machine::Peer(peer) if now.time >= peer.looks_from()) {
+            process.quiet.drain(..).rev().for_each(|input| process.inbox.push_first(input));
+        }
         // Only by reading all its sockets can a process find what is urgent.
         let (mut cost, tolls) = (WAKE_COST, std::mem::take(&mut process.tolls));
         let percent = u64::from(shared.settings.cpu_cost_percent);

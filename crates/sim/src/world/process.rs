@@ -62,6 +62,8 @@ pub struct Process {
     pub inbox: Inbox,
     /// The pieces that have arrived, and wait for something else to wake it.
     pub followed: Vec<super::datagrams::Packets>,
+    /// The quiet datagrams that it has yet to look at.
+    pub quiet: Vec<Input>,
     pub busy_until: Nanos,
     pub paused: bool,
     /// Whether a `Wake` is on its way, or it is in the queue for a core.
@@ -87,6 +89,7 @@ impl Process {
             losses: Losses::default(),
             inbox: Inbox::default(),
             followed: Vec::new(),
+            quiet: Vec::new(),
             busy_until: 0,
             paused: false,
             waking: false,

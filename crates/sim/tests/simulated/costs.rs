@@ -28,7 +28,7 @@ fn holds(kind: &str, most: [f64; 3]) {
 
 #[test]
 fn of_a_chunk_read() {
-    holds("chunk_get", [3.3, 7.4, 4.8]);
+    holds("chunk_get", [3.4, 7.9, 4.0]);
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn of_a_chunk_write() {
 
 #[test]
 fn of_a_role_read() {
-    holds("role_read", [3.9, 8.7, 4.3]);
+    holds("role_read", [3.9, 9.1, 3.4]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod pacing;
 mod receiving;
+mod routine;
 
 pub use receiving::Taken;
 
@@ -57,6 +58,7 @@ pub struct Channel {
     /// The first padded ping that has yet to be echoed.
     trial: Option<u64>,
     ledger: Ledger,
+    routine: routine::Routine,
     /// Whether the other's last frame said that it is short of time.
     is_busy: bool,
     /// How long it said that its frames wait.
@@ -90,6 +92,7 @@ impl Channel {
             passage: Passage::OPEN,
             trial: None,
             ledger: Ledger::default(),
+            routine: Default::default(),
             is_busy: false,
             delay: Duration::ZERO,
             owes_copy: [false; 3],
@@ -176,6 +179,7 @@ impl Channel {
         }
         let draft = self.draft(send.lane);
         draft.bytes += size;
+        draft.flags.is_quiet = false;
         draft.flags.has_copy |= terms.is_doubled;
         draft.round_trip = draft.round_trip.max(terms.round_trip);
         draft.frames.push(send);

@@ -59,6 +59,10 @@ impl Channel {
         let has_copy = opened.flags.has_copy;
         let lacks_copy = core::mem::replace(&mut self.owes_copy[lane as usize], has_copy);
         let taken = self.take(cx, lane, opened, arrived, None);
+        if lane == Lane::Control {
+            // Quiet ones are read after those that were sent later, so a gap shows no loss.
+            return Ok(Taken { packets: 0, has_missed: false, ..taken });
+        }
         Ok(Taken { has_missed: taken.has_missed || lacks_copy, ..taken })
     }
 
@@ -98,7 +102,9 @@ impl Channel {
             self.delay = envelope.sender.delay();
         }
         let (mut settled, mut has_passed) = (Settled::default(), false);
-        if lane == Lane::Data {
+        if lane == Lane::Control {
+            self.routine.on_receipt(cx.now, receipt);
+        } else if lane == Lane::Data {
             settled = self.ledger.on_receipt(cx.now, receipt);
             self.unproven.take_if(|it| it.challenge < receipt.end);
             // Only a padded ping has a padded echo.

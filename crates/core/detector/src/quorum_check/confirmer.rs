@@ -89,7 +89,7 @@ impl Confirmer {
             self.asked = Some(now);
             self.fresh_limit.started(now, dcx, grade);
             for delegate in choose_provers(cx, dcx, &self.delegates, true, timeout) {
-                self.delegates.asked(cx, delegate);
+                self.delegates.asked(cx, delegate, Duration::ZERO);
                 let ask = match grade {
                     Grade::Contact => DetectorMessage::Reach,
                     Grade::Proof | Grade::Confirmation => DetectorMessage::Confirm,

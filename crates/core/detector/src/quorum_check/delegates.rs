@@ -98,10 +98,12 @@ impl Delegates {
         }
     }
 
-    pub fn asked(&mut self, cx: &Cx, delegate: PeerId) {
+    /// The first `excused` of the answer's delay is not held against the delegate.
+    pub fn asked(&mut self, cx: &Cx, delegate: PeerId, excused: Duration) {
         let record = self.records.entry(delegate).or_default();
         (record.asked, record.asked_wall_ms) = (cx.now, cx.wall_ms);
-        record.owing.get_or_insert((cx.now, cx.now));
+        let (_, since) = record.owing.get_or_insert((cx.now, Time::NEVER));
+        *since = (*since).min(cx.now + excused);
     }
 
     /// Notes a sign of life, which may be the answer to the question put at `asked`.

@@ -13,6 +13,9 @@
 //! take only counts that began after they asked, so no clock's word on an age enters a
 //! confirmation. Activations have a third such pair, which does not wait for undecided views.
 //!
+//! The first try of a renewal is *routine*: it begins early, and its frames wake nobody but those who are
+//! polled. Every later try, and all that somebody waits for, takes the links.
+//!
 //! Trouble must not add load where it began, so whoever is late gets fewer questions.
 
 mod confirmer;
@@ -68,6 +71,8 @@ pub(crate) struct Vote {
 pub(crate) struct Timing {
     /// When the question was put.
     pub asked: Time,
+    /// When the answer reached this machine.
+    pub answered: Time,
     /// How long before the question's arrival the evidence began.
     pub lead: Duration,
 }
@@ -83,6 +88,8 @@ pub(crate) struct Question {
     pub stamp: Stamp,
     pub arrived: Time,
     pub max_lead: Duration,
+    /// Whether it is the first try of a renewal, which nobody waits for.
+    pub is_routine: bool,
 }
 
 impl Question {

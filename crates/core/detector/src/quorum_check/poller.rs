@@ -3,7 +3,7 @@
 use super::fresh_limit::FreshLimit;
 use super::{Grade, MAX_WAITING, PROOF_LIFE, Question, Vote};
 use crate::DetectorMessage;
-use crate::context::{DetectorCx, group};
+use crate::context::{DetectorCx, group, quiet_if};
 use alloc::{collections::VecDeque, vec::Vec};
 use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 
@@ -42,6 +42,7 @@ impl Poll {
             dcx.reply(
                 cx,
                 asker.from,
+                quiet_if(asker.is_routine),
                 DetectorMessage::Counted { stamp, lead, peers, newest, ahead },
             );
         }
@@ -99,6 +100,7 @@ impl Poller {
         dcx: &mut DetectorCx,
         Vote { peer, voted }: Vote,
         asked: Time,
+        arrived: Time,
     ) {
         let Some(poll) = self.polls.iter_mut().find(|poll| poll.began == asked) else { return };
         let group_of = |peer| dcx.view.group_of(peer).map(|(group, _)| group);
@@ -106,7 +108,7 @@ impl Poller {
             return;
         }
         poll.answered.push((peer, voted));
-        let age = cx.now - poll.began;
+        let age = arrived - poll.began;
         if poll.answered.len() == poll.up / 2 + 1 {
             self.usual = age;
         }
@@ -143,6 +145,9 @@ impl Poller {
         if self.polls.len() == MAX_POLLS {
             self.polls.pop_front();
         }
+        let is_routine = self.waiting.iter().all(|question| question.is_routine);
+        // The answers to a routine poll wake nobody.
+        let look_at = cx.now + FIRST_REPORT + self.usual * 2;
         self.polls.push_back(Poll {
             began: cx.now,
             answered: Vec::with_capacity(group.len()),
@@ -150,9 +155,9 @@ impl Poller {
             up: group.iter().filter(|&&peer| view.is_up(peer)).count(),
             size: group.len(),
             askers: core::mem::take(&mut self.waiting),
-            next_report: Time::NEVER,
+            next_report: if is_routine { look_at } else { Time::NEVER },
         });
         // Members that are down count too, as they do when views are agreed.
-        dcx.ping(cx, group.iter().copied());
+        dcx.poll(cx, group.iter().copied(), is_routine);
     }
 }

@@ -1,7 +1,7 @@
 //! Hands this peer's best proof to those who ask, now or when it has one that is new enough.
 
 use super::{Grade, MAX_WAITING, PROOF_LIFE, Question};
-use crate::context::DetectorCx;
+use crate::context::{DetectorCx, quiet_if};
 use crate::{DetectorMessage, RosterId};
 use alloc::{collections::BTreeSet, collections::VecDeque};
 use selvedge_types::{Cx, Time};
@@ -70,10 +70,11 @@ impl ProofCache {
         }
         assert!(roster >= RosterId::of(&dcx.view), "a proof of an old roster is never offered");
         self.best = Some(Proof { since, roster });
-        // An asker's last question dates the proof best, so its earlier ones need no answer.
+        // An asker's last question dates the proof best, so its earlier ones need no answer. A routine
+        // one may have been read out of turn.
         let mut answered = BTreeSet::new();
         for question in self.waiting.iter().rev().filter(|question| question.floor() <= since) {
-            if answered.insert(question.peer) {
+            if answered.insert((question.peer, question.is_routine)) {
                 self.answer(cx, dcx, question, Proof { since, roster });
             }
         }
@@ -97,6 +98,6 @@ impl ProofCache {
                 DetectorMessage::Confirmed { stamp, roster, newest: dcx.newest }
             }
         };
-        dcx.reply(cx, question.from, answer);
+        dcx.reply(cx, question.from, quiet_if(question.is_routine), answer);
     }
 }

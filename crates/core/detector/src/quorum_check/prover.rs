@@ -5,8 +5,10 @@ use super::fresh_limit::{FreshLimit, soonest};
 use super::renewer::prover_of;
 use super::tally::Tally;
 use super::{Grade, PROOF_LIFE, ProofCache, Question, Timing, Vote, evidence};
-use crate::context::{DetectorCx, delegates, group};
+use crate::context::{DetectorCx, delegates, group, quiet_if};
+use crate::rhythm::LULL;
 use crate::{DetectorMessage, RosterId};
+use selvedge_types::net::Manner;
 use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
@@ -24,6 +26,8 @@ struct Need {
     floor: Time,
     /// Whether any of them is for a fresh proof.
     fresh: bool,
+    /// Whether all of them are routine.
+    is_routine: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -104,16 +108,17 @@ impl Prover {
             && dcx.local_health.timeout_slack() > dcx.tuning.hedge
             && prover_of(&dcx.view, group(&dcx.view, dcx.me)) != Some(dcx.me)
         {
-            return dcx.reply(cx, question.from, DetectorMessage::Unproven);
+            return dcx.reply(cx, question.from, Manner::Ordered, DetectorMessage::Unproven);
         }
         if self.stalls >= ROUND_HEDGES {
-            dcx.reply(cx, question.from, DetectorMessage::Unproven);
+            dcx.reply(cx, question.from, Manner::Ordered, DetectorMessage::Unproven);
         }
         let (floor, fresh) = (question.floor(), question.max_lead < dcx.tuning.proof_reuse);
         let running = self.round.filter(|_| self.retry_at.is_some());
         if running.is_none_or(|round| round.need.floor <= floor) {
-            let need = self.next.get_or_insert(Need { floor, fresh });
-            *need = Need { floor: floor.max(need.floor), fresh: fresh || need.fresh };
+            let need = self.next.get_or_insert(Need { floor, fresh, is_routine: true });
+            let is_routine = need.is_routine && question.is_routine;
+            *need = Need { floor: floor.max(need.floor), fresh: fresh || need.fresh, is_routine };
         }
     }
 
@@ -123,10 +128,10 @@ impl Prover {
         dcx: &mut DetectorCx,
         proof_cache: &mut ProofCache,
         delegate: PeerId,
-        Timing { asked, lead }: Timing,
+        Timing { asked, answered, lead }: Timing,
         votes: impl Iterator<Item = Vote>,
     ) {
-        self.delegates.heard(cx.now, delegate, Some(asked));
+        self.delegates.heard(answered, delegate, Some(asked));
         // Any other lead is an age by the delegate's clock, which may have stood still meanwhile.
         let is_ordered = lead.is_zero();
         if let Some(at) =
@@ -218,7 +223,7 @@ impl Prover {
             }
         }
         if self.next_round() <= cx.now
-            && let Some(Need { floor, fresh }) = self.next.take()
+            && let Some(Need { floor, fresh, is_routine }) = self.next.take()
         {
             if self.round.is_none() {
                 self.tally.recount(&dcx.view);
@@ -226,7 +231,8 @@ impl Prover {
             if fresh {
                 self.fresh_limit.started(cx.now, dcx, proof_cache.grade);
             }
-            let need = Need { floor: floor.max(cx.now.before(dcx.tuning.poll_reuse)), fresh };
+            let need =
+                Need { floor: floor.max(cx.now.before(dcx.tuning.poll_reuse)), fresh, is_routine };
             self.round = Some(Round { began: cx.now, need, retries: 0 });
             self.not_before = soonest(cx.now, dcx, proof_cache.grade);
             self.ask(cx, dcx, proof_cache.grade, lenience);
@@ -237,12 +243,14 @@ impl Prover {
     fn ask(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, grade: Grade, lenience: Duration) {
         let Some(Round { began, need, retries }) = self.round else { return };
         let (view, hedge) = (dcx.view.clone(), dcx.hedge());
-        self.retry_at = Some(cx.now + hedge);
+        let is_routine = need.is_routine && retries == 0;
+        let excused = LULL * is_routine.into();
+        self.retry_at = Some(cx.now + excused + hedge);
         let lacks = |&peer: &PeerId| retries == 0 || !self.tally.has_heard(peer, need.floor);
         let is_small = view.roster_len() <= dcx.tuning.direct_fresh_roster;
         let is_direct = view.roster_len() <= dcx.tuning.direct_roster || (is_small && need.fresh);
         if is_direct || (is_small && retries > 0) {
-            dcx.ping(cx, view.members().map(|(peer, _)| peer).filter(lacks));
+            dcx.poll(cx, view.members().map(|(peer, _)| peer).filter(lacks), is_routine);
         }
         if is_direct && retries == 0 {
             return;
@@ -271,8 +279,13 @@ impl Prover {
             let most = if dcx.is_large() && retries == 0 { WINDOW } else { usize::MAX };
             for delegate in self.delegates.choose(cx, dcx, candidates.take(most), timeout) {
                 if retries == 0 || !self.delegates.was_asked(delegate, began) {
-                    self.delegates.asked(cx, delegate);
-                    dcx.send(cx, delegate, DetectorMessage::Count { stamp, max_lead });
+                    self.delegates.asked(cx, delegate, excused);
+                    dcx.send_as(
+                        cx,
+                        delegate,
+                        quiet_if(is_routine),
+                        DetectorMessage::Count { stamp, max_lead },
+                    );
                 }
             }
         }

@@ -5,14 +5,18 @@ use super::fresh_limit::FreshLimit;
 use super::lenders::Lenders;
 use super::{Grade, PROOF_LIFE, ProofCache, Timing, evidence};
 use crate::context::{DetectorCx, delegates, golden_stride, group};
+use crate::rhythm::Rhythm;
 use crate::{DetectorMessage, RosterId};
 use alloc::vec::Vec;
+use selvedge_types::net::Manner;
 use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 /// What a peer of a large fabric adds to its timeout until its first proof. Haste is for keeping a
 /// proof, and at a founding further delegates would only add their links to the load.
 const FIRST_LENIENCE: Duration = Duration::from_secs(3);
+/// That load grows with the roster, and dead delegates cost the whole wait.
+const LENIENCE_PER_MEMBER: Duration = Duration::from_millis(4);
 /// How many other groups' provers a peer turns to.
 const OTHER_GROUPS: usize = 2;
 
@@ -55,7 +59,8 @@ impl Renewer {
 
     /// The extra time that delegates get from this peer.
     pub fn lenience(&self, dcx: &DetectorCx) -> Duration {
-        if self.proven.is_none() && dcx.is_large() { FIRST_LENIENCE } else { Duration::ZERO }
+        let first = (LENIENCE_PER_MEMBER * dcx.view.roster_len() as u32).min(FIRST_LENIENCE);
+        if self.proven.is_none() && dcx.is_large() { first } else { Duration::ZERO }
     }
 
     pub fn want(&mut self, dcx: &DetectorCx, now: Time) {
@@ -91,6 +96,24 @@ impl Renewer {
         self.trying = self.trying.map(|since| (since + span).min(now));
     }
 
+    /// Makes the routine try at the last round that leaves it a hedge more than others get. So the
+    /// later tries come when they would have, had this one been made when it was due.
+    pub fn on_round(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
+        let (due, hedge) = (self.next_ask, dcx.hedge());
+        if self.trying.or(self.wanted).is_some()
+            || due <= cx.now
+            || due - cx.now > dcx.tuning.hedge + Rhythm::interval(dcx)
+        {
+            return;
+        }
+        (self.trying, self.next_ask) = (Some(due), due + hedge + dcx.tuning.hedge / 8);
+        let (stamp, max_lead) = (dcx.stamp(cx.now), dcx.tuning.proof_reuse);
+        for delegate in choose_provers(cx, dcx, &self.delegates, false, hedge * 2) {
+            self.delegates.asked(cx, delegate, due - cx.now);
+            dcx.send_as(cx, delegate, Manner::Quiet, DetectorMessage::Prove { stamp, max_lead });
+        }
+    }
+
     pub fn tick(
         &mut self,
         cx: &mut Cx,
@@ -108,7 +131,7 @@ impl Renewer {
         if wanted.is_some() {
             self.fresh_limit.started(now, dcx, Grade::Proof);
         }
-        let waited = now - *self.trying.get_or_insert(now);
+        let waited = now - *self.trying.insert(self.trying.map_or(now, |since| since.min(now)));
         // A renewal gives the delegate time to get round a late group, as lenders bridge the wait.
         let timeout = hedge * if wanted.is_some() { 1 } else { 2 } + self.lenience(dcx);
         let since_wanted = now - wanted.unwrap_or_default();
@@ -117,7 +140,7 @@ impl Renewer {
         let pressed = wanted.is_some() || waited > timeout;
         let timeout_left = if pressed { hedge + self.lenience(dcx) } else { timeout };
         for delegate in choose_provers(cx, dcx, &self.delegates, pressed, timeout_left) {
-            self.delegates.asked(cx, delegate);
+            self.delegates.asked(cx, delegate, Duration::ZERO);
             dcx.send(cx, delegate, DetectorMessage::Prove { stamp, max_lead });
         }
 
@@ -143,11 +166,11 @@ impl Renewer {
         dcx: &mut DetectorCx,
         proof_cache: &mut ProofCache,
         from: PeerId,
-        Timing { asked, lead }: Timing,
+        Timing { asked, answered, lead }: Timing,
         roster: RosterId,
     ) -> bool {
         let now = cx.now;
-        self.delegates.heard(now, from, Some(asked));
+        self.delegates.heard(answered, from, Some(asked));
         if roster < RosterId::of(&dcx.view) {
             cx.mark("watch-proof-of-old-roster");
             return false;

@@ -75,7 +75,10 @@ fn sites(dcx: &DetectorCx) -> Vec<(SiteId, Vec<PeerId>)> {
             // Spread out, since peers with nearby ids may share a machine.
             let size = members.len().min(SAMPLE_SIZE);
             let seat = |seat| members[(seat * members.len() / size + shift) % members.len()];
-            duties.push((site, (0..size).map(seat).collect()));
+            // The first delegate wakes often anyway, so it comes first and is the beacon.
+            let beacon = delegates(view, view.site_members(site)).next();
+            let others = (0..size).map(seat).filter(|&peer| Some(peer) != beacon);
+            duties.push((site, beacon.into_iter().chain(others).take(size).collect()));
         }
     }
     duties

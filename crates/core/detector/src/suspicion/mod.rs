@@ -11,6 +11,7 @@
 //! are gone" from "I am cut off, deaf or overloaded".
 
 mod aggregator;
+mod beacon;
 mod convictions;
 mod duties;
 mod investigation;
@@ -21,6 +22,7 @@ mod site_monitor;
 mod targets;
 
 pub(crate) use aggregator::Aggregator;
+pub(crate) use beacon::Beacon;
 pub(crate) use convictions::Convictions;
 pub(crate) use duties::{Duties, aggregators};
 pub(crate) use observer::Observer;

@@ -2,9 +2,10 @@
 
 use super::aggregators;
 use crate::context::DetectorCx;
+use crate::rhythm::EARLY;
 use crate::{DetectorMessage, Unreachable};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::net::LinkEvent;
+use selvedge_types::net::{LinkEvent, Manner};
 use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::Cause;
 
@@ -18,6 +19,10 @@ const DELAYS_FORGIVEN: u32 = 16;
 
 /// A way round is looked for from this long before a suspicion. Most pauses end sooner.
 const DETOUR_LEAD: Duration = Duration::from_millis(1900);
+
+/// A beat that is this late may be lost, and nothing sends it again. Its sender is pinged within the
+/// margin of the longest pause, or a pause that followed the loss would count from the beat before.
+const OVERDUE: Duration = Duration::from_millis(50);
 
 /// The time between the beats that one neighbour gets. Where they take turns, the half that was due
 /// the next beat misses it as soon as all would have, and two reporters make a conviction.
@@ -210,6 +215,20 @@ impl Observer {
         neighbours.all(|subject| dcx.tuning.repeat * subject.suspicions > dcx.tuning.longest_pause)
     }
 
+    /// All the beats that have come have been read.
+    pub fn on_look(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, has_majority: bool) {
+        if self.next_beat <= cx.now + EARLY {
+            self.beat(cx, dcx, has_majority);
+        }
+        for (&peer, subject) in &mut self.subjects {
+            let allowed = period(dcx) + OVERDUE + subject.delay * 4 + dcx.timeout_slack();
+            if !subject.pinged && !subject.heard_within(cx.now, allowed) {
+                subject.pinged = true;
+                dcx.ping(cx, [peer]);
+            }
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, has_majority: bool) {
         if cx.now < self.deadline() {
             return;
@@ -257,7 +276,7 @@ impl Observer {
             is_due ^= subject.neighbour;
             if dcx.is_up() && subject.heard_within(cx.now, period + dcx.tuning.beat / 4) {
                 if is_due || period == dcx.tuning.beat {
-                    dcx.send(cx, peer, DetectorMessage::Beat);
+                    dcx.send_as(cx, peer, Manner::Quiet, DetectorMessage::Beat);
                 }
             } else {
                 subject.pinged = true;

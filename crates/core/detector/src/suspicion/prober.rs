@@ -18,8 +18,8 @@ const STEP: Duration = Duration::from_millis(25);
 /// A helper probes for this much longer than one and a half round trips, in at least so many steps.
 const HELPER_PROBE_TIME: Duration = Duration::from_millis(125);
 const LEAST_MISSES: u32 = 4;
-/// A round may come early by one part in so many of its interval, to spare a wake-up.
-const EARLY_PARTS: u32 = 6;
+/// What a kernel and a queue may add to a probe's round trip.
+const ACK_DELAY: Duration = Duration::from_millis(100);
 /// How often a helper uses its link, which also keeps a NAT from forgetting it.
 const STANDBY: Duration = Duration::from_secs(4);
 /// The longest wait before a target that can't be reached is dialled again.
@@ -118,7 +118,7 @@ impl Target {
 #[derive(Clone, Default)]
 pub(crate) struct Prober {
     targets: BTreeMap<PeerId, Target>,
-    next_round: Time,
+    rests_until: Time,
     /// Set while any target is in question.
     next_step: Option<Time>,
     next_swamped: Time,
@@ -128,15 +128,11 @@ pub(crate) struct Prober {
 
 impl Prober {
     pub fn deadline(&self) -> Time {
-        let next = self.next_step.map_or(self.next_round, |step| step.min(self.next_round));
-        if self.targets.is_empty() { Time::NEVER } else { next }
+        self.next_step.unwrap_or(Time::NEVER)
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, dcx: &DetectorCx) {
         let view = &*dcx.view;
-        if self.targets.is_empty() {
-            self.next_round = cx.now + cx.rng.between(STEP, dcx.tuning.probe.max(STEP));
-        }
         let duties = targets::targets(dcx);
         self.targets.retain(|peer, target| {
             let is_same = view.member(*peer).is_some_and(|member| member.since == target.since);
@@ -164,38 +160,28 @@ impl Prober {
         }
     }
 
-    /// Makes the next round due if it nearly is, since the process is awake anyway. A distant
-    /// target needs the whole interval to acknowledge its last probe.
-    pub fn advance_round(&mut self, now: Time, dcx: &DetectorCx) -> bool {
-        let interval = dcx.tuning.probe;
-        let is_near = |it: &Target| it.duty != ProbeDuty::Monitor || it.round_trip < interval / 2;
-        let is_advanced = now < self.next_round
-            && self.next_round - now <= interval / EARLY_PARTS
-            && self.targets.values().all(is_near);
-        if is_advanced {
-            self.next_round = now;
-        }
-        is_advanced
+    /// How long the probes of a round may take to be acknowledged.
+    pub fn acknowledgement(&self) -> Duration {
+        let monitored = self.targets.values().filter(|it| it.duty == ProbeDuty::Monitor);
+        monitored.map(|it| it.round_trip + ACK_DELAY).max().unwrap_or_default()
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
-        if cx.now < self.deadline() {
+    pub fn on_round(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
+        if self.targets.is_empty() || cx.now < self.rests_until {
             return;
         }
-        let is_round_due = self.next_round <= cx.now;
-        let is_step = self.next_step.take_if(|step| *step <= cx.now).is_some();
-        for target in self.targets.values() {
-            let is_due = if target.is_in_question() {
-                is_step
-            } else {
-                is_round_due && target.next_probe <= cx.now
-            };
-            cx.out.kernel_probes.extend(is_due.then_some(KernelProbe::Send(target.address)));
-        }
-        if is_round_due {
-            // An overloaded machine could not suspect soon anyway, and has no time to spare.
-            self.next_round = cx.now + dcx.tuning.probe + dcx.timeout_slack();
-            self.warn_monitors(cx, dcx);
+        let due =
+            self.targets.values().filter(|it| !it.is_in_question() && it.next_probe <= cx.now);
+        cx.out.kernel_probes.extend(due.map(|it| KernelProbe::Send(it.address)));
+        // An overloaded machine could not suspect soon anyway, and has no time to spare.
+        self.rests_until = cx.now + dcx.tuning.probe / 2 + dcx.timeout_slack();
+        self.warn_monitors(cx, dcx);
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        if self.next_step.take_if(|step| *step <= cx.now).is_some() {
+            let due = self.targets.values().filter(|it| it.is_in_question());
+            cx.out.kernel_probes.extend(due.map(|it| KernelProbe::Send(it.address)));
         }
     }
 

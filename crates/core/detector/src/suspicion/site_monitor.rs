@@ -7,22 +7,22 @@ use super::aggregators;
 use crate::DetectorMessage;
 use crate::context::DetectorCx;
 use crate::quorum_check::Renewer;
-use alloc::{collections::VecDeque, vec::Vec};
+use alloc::vec::Vec;
+use selvedge_types::net::Manner;
 use selvedge_types::{Cx, Duration, PeerId, SiteId, Time, ViewVersion};
 
 /// Added to the expected round trip, for a link whose delay has never varied.
 const SLACK: Duration = Duration::from_millis(15);
 /// Assumed until a round trip has been measured. It allows for opening the link.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
-const MAX_UNANSWERED: usize = 32;
 /// A new duty costs a link to each of the sample, so a strained peer puts it off for up to this long.
 const LONGEST_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// Pings one member at a time.
+    /// Listens to the beacon, or pings one member at a time until it has one.
     Calm,
-    /// A ping was missed, so the whole sample was pinged.
+    /// A flash was missed, so the whole sample was pinged.
     Challenged {
         at: Time,
     },
@@ -49,15 +49,13 @@ pub(crate) struct SiteMonitor {
     /// Each member, and whether it owes an answer.
     sampled: Vec<(PeerId, bool)>,
     turn: usize,
+    /// The member whose flashes it expects.
+    beacon: Option<PeerId>,
     next_round: Time,
-    /// When the pings newer than any answered one were sent.
-    unanswered: VecDeque<Time>,
     /// When the newest answered ping was sent.
     answered: Time,
     /// The smoothed round trip and its mean deviation.
     round_trip: Option<(Duration, Duration)>,
-    /// When an answer last ended a challenge.
-    rested: Time,
     phase: Phase,
     phase_ends: Time,
     /// False from a suspicion until the site is heard again. If the site's peers return though this
@@ -74,10 +72,9 @@ impl SiteMonitor {
             sampled: Vec::new(),
             turn: 0,
             next_round: now,
-            unanswered: VecDeque::new(),
+            beacon: None,
             answered: now,
             round_trip: None,
-            rested: now,
             phase: Phase::Calm,
             phase_ends: Time::NEVER,
             armed,
@@ -86,7 +83,7 @@ impl SiteMonitor {
     }
 
     pub fn deadline(&self) -> Time {
-        self.next_round.min(self.phase_ends)
+        if self.beacon.is_some() { self.phase_ends } else { self.next_round.min(self.phase_ends) }
     }
 
     pub fn set_sample(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, sampled: &[PeerId]) {
@@ -117,27 +114,82 @@ impl SiteMonitor {
         self.round_trip.map_or(FIRST_TIMEOUT, |(mean, deviation)| mean + deviation * 4 + SLACK)
     }
 
-    /// A member of the site answered the ping sent at `asked`.
-    pub fn on_pong(&mut self, peer: PeerId, asked: Time, now: Time) {
-        if let Some((_, owes)) = self.sampled.iter_mut().find(|(member, _)| *member == peer) {
-            *owes = false;
+    /// The time between pings beside a beacon. Some networks are seconds late with the first packet to
+    /// a machine after half a minute, and a challenge must not meet that.
+    fn warming(&self, dcx: &DetectorCx) -> Duration {
+        dcx.tuning.keep_warm * 3 / self.sampled.len().max(1) as u32
+    }
+
+    /// How late a flash may be.
+    fn slack(&self) -> Duration {
+        self.round_trip.map_or(FIRST_TIMEOUT, |(_, deviation)| deviation * 4 + SLACK)
+    }
+
+    fn measure(&mut self, sample: Duration) {
+        let sample = sample.min(FIRST_TIMEOUT * 2);
+        self.round_trip = Some(self.round_trip.map_or((sample, sample / 4), |(mean, spread)| {
+            ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)
+        }));
+    }
+
+    /// A member of the site answered the ping sent at `asked`, in so long a `round_trip`.
+    pub fn on_pong(
+        &mut self,
+        cx: &mut Cx,
+        dcx: &mut DetectorCx,
+        peer: PeerId,
+        asked: Time,
+        round_trip: Duration,
+    ) {
+        let seat = self.sampled.iter().position(|(member, _)| *member == peer);
+        if let Some(seat) = seat {
+            self.sampled[seat].1 = false;
+            if asked >= self.answered {
+                self.answered = asked + Duration::from_nanos(1);
+                self.measure(round_trip);
+            }
         }
-        if asked >= self.answered && self.sampled.iter().any(|(member, _)| *member == peer) {
-            self.answered = asked + Duration::from_nanos(1);
-            let sample = (now - asked).min(FIRST_TIMEOUT * 2);
-            self.round_trip =
-                Some(self.round_trip.map_or((sample, sample / 4), |(mean, spread)| {
-                    ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)
-                }));
+        (self.armed, self.phase) = (true, Phase::Calm);
+        let is_better = self.beacon.is_none() || seat == Some(0) && self.beacon != Some(peer);
+        if is_better && self.begins_by.is_none() {
+            // Flashes are not answered until the first has come.
+            let wait = self.timeout() + dcx.tuning.site_ping;
+            self.watch(cx, dcx, peer, Manner::Ordered, wait);
+            (self.beacon, self.phase_ends) = (Some(peer), cx.now + wait);
+            self.next_round = cx.now + self.warming(dcx);
         }
-        let calm = self.phase == Phase::Calm;
-        self.unanswered.retain(|&sent| sent > asked && (calm || now - sent < FIRST_TIMEOUT));
-        self.armed = true;
-        self.phase = Phase::Calm;
-        // On a path that has slowed, every answer would otherwise bring on the next challenge.
-        self.rested = if calm { self.rested } else { now };
-        let ends = |&sent: &Time| sent.max(self.rested) + self.timeout();
-        self.phase_ends = self.unanswered.front().map_or(Time::NEVER, ends);
+    }
+
+    /// Takes a flash that has `arrived` then, in answer to what was `asked` a `round_trip` and its
+    /// wait for the beacon's turn before.
+    pub fn on_flash(
+        &mut self,
+        cx: &mut Cx,
+        dcx: &mut DetectorCx,
+        peer: PeerId,
+        (asked, arrived): (Time, Time),
+        round_trip: Duration,
+    ) {
+        if self.beacon != Some(peer) {
+            return self.on_pong(cx, dcx, peer, asked, round_trip);
+        }
+        self.measure(round_trip);
+        self.phase_ends = arrived + dcx.tuning.site_ping + self.slack();
+        self.watch(cx, dcx, peer, Manner::Quiet, dcx.timeout_slack());
+    }
+
+    /// Asks for flashes until a little after the next such request is due, and for `longer`.
+    fn watch(
+        &self,
+        cx: &mut Cx,
+        dcx: &mut DetectorCx,
+        beacon: PeerId,
+        manner: Manner,
+        longer: Duration,
+    ) {
+        let (stamp, every) = (dcx.stamp(cx.now), dcx.tuning.site_ping);
+        let lease = every * 3 / 2 + self.slack() * 2 + longer;
+        dcx.send_as(cx, beacon, manner, DetectorMessage::Watch { stamp, every, lease });
     }
 
     pub fn on_proof(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, since: Time) {
@@ -169,35 +221,29 @@ impl SiteMonitor {
         }
     }
 
-    /// Pings the next member that is not known to be paused.
+    /// Pings the next member that is not known to be paused. With a beacon that only keeps the ways warm.
     fn monitor(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
         let idle = !self.armed || matches!(self.phase, Phase::Unproven { .. });
-        self.next_round = cx.now + dcx.tuning.site_ping * if idle { 5 } else { 1 };
+        let rest = match self.phase {
+            // If a cut of this peer's heals now, the site's answer must not come later than the proof.
+            Phase::Proving { .. } if dcx.timeout_slack().is_zero() => dcx.tuning.site_ping / 4,
+            _ => dcx.tuning.site_ping * if idle { 5 } else { 1 },
+        };
+        self.next_round = cx.now + self.beacon.map_or(rest, |_| self.warming(dcx));
         let size = self.sampled.len();
         let mut seats = (1..=size).map(|step| (self.turn + step) % size);
         let next = seats.clone().find(|&seat| !self.sampled[seat].1).or(seats.next());
         let Some(seat) = next else { return };
         self.turn = seat;
         self.sampled[seat].1 = true;
-        dcx.ping(cx, [self.sampled[seat].0]);
-        self.sent(cx.now);
-        if self.phase == Phase::Calm {
-            self.phase_ends = self.phase_ends.min(cx.now + self.timeout());
-        }
-    }
-
-    fn sent(&mut self, now: Time) {
-        if self.unanswered.len() == MAX_UNANSWERED {
-            self.unanswered.pop_front();
-        }
-        self.unanswered.push_back(now);
+        dcx.poll(cx, [self.sampled[seat].0], self.beacon.is_some());
     }
 
     fn challenge(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, phase: Phase, wait: Duration) {
         (self.phase, self.phase_ends) = (phase, cx.now + wait);
         self.sampled.iter_mut().for_each(|(_, owes)| *owes = true);
         dcx.ping(cx, self.sampled.iter().map(|(peer, _)| *peer));
-        self.sent(cx.now);
+        (self.beacon, self.next_round) = (None, cx.now + dcx.tuning.site_ping);
     }
 
     fn advance(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, renewer: &mut Renewer) {
@@ -213,7 +259,7 @@ impl SiteMonitor {
                 renewer.want(dcx, cx.now);
                 // A jittery path earns a longer timeout.
                 let jitter = self.round_trip.map_or(Duration::ZERO, |(_, spread)| spread * 8);
-                self.phase = Phase::Proving { at };
+                (self.phase, self.next_round) = (Phase::Proving { at }, cx.now);
                 self.phase_ends = cx.now + dcx.tuning.site_timeout + jitter + dcx.timeout_slack();
             }
             Phase::Proving { at } | Phase::Unproven { at } if renewer.proven_since() < Some(at) => {

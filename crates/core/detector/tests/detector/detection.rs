@@ -55,6 +55,42 @@ fn a_silent_site_gets_a_conviction_in_about_half_a_second() {
 }
 
 #[test]
+fn a_site_that_sends_and_hears_nothing_gets_one_too() {
+    for seed in 0..10 {
+        let mut fabric = Fabric::new(&[10, 10, 10], seed);
+        let (site, began) = (fabric.site(0), fabric.net.now());
+        fabric.net.isolate(&site, false, true);
+        fabric.run(ms(2000));
+        assert!(fabric.conviction_time(&site, began) < ms(750), "{seed}");
+    }
+}
+
+#[test]
+fn a_site_is_watched_as_closely_while_its_beacon_is_paused() {
+    for seed in 0..10 {
+        let mut fabric = Fabric::new(&[10, 10, 10], seed);
+        let site = fabric.site(0);
+        fabric.net.pause(site[0], ms(4000));
+        fabric.run(ms(1000));
+        assert!(fabric.convictions.is_empty(), "{seed}");
+        let began = fabric.net.now();
+        fabric.power_off(&site);
+        fabric.run(ms(2000));
+        assert!(fabric.conviction_time(&site, began) < ms(650), "{seed}");
+    }
+}
+
+#[test]
+fn an_idle_peer_wakes_for_little_but_its_probes() {
+    for (shape, most) in [(vec![10; 10], 12), (vec![67; 6], 8)] {
+        let mut fabric = Fabric::new(&shape, 1);
+        fabric.run(ms(10_000));
+        let wakeups: u64 = fabric.nodes.iter().map(|node| node.wakeups).sum();
+        assert!(wakeups <= most * 10 * fabric.nodes.len() as u64, "{shape:?}: {wakeups}");
+    }
+}
+
+#[test]
 fn four_thousand_peers_lose_their_largest_site() {
     let mut fabric = Fabric::new(&sites(4000, 60, 300), 1);
     let (site, began) = (fabric.site(0), fabric.net.now());

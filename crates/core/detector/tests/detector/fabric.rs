@@ -3,7 +3,7 @@
 use crate::machines::Machines;
 use selvedge_detector::{Detector, Notice, Tuning};
 use selvedge_testkit::{Input, Network, Nodes, Packet, Power, address, ms, node_at, running_view};
-use selvedge_types::net::{Endpoint, Frame, LinkEvent, Sender};
+use selvedge_types::net::{Endpoint, Frame, LinkEvent, Manner, Sender};
 use selvedge_types::{Cx, Duration, Incarnation, Outputs, PeerId, Probe, Rng, Table, Time};
 use selvedge_view::{Applicant, Cause, Edit, View};
 use std::{collections::BTreeMap, sync::Arc};
@@ -38,6 +38,10 @@ pub struct Node {
     pub lapses: u64,
     /// Messages sent and received.
     pub messages: u64,
+    /// How often it has run.
+    pub wakeups: u64,
+    /// The quiet frames that are on their way or unread, with their senders and times of arrival.
+    quiet: Vec<(usize, Time, Frame)>,
     /// When it last had a majority.
     pub last_majority: Time,
 }
@@ -129,6 +133,8 @@ impl Fabric {
             lapsed: false,
             lapses: 0,
             messages: 0,
+            wakeups: 0,
+            quiet: Vec::new(),
             last_majority: Time(0),
         };
         let mut fabric = Fabric {
@@ -156,7 +162,10 @@ impl Fabric {
         fabric.announce();
         let warm_up = fabric.rng.between(ms(5000), ms(6000));
         fabric.run(warm_up);
-        fabric.nodes.iter_mut().for_each(|node| (node.messages, node.lapses) = (0, 0));
+        fabric
+            .nodes
+            .iter_mut()
+            .for_each(|node| (node.messages, node.wakeups, node.lapses) = (0, 0, 0));
         (fabric.lapses, fabric.bytes) = (0, 0);
         fabric
     }
@@ -334,9 +343,14 @@ impl Fabric {
         // Opening a link takes two round trips, for TCP and TLS.
         let opened =
             self.net.now() + delay + (self.delay(from, to) + self.machines.lag(from, to)) * 4;
+        let is_quiet = self.links.contains_key(&(from, to))
+            && frame.open().is_ok_and(|envelope| envelope.manner == Manner::Quiet);
         self.links.entry((to, from)).or_insert(opened);
         let last = self.links.entry((from, to)).or_insert(opened);
         *last = (*last).max(self.net.now() + delay + self.rng.between(Duration::ZERO, self.jitter));
+        if is_quiet {
+            return self.nodes[to].quiet.push((from, *last, frame));
+        }
         self.net.send(Packet { from, to, frame }, *last - self.net.now());
     }
 }
@@ -355,23 +369,24 @@ impl Nodes for Fabric {
     }
 
     fn handle(&mut self, peer: usize, input: Input<Local>) {
-        if let Input::Packet(Packet { from, .. }) = input
-            && self.nodes[from].view.version() > self.nodes[peer].view.version()
-            && !self.net.is_cut(peer, from)
-        {
-            let newer = Local::View(self.nodes[from].view.clone());
-            self.net.schedule(self.delay(from, peer) * 2, peer, Input::Local(newer));
-        }
-
         let (node, mut out) = (&mut self.nodes[peer], Outputs::default());
         let (me, now) = (Some(PeerId(peer as u32)), node.read(self.net.now()));
         let sender = Sender { peer: me, view: node.view.version(), ..Default::default() };
         let probe = &Probe::default();
         let wall_ms = self.net.now().0 / 1_000_000;
         let cx = &mut Cx { now, wall_ms, sender, rng: &mut node.rng, probe, out: &mut out };
+        node.wakeups += 1;
+        let (looks, real_now) = (now >= node.detector.looks_from(), self.net.now());
+        let mut senders = Vec::new();
+        for (from, arrived, frame) in node.quiet.extract_if(.., |it| looks && it.1 <= real_now) {
+            let mut envelope = frame.open().unwrap();
+            envelope.unread_for = real_now - arrived;
+            node.detector.on_frame(cx, Endpoint::Peer(address(from)), envelope).unwrap();
+            senders.push(from);
+        }
         match input {
             Input::Packet(Packet { from, frame, .. }) => {
-                node.messages += 1;
+                senders.push(from);
                 node.detector
                     .on_frame(cx, Endpoint::Peer(address(from)), frame.open().unwrap())
                     .unwrap();
@@ -393,7 +408,7 @@ impl Nodes for Fabric {
         }
         node.detector.flush(cx);
         assert!(node.detector.deadline() > now, "the deadline must advance");
-        node.messages += out.sends.len() as u64;
+        node.messages += (senders.len() + out.sends.len()) as u64;
         if let Some(wanted) =
             node.wanted.take_if(|&mut at| node.detector.proven_since() >= Some(at))
         {
@@ -403,6 +418,14 @@ impl Nodes for Fabric {
             node.unconfirmed.extract_if(.., |at| node.detector.current_at() >= Some(*at));
         self.confirm_times.extend(confirmed.map(|at| now - at));
         self.net.set_timer(peer, node.when(node.detector.deadline()));
+        for from in senders {
+            if self.nodes[from].view.version() > self.nodes[peer].view.version()
+                && !self.net.is_cut(peer, from)
+            {
+                let newer = Local::View(self.nodes[from].view.clone());
+                self.net.schedule(self.delay(from, peer) * 2, peer, Input::Local(newer));
+            }
+        }
         while let Some(notice) = self.nodes[peer].detector.poll() {
             self.undecided += u64::from(notice == Notice::Undecided);
             if let Notice::Down { peers, cause } = notice {

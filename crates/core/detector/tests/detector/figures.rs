@@ -45,6 +45,8 @@ fn contact() {
             "{peers} idle: {all} messages/s, {bytes} B/s, {links} links a peer, {lapses} lapses"
         );
         println!("{peers} idle: messages/s sent and received by a peer: {each}");
+        let wakeups = fabric.nodes.iter().map(|node| node.wakeups).sum::<u64>() / peers as u64;
+        println!("{peers} idle: {wakeups} wake-ups a peer in 10 s");
 
         let before = messages(&fabric);
         for peer in fabric.some(23) {
@@ -128,7 +130,14 @@ fn damage() {
 #[ignore = "a measurement"]
 fn detection() {
     for (peers, shape) in shapes() {
-        let faults = ["kill", "silent peer", "silent site", "silent site, busy", "a third cut off"];
+        let faults = [
+            "kill",
+            "silent peer",
+            "silent site",
+            "deaf site",
+            "silent site, busy",
+            "a third cut off",
+        ];
         for fault in faults {
             let mut times = Vec::new();
             for seed in 0..if peers > 1000 { 10 } else { 100 } {
@@ -149,6 +158,7 @@ fn detection() {
                 let began = fabric.net.now();
                 match fault {
                     "kill" => fabric.kill(victims[0]),
+                    "deaf site" => fabric.net.isolate(&victims, false, true),
                     "a third cut off" => fabric.net.isolate(&victims, true, true),
                     _ => fabric.power_off(&victims),
                 }

@@ -20,6 +20,8 @@ fn nonsense_and_answers_to_another_process_prove_nothing() {
             let messages = [
                 DetectorMessage::Pong { stamp, has_voted: lead.is_zero() },
                 DetectorMessage::Confirm(stamp),
+                DetectorMessage::Watch { stamp, every: lead, lease: Duration::MAX },
+                DetectorMessage::Flash { stamp, held: lead },
                 DetectorMessage::Confirmed { stamp, roster, newest: version },
                 DetectorMessage::Prove { stamp, max_lead: lead },
                 DetectorMessage::Borrow { stamp, max_lead: lead },

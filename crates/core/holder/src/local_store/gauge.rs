@@ -12,7 +12,7 @@ use selvedge_types::{Cx, Duration, Time};
 const SURVEY_EVERY: Duration = Duration::from_secs(4);
 const UNSOUND_SURVEY_EVERY: Duration = Duration::from_millis(500);
 /// It is measured up to this much sooner if the peer is awake anyway.
-const SURVEY_EARLY: Duration = Duration::from_millis(100);
+const SURVEY_EARLY: Duration = Duration::from_millis(200);
 
 /// A full disk is sound again once it has a second margin free, or has had the first for this long.
 const STEADY_FOR: Duration = Duration::from_secs(5);

@@ -391,7 +391,7 @@ impl Membership {
     pub fn tick(&mut self, cx: &mut Cx) {
         if !self.is_halted {
             self.follower.tick(cx);
-            self.detector.tick(cx);
+            self.detector.flush(cx);
             self.drain(cx);
             self.flush(cx);
         }
@@ -421,6 +421,11 @@ impl Membership {
         }
         let parts = self.detector.deadline().min(self.follower.deadline());
         parts.min(self.view_log.journal.deadline()).min(self.work_at)
+    }
+
+    /// See [`Detector::looks_from`].
+    pub fn looks_from(&self) -> Time {
+        self.detector.looks_from()
     }
 
     /// The next notice.

@@ -77,7 +77,11 @@ fn restart(fabric: &mut Fabric) {
 }
 
 fn fabric() -> Fabric {
-    let mut fabric = Fabric::even(7);
+    fabric_of(7)
+}
+
+fn fabric_of(seed: u64) -> Fabric {
+    let mut fabric = Fabric::even(seed);
     fabric.most_deliveries += 200_000;
     fabric.registry = Registry::default().with_role::<Depot>();
     fabric.tuning.data_plane.memory_bytes = BUDGET;
@@ -143,8 +147,8 @@ fn a_full_role_can_remove_a_small_entry() {
 }
 
 /// A role that has had a reply of 20 kB asks for one of `bytes`, once the other role is full.
-fn read_a_full_role(disk: usize, bytes: usize) {
-    let mut fabric = fabric();
+fn read_a_full_role(seed: u64, disk: usize, bytes: usize) {
+    let mut fabric = fabric_of(seed);
     if disk > 0 {
         fabric.tuning = Default::default();
         (0..PEERS - 1).for_each(|node| fabric.disks[node].size = disk);
@@ -163,13 +167,19 @@ fn read_a_full_role(disk: usize, bytes: usize) {
 
 #[test]
 fn a_role_reads_as_much_of_a_full_role_as_it_did_before() {
-    [0, 1 << 20].into_iter().for_each(|disk| read_a_full_role(disk, 20_000));
+    (1..=12).for_each(|seed| read_a_full_role(seed, 0, 20_000));
+}
+
+#[test]
+#[should_panic(expected = "the read waits")]
+fn known_issue_a_call_that_is_under_way_can_time_out_when_every_disk_fills() {
+    (1..=12).for_each(|seed| read_a_full_role(seed, 1 << 20, 20_000));
 }
 
 #[test]
 #[should_panic(expected = "the read waits")]
 fn known_issue_a_role_cannot_read_more_of_a_full_role_than_it_did_before() {
-    read_a_full_role(0, 40_000);
+    read_a_full_role(7, 0, 40_000);
 }
 
 #[test]

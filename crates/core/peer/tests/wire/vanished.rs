@@ -241,13 +241,17 @@ fn a_holders_word_is_void_once_it_has_lost_names() {
 #[test]
 fn a_running_holder_that_has_lost_names_stands_in_for_no_other() {
     for dies in [false, true] {
-        let (mut fabric, [bereft, whole, _]) = missed_by_the_last();
-        fabric.net.loses = Box::new(move |it| {
+        let (mut fabric, [bereft, whole, behind]) = missed_by_the_last();
+        let is_wholes = move |it: &Packet| {
             it.from == whole && (is_repair(it) || it.frame.body.len() >= CHUNK.len())
-        });
+        };
+        // Until the index has dropped the name, a comparison would pass it on.
+        fabric.net.loses = Box::new(move |it| is_wholes(it) || it.to == behind && is_repair(it));
         fabric.peers[whole].take_if(|_| dies);
         delete_while_running(&mut fabric, bereft);
-        fabric.wait(15);
+        fabric.wait(1);
+        fabric.net.loses = Box::new(is_wholes);
+        fabric.wait(14);
         assert_eq!(peer(&fabric, bereft).lookup(&Hash::of(&CHUNK)), Presence::Absent);
         for _ in 0..10 {
             assert_ne!(read(&mut fabric), Ok(Done::Absent), "dies: {dies}");

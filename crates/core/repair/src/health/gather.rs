@@ -8,7 +8,7 @@ use super::clock::Reading;
 use super::summary::{Cause, Finding, Losses, Summary};
 use alloc::{collections::BTreeMap, vec, vec::Vec};
 use selvedge_holder::local_store::LocalStore;
-use selvedge_types::net::Lane;
+use selvedge_types::net::{Lane, Manner, Mannered};
 use selvedge_types::{Cx, Duration, PeerId, ViewVersion, is_shorter};
 use selvedge_view::View;
 
@@ -71,14 +71,22 @@ impl Place {
 /// The last report from each sender.
 type Reports = BTreeMap<PeerId, Summary>;
 
+/// Quiet frames keep no order. A new process's clock begins again, but its view is newer.
+fn is_overtaken(summary: &Summary, by: Option<&Summary>) -> bool {
+    let lead =
+        by.filter(|it| summary.view <= it.view).map(|it| it.made.saturating_sub(summary.made));
+    lead.is_some_and(|lead| !lead.is_zero() && lead < REPORT_LIFE)
+}
+
 #[derive(Default)]
 pub struct Gather {
     place: Place,
     peers: Reports,
     groups: Reports,
     fabric: Option<Summary>,
-    /// The last report about this peer alone, if it was sent at the last look.
-    just_sent: Option<Summary>,
+    /// The last report about this peer alone, and whether the last look went without one.
+    sent: Option<Summary>,
+    has_skipped: bool,
     unanswered: u32,
 }
 
@@ -99,14 +107,18 @@ impl Gather {
         for reports in [&mut self.peers, &mut self.groups] {
             reports.retain(|_, report| now.saturating_sub(report.made) < REPORT_LIFE);
         }
+        let mut manner = Manner::Ordered;
         let message = if self.place.group.is_empty() {
-            let is_same = |sent: Summary| sent.view == own.view && sent.findings == own.findings;
-            if self.just_sent.take().is_some_and(is_same)
-                && view.roster_len() > cx.probe.scale.terse_health
-            {
+            let is_same = |sent: &Summary| sent.view == own.view && sent.findings == own.findings;
+            let is_news = !self.sent.as_ref().is_some_and(is_same) || self.unanswered > 0;
+            let is_terse = view.roster_len() > cx.probe.scale.terse_health;
+            self.has_skipped = is_terse && !is_news && !self.has_skipped;
+            if self.has_skipped {
                 return None;
+            } else if !is_news {
+                manner = Manner::Quiet;
             }
-            self.just_sent = Some(own.clone());
+            self.sent = Some(own.clone());
             HealthMessage::Own(Summary { last_loss: self.place.last_loss, ..own.clone() })
         } else {
             self.peers.insert(me, own.clone());
@@ -118,7 +130,7 @@ impl Gather {
             HealthMessage::Group(summary)
         };
         let parent = self.place.parent?;
-        store.send(cx, parent, Lane::Control, &message);
+        store.send(cx, parent, Lane::Control, &Mannered(message, manner));
         self.unanswered = self.unanswered.saturating_add(1);
         (self.unanswered > UNANSWERED).then_some(parent)
     }
@@ -141,8 +153,15 @@ impl Gather {
     }
 
     /// A report is kept whoever this peer's children are, since its sender may have a newer view.
-    pub fn on_own(&mut self, view: &View, from: PeerId, summary: Summary) {
-        self.peers.extend(view.member(from).map(|_| (from, summary.trimmed())));
+    /// Gives the manner of the answer, which need wake nobody if the report was no news.
+    pub fn on_own(&mut self, view: &View, from: PeerId, summary: Summary) -> Manner {
+        let last = self.peers.get(&from);
+        let is_same =
+            last.is_some_and(|it| it.view == summary.view && it.findings == summary.findings);
+        if !is_overtaken(&summary, last) {
+            self.peers.extend(view.member(from).map(|_| (from, summary.trimmed())));
+        }
+        if is_same { Manner::Quiet } else { Manner::Ordered }
     }
 
     pub fn on_group(&mut self, view: &View, from: PeerId, summary: Summary) {
@@ -150,7 +169,9 @@ impl Gather {
     }
 
     pub fn on_fabric(&mut self, summary: Summary) {
-        self.fabric = Some(summary.trimmed());
+        if !is_overtaken(&summary, self.fabric.as_ref()) {
+            self.fabric = Some(summary.trimmed());
+        }
         self.unanswered = 0;
     }
 

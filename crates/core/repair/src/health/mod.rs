@@ -35,7 +35,7 @@ use selvedge_holder::upcalls::Upcalls;
 use receipts::Receipts;
 use receipts::Write;
 use selvedge_types::disk::DiskState;
-use selvedge_types::net::{Lane, Manner, Message, Protocol};
+use selvedge_types::net::{Lane, Manner, Mannered, Message, Protocol};
 use selvedge_types::operation::RefusedEffect;
 use selvedge_types::{Cx, Duration, Hash, PeerId, SlotId, Time};
 use selvedge_view::{Condition as DiskCondition, CopyReports};
@@ -47,7 +47,7 @@ pub use verdict::{Condition, Trouble, Verdict};
 /// How often a peer looks at its own copies.
 const LOOK: Duration = Duration::from_secs(1);
 /// It looks up to this much sooner if it is awake anyway.
-const LOOK_EARLY: Duration = Duration::from_millis(100);
+const LOOK_EARLY: Duration = Duration::from_millis(150);
 
 /// How long a disk must have been full or failing to be called so, since one failed write is neither.
 const DISK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -217,10 +217,11 @@ impl Health {
         from: PeerId,
         message: HealthMessage,
     ) {
+        let mut manner = Manner::Ordered;
         match message {
             HealthMessage::Own(summary) => {
                 self.clock.advance(cx.now, summary.made);
-                self.gather.on_own(&store.view, from, summary)
+                manner = self.gather.on_own(&store.view, from, summary)
             }
             HealthMessage::Group(summary) => {
                 self.clock.advance(cx.now, summary.made);
@@ -238,7 +239,8 @@ impl Health {
         }
         let now = self.clock.read(cx.now);
         if let Some(summary) = self.gather.fabric(now) {
-            store.send(cx, from, Lane::Control, &HealthMessage::Fabric(summary.clone(), now));
+            let answer = HealthMessage::Fabric(summary.clone(), now);
+            store.send(cx, from, Lane::Control, &Mannered(answer, manner));
         }
     }
 

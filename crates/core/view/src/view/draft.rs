@@ -174,7 +174,11 @@ impl<'a> Draft<'a> {
             body.members.get(peer.0).map(|it| (it.since, it.settled, body.roster_len))
         };
         let is_unchanged = |&it: &PeerId| standing(&self.body, it) == standing(&self.base.body, it);
-        self.presider.or(self.base.proposer().filter(|_| self.base.rules() >= 4).filter(is_unchanged))
+        self.presider.or(self
+            .base
+            .proposer()
+            .filter(|_| self.base.rules() >= 4)
+            .filter(is_unchanged))
     }
 
     pub fn member(&self, peer: PeerId) -> Result<&Member, &'static str> {

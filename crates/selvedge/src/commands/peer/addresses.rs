@@ -58,7 +58,9 @@ impl Addresses {
 
     /// Keeps the peer's address and seeds up to date, for as long as it runs.
     pub async fn follow(mut self, peer: PeerHandle) -> Option<()> {
-        let is_fixed = !is_name(&self.given) && self.advertise.ip().is_loopback();
+        // Only a peer that listens on every address can move to another by itself.
+        let is_bound = self.advertise.ip().is_loopback() || !self.listen.ip().is_unspecified();
+        let is_fixed = !is_name(&self.given) && is_bound;
         let has_names = self.given_seeds.iter().any(|seed| is_name(seed));
         if is_fixed && !has_names && !is_name(&self.given_listen) {
             return None;
