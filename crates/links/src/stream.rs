@@ -19,9 +19,9 @@ use tokio::net::TcpStream;
 /// A link whose bytes go unacknowledged for this long breaks, so that a new one is dialled
 /// instead of waiting out TCP's backoff. It is longer than the pauses that a fabric rides out.
 pub const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
-/// The same for an idle connection. Linux applies that limit to keepalives too, counted from the
-/// last packet that came, so it must leave time for several.
-const UNANSWERED: Duration = KEEPALIVE.saturating_add(UNACKNOWLEDGED);
+/// In place of [`KEEPALIVE`] where no address is translated. Most of a peer's links are idle, and
+/// clouds' firewalls remember one for longer than this.
+pub const DIRECT_KEEPALIVE: Duration = Duration::from_secs(120);
 const KEEPALIVE_RETRY: Duration = Duration::from_secs(1);
 /// With any headers, a segment of this size fits the least MTU that IPv6 allows.
 const NARROW_SEGMENT_BYTES: u32 = 1200;
@@ -83,6 +83,7 @@ pub struct Stream {
     is_unread: bool,
     /// Whether it has the time limit of an idle connection.
     is_idle: bool,
+    keepalive: Duration,
     stamps: Stamps,
     /// When the last of what it has read reached the kernel.
     pub arrived: Instant,
@@ -119,16 +120,32 @@ impl Stream {
             write_bytes: MOST_SOCKET_BYTES,
             is_unread: true,
             is_idle: false,
+            keepalive: KEEPALIVE,
             stamps: Stamps::new(),
             arrived: Instant::now(),
         })
     }
 
-    /// Gives an idle connection its longer time limit. Call this twice in each [`KEEPALIVE`].
+    /// The dialler's address and the other's, as this end sees them.
+    pub fn ends(&self, is_dialler: bool) -> io::Result<[SocketAddr; 2]> {
+        let (own, other) = (self.socket.local_addr()?, self.socket.peer_addr()?);
+        let ends = if is_dialler { [own, other] } else { [other, own] };
+        Ok(ends.map(|end| SocketAddr::new(end.ip().to_canonical(), end.port())))
+    }
+
+    /// Has the kernel probe the other end after so long a `silence`.
+    pub fn keep_alive(&mut self, silence: Duration) -> io::Result<()> {
+        self.keepalive = silence;
+        SockRef::from(&self.socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(silence))?;
+        if self.is_idle { self.set_time_limit(silence + UNACKNOWLEDGED) } else { Ok(()) }
+    }
+
+    /// Gives an idle connection a longer time limit, since Linux applies that to keepalives too, counted
+    /// from the last packet that came. Call this twice in each [`KEEPALIVE`].
     pub fn check_idle(&mut self) {
         self.is_idle = self.is_idle
             || crate::socket::tcp_info(&self.socket).is_ok_and(|info| info.tcpi_unacked == 0)
-                && self.set_time_limit(UNANSWERED).is_ok();
+                && self.set_time_limit(self.keepalive + UNACKNOWLEDGED).is_ok();
     }
 
     fn set_time_limit(&self, limit: Duration) -> io::Result<()> {

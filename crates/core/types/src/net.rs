@@ -20,7 +20,7 @@ pub const WIRE_VERSION: u8 = 3;
 /// The most that a frame's head and body may hold together.
 pub const MAX_FRAME_BYTES: usize = 4 * MAX_CHUNK_BYTES;
 
-/// An idle link carries a packet this often, so that no NAT forgets it.
+/// An idle link through a NAT carries a packet this often, so that it is not forgotten.
 pub const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// Shorter round trips are not worth going through another peer.

@@ -1,8 +1,9 @@
 //! Datagrams that the core has sealed, which share the listening port with QUIC.
 
+use super::link::Socket;
 use super::{Arrival, Links};
 use crate::quic::Run;
-use selvedge_types::net::{Datagram, Endpoint, Lane};
+use selvedge_types::net::{Datagram, Endpoint, KEEPALIVE, Lane};
 use selvedge_types::{PeerId, SmolStr};
 use selvedge_view::View;
 use std::{sync::Arc, time::Instant};
@@ -39,8 +40,16 @@ impl Links {
         self.quic.read_quiet().into_iter().for_each(|run| self.deliver_datagrams(run));
     }
 
-    /// Says where members are, which the fault switch can't tell from a datagram.
+    /// Says where members are, which the fault switch can't tell from a datagram, and which are down.
     pub fn locate(&mut self, view: Arc<View>) {
+        // A dead machine's link must end before a frame for its next process is lost in it.
+        let down = view.changed_members().unwrap_or_default().iter().filter(|&&it| !view.is_up(it));
+        for key in down.filter_map(|&peer| self.routes.get(&view.endpoint(peer)?)) {
+            if let Socket::Open(stream) = &mut self.links[*key].socket {
+                // A socket that has failed says so when it is next read.
+                let _ = stream.keep_alive(KEEPALIVE);
+            }
+        }
         self.view = Some(view);
     }
 

@@ -4,7 +4,7 @@ use super::lifecycle::EXCHANGE;
 use super::link::{Phase, Socket};
 use super::{Arrival, Links};
 use crate::faults::Fate;
-use crate::stream::Stream;
+use crate::stream::{DIRECT_KEEPALIVE, Stream};
 use crate::wake::Key;
 use crate::wire::{Received, Signal};
 use selvedge_net::Allowance;
@@ -126,7 +126,18 @@ impl Links {
                     let (window, packet) = (stream.first_window.into(), segments.bytes as usize);
                     link.allowance = Some(Allowance::new(window, stream.round_trip, packet, 0.0));
                     link.loss.on_segments(segments);
-                    self.greet(key, &stream.tls, hello)
+                    self.greet(key, &stream.tls, hello);
+                    let link = &mut self.links[key];
+                    // Keeping a NAT from forgetting the link is left to the dialler.
+                    if !link.dialled && link.remote.is_some() {
+                        link.outbox.signal(&Signal::Seen(stream.ends(false)?));
+                        stream.keep_alive(DIRECT_KEEPALIVE)?;
+                    }
+                }
+                Ok(Some(Received::Signal(Signal::Seen(ends)))) => {
+                    if ends == stream.ends(true)? {
+                        stream.keep_alive(DIRECT_KEEPALIVE)?;
+                    }
                 }
                 Ok(Some(Received::Signal(Signal::Removed(by)))) => {
                     self.on_removed(&stream.tls, &by);

@@ -30,6 +30,8 @@ pub enum Signal {
     Quic(Ticket),
     /// The link is about to be closed, as another member has the address in the receiver's hello.
     AddressTaken(String),
+    /// Where the dialler's packets come from, and where they arrive. It follows the answering hello.
+    Seen([SocketAddr; 2]),
 }
 
 /// Ties a QUIC connection to the link whose hello was checked.

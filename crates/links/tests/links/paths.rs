@@ -62,6 +62,25 @@ async fn an_idle_link_outlives_a_lost_keepalive() {
     assert!(!a.saw(LinkEvent::Broken));
 }
 
+/// In how many seconds the kernel next probes the connection that was dialled to `port`.
+fn next_keepalive(port: u16) -> u64 {
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let mut rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    let row = rows.find(|row| row[2] == format!("0100007F:{port:04X}") && row[3] == "01").unwrap();
+    u64::from_str_radix(row[5].strip_prefix("02:").unwrap(), 16).unwrap() / 100
+}
+
+#[tokio::test]
+async fn only_a_link_whose_addresses_are_translated_has_frequent_keepalives() {
+    let ((mut a, mut b, _), (_, mut c, mut d)) = (linked(u32::MAX).await, super::pair());
+    c.send(d.address, 0, 0);
+    until(&mut c, &mut d, |_, d| d.numbers() == [0]).await;
+    idle(&mut a, &mut b, Duration::from_millis(500)).await;
+    idle(&mut c, &mut d, Duration::from_millis(500)).await;
+    assert!(next_keepalive(b.address.port()) <= KEEPALIVE.as_secs());
+    assert!(next_keepalive(d.address.port()) > 60);
+}
+
 #[tokio::test]
 async fn a_link_whose_large_packets_vanish_comes_back_with_small_ones() {
     let (mut a, mut b, _) = linked(1400).await;
