@@ -37,6 +37,8 @@ pub struct DataPlaneTuning {
     pub total_memory_bytes: u64,
     /// The most that the fences of roles' chunks may take, where memory and disk are ample.
     pub fence_bytes: u64,
+    /// The same for the memory of deleted roles. The rest of them are only on disk.
+    pub deleted_bytes: u64,
     /// The journal is not compacted below this size.
     pub checkpoint_bytes: u64,
     /// The most of its disk that the peer gives to its site's cache.
@@ -63,6 +65,7 @@ impl Default for DataPlaneTuning {
             memory_bytes: u64::MAX / 16,
             total_memory_bytes: u64::MAX / 4,
             fence_bytes: 64 << 20,
+            deleted_bytes: 64 << 20,
             checkpoint_bytes: 32 << 20,
             cache_bytes: 4 << 30,
             size: None,
@@ -95,6 +98,11 @@ impl DataPlaneTuning {
         // Room for no fence, for two, or for all.
         let is_small = drawn.checkpoint_bytes < usual.checkpoint_bytes;
         let fence_bytes = if is_small { drawn.checkpoint_bytes / 128 } else { usual.fence_bytes };
-        DataPlaneTuning { fence_bytes, ..drawn }
+        let deleted_bytes = if drawn.tail_bytes < usual.tail_bytes {
+            drawn.tail_bytes
+        } else {
+            usual.deleted_bytes
+        };
+        DataPlaneTuning { fence_bytes, deleted_bytes, ..drawn }
     }
 }

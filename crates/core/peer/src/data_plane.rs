@@ -410,6 +410,18 @@ impl DataPlane {
         owners.on_durable(cx, &mut ocx);
     }
 
+    /// Goes on with what waited for deleted roles to be read, and says whether any have been.
+    pub fn on_fetched(&mut self, cx: &mut Cx) -> bool {
+        let slots = self.store.replicas.take_fetched();
+        let is_admitted = self.store.me().is_some();
+        for &slot in slots.iter().filter(|_| is_admitted) {
+            self.anti_entropy.on_fetched(cx, &mut self.store, &mut self.pulls, slot);
+            let (owners, mut ocx) = self.owners();
+            owners.on_fetched(cx, &mut ocx, slot);
+        }
+        self.store.is_open() && !slots.is_empty()
+    }
+
     pub fn on_proof(&mut self, cx: &mut Cx) {
         let (owners, mut ocx) = self.owners();
         owners.on_proof(cx, &mut ocx);
@@ -538,6 +550,10 @@ impl DataPlane {
         self.deletion.flush(cx, &mut self.store);
         self.upcalls.member_requests.extend(self.deletion.recall(cx, &self.store));
         self.store.flush(cx);
+        let DataPlane { store, owners, pulls, health, .. } = self;
+        store.shelve(cx, |it| {
+            owners.is_active(it) || pulls.awaits(it) || health.receipts.awaits(it)
+        });
         self.home.flush(cx, self.store.tuning.cache_bytes, self.store.disk_health());
         while let Some(slot) = self.pulls.without_memory.pop_first() {
             let request = self.disk_report.on_no_memory(cx.now, &self.store, slot);

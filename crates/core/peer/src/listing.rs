@@ -1,10 +1,9 @@
 //! The peer's part of a list of the fabric's roles.
 
-use alloc::vec::Vec;
 use core::ops::Bound;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::Lifecycle;
-use selvedge_role::listing::{Copy, Listed};
+use selvedge_role::listing::{Copies, Copy, Listed, is_gone};
 use selvedge_types::operation::Topic;
 use selvedge_types::{RoleId, TrustLevel};
 
@@ -17,7 +16,7 @@ pub fn may_answer(store: &LocalStore) -> bool {
 }
 
 /// Its first copies of `kind` after the role `after`.
-pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> Vec<Copy> {
+pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> Copies {
     // No name sorts before a space.
     let first = kind.and_then(|kind| RoleId::new(kind, ' ').ok());
     let start = match (&first, after) {
@@ -27,6 +26,11 @@ pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> V
     };
     let roles = store.replicas.roles_from(start);
     let roles = roles.take_while(|role| kind.is_none_or(|kind| role.kind() == kind));
+    copies(store, roles)
+}
+
+/// Its first copies of `roles`, which are at hand.
+pub fn copies<'a>(store: &LocalStore, roles: impl Iterator<Item = &'a RoleId>) -> Copies {
     let copy = |role: &RoleId| {
         let log = &store.replicas.get(role)?.log;
         let (last, lifecycle) = (log.last(), Lifecycle::of(&log.state()));
@@ -38,10 +42,9 @@ pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> V
             set_aside: lifecycle.set_aside().iter().cloned().collect(),
             waiting: selvedge_role::waiting_messages(&log.state()),
         };
-        let is_held_back =
-            listed.suspended || !listed.set_aside.is_empty() || !listed.waiting.is_empty();
-        let is_gone = last.index == 0 || lifecycle.is_deleted() && !is_held_back;
+        let is_gone = last.index == 0 || is_gone(&log.state());
         Some(Copy { listed, index: last.index, is_gone })
     };
-    roles.filter_map(copy).take(Topic::MAX_ROLES).collect()
+    let copies = roles.take(Topic::MAX_ROLES).filter_map(copy).collect();
+    Copies { copies, omits_deleted: store.replicas.shelved() > 0 }
 }

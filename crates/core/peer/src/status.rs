@@ -307,6 +307,13 @@ impl PeerState {
                 };
                 serde_json::to_vec(&crate::listing::page(store, kind.as_deref(), after.as_ref()))
             }
+            Topic::Copies(roles) => {
+                let store = self.data_plane.as_ref().map(|it| &it.store);
+                let Some(store) = store.filter(|it| it.me().is_some()) else {
+                    return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
+                };
+                serde_json::to_vec(&crate::listing::copies(store, roles.iter()))
+            }
             Topic::Space => {
                 serde_json::to_vec(&self.data_plane.as_ref().and_then(|it| it.store.holdings()))
             }

@@ -3,9 +3,10 @@
 //! Where copies differ, the one with the newest log counts, so a holder that is behind neither
 //! hides a role nor brings back one that was deleted.
 
+use crate::{Lifecycle, State};
 use alloc::collections::BTreeMap;
 use alloc::{format, string::String, vec::Vec};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, Topic};
 use selvedge_types::{Generation, PeerId, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,24 @@ pub struct Copy {
     pub is_gone: bool,
 }
 
+/// One peer's answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Copies {
+    /// In order of address.
+    pub copies: Vec<Copy>,
+    /// Whether it may have left out deleted roles, which it shows only if they are named.
+    pub omits_deleted: bool,
+}
+
+/// Whether the role is deleted, and has nothing that an operator should see.
+pub fn is_gone(state: &State) -> bool {
+    let lifecycle = Lifecycle::of(state);
+    lifecycle.is_deleted()
+        && !lifecycle.is_suspended()
+        && lifecycle.set_aside().is_empty()
+        && crate::waiting_messages(state).is_empty()
+}
+
 /// Which roles to list.
 #[derive(Clone, Debug)]
 pub struct Selection {
@@ -62,25 +81,24 @@ pub async fn list<F: Future<Output = Outcome>>(
     let mut roles = Vec::new();
     while roles.len() < limit {
         let topic = Topic::Replicas { kind: kind.clone(), after: after.take() };
-        let questions = peers.iter().map(|&peer| Operation::Inspect { peer, topic: topic.clone() });
-        let questions: Vec<_> = questions.collect();
-        let mut answers = stream::iter(questions).map(&execute).buffer_unordered(AT_ONCE);
-        let mut newest = BTreeMap::<RoleId, Copy>::new();
-        while let Some(answer) = answers.next().await {
-            let page = decode(answer?)?;
+        let (mut newest, mut omitting) = (BTreeMap::new(), Vec::new());
+        ask(peers, topic, &execute, |peer, Copies { copies, omits_deleted }| {
             // Beyond the end of a full page, its peer's copies are not known yet.
-            let end = page.get(Topic::MAX_ROLES - 1).map(|copy| copy.listed.role.clone());
-            after = after.into_iter().chain(end).min();
-            for copy in page {
-                let place = |copy: &Copy| (copy.listed.generation, copy.index);
-                if newest.get(&copy.listed.role).is_none_or(|known| place(known) < place(&copy)) {
-                    newest.insert(copy.listed.role.clone(), copy);
-                }
-            }
+            let end = copies.get(Topic::MAX_ROLES - 1).map(|copy| copy.listed.role.clone());
+            after = after.take().into_iter().chain(end).min();
+            omitting.extend(omits_deleted.then_some(peer));
+            merge(&mut newest, copies);
+        })
+        .await?;
+        newest.retain(|role, copy| !copy.is_gone && after.as_ref().is_none_or(|end| role <= end));
+        // What is left may be old copies of roles that their other holders have put away.
+        let mut found = newest.into_iter().peekable();
+        while roles.len() < limit && found.peek().is_some() {
+            let mut some = BTreeMap::from_iter(found.by_ref().take(Topic::MAX_ROLES));
+            let topic = Topic::Copies(some.keys().cloned().collect());
+            ask(&omitting, topic, &execute, |_, page| merge(&mut some, page.copies)).await?;
+            roles.extend(some.into_values().filter(|copy| !copy.is_gone).map(|copy| copy.listed));
         }
-        let is_known = |copy: &Copy| after.as_ref().is_none_or(|end| copy.listed.role <= *end);
-        let known = newest.into_values().take_while(is_known);
-        roles.extend(known.filter(|copy| !copy.is_gone).map(|copy| copy.listed));
         if after.is_none() {
             break;
         }
@@ -89,7 +107,31 @@ pub async fn list<F: Future<Output = Outcome>>(
     Ok(roles)
 }
 
-fn decode(answer: Done) -> Result<Vec<Copy>, Failure> {
+async fn ask<F: Future<Output = Outcome>>(
+    peers: &[PeerId],
+    topic: Topic,
+    execute: &impl Fn(Operation) -> F,
+    mut take: impl FnMut(PeerId, Copies),
+) -> Result<(), Failure> {
+    let ask =
+        |peer| execute(Operation::Inspect { peer, topic: topic.clone() }).map(move |it| (peer, it));
+    let mut answers = stream::iter(peers.to_vec()).map(ask).buffer_unordered(AT_ONCE);
+    while let Some((peer, answer)) = answers.next().await {
+        take(peer, decode(answer?)?);
+    }
+    Ok(())
+}
+
+fn merge(newest: &mut BTreeMap<RoleId, Copy>, copies: Vec<Copy>) {
+    let place = |copy: &Copy| (copy.listed.generation, copy.index);
+    for copy in copies {
+        if newest.get(&copy.listed.role).is_none_or(|known| place(known) < place(&copy)) {
+            newest.insert(copy.listed.role.clone(), copy);
+        }
+    }
+}
+
+fn decode(answer: Done) -> Result<Copies, Failure> {
     let Done::Report(json) = answer else { return Err(Failure::Invalid("no report came".into())) };
     serde_json::from_slice(&json).map_err(|why| Failure::Invalid(format!("a bad report: {why}")))
 }
@@ -119,7 +161,8 @@ mod tests {
             };
             seconds.set(seconds.get() + 4);
             let later = (0..1000).map(copy).filter(|it| Some(&it.listed.role) > after.as_ref());
-            let page = Vec::from_iter(later.take(Topic::MAX_ROLES));
+            let page =
+                Copies { copies: later.take(Topic::MAX_ROLES).collect(), omits_deleted: false };
             Ok(Done::Report(serde_json::to_vec(&page).unwrap().into()))
         };
         let selection = Selection { kind: None, after: None, limit: 1 };

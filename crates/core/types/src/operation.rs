@@ -182,7 +182,7 @@ pub enum Topic {
     Clock,
     /// The whole fabric's health, as far as it has heard.
     Health,
-    /// Its copies of the first 256 roles, in order of address.
+    /// Its copies of the first 256 roles in its memory, in order of address.
     Replicas {
         /// Only this kind.
         kind: Option<SmolStr>,
@@ -194,6 +194,8 @@ pub enum Topic {
     /// The taken-down chunks that calls in its replicas still have, each with the role. It answers
     /// once it knows of this many takedowns.
     Lent(u64),
+    /// Its copies of these roles, of which there are at most 256.
+    Copies(Vec<RoleId>),
 }
 
 impl Topic {

@@ -144,6 +144,6 @@ impl Replicas {
             cx.mark("takedown-rewrites-role-journal");
             self.carried.wants_checkpoint = true;
         }
-        self.carried.look_at = cx.now + REST + Duration::from_secs(self.state_bytes >> 20);
+        self.carried.look_at = cx.now + REST + Duration::from_secs(self.totals.state_bytes >> 20);
     }
 }

@@ -6,6 +6,7 @@ use super::entry::Entry;
 use super::log::Log;
 use super::partial::Page;
 use super::replicas::Replicas;
+use super::shelves::Key;
 use alloc::vec::Vec;
 use selvedge_role::Lifecycle;
 use selvedge_store::Lsn;
@@ -24,10 +25,15 @@ const LEAST_BYTES: u64 = 2 << 10;
 /// How often it sees whether the rest of an unfinished one has come to fit.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
+/// How many shelves it has read ahead.
+const SHELVES_AHEAD: usize = 64;
+
 #[derive(Default)]
 pub struct Checkpoint {
     /// While one runs: the roles still to write.
     remaining: Option<Vec<RoleId>>,
+    /// After those it goes through the shelves. This is the last point of the last one listed.
+    shelved_to: Option<Key>,
     /// What the start found, while that may save space, and when to look at it next.
     found: Option<Coverage>,
     look_at: Time,
@@ -77,6 +83,7 @@ impl Checkpoint {
         self.remaining = Some(write_slots(replicas, found, file));
         self.written = done + replicas.journal.pending_bytes() - before;
         (self.found, self.is_damaged) = (None, false);
+        (self.shelved_to, replicas.shelves.in_checkpoint) = (None, None);
     }
 
     fn is_needed(&self, replicas: &Replicas) -> bool {
@@ -99,7 +106,7 @@ impl Checkpoint {
 
     fn is_due(&self, replicas: &Replicas, budget: &Budget) -> bool {
         let least = replicas.tuning.checkpoint_bytes.min(budget.base());
-        let usual = least.max(3 * replicas.state_bytes).max(2 * budget.checkpoint);
+        let usual = least.max(3 * replicas.totals.state_bytes).max(2 * budget.checkpoint);
         let bytes = replicas.journal.bytes();
         let is_large =
             bytes > usual.max(LEAST_BYTES) || bytes > LEAST_BYTES && budget.wants_checkpoint(bytes);
@@ -127,6 +134,13 @@ impl Checkpoint {
         let share = before.clamp(share, 4 * share);
         let (mut spent, mut is_done) = (0, false);
         while !is_done && spent < share {
+            if self.remaining.as_ref().is_some_and(Vec::is_empty)
+                && !cx.bug("checkpoint-skips-shelves")
+                && let Some(is_listed) = self.list_shelf(replicas)
+            {
+                spent += if is_listed { 0 } else { share };
+                continue;
+            }
             match self.write_part(cx, replicas, share) {
                 Some(bytes) => spent += bytes,
                 None => is_done = true,
@@ -139,6 +153,24 @@ impl Checkpoint {
             self.excess_per_slot = excess.div_ceil(replicas.slots.len().max(1) as u64);
             (self.remaining, self.end) = (None, replicas.journal.last());
         }
+    }
+
+    /// Lists the roles that the next shelf may have kept from it, if there is such a shelf. Says
+    /// `false` while that is being read.
+    fn list_shelf(&mut self, replicas: &mut Replicas) -> Option<bool> {
+        let shelves = &mut replicas.shelves;
+        shelves.in_checkpoint = None;
+        let key = shelves.after(self.shelved_to).next()?;
+        shelves.in_checkpoint = Some(key);
+        if !shelves.want(key) {
+            let ahead = Vec::from_iter(shelves.after(Some(key)).take(SHELVES_AHEAD));
+            ahead.into_iter().for_each(|key| _ = shelves.want(key));
+            return Some(false);
+        }
+        self.shelved_to = Some((key.0, shelves.end_of(key)));
+        let roles = replicas.roles_of(key).filter(|role| replicas.roles[*role].was_away);
+        self.remaining = Some(roles.cloned().collect());
+        Some(true)
     }
 
     /// Writes about `bytes` of one role, if one is left, and says how much that was in memory.
@@ -177,13 +209,17 @@ impl Checkpoint {
 
 fn estimate(replicas: &Replicas) -> u64 {
     let (roles, slots) = (replicas.count() as u64, replicas.slots.len() as u64);
-    replicas.state_bytes + roles * ROLE_BYTES + slots * SLOT_BYTES
+    replicas.totals.state_bytes
+        + replicas.shelves.away().1
+        + roles * ROLE_BYTES
+        + slots * SLOT_BYTES
 }
 
 /// Writes what the files from `file` on lack, but for the roles' states. Returns the roles whose
 /// states they lack, with the one to begin with last.
 fn write_slots(replicas: &mut Replicas, found: &Coverage, file: u64) -> Vec<RoleId> {
     let (mut caught_up_in, mut entries, mut roles) = (Vec::new(), Vec::new(), Vec::new());
+    let has_shelves = replicas.shelves.after(None).next().is_some();
     for (&slot, contents) in &replicas.slots {
         if contents.caught_up_in > ViewVersion(0) {
             caught_up_in.push((slot, contents.caught_up_in));
@@ -197,7 +233,10 @@ fn write_slots(replicas: &mut Replicas, found: &Coverage, file: u64) -> Vec<Role
                     .push(Entry::Fence { slot, fence: Fence { role: role.clone(), generation } });
             }
         }
-        for role in &contents.roles {
+        for role in contents.roles.iter() {
+            if has_shelves && replicas.roles[role].was_away {
+                continue;
+            }
             if !found.has_state(file, role) {
                 roles.push(role.clone());
             } else if !found.has_seal(file, role) {

@@ -72,6 +72,11 @@ impl Coverage {
         if let Some((role, file)) = whole.filter(|&(_, file)| file > 0) {
             self.states.insert(role.clone(), file);
         }
+        // A checkpoint writes all that has been on a shelf.
+        if self.states.len().max(self.seals.len()) > 2 * replicas.roles.len() + 4096 {
+            self.states.retain(|role, _| replicas.get(role).is_some());
+            self.seals.retain(|role, _| replicas.get(role).is_some());
+        }
     }
 
     pub fn has_state(&self, file: u64, role: &RoleId) -> bool {

@@ -59,7 +59,9 @@ impl Process {
         }
         while let Some(notice) = self.replicas.journal.poll() {
             match notice {
-                JournalNotice::Record(it) => self.recovery.replay(&mut self.replicas, &it).unwrap(),
+                JournalNotice::Record(it) => {
+                    assert!(self.recovery.replay(&mut self.replicas, &it).unwrap())
+                }
                 JournalNotice::Opened { damaged, .. } => {
                     assert!(!damaged);
                     self.checkpoint.take_over(core::mem::take(&mut self.recovery.coverage), false);
@@ -81,7 +83,7 @@ impl Process {
     fn image(&self) -> Image {
         let mut image = Image { blank: self.replicas.blank, ..Image::default() };
         for (&slot, contents) in &self.replicas.slots {
-            for role in &contents.roles {
+            for role in contents.roles.iter() {
                 let replica = self.replicas.get(role).unwrap();
                 let copy = (replica.seal, replica.log.last(), replica.log.snapshot());
                 image.roles.insert(role.clone(), copy);

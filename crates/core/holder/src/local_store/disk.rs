@@ -110,8 +110,11 @@ impl LocalStore {
             + self.view.pins().len() as u64 * VIEW_BYTES_PER_PIN
             + self.view.lost_chunks().len() as u64 * VIEW_BYTES_PER_LOST_CHUNK;
         let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
-        let (chunk_bytes, removed_segments) =
-            (chunk_bytes + self.cache.written, removed_segments + self.cache.removed);
+        let shelves = self.replicas.shelves.traffic();
+        let (chunk_bytes, removed_segments) = (
+            chunk_bytes + self.cache.written + shelves.0,
+            removed_segments + self.cache.removed + shelves.1,
+        );
         let (journal_bytes, is_compacting) = (journal.written_bytes(), progress.is_some());
         let traffic = Traffic { journal_bytes, chunk_bytes, removed_segments, is_compacting };
         self.gauge.reckon(cx, journal, traffic);

@@ -54,6 +54,17 @@ pub struct Heeded {
 }
 
 impl Entry<'_> {
+    /// The role whose replica it changes.
+    pub fn role(&self) -> Option<&RoleId> {
+        match self {
+            Entry::Seal { role, .. }
+            | Entry::Patch { role, .. }
+            | Entry::Page { role, .. }
+            | Entry::Copy { role, .. } => Some(role),
+            _ => None,
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         self.encode_with(())
     }

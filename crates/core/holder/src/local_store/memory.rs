@@ -4,7 +4,7 @@
 //! it a part too, or one of them could make its holders full, and cost them their slots.
 //! Large and new roles are refused first, so one that grows without end does not stop the others.
 
-use super::LocalStore;
+use super::{LocalStore, Replica};
 use selvedge_store::IndexBudget;
 use selvedge_types::{MAX_CHUNK_BYTES, RoleId};
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,6 @@ use serde::{Deserialize, Serialize};
 const ROLE_BYTES: u64 = 1536;
 /// The same for a deleted role that is packed: its places in the tables.
 const PACKED_ROLE_BYTES: u64 = 128;
-/// About the least that such a role takes with its state.
-const DELETED_ROLE_BYTES: u64 = 384;
 /// Deleted roles may take this part of the budget beside it, since no operator can free them.
 const DELETED_PART: u64 = 2;
 /// What async calls hold may take this part of the budget beside it, and two chunks. It would
@@ -34,6 +32,42 @@ const WORKING_BYTES: u64 = 128 << 20;
 pub struct RoleMemory {
     budget: u64,
     used: u64,
+}
+
+/// What some replicas in memory take.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub memory: u64,
+    /// The part of that which deleted roles take.
+    pub deleted_memory: u64,
+    /// The size of their states, and of what their async calls hold in those.
+    pub state_bytes: u64,
+    pub held_bytes: u64,
+}
+
+impl Totals {
+    pub fn of(replica: &Replica) -> Totals {
+        Totals {
+            memory: replica.memory(),
+            deleted_memory: if replica.is_deleted { replica.memory() } else { 0 },
+            state_bytes: replica.log.state_bytes(),
+            held_bytes: replica.log.held_bytes(),
+        }
+    }
+
+    pub fn replace(&mut self, old: Totals, new: Totals) {
+        self.memory = self.memory + new.memory - old.memory;
+        self.deleted_memory = self.deleted_memory + new.deleted_memory - old.deleted_memory;
+        self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
+        self.held_bytes = self.held_bytes + new.held_bytes - old.held_bytes;
+    }
+}
+
+impl Replica {
+    pub(super) fn memory(&self) -> u64 {
+        let tables = if self.log.is_packed() { PACKED_ROLE_BYTES } else { ROLE_BYTES };
+        tables + self.log.state_bytes() + self.log.tail_bytes()
+    }
 }
 
 impl LocalStore {
@@ -76,12 +110,9 @@ impl LocalStore {
 
     /// About what the peer's copies of roles take of the budget.
     pub fn role_memory(&self) -> u64 {
-        let replicas = &self.replicas;
-        let open = replicas.count() as u64 - replicas.packed;
-        let roles = open * ROLE_BYTES + replicas.packed * PACKED_ROLE_BYTES;
-        let beside =
-            (replicas.packed * DELETED_ROLE_BYTES).min(self.tuning.memory_bytes / DELETED_PART);
-        (replicas.state_bytes + replicas.tail_bytes + roles).saturating_sub(beside)
+        let (totals, shelves) = (self.replicas.totals, self.replicas.shelves.memory());
+        let beside = (totals.deleted_memory + shelves).min(self.tuning.memory_bytes / DELETED_PART);
+        totals.memory + shelves - beside
     }
 
     /// Whether this peer may go on copying `role`, while unfinished copies take `pending` bytes.
@@ -94,7 +125,10 @@ impl LocalStore {
     /// Whether this peer's copy of `role` may grow, or be made.
     pub fn has_memory_for(&self, role: &RoleId) -> bool {
         let beside = self.role_budget() / HELD_PART + 2 * MAX_CHUNK_BYTES as u64;
-        self.has_room(role, self.role_memory().saturating_sub(self.replicas.held_bytes.min(beside)))
+        self.has_room(
+            role,
+            self.role_memory().saturating_sub(self.replicas.totals.held_bytes.min(beside)),
+        )
     }
 
     /// Whether the async calls of `role` may take chunks and other results.

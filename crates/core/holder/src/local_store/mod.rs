@@ -1,6 +1,7 @@
 //! What the peer holds: its slots, and their role replicas, fences and chunks.
 
 mod budget;
+mod by_point;
 mod carried;
 mod checkpoint;
 mod copying;
@@ -22,6 +23,7 @@ mod quiet;
 mod record;
 mod recovery;
 mod replicas;
+mod shelves;
 mod slots;
 mod trust;
 
@@ -29,6 +31,7 @@ use crate::DataPlaneTuning;
 use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
+pub use digest::Digest;
 use entry::Entry;
 pub use entry::Heeded;
 pub use gated::Gated;
@@ -45,7 +48,8 @@ use selvedge_store::{Journal, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone};
 use selvedge_types::net::{Endpoint, Lane, Message};
 use selvedge_types::{
-    Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion,
+    Bytes, Cx, Duration, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Time, TrustLevel,
+    ViewVersion,
 };
 use selvedge_view::{Holdings, Taken, View};
 pub use slots::{Slot, Slots};
@@ -96,6 +100,9 @@ pub struct LocalStore {
     cache: selvedge_cache::Usage,
     trust: Trust,
     recovery: Recovery,
+    /// The record at which replay waits for the shelves, and what the journal has read meanwhile.
+    paused_at: Option<Bytes>,
+    unreplayed: VecDeque<DiskDone>,
     checkpoint: Checkpoint,
     /// The most that each half of the disk allows, once it has been read.
     roles_opened: Option<TrustLevel>,
@@ -144,6 +151,8 @@ impl LocalStore {
             cache: Default::default(),
             trust: Trust::default(),
             recovery: Recovery::default(),
+            paused_at: None,
+            unreplayed: VecDeque::new(),
             checkpoint: Checkpoint::default(),
             roles_opened: None,
             chunks_opened: None,
@@ -200,12 +209,25 @@ impl LocalStore {
             self.gauge.on_surveyed(cx, done);
             return self.chunks.store_mut().try_again(cx);
         }
-        self.replicas.journal.on_disk(cx, done);
-        while let Some(notice) = self.replicas.journal.poll() {
+        if self.replicas.shelves.owns(done.tag) {
+            let hold =
+                if self.roles_opened.is_some() { self.tuning.resend } else { Duration::ZERO };
+            self.replicas.on_shelves_disk(cx, done, hold);
+        } else if self.paused_at.is_some() && self.replicas.journal.is_replaying() {
+            return self.unreplayed.push_back(done);
+        } else {
+            self.replicas.journal.on_disk(cx, done);
+        }
+        while let Some(notice) = self.next_notice(cx) {
             match notice {
                 JournalNotice::Record(record) => {
-                    if let Err(cause) = self.recovery.replay(&mut self.replicas, &record) {
-                        return cx.emit(Event::Fatal(cause));
+                    if self.replicas.awaits_shelving(cx) {
+                        return self.paused_at = Some(record);
+                    }
+                    match self.recovery.replay(&mut self.replicas, &record) {
+                        Ok(true) => {}
+                        Ok(false) => return self.paused_at = Some(record),
+                        Err(cause) => return cx.emit(Event::Fatal(cause)),
                     }
                 }
                 JournalNotice::Opened { damaged, .. } => {
@@ -228,6 +250,21 @@ impl LocalStore {
             self.gated_bytes -= gated.size();
             gated.release(cx, self);
         }
+    }
+
+    fn next_notice(&mut self, cx: &mut Cx) -> Option<JournalNotice> {
+        loop {
+            let paused_at = self.paused_at.take().map(JournalNotice::Record);
+            if let Some(notice) = paused_at.or_else(|| self.replicas.journal.poll()) {
+                return Some(notice);
+            }
+            self.replicas.journal.on_disk(cx, self.unreplayed.pop_front()?);
+        }
+    }
+
+    /// Moves deleted roles between memory and disk. One that `is_in_use` stays in memory.
+    pub fn shelve(&mut self, cx: &mut Cx, is_in_use: impl Fn(&RoleId) -> bool) {
+        self.replicas.shelve(cx, self.lets_roles_grow() || self.roles_opened.is_none(), is_in_use);
     }
 
     /// Takes up the peer's slots, once the disk is open.
@@ -498,7 +535,14 @@ impl LocalStore {
         if self.me.is_some() {
             self.pulse.flush(cx, (journal.durable(), chunks.extent(), chunks.store().slow_reads()));
         }
-        self.gauge.judge(cx, [journal.failure(), chunks.failure(), self.pulse.failure()]);
+        self.gauge.judge(
+            cx,
+            [
+                journal.failure().or(self.replicas.shelves.failure()),
+                chunks.failure(),
+                self.pulse.failure(),
+            ],
+        );
     }
 
     /// Does what is due.
@@ -510,6 +554,7 @@ impl LocalStore {
     /// When `tick` is next due.
     pub fn deadline(&self) -> Time {
         let stores = self.replicas.journal.deadline().min(self.chunks.deadline());
+        let stores = stores.min(self.replicas.shelves.deadline());
         let pulse = self.me.map_or(Time::NEVER, |_| self.pulse.deadline());
         stores.min(pulse).min(self.gauge.deadline()).min(self.trust.deadline())
     }

@@ -39,11 +39,15 @@ impl Recovery {
             .unwrap_or_default()
     }
 
-    pub fn replay(&mut self, replicas: &mut Replicas, record: &[u8]) -> Result<(), String> {
+    /// Says `false`, and does nothing, if the record must wait for its role to be read.
+    pub fn replay(&mut self, replicas: &mut Replicas, record: &[u8]) -> Result<bool, String> {
+        let entry = Entry::decode(record)?;
+        if !replicas.fetch_all(entry.role()) {
+            return Ok(false);
+        }
         self.closed = None;
         let (segments, ends) = (core::mem::take(&mut self.segments), self.ends.take());
         let earlier_pages = self.snapshot.take();
-        let entry = Entry::decode(record)?;
         replicas.carried.note_replayed(&entry);
         self.coverage.note(&entry, replicas, earlier_pages.is_some());
         replicas.copying = Copying::follow(replicas.copying.take(), &entry, replicas.slot_count);
@@ -65,7 +69,7 @@ impl Recovery {
             Entry::Patch { .. } => {}
             Entry::Page { role, pos, first, last, pairs } => {
                 let Some(mut snapshot) = first.then(State::new).or(earlier_pages) else {
-                    return Ok(());
+                    return Ok(true);
                 };
                 extend(&mut snapshot, pairs.into_owned());
                 if !last {
@@ -119,6 +123,6 @@ impl Recovery {
                 (self.segments, self.ends) = (segments, Entry::tail(record))
             }
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -2,13 +2,16 @@
 //!
 //! A change shows in memory at once. Whoever acknowledges it first waits for its [`Lsn`].
 
+use super::by_point::ByPoint;
 use super::carried::Carried;
 use super::copying::Copying;
 use super::digest::Sum;
 use super::entry::{Entry, Heeded};
 use super::fences::Fences;
 use super::log::{Log, page_of};
+use super::memory::Totals;
 use super::record::{Pos, Record};
+use super::shelves::Shelves;
 use crate::DataPlaneTuning;
 use alloc::borrow::Cow;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -36,6 +39,11 @@ pub struct Replica {
     pub lsn: Lsn,
     /// Whether it has timers or effects to see to.
     has_work: bool,
+    /// Whether it is deleted and has none. That follows from where its log ends, on every holder alike.
+    pub is_deleted: bool,
+    /// Whether its shelf has it as it is, and whether it has ever been only there.
+    pub(super) is_on_shelf: bool,
+    pub(super) was_away: bool,
     /// Whether its slot's [`Sum`] lists it as changed.
     pub(super) is_changed: bool,
 }
@@ -43,7 +51,8 @@ pub struct Replica {
 /// What the journal says about one slot.
 #[derive(Default)]
 pub struct Contents {
-    pub roles: Vec<RoleId>,
+    /// Those that are in memory.
+    pub roles: ByPoint,
     pub(super) sum: Sum,
     /// The generations below which it refuses roles' chunks.
     pub fences: Fences,
@@ -69,25 +78,21 @@ pub struct Replicas {
     pub(super) takedowns: Heeded,
     pub(super) carried: Carried,
     pub(super) copying: Option<Copying>,
-    /// The size of every role's state together.
-    pub(super) state_bytes: u64,
-    /// The same for their recent records.
-    pub(super) tail_bytes: u64,
-    /// The same for what their async calls hold, which is part of their states.
-    pub(super) held_bytes: u64,
+    pub(super) totals: Totals,
     /// The size of every slot's fences, and whose turn it is to give some up.
     pub(super) fence_bytes: u64,
     pub(super) next_to_thin: SlotId,
-    /// How many roles are deleted and packed.
-    pub(super) packed: u64,
+    /// The deleted roles that are in memory, and the others.
+    pub(super) deleted: ByPoint,
+    pub(super) shelves: Shelves,
     /// The slots of the roles that were last taken out of their sums, oldest first.
     taken_out: VecDeque<SlotId>,
-    /// Every role, in order.
+    /// Every role in memory, in order.
     names: BTreeSet<RoleId>,
     /// Those that have work, so that no view has to look at the others.
     working: BTreeSet<RoleId>,
     /// For the roles that are being pulled: the index after which each puller needs the records.
-    pins: BTreeMap<RoleId, BTreeMap<PeerId, u64>>,
+    pub(super) pins: BTreeMap<RoleId, BTreeMap<PeerId, u64>>,
 }
 
 impl Replicas {
@@ -107,12 +112,11 @@ impl Replicas {
             takedowns: Heeded::default(),
             carried: Carried::default(),
             copying: None,
-            state_bytes: 0,
-            tail_bytes: 0,
-            held_bytes: 0,
+            totals: Totals::default(),
             fence_bytes: 0,
             next_to_thin: SlotId(0),
-            packed: 0,
+            deleted: ByPoint::default(),
+            shelves: Shelves::default(),
             taken_out: VecDeque::new(),
             names: BTreeSet::new(),
             working: BTreeSet::new(),
@@ -125,7 +129,7 @@ impl Replicas {
         &self.journal
     }
 
-    /// The copy of this role, if there is one.
+    /// The copy of this role, if there is one [at hand](Replicas::fetch).
     pub fn get(&self, role: &RoleId) -> Option<&Replica> {
         self.roles.get(role)
     }
@@ -152,7 +156,7 @@ impl Replicas {
 
     /// How many roles there are.
     pub fn count(&self) -> usize {
-        self.roles.len()
+        self.roles.len() + self.shelves.away().0 as usize
     }
 
     /// What is kept for the slot.
@@ -190,41 +194,68 @@ impl Replicas {
         {
             self.sum_up(slot);
         }
-        let (slots, names, slot_count) = (&mut self.slots, &mut self.names, self.slot_count);
-        let replica = self.roles.entry(role.clone()).or_insert_with(|| {
-            slots.entry(role.slot(slot_count)).or_default().roles.push(role.clone());
-            names.insert(role.clone());
-            Replica::default()
-        });
+        if !self.roles.contains_key(role) {
+            assert!(self.is_at_hand(role), "{role} would begin anew, though it may be on a shelf");
+            self.insert(role.clone(), Replica::default());
+        }
+        let replica = self.roles.get_mut(role).expect("it has just been found or made");
+        replica.is_on_shelf = false;
         if !core::mem::replace(&mut replica.is_changed, true) {
-            let slot = role.slot(slot_count);
-            slots.entry(slot).or_default().sum.take_out(role, replica);
+            let slot = role.slot(self.slot_count);
+            self.slots.entry(slot).or_default().sum.take_out(role, replica);
             self.taken_out.push_back(slot);
         }
         replica
     }
 
+    /// Puts an idle role in memory. Its slot's digest stays as it is.
+    pub(super) fn insert(&mut self, role: RoleId, replica: Replica) {
+        self.slots.entry(role.slot(self.slot_count)).or_default().roles.insert(&role);
+        self.names.insert(role.clone());
+        if replica.is_deleted {
+            self.deleted.insert(&role);
+        }
+        self.totals.replace(Totals::default(), Totals::of(&replica));
+        let earlier = self.roles.insert(role, replica);
+        assert!(earlier.is_none(), "a role is in memory twice");
+    }
+
+    /// Takes a role out of memory. Its slot's digest stays as it is.
+    pub(super) fn remove(&mut self, role: &RoleId) {
+        let replica = self.roles.remove(role).expect("only a replica is removed");
+        if let Some(contents) = self.slots.get_mut(&role.slot(self.slot_count)) {
+            contents.roles.remove(role);
+        }
+        self.names.remove(role);
+        self.working.remove(role);
+        self.deleted.remove(role);
+        self.totals.replace(Totals::of(&replica), Totals::default());
+    }
+
     /// Changes a role's log, and keeps its seal and the total size in step.
     pub(super) fn edit(&mut self, role: &RoleId, lsn: Lsn, change: impl FnOnce(&mut Log)) {
         let replica = self.replica(role);
-        let before =
-            (replica.log.state_bytes(), replica.log.tail_bytes(), replica.log.held_bytes());
-        let was_packed = replica.log.is_packed();
+        let before = Totals::of(replica);
         change(&mut replica.log);
-        let is_packed = replica.log.is_packed();
         replica.seal = replica.seal.max(replica.log.last().generation);
         replica.lsn = lsn;
-        let after = (replica.log.state_bytes(), replica.log.tail_bytes(), replica.log.held_bytes());
-        let has_work = !selvedge_role::is_idle(&replica.log.state());
-        match (core::mem::replace(&mut replica.has_work, has_work), has_work) {
+        let state = replica.log.state();
+        let has_work = !selvedge_role::is_idle(&state);
+        let is_deleted = !has_work && selvedge_role::listing::is_gone(&state);
+        let had_work = core::mem::replace(&mut replica.has_work, has_work);
+        let was_deleted = core::mem::replace(&mut replica.is_deleted, is_deleted);
+        let after = Totals::of(replica);
+        self.totals.replace(before, after);
+        match (had_work, has_work) {
             (false, true) => _ = self.working.insert(role.clone()),
             (true, false) => _ = self.working.remove(role),
             _ => {}
         }
-        self.state_bytes = self.state_bytes + after.0 - before.0;
-        self.tail_bytes = self.tail_bytes + after.1 - before.1;
-        self.held_bytes = self.held_bytes + after.2 - before.2;
-        self.packed = self.packed + u64::from(is_packed) - u64::from(was_packed);
+        match (was_deleted, is_deleted) {
+            (false, true) => self.deleted.insert(role),
+            (true, false) => self.deleted.remove(role),
+            _ => {}
+        }
     }
 
     pub(super) fn write(&mut self, entry: &Entry) -> Lsn {
@@ -412,15 +443,8 @@ impl Replicas {
     pub(super) fn forget(&mut self, slot: SlotId) -> bool {
         let Some(contents) = self.slots.remove(&slot) else { return false };
         self.fence_bytes -= contents.fences.bytes();
-        for role in &contents.roles {
-            let Some(replica) = self.roles.remove(role) else { continue };
-            self.names.remove(role);
-            self.working.remove(role);
-            self.tail_bytes -= replica.log.tail_bytes();
-            self.packed -= u64::from(replica.log.is_packed());
-            self.state_bytes -= replica.log.state_bytes();
-            self.held_bytes -= replica.log.held_bytes();
-        }
+        contents.roles.iter().for_each(|role| self.remove(role));
+        self.shelves.forget(slot);
         true
     }
 }

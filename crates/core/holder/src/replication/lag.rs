@@ -37,6 +37,10 @@ impl Lags {
         }
     }
 
+    pub fn has(&self, role: &RoleId) -> bool {
+        self.0.contains_key(role)
+    }
+
     /// How many copies are noted.
     pub fn count(&self) -> usize {
         self.0.len()

@@ -149,6 +149,11 @@ impl Pulls {
         self.lags.iter(store)
     }
 
+    /// Whether the role is being pulled, or is noted as behind.
+    pub fn awaits(&self, role: &RoleId) -> bool {
+        self.running.contains_key(role) || self.lags.has(role)
+    }
+
     /// The peer that the role is being pulled from.
     pub fn source_of(&self, role: &RoleId) -> Option<PeerId> {
         self.running.get(role).map(|pull| pull.source)

@@ -189,6 +189,9 @@ impl Activation {
         }
         self.yield_if_far_behind(cx, ocx);
         let (store, role) = (&mut *ocx.store, &self.role);
+        if !store.replicas.fetch(role) {
+            return;
+        }
         let Some(config) = store.trusted_slot(self.slot).map(|slot| &slot.config) else { return };
         match self.phase {
             Phase::Waiting if config.missing.is_empty() => {

@@ -71,11 +71,24 @@ impl Owners {
 
     /// The peer now trusts its copy of the slot.
     pub fn wake_slot(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, slot: SlotId) {
-        let created = ocx.store.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
+        let created =
+            ocx.store.replicas.contents(slot).into_iter().flat_map(|held| held.roles.iter());
         let active = created.filter(|role| self.active.contains_key(*role)).cloned();
         let roles: Vec<_> =
             active.chain(self.unborn.get(&slot).into_iter().flatten().cloned()).collect();
         roles.iter().for_each(|role| self.with(cx, ocx, role, Activation::advance));
+    }
+
+    /// Some of the slot's deleted roles have been read.
+    pub fn on_fetched(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, slot: SlotId) {
+        for role in self.unborn.get(&slot).cloned().unwrap_or_default() {
+            self.with(cx, ocx, &role, Activation::advance);
+        }
+    }
+
+    /// Whether the role runs here, or is being activated.
+    pub fn is_active(&self, role: &RoleId) -> bool {
+        self.active.contains_key(role)
     }
 
     pub(super) fn take_wakeups(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {

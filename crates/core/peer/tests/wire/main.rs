@@ -18,6 +18,7 @@ mod refusals;
 mod restores;
 mod roles;
 mod rot;
+mod shelves;
 mod space;
 mod starts;
 mod stops;

@@ -304,6 +304,7 @@ fn a_floor_refuses_stale_owners_and_a_rightful_one_rises_above_it() {
 /// Makes and deletes `count` roles, and then makes one again after a restart.
 fn make_and_delete(count: u64) {
     let mut fabric = fabric();
+    fabric.most_deliveries = usize::MAX;
     for name in 100..100 + count {
         call(&mut fabric, Depot::at(name).keep(0, 1)).expect("a new role has room");
         delete(&mut fabric, name);
@@ -318,8 +319,7 @@ fn deleted_roles_give_their_memory_back() {
 }
 
 #[test]
-#[should_panic(expected = "a new role has room")]
-fn known_issue_enough_deleted_roles_still_fill_the_budget() {
+fn deleted_roles_of_three_times_the_budget_leave_room() {
     make_and_delete(2000);
 }
 

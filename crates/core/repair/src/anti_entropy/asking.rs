@@ -126,8 +126,8 @@ impl AntiEntropy {
             *progress = Progress::Asked(number);
             round.retry_at = now + retry_wait(store, round.retries);
             self.retry_at = self.retry_at.min(round.retry_at);
-            let after = round.paged.get(&fellow).map(|(role, _)| role.clone());
-            Some(Question::about(store, slot, held, after))
+            let first = round.paged.get(&fellow).map_or(0, |(point, _)| *point);
+            Some(Question::about(store, slot, held, first))
         };
         while let Some((fellow, number, batch)) = self.flow.next(now, &mut question) {
             store.send(cx, fellow, Lane::Data, &AntiEntropyMessage::Questions(batch, number));
@@ -283,8 +283,8 @@ impl AntiEntropy {
             match progress {
                 Progress::Taking { .. } if pulls.has_long_queue() => {}
                 Progress::Taking { logs, .. } => {
-                    let logs =
-                        logs.iter().filter(|(role, last)| store.replicas.last_of(role) < *last);
+                    logs.retain(|(role, last)| store.replicas.last_of(role) < *last);
+                    let logs = logs.iter().filter(|(role, _)| store.replicas.fetch_later(role));
                     logs.for_each(|(role, last)| pulls.queue(role, *peer, *last));
                 }
                 Progress::Taken(_) if !stuck => {}

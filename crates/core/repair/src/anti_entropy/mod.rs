@@ -25,13 +25,16 @@ use enough::{is_enough, is_quorum_bereft, replaces_bereft};
 use flow::{BatchNumber, Flow};
 use initial_rounds::InitialRounds;
 use queue::QuestionQueue;
-use report::Report;
 pub use report::{AntiEntropyMessage, disclaim};
+use report::{Question, Report};
 use selvedge_holder::local_store::{LocalStore, Pinned, Pos, Slot};
 use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
 use selvedge_store::Lsn;
-use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion};
+use selvedge_types::net::Lane;
+use selvedge_types::{
+    Cx, Duration, Generation, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion,
+};
 use selvedge_view::MemberRequest;
 pub use sparing::Sparing;
 use survivor::Survivors;
@@ -55,17 +58,19 @@ enum Progress {
         copy: CopyState,
         logs: Vec<(RoleId, Pos)>,
         ticket: Option<u64>,
-        /// The last role of this page, if another follows.
-        until: Option<RoleId>,
+        /// The member's seals and logs that have yet to be compared with this peer's.
+        unread: Vec<(RoleId, Generation, Pos)>,
+        /// Where the next page begins, if one follows.
+        next: Option<u64>,
     },
     Taken(CopyState),
 }
 
 struct Round {
     sources: ArrayVec<(PeerId, Progress), 3>,
-    /// For a source whose report takes several pages: the last role taken, and the least that
+    /// For a source whose report takes several pages: the point of the next, and the least that
     /// the source has claimed, since it may restart between pages.
-    paged: BTreeMap<PeerId, (RoleId, CopyState)>,
+    paged: BTreeMap<PeerId, (u64, CopyState)>,
     retry_at: Time,
     retries: u32,
     /// Whether a role, a request or a move waits for it, so that its questions skip the queue.
@@ -86,6 +91,8 @@ pub struct AntiEntropy {
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
     flow: Flow,
     queue: QuestionQueue,
+    /// Fellows' questions that wait for deleted roles to be read.
+    put_off: BTreeMap<(SlotId, PeerId), Question>,
     initial_rounds: Option<InitialRounds>,
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
@@ -120,6 +127,7 @@ impl AntiEntropy {
             begin_at: Time::NEVER,
             flow: Flow::default(),
             queue: QuestionQueue::default(),
+            put_off: BTreeMap::new(),
             initial_rounds: None,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
@@ -145,6 +153,7 @@ impl AntiEntropy {
         skipped: bool,
     ) {
         self.flow.on_view(&store.view);
+        self.put_off.retain(|_, question| question.is_current(store));
         self.survivors.on_view(cx, store, entered, skipped, |member_request| {
             upcalls.member_requests.push(member_request)
         });
@@ -253,7 +262,9 @@ impl AntiEntropy {
     ) {
         match message {
             AntiEntropyMessage::Questions(questions, number) => {
-                for (slot, same) in report::answer(cx, store, from, &questions, number) {
+                let put_off =
+                    |it: &Question| _ = self.put_off.insert((it.slot(), from), it.clone());
+                for (slot, same) in report::answer(cx, store, from, &questions, number, put_off) {
                     if same {
                         self.written.forget(slot);
                     } else if store.slots.get(slot).is_some_and(|held| !held.has_gathered())
@@ -309,18 +320,8 @@ impl AntiEntropy {
         from: PeerId,
         report: Report,
     ) {
-        let Report {
-            slot,
-            epoch,
-            copy,
-            same_chunks,
-            is_suspect,
-            logs,
-            fences,
-            floor,
-            after,
-            until,
-        } = report;
+        let Report { slot, epoch, copy, same_chunks, is_suspect, logs, fences, floor, first, next } =
+            report;
         let current = store.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
         // This answers an earlier question. The present one will now never be asked, and it might
         // have shown the member that it lacks something.
@@ -331,7 +332,7 @@ impl AntiEntropy {
         }
         let Some(round) = self.rounds.get_mut(&slot).filter(|_| current) else { return };
         let paged = round.paged.get(&from);
-        if paged.map(|(role, _)| role) != after.as_ref() {
+        if paged.map_or(0, |(point, _)| *point) != first {
             return;
         }
         let copy = paged.map_or(copy, |(_, earlier)| copy.least(*earlier));
@@ -349,25 +350,68 @@ impl AntiEntropy {
         for fence in &fences {
             store.replicas.raise_fence(slot, fence);
         }
-        let mut lacking = Vec::new();
-        for (role, seal, last) in logs {
-            store.replicas.seal(&role, seal);
-            if store.replicas.last_of(&role) < last {
-                pulls.queue(&role, from, last);
-                lacking.push((role, last));
-            }
-        }
-        if !lacking.is_empty() {
-            round.copying_since.get_or_insert(cx.now);
-        }
-        let ticket = (!same_chunks && until.is_none()).then(|| {
+        let ticket = (!same_chunks && next.is_none()).then(|| {
             self.tickets = self.tickets.wrapping_add(1);
             let ticket = u64::from(self.tickets) << 32 | u64::from(slot.0);
             store.chunks.learn(cx, slot, from, (epoch, copy.name_losses), ticket);
             ticket
         });
-        *progress = Progress::Taking { copy, logs: lacking, ticket, until };
+        *progress = Progress::Taking { copy, logs: Vec::new(), ticket, unread: logs, next };
+        self.compare_logs(cx, store, pulls, slot);
+    }
+
+    /// Takes the seals that the slot's reports list and asks for newer logs, as far as this peer's
+    /// own are at hand.
+    fn compare_logs(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        pulls: &mut Pulls,
+        slot: SlotId,
+    ) {
+        let Some(round) = self.rounds.get_mut(&slot) else { return };
+        for (source, progress) in &mut round.sources {
+            let Progress::Taking { logs, unread, .. } = progress else { continue };
+            for (role, seal, last) in core::mem::take(unread) {
+                if !store.replicas.fetch_later(&role) {
+                    unread.push((role, seal, last));
+                    continue;
+                }
+                store.replicas.seal(&role, seal);
+                if store.replicas.last_of(&role) < last {
+                    pulls.queue(&role, *source, last);
+                    logs.push((role, last));
+                    round.copying_since.get_or_insert(cx.now);
+                }
+            }
+        }
         self.review(cx, store, slot);
+    }
+
+    /// Some of the slot's deleted roles have been read.
+    pub fn on_fetched(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        pulls: &mut Pulls,
+        slot: SlotId,
+    ) {
+        let askers = self.put_off.range((slot, PeerId(0))..).map(|(key, _)| *key);
+        for key in Vec::from_iter(askers.take_while(|key| key.0 == slot)) {
+            if let Some((report, _)) = self.put_off[&key].answer(store) {
+                self.put_off.remove(&key);
+                store.send(
+                    cx,
+                    key.1,
+                    Lane::Data,
+                    &AntiEntropyMessage::Reports([report].into(), None),
+                );
+            }
+        }
+        let is_taking = |(_, it): &(PeerId, Progress)| matches!(it, Progress::Taking { .. });
+        if self.rounds.get(&slot).is_some_and(|round| round.sources.iter().any(is_taking)) {
+            self.compare_logs(cx, store, pulls, slot);
+        }
     }
 
     /// Notes that the names of a slot's chunks have been learned, or could not be.
@@ -393,12 +437,14 @@ impl AntiEntropy {
         let mut copies = ArrayVec::<(PeerId, CopyState), 4>::new();
         let mut turns_page = false;
         for (peer, progress) in &mut round.sources {
-            if let Progress::Taking { copy, logs, ticket, until } = progress {
+            if let Progress::Taking { copy, logs, ticket, unread, next } = progress {
                 // From the end only, so that a slot of many roles isn't searched after each pull.
                 while logs.pop_if(|(role, last)| store.replicas.last_of(role) >= *last).is_some() {}
-                if logs.is_empty() && ticket.is_none() {
-                    *progress = if let Some(until) = until.take() {
-                        round.paged.insert(*peer, (until, *copy));
+                // It may have been pulled and put away while a later one was awaited.
+                logs.last().inspect(|(role, _)| _ = store.replicas.fetch_later(role));
+                if logs.is_empty() && unread.is_empty() && ticket.is_none() {
+                    *progress = if let Some(next) = *next {
+                        round.paged.insert(*peer, (next, *copy));
                         (round.retries, turns_page) = (0, true);
                         Progress::Listed
                     } else {

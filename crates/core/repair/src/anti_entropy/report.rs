@@ -5,7 +5,7 @@ use super::flow::BatchNumber;
 use crate::handover::{Offer, Receipt};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
-use selvedge_holder::local_store::{LocalStore, Pos, Slot};
+use selvedge_holder::local_store::{Digest, LocalStore, Pos, Slot};
 use selvedge_types::net::{Lane, Manner, Message, Protocol};
 use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,14 @@ pub enum AntiEntropyMessage {
     },
 }
 
+impl AntiEntropyMessage {
+    /// The roles whose logs it offers.
+    pub fn offered_roles(&self) -> impl Iterator<Item = &RoleId> {
+        let offers = if let AntiEntropyMessage::Offers(offers) = self { &offers[..] } else { &[] };
+        offers.iter().flat_map(Offer::roles)
+    }
+}
+
 impl Message for AntiEntropyMessage {
     const PROTOCOL: Protocol = Protocol::AntiEntropy;
 
@@ -65,9 +73,9 @@ pub struct Question {
     slot: SlotId,
     epoch: ViewVersion,
     chunks: Summary,
-    roles: u64,
-    /// The roles up to this one have been taken.
-    after: Option<RoleId>,
+    roles: Digest,
+    /// The roles before this point have been taken.
+    first: u64,
 }
 
 /// One slot. The lists are left empty where the asker's digest showed that it has the same.
@@ -84,44 +92,76 @@ pub struct Report {
     pub fences: Vec<Fence>,
     /// Every page has it, since it may have replaced fences that an earlier page had yet to reach.
     pub floor: Generation,
-    /// The lists cover the roles between these, `until` included. `None` sets no bound.
-    pub after: Option<RoleId>,
-    pub until: Option<RoleId>,
+    /// The lists cover the roles from this point on, up to where the next page begins, if one does.
+    pub first: u64,
+    pub next: Option<u64>,
 }
 
 impl Question {
-    pub fn about(store: &LocalStore, slot: SlotId, held: &Slot, after: Option<RoleId>) -> Question {
+    pub fn about(store: &LocalStore, slot: SlotId, held: &Slot, first: u64) -> Question {
         let (chunks, roles) = (store.chunks.summary(slot), store.replicas.digest(slot));
-        Question { slot, epoch: held.config.epoch, chunks, roles, after }
+        Question { slot, epoch: held.config.epoch, chunks, roles, first }
     }
 }
 
-fn logs(store: &LocalStore, slot: SlotId) -> impl Iterator<Item = (&RoleId, Generation, Pos)> {
-    let roles = store.replicas.contents(slot).into_iter().flat_map(|contents| &contents.roles);
-    roles.filter_map(|role| {
-        let replica = store.replicas.get(role).filter(|replica| replica.seal > Generation(0))?;
-        Some((role, replica.seal, replica.log.last()))
-    })
-}
-
-fn fences(store: &LocalStore, slot: SlotId) -> impl Iterator<Item = (&RoleId, &Generation)> {
-    store.replicas.contents(slot).into_iter().flat_map(|contents| contents.fences.iter())
-}
-
-/// Fills in one page of the lists. Pages go by name, since a restart may change any other order.
-fn list(store: &LocalStore, report: &mut Report) {
-    let (slot, after) = (report.slot, report.after.as_ref());
+/// Fills in one page of the lists, unless its deleted roles must be read first.
+fn list(store: &mut LocalStore, report: &mut Report, with_deleted: bool) -> Option<()> {
+    let (slot, first) = (report.slot, report.first);
+    let mut last = if with_deleted { store.replicas.fetch_from(slot, first)? } else { u64::MAX };
+    let Some(contents) = store.replicas.contents(slot) else { return Some(()) };
     let page = (store.tuning.page_bytes / ROLE_BYTES) as usize;
-    let names = logs(store, slot).map(|log| log.0).chain(fences(store, slot).map(|fence| fence.0));
-    let mut names: Vec<_> = names.filter(|&role| Some(role) > after).collect();
-    let until = (names.len() > page).then(|| *names.select_nth_unstable(page).1);
-    let is_listed = |role| Some(role) > after && until.is_none_or(|until| role <= until);
-    let logs = logs(store, slot).filter(|log| is_listed(log.0));
-    report.logs.extend(logs.map(|(role, seal, last)| (role.clone(), seal, last)));
-    let fences = fences(store, slot).filter(|fence| is_listed(fence.0));
-    let fence = |(role, &generation): (&RoleId, _)| Fence { role: role.clone(), generation };
-    report.fences.extend(fences.map(fence));
-    report.until = until.cloned();
+    let points = contents.fences.iter().map(|(role, _)| role.point()).filter(|&it| it >= first);
+    let mut points =
+        Vec::from_iter(points.chain(contents.roles.from(first).take(page + 1).map(|it| it.0)));
+    if points.len() > page {
+        last = last.min(*points.select_nth_unstable(page).1);
+    }
+    let roles = contents.roles.from(first).take_while(|(point, _)| *point <= last);
+    report.logs.extend(roles.filter_map(|(_, role)| {
+        let replica = store.replicas.get(role).filter(|it| with_deleted || !it.is_deleted)?;
+        (replica.seal > Generation(0)).then(|| (role.clone(), replica.seal, replica.log.last()))
+    }));
+    let fences = contents.fences.iter().filter(|(role, _)| (first..=last).contains(&role.point()));
+    report
+        .fences
+        .extend(fences.map(|(role, &generation)| Fence { role: role.clone(), generation }));
+    report.next = last.checked_add(1);
+    Some(())
+}
+
+impl Question {
+    pub fn slot(&self) -> SlotId {
+        self.slot
+    }
+
+    pub fn is_current(&self, store: &LocalStore) -> bool {
+        store.slots.get(self.slot).is_some_and(|held| held.config.epoch == self.epoch)
+    }
+
+    /// The answer to a current question, and whether the asker has the same. There is none while
+    /// deleted roles are being read for it.
+    pub fn answer(&self, store: &mut LocalStore) -> Option<(Report, bool)> {
+        let Question { slot, epoch, chunks, roles, first } = *self;
+        store.replicas.sum_up(slot);
+        let mut report = Report {
+            slot,
+            epoch,
+            copy: CopyState::own(store, slot, store.slots.get(slot)?),
+            same_chunks: store.chunks.summary(slot) == chunks,
+            is_suspect: store.slots.is_suspect(slot),
+            logs: Vec::new(),
+            fences: Vec::new(),
+            floor: store.replicas.floor_of(slot),
+            first,
+            next: None,
+        };
+        let own = store.replicas.digest(slot);
+        if own != roles {
+            list(store, &mut report, own.deleted != roles.deleted)?;
+        }
+        let is_same = report.same_chunks && own == roles;
+        Some((report, is_same))
+    }
 }
 
 /// Answers `questions`, and says of each slot in its present epoch whether the asker has the same.
@@ -131,35 +171,19 @@ pub fn answer(
     from: PeerId,
     questions: &[Question],
     number: BatchNumber,
+    mut put_off: impl FnMut(&Question),
 ) -> Vec<(SlotId, bool)> {
     let (mut compared, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
-    for &Question { slot, epoch, chunks, roles, ref after } in questions {
-        store.replicas.sum_up(slot);
-        let Some(held) = store.slots.get(slot).filter(|held| held.config.epoch == epoch) else {
+    for question in questions {
+        if !question.is_current(store) {
+            continue;
+        }
+        let Some((report, is_same)) = question.answer(store) else {
+            put_off(question);
+            compared.push((question.slot, false));
             continue;
         };
-        let (copy, same_chunks) =
-            (CopyState::own(store, slot, held), store.chunks.summary(slot) == chunks);
-        let (logs, fences, after) = (Vec::new(), Vec::new(), after.clone());
-        let is_suspect = store.slots.is_suspect(slot);
-        let floor = store.replicas.floor_of(slot);
-        let mut report = Report {
-            slot,
-            epoch,
-            copy,
-            same_chunks,
-            is_suspect,
-            logs,
-            fences,
-            floor,
-            after,
-            until: None,
-        };
-        let same_roles = store.replicas.digest(slot) == roles;
-        if !same_roles {
-            list(store, &mut report);
-        }
-        compared.push((slot, same_chunks && same_roles));
+        compared.push((question.slot, is_same));
         items += 1 + report.logs.len() + report.fences.len();
         reports.push(report);
         if items >= ITEMS_PER_MESSAGE {
@@ -189,7 +213,7 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
         is_bereft: false,
         name_losses: 0,
     };
-    let report = |Question { slot, epoch, after, .. }| {
+    let report = |Question { slot, epoch, first, .. }| {
         let (logs, fences) = (Vec::new(), Vec::new());
         Report {
             slot,
@@ -200,8 +224,8 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
             logs,
             fences,
             floor: Generation(0),
-            after,
-            until: None,
+            first,
+            next: None,
         }
     };
     let reports = questions.into_iter().filter(is_current).map(report).collect();

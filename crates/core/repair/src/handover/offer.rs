@@ -34,6 +34,13 @@ pub struct Offer {
 }
 
 impl Offer {
+    /// The roles whose logs it offers.
+    pub fn roles(&self) -> impl Iterator<Item = &RoleId> {
+        self.items
+            .iter()
+            .filter_map(|it| if let Item::Log(role, _) = it { Some(role) } else { None })
+    }
+
     /// The chunks that it offers.
     pub fn chunks(&self) -> impl Iterator<Item = Hash> {
         self.items

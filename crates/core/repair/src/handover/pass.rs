@@ -2,7 +2,7 @@
 
 use super::offer::{Item, Offer, Receipt};
 use alloc::{vec, vec::Vec};
-use selvedge_chunks::Known;
+use selvedge_chunks::{Known, Loading};
 use selvedge_holder::local_store::{LocalStore, Pos};
 use selvedge_types::{Cx, Event, Fence, Hash, PeerId, PinId, SlotConfig, SlotId, ViewVersion};
 use selvedge_view::View;
@@ -14,8 +14,9 @@ const PINS_PER_ITEM: usize = 64;
 /// The roles go first, and then the chunks in order.
 pub(super) struct Pass {
     pub epoch: ViewVersion,
-    /// The logs and fences that are yet to be offered, once they have been listed.
-    roles: Option<Vec<Item>>,
+    /// The logs and fences that are listed and yet to be offered, and the point to list more from.
+    roles: Vec<Item>,
+    unlisted: Option<u64>,
     after: Option<Hash>,
     /// How many items have had to stay.
     pub kept: u32,
@@ -33,7 +34,15 @@ pub(super) struct Page {
 impl Pass {
     pub fn new(config: &SlotConfig) -> Pass {
         let (epoch, served) = (config.epoch, config.up.to_vec());
-        Pass { epoch, roles: None, after: None, kept: 0, has_freed: false, served }
+        Pass {
+            epoch,
+            roles: Vec::new(),
+            unlisted: Some(0),
+            after: None,
+            kept: 0,
+            has_freed: false,
+            served,
+        }
     }
 
     /// The next offer, and how many items it has looked at, which is none at the end. Names that
@@ -45,8 +54,15 @@ impl Pass {
         slot: SlotId,
     ) -> Known<(Option<Page>, usize)> {
         let most = (store.tuning.page_bytes / ITEM_BYTES).max(1) as usize;
-        let roles = self.roles.get_or_insert_with(|| role_items(store, slot));
-        let mut items = roles.split_off(roles.len().saturating_sub(most));
+        // Some stay listed until all have been, so the last page of roles is known as such.
+        while self.roles.len() <= most
+            && let Some(first) = self.unlisted
+        {
+            let last = store.replicas.fetch_from(slot, first).ok_or(Loading)?;
+            self.roles.extend(role_items(store, slot, first, last));
+            self.unlisted = last.checked_add(1);
+        }
+        let mut items = self.roles.split_off(self.roles.len().saturating_sub(most));
         let mut count = items.len();
         let names =
             items.is_empty().then(|| store.chunks.store().names_after(slot, self.after, most));
@@ -97,7 +113,7 @@ impl Pass {
                 self.has_freed |= store.chunks.store_mut().forget(cx, hash).is_ok();
             }
         }
-        if has_roles && self.kept == 0 && self.roles.as_ref().is_some_and(Vec::is_empty) {
+        if has_roles && self.kept == 0 && self.roles.is_empty() {
             store.replicas.drop_slot(slot);
             self.has_freed = true;
         }
@@ -145,12 +161,15 @@ impl Page {
     }
 }
 
-fn role_items(store: &LocalStore, slot: SlotId) -> Vec<Item> {
+/// The logs between two points, and with the first of all, the fences.
+fn role_items(store: &LocalStore, slot: SlotId, first: u64, last: u64) -> Vec<Item> {
     let Some(contents) = store.replicas.contents(slot) else { return Vec::new() };
-    let logs = contents.roles.iter().map(|role| (role, store.replicas.last_of(role)));
+    let roles = contents.roles.from(first).take_while(|(point, _)| *point <= last);
+    let logs = roles.map(|(_, role)| (role, store.replicas.last_of(role)));
     let logs = logs.filter(|(_, last)| *last > Pos::default());
     let fence = |(role, &generation)| Item::Fence(Fence { role: Clone::clone(role), generation });
     let logs = logs.map(|(role, last)| Item::Log(role.clone(), last));
     let floor = Some(contents.fences.floor()).filter(|it| it.0 > 0).map(Item::Floor);
-    logs.chain(contents.fences.iter().map(fence)).chain(floor).collect()
+    let fences = contents.fences.iter().map(fence).chain(floor);
+    logs.chain(fences.take_while(|_| first == 0)).collect()
 }

@@ -37,7 +37,7 @@ use receipts::Write;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::{Lane, Manner, Mannered, Message, Protocol};
 use selvedge_types::operation::RefusedEffect;
-use selvedge_types::{Cx, Duration, Hash, PeerId, SlotId, Time};
+use selvedge_types::{Cx, Duration, Hash, PeerId, RoleId, SlotId, Time};
 use selvedge_view::{Condition as DiskCondition, CopyReports};
 use serde::{Deserialize, Serialize};
 pub use summary::Cause;
@@ -79,6 +79,12 @@ impl HealthMessage {
             _ => None,
         });
         missed.collect()
+    }
+
+    /// The roles that it asks for.
+    pub fn asked_roles(&self) -> impl Iterator<Item = &RoleId> {
+        let writes = if let HealthMessage::Check(writes) = self { &writes[..] } else { &[] };
+        writes.iter().filter_map(|it| if let Write::Log(role, _) = it { Some(role) } else { None })
     }
 
     /// The chunks that it asks for.

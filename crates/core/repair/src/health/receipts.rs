@@ -260,6 +260,11 @@ impl Receipts {
         });
     }
 
+    /// Whether it has yet to hear that every holder has the role's last write.
+    pub fn awaits(&self, role: &RoleId) -> bool {
+        self.roles.contains_key(role)
+    }
+
     fn look_at_roles(&mut self, store: &LocalStore, me: PeerId, late: &mut Late) {
         self.roles.retain(|name, role| {
             let slot = store.slot_of(name);
