@@ -38,9 +38,9 @@ class Gateway:
         self.connection = http.client.HTTPConnection(address, timeout=60)
         self.headers = {"Authorization": f"Bearer {token}"}
 
-    def ask(self, method: str, path: str, body: bytes | None = None) -> Any:
-        """Repeats a request until it succeeds, for up to a minute."""
-        deadline = time.monotonic() + 60
+    def ask(self, method: str, path: str, body: bytes | None = None, patience: int = 60) -> Any:
+        """Repeats a request until it succeeds, for up to `patience` seconds."""
+        deadline = time.monotonic() + patience
         while time.monotonic() < deadline:
             try:
                 self.connection.request(method, path, body, self.headers)
@@ -55,12 +55,12 @@ class Gateway:
 
 
 class Fabric:
-    def __init__(self, program: str, folder: Path, peers: int) -> None:
+    def __init__(self, program: str, folder: Path, peers: int, *options: str) -> None:
         self.program, self.folder = program, folder
         self.links = [free_address() for _ in range(peers)]
         self.http = [free_address() for _ in range(peers)]
         hosts = [f"--host=h{n},s{n},{address}" for n, address in enumerate(self.links)]
-        init = [program, "init", f"--dir={folder}", *hosts]
+        init = [program, "init", f"--dir={folder}", *hosts, *options]
         subprocess.run(init, stdout=subprocess.DEVNULL, check=True)
         self.token = tomllib.loads((folder / "admin.toml").read_text())["token"]
         self.processes = [self.start(peer) for peer in range(peers)]
@@ -132,8 +132,9 @@ def compare(what: str, without: list[float], beside: list[float]) -> None:
     print(f"{what}: {more:+.0f} ms (without {runs[0]}, with {runs[1]})", flush=True)
 
 
-def create_roles(fabric: Fabric, count: int) -> None:
-    """Calls each once, a thousand at a time."""
+def create_roles(fabric: Fabric, count: int) -> list[int]:
+    """Calls each once, a thousand at a time, and gives the numbers of those that answered."""
+    made = []
     gateways = [fabric.gateway(number % 3) for number in range(1000)]
     head = f"HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {fabric.token}\r\nContent-Length: 11"
     with ExitStack() as stack:
@@ -144,12 +145,15 @@ def create_roles(fabric: Fabric, count: int) -> None:
             for number, each in enumerate(sockets, first):
                 request = f'POST /v1/roles/list/idle-{number}/append {head}\r\n\r\n{{"value":1}}'
                 each.sendall(request.encode())
-            for each in sockets:
-                while (part := each.recv(4096)) and not part.rstrip().endswith(b"}"):
-                    pass
-    made = fabric.gateway(0).ask("GET", "/v1/status")["role_replicas"]
-    if made < count * 0.99:
-        raise SystemExit(f"only {made} roles were made")
+            for number, each in enumerate(sockets, first):
+                reply = b""
+                while not reply.rstrip().endswith(b"}") and (part := each.recv(4096)):
+                    reply += part
+                if reply.startswith(b"HTTP/1.1 200"):
+                    made.append(number)
+    if len(made) < count * 0.99:
+        raise SystemExit(f"only {len(made)} roles were made")
+    return made
 
 
 def idle_roles(fabric: Fabric, count: int = 500_000) -> None:

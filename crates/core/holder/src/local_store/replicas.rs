@@ -13,9 +13,9 @@ use super::memory::Totals;
 use super::record::{Pos, Record};
 use super::shelves::Shelves;
 use crate::DataPlaneTuning;
-use alloc::borrow::Cow;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
+use alloc::{borrow::Cow, boxed::Box};
 use core::ops::Bound;
 use selvedge_role::State;
 use selvedge_store::{Extent, Journal, Lsn};
@@ -65,7 +65,8 @@ pub struct Replicas {
     pub(super) journal: Journal,
     pub(super) tuning: DataPlaneTuning,
     pub(super) slot_count: u32,
-    pub(super) roles: Table<RoleId, Replica>,
+    /// They are boxed, since the table moves all its entries at once when it doubles.
+    pub(super) roles: Table<RoleId, Box<Replica>>,
     pub(super) slots: BTreeMap<SlotId, Contents>,
     /// The disk lost data, so a slot that has not caught up since is blank.
     pub(super) blank: bool,
@@ -131,7 +132,7 @@ impl Replicas {
 
     /// The copy of this role, if there is one [at hand](Replicas::fetch).
     pub fn get(&self, role: &RoleId) -> Option<&Replica> {
-        self.roles.get(role)
+        self.roles.get(role).map(Box::as_ref)
     }
 
     /// The generation that the role is sealed at here.
@@ -216,7 +217,7 @@ impl Replicas {
             self.deleted.insert(&role);
         }
         self.totals.replace(Totals::default(), Totals::of(&replica));
-        let earlier = self.roles.insert(role, replica);
+        let earlier = self.roles.insert(role, replica.into());
         assert!(earlier.is_none(), "a role is in memory twice");
     }
 

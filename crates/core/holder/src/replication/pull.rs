@@ -104,7 +104,8 @@ pub struct Pulls {
     sources: BTreeMap<PeerId, Source>,
     /// Partial copies whose source has gone, and until when they wait for another.
     orphans: BTreeMap<RoleId, (Partial, Time)>,
-    queued: BTreeMap<RoleId, (PeerId, Pos)>,
+    /// In the order of their points, so that one slot after another is done.
+    queued: BTreeMap<(u64, RoleId), (PeerId, Pos)>,
     /// Roles queued in this batch, whose lag is noted when it ends.
     newly_queued: Vec<(RoleId, PeerId, Pos)>,
     news: VecDeque<(RoleId, PeerId)>,
@@ -359,13 +360,13 @@ impl Pulls {
             if self.lags.count() < LONG_QUEUE {
                 self.lags.note(cx.now, store, &role, source, goal);
             }
-            self.queued.insert(role, (source, goal));
+            self.queued.insert((role.point(), role), (source, goal));
         }
         if store.is_backlogged() {
             return;
         }
         while !self.queued.is_empty() && self.running.len() - self.silent < BUSY {
-            let Some((role, (source, goal))) = self.queued.pop_first() else { break };
+            let Some(((_, role), (source, goal))) = self.queued.pop_first() else { break };
             if store.replicas.last_of(&role) < goal {
                 self.start(cx, store, &role, source, goal);
             } else if !self.running.contains_key(&role) {

@@ -215,6 +215,7 @@ impl AntiEntropy {
         upcalls: &mut Upcalls,
         delays: &Delays,
     ) {
+        self.compare_more(cx, store, pulls);
         if cx.now >= self.retry_at {
             let mut due = Vec::new();
             for (&slot, round) in self.rounds.iter_mut().filter(|it| it.1.retry_at <= cx.now) {
@@ -301,7 +302,8 @@ impl AntiEntropy {
 
     /// When `tick` is next due.
     pub fn deadline(&self) -> Time {
-        let turns = self.queue.deadline().min(self.next_initial_round());
+        let turns =
+            self.queue.deadline().min(self.unread.deadline()).min(self.next_initial_round());
         self.retry_at.min(self.audit_at).min(self.begin_at).min(turns).min(self.census.deadline())
     }
 

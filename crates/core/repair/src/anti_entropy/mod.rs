@@ -10,6 +10,7 @@ mod asking;
 mod enough;
 mod flow;
 mod initial_rounds;
+mod logs;
 mod queue;
 mod report;
 mod sparing;
@@ -24,6 +25,7 @@ pub use enough::CopyState;
 use enough::{is_enough, is_quorum_bereft, replaces_bereft};
 use flow::{BatchNumber, Flow};
 use initial_rounds::InitialRounds;
+use logs::Unread;
 use queue::QuestionQueue;
 pub use report::{AntiEntropyMessage, disclaim};
 use report::{Question, Report};
@@ -91,6 +93,7 @@ pub struct AntiEntropy {
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
     flow: Flow,
     queue: QuestionQueue,
+    unread: Unread,
     /// Fellows' questions that wait for deleted roles to be read.
     put_off: BTreeMap<(SlotId, PeerId), Question>,
     initial_rounds: Option<InitialRounds>,
@@ -128,6 +131,7 @@ impl AntiEntropy {
             flow: Flow::default(),
             queue: QuestionQueue::default(),
             put_off: BTreeMap::new(),
+            unread: Unread::default(),
             initial_rounds: None,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
@@ -358,34 +362,6 @@ impl AntiEntropy {
         });
         *progress = Progress::Taking { copy, logs: Vec::new(), ticket, unread: logs, next };
         self.compare_logs(cx, store, pulls, slot);
-    }
-
-    /// Takes the seals that the slot's reports list and asks for newer logs, as far as this peer's
-    /// own are at hand.
-    fn compare_logs(
-        &mut self,
-        cx: &mut Cx,
-        store: &mut LocalStore,
-        pulls: &mut Pulls,
-        slot: SlotId,
-    ) {
-        let Some(round) = self.rounds.get_mut(&slot) else { return };
-        for (source, progress) in &mut round.sources {
-            let Progress::Taking { logs, unread, .. } = progress else { continue };
-            for (role, seal, last) in core::mem::take(unread) {
-                if !store.replicas.fetch_later(&role) {
-                    unread.push((role, seal, last));
-                    continue;
-                }
-                store.replicas.seal(&role, seal);
-                if store.replicas.last_of(&role) < last {
-                    pulls.queue(&role, *source, last);
-                    logs.push((role, last));
-                    round.copying_since.get_or_insert(cx.now);
-                }
-            }
-        }
-        self.review(cx, store, slot);
     }
 
     /// Some of the slot's deleted roles have been read.
