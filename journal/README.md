@@ -309,6 +309,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [`Some` of a raw `null` was read as `None`](raw-null-read-as-none.md)
 - ["Suspended" came from a turn that never committed](suspended-before-a-commit.md)
 - [The engine's refusals were taken for a method's failure](refusals-taken-for-failures.md)
+- [Deleted roles go on shelves](deleted-roles-on-shelves.md)
 - [The fences of roles' chunks were never freed](fences-are-never-freed.md)
 - [The watchdog blamed sound methods, and could hang](watchdog-blames-sound-methods.md)
 - [Two runaway reports of one role chased each other](runaway-reports-chase.md)

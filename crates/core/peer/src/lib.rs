@@ -94,7 +94,6 @@ pub fn planted() -> Vec<&'static str> {
         "outbox-scans-every-queue",
         "checkpoint-skips-changes",
         "checkpoint-drops-deleted",
-        "checkpoint-skips-shelves",
         "idle-despite-timers",
         "copy-skips-changes",
         "copy-needs-quiet-role",
