@@ -38,9 +38,9 @@ class Gateway:
         self.connection = http.client.HTTPConnection(address, timeout=60)
         self.headers = {"Authorization": f"Bearer {token}"}
 
-    def ask(self, method: str, path: str, body: bytes | None = None, patience: int = 60) -> Any:
-        """Repeats a request until it succeeds, for up to `patience` seconds."""
-        deadline = time.monotonic() + patience
+    def ask(self, method: str, path: str, body: bytes | None = None, pause: float = 0.005) -> Any:
+        """Repeats a request until it succeeds, for up to five minutes."""
+        deadline = time.monotonic() + 300
         while time.monotonic() < deadline:
             try:
                 self.connection.request(method, path, body, self.headers)
@@ -50,7 +50,7 @@ class Gateway:
                     return json.loads(text) if text.startswith(b"{") else text
             except OSError:
                 self.connection.close()
-            time.sleep(0.005)
+            time.sleep(pause)
         raise SystemExit(f"{method} {path} kept failing")
 
 

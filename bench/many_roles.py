@@ -2,7 +2,7 @@
 """Times a wiped peer's copy of many small roles, and the first call to an idle one.
 
     python3 bench/many_roles.py target/release/selvedge --roles 700000
-    python3 bench/many_roles.py target/release/selvedge --roles 1000 --peers 16 --wipes 0
+    python3 bench/many_roles.py target/release/selvedge --roles 100000 --peers 16 --wipes 0
 
 With several programs, they take turns on the same data. A turn of an event loop is timed by
 `/healthz`, so on a busy machine it includes the wait for a core.
@@ -37,7 +37,7 @@ def longest_turn_ms(gateway: Gateway, stop: Event) -> int:
 
 def settle(fabric: Fabric) -> None:
     for peer in range(len(fabric.processes)):
-        fabric.gateway(peer).ask("GET", "/readyz", patience=300)
+        fabric.gateway(peer).ask("GET", "/readyz", pause=0.25)
 
 
 def restart_all(fabric: Fabric, program: str) -> None:
@@ -98,11 +98,16 @@ def main() -> None:
         try:
             settle(fabric)
             made = create_roles(fabric, args.roles)
+            time.sleep(10)
+            # A peer with thousands of active roles unloads them within seconds.
+            unloaded = first_calls(fabric, made[-60:])
+            print(args.programs[0], "unloaded", json.dumps(unloaded), flush=True)
             for program in args.programs:
                 restart_all(fabric, program)
-                print(program, json.dumps(first_calls(fabric, random.sample(made, 60))), flush=True)
+                restarted = first_calls(fabric, random.sample(made, 60))
+                print(program, "restarted", json.dumps(restarted), flush=True)
                 for _ in range(args.wipes):
-                    print(program, json.dumps(wipe(fabric)), flush=True)
+                    print(program, "wiped", json.dumps(wipe(fabric)), flush=True)
         finally:
             fabric.close()
 

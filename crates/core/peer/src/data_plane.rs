@@ -316,7 +316,8 @@ impl DataPlane {
     }
 
     fn on_work(&mut self, cx: &mut Cx, caller: Caller, work: Work) {
-        self.anti_entropy.hurry(cx, &self.store, self.store.slot_of(&work.invocation.role));
+        let slot = self.store.slot_of(&work.invocation.role);
+        self.anti_entropy.hurry(cx, &mut self.store, slot);
         let (owners, mut ocx) = self.owners();
         owners.on_request(cx, &mut ocx, caller, work);
     }

@@ -18,7 +18,9 @@ use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time};
 /// roles that must fail over. Each step costs a message to each fellow holder, so larger fabrics
 /// take fewer.
 const ROUNDS_PER_MEMBER: usize = 40;
-const STEP: Duration = Duration::from_millis(2);
+pub(super) const STEP: Duration = Duration::from_millis(2);
+/// So many other rounds are begun or retried in one step, which takes some milliseconds.
+pub(super) const ROUNDS_AT_ONCE: usize = 8192;
 /// A turn also asks up to so many others of a distant fellow's site, and puts the next off for each.
 /// Their questions and answers then wake the trunk's ends once, and not once each.
 const MATES_PER_TURN: usize = 7;
@@ -83,7 +85,10 @@ impl AntiEntropy {
     }
 
     /// Something waits for this peer to be trusted with the slot, if it is not yet.
-    pub fn hurry(&mut self, cx: &mut Cx, store: &LocalStore, slot: SlotId) {
+    pub fn hurry(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+        if self.doubted.remove(&slot) && !self.rounds.contains_key(&slot) {
+            self.begin(cx, store, slot);
+        }
         let Some(round) = self.rounds.get_mut(&slot) else { return };
         if !round.is_urgent && store.wholly_trusted_slot(slot).is_none() {
             cx.mark("level-hurried");
@@ -225,13 +230,23 @@ impl AntiEntropy {
                     false => due.push(slot),
                 }
             }
+            let rest = if due.len() > ROUNDS_AT_ONCE { STEP } else { Duration::from_millis(100) };
+            due.truncate(ROUNDS_AT_ONCE);
             for slot in due {
                 upcalls.unanswered.extend(self.blockers(store, slot));
                 self.retry(cx, store, pulls, slot, delays);
             }
             let next = self.rounds.values().map(|round| round.retry_at).min();
-            self.retry_at =
-                next.map_or(Time::NEVER, |next| next.max(cx.now + Duration::from_millis(100)));
+            self.retry_at = next.map_or(Time::NEVER, |next| next.max(cx.now + rest));
+        }
+        if cx.now >= self.doubted_at {
+            for _ in 0..ROUNDS_AT_ONCE {
+                let Some(slot) = self.doubted.pop_first() else { break };
+                if !self.rounds.contains_key(&slot) {
+                    self.begin(cx, store, slot);
+                }
+            }
+            self.doubted_at = if self.doubted.is_empty() { Time::NEVER } else { cx.now + STEP };
         }
         if cx.now >= self.audit_at {
             self.audit_at = Time::NEVER;
@@ -304,7 +319,12 @@ impl AntiEntropy {
     pub fn deadline(&self) -> Time {
         let turns =
             self.queue.deadline().min(self.unread.deadline()).min(self.next_initial_round());
-        self.retry_at.min(self.audit_at).min(self.begin_at).min(turns).min(self.census.deadline())
+        self.retry_at
+            .min(self.audit_at)
+            .min(self.begin_at)
+            .min(self.doubted_at)
+            .min(turns)
+            .min(self.census.deadline())
     }
 
     fn next_initial_round(&self) -> Time {

@@ -90,6 +90,9 @@ pub struct AntiEntropy {
     /// Slots whose rounds are yet to begin, and when the next of them may.
     unbegun: BTreeSet<SlotId>,
     begin_at: Time,
+    /// Those whose copies are in doubt, after a start that found too many to begin at once.
+    doubted: BTreeSet<SlotId>,
+    doubted_at: Time,
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
     flow: Flow,
     queue: QuestionQueue,
@@ -128,6 +131,8 @@ impl AntiEntropy {
             retry_at: Time::NEVER,
             unbegun: BTreeSet::new(),
             begin_at: Time::NEVER,
+            doubted: BTreeSet::new(),
+            doubted_at: Time::NEVER,
             flow: Flow::default(),
             queue: QuestionQueue::default(),
             put_off: BTreeMap::new(),
@@ -175,7 +180,12 @@ impl AntiEntropy {
         let must = must_catch_up(store, slot);
         let may_settle = !must || store.slots.get(slot).is_some_and(Slot::has_gathered);
         if must && store.wholly_trusted_slot(slot).is_none() {
-            self.begin(cx, store, slot);
+            if self.rounds.len() < asking::ROUNDS_AT_ONCE {
+                self.begin(cx, store, slot);
+            } else {
+                self.doubted.insert(slot);
+                self.doubted_at = self.doubted_at.min(cx.now + asking::STEP);
+            }
         } else if must || store.slots.get(slot).is_some_and(has_moved_since_level) {
             self.unbegun.insert(slot);
             if is_moving(store, slot) {
