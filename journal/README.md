@@ -310,6 +310,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - ["Suspended" came from a turn that never committed](suspended-before-a-commit.md)
 - [The engine's refusals were taken for a method's failure](refusals-taken-for-failures.md)
 - [Deleted roles go on shelves](deleted-roles-on-shelves.md)
+- [An unloaded role keeps its generation](unloaded-roles-keep-their-generation.md)
 - [The fences of roles' chunks were never freed](fences-are-never-freed.md)
 - [The watchdog blamed sound methods, and could hang](watchdog-blames-sound-methods.md)
 - [Two runaway reports of one role chased each other](runaway-reports-chase.md)

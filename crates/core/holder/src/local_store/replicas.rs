@@ -41,6 +41,8 @@ pub struct Replica {
     has_work: bool,
     /// Whether it is deleted and has none. That follows from where its log ends, on every holder alike.
     pub is_deleted: bool,
+    /// The epoch in which this process unloaded the role as its owner, unless it has changed since.
+    pub unloaded_in: Option<ViewVersion>,
     /// Whether its shelf has it as it is, and whether it has ever been only there.
     pub(super) is_on_shelf: bool,
     pub(super) was_away: bool,
@@ -200,7 +202,7 @@ impl Replicas {
             self.insert(role.clone(), Replica::default());
         }
         let replica = self.roles.get_mut(role).expect("it has just been found or made");
-        replica.is_on_shelf = false;
+        (replica.is_on_shelf, replica.unloaded_in) = (false, None);
         if !core::mem::replace(&mut replica.is_changed, true) {
             let slot = role.slot(self.slot_count);
             self.slots.entry(slot).or_default().sum.take_out(role, replica);
@@ -308,6 +310,11 @@ impl Replicas {
             assert!(log.last() > from, "a patch took the log of {role} back from {from:?}");
         });
         true
+    }
+
+    /// Sets [`Replica::unloaded_in`].
+    pub fn set_unloaded(&mut self, role: &RoleId, epoch: Option<ViewVersion>) {
+        self.roles.get_mut(role).expect("an owner has a replica").unloaded_in = epoch;
     }
 
     /// Lets go of records that were kept only until they had committed, up to the index `commit`.

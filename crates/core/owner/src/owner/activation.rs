@@ -54,6 +54,8 @@ pub struct Activation {
     /// The time of this activation's entry in the owners' timers.
     pub armed: Time,
     pub is_declared: bool,
+    /// Whether it goes on in the generation that it was unloaded in.
+    pub is_reloaded: bool,
     /// The view that `is_declared` was taken from.
     pub declared_as_of: ViewVersion,
     /// When it is unloaded, if it has nothing to do then.
@@ -88,6 +90,7 @@ impl Activation {
             timer_at: Time::NEVER,
             armed: Time::NEVER,
             is_declared: false,
+            is_reloaded: false,
             declared_as_of: ViewVersion(0),
             unload_at: Time::NEVER,
             process: Incarnation(0),
@@ -184,6 +187,10 @@ impl Activation {
 
     /// Takes the activation as far as it can go.
     pub fn advance(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
+        // Only a new generation is reported as an owner, and a declared role must be seen to have one.
+        if self.is_reloaded && self.is_declared {
+            self.step_down(cx, self.gate.epoch);
+        }
         if self.phase == Phase::Running {
             return;
         }

@@ -155,6 +155,8 @@ impl Owners {
             let mut activation = Activation::new(role.clone(), ocx.store.slot_of(role));
             activation.is_declared = ocx.store.view.is_declared(role);
             activation.keep_for(cx.now, self.idle_time(ocx.store));
+            activation.reload(cx, ocx, &self.shared);
+            self.acting += acts(&activation);
             self.active.insert(role.clone(), Box::new(activation));
         }
         self.with(cx, ocx, role, Activation::advance);

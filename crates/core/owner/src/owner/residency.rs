@@ -2,9 +2,10 @@
 //!
 //! A role is activated without a call only if it is declared, or has timers or effects. Those go a
 //! few at a time, so that calls to other roles get between them. The rest are unloaded when idle.
+//! One that nothing has happened to since then goes on in the same generation, as if it had stayed.
 
 use super::activation::{Activation, Phase};
-use super::{OwnerCx, Owners, owns};
+use super::{OwnerCx, Owners, Shared, owns};
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use selvedge_holder::local_store::LocalStore;
@@ -150,6 +151,13 @@ impl Owners {
         activation.unload_at = later;
         if activation.is_idle(ocx.store) {
             cx.mark("owner-unloads");
+            // Only a new activation would learn again that a holder is short, or the build too old.
+            let is_plain = activation.short.is_empty()
+                && activation.crowded.is_empty()
+                && activation.outgrown.is_none();
+            let is_own = ocx.store.replicas.seal_of(role) == activation.generation;
+            let epoch = (is_plain && is_own).then_some(activation.gate.epoch);
+            ocx.store.replicas.set_unloaded(role, epoch);
             activation.end(cx, ocx.store);
             self.active.remove(role);
             self.acting -= 1;
@@ -158,6 +166,36 @@ impl Owners {
 }
 
 impl Activation {
+    /// Takes the role up where this process unloaded it, if its replica and its slot are as they were.
+    pub fn reload(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &Shared) {
+        let (store, role) = (&mut *ocx.store, &self.role);
+        let (Some(me), Some(held), Some(replica)) =
+            (store.me(), store.trusted_slot(self.slot), store.replicas.get(role))
+        else {
+            return;
+        };
+        let (epoch, last) = (held.config.epoch, replica.log.last());
+        if replica.unloaded_in != Some(epoch)
+            || last.generation.view() < held.config.floor
+            || !held.config.missing.is_empty()
+            || replica.lsn > store.replicas.journal().durable()
+            || self.is_declared
+            || !ocx.quorum_check.majority
+            || shared.runaways.of(role).next().is_some()
+            || shared.runaways.awaits_verdict(cx.now, role)
+        {
+            return;
+        }
+        cx.mark("owner-reloads");
+        let listed = store.view.member(me).and_then(|member| member.incarnation);
+        self.process = listed.expect("the view lists the process that owns a role");
+        (self.generation, self.phase, self.is_reloaded) = (last.generation, Phase::Running, true);
+        self.gate.enter(epoch, None);
+        self.gate.note(me, last);
+        (self.gate.commit, self.gate.sent) = (last.index, last.index);
+        store.replicas.set_unloaded(role, None);
+    }
+
     /// Keeps the role active for `time` more, or for good if it is declared.
     pub fn keep_for(&mut self, now: Time, time: Duration) {
         self.unload_at = if self.is_declared { Time::NEVER } else { now + time };
