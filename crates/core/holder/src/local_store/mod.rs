@@ -221,7 +221,7 @@ impl LocalStore {
         while let Some(notice) = self.next_notice(cx) {
             match notice {
                 JournalNotice::Record(record) => {
-                    if self.replicas.awaits_shelving(cx) {
+                    if self.replicas.awaits_shelving(cx, self.has_room_for_shelves()) {
                         return self.paused_at = Some(record);
                     }
                     match self.recovery.replay(&mut self.replicas, &record) {
@@ -262,9 +262,15 @@ impl LocalStore {
         }
     }
 
+    fn has_room_for_shelves(&self) -> bool {
+        self.gauge.has_surveyed() && self.lets_roles_grow()
+    }
+
     /// Moves deleted roles between memory and disk. One that `is_in_use` stays in memory.
     pub fn shelve(&mut self, cx: &mut Cx, is_in_use: impl Fn(&RoleId) -> bool) {
-        self.replicas.shelve(cx, self.lets_roles_grow() || self.roles_opened.is_none(), is_in_use);
+        let is_refill =
+            self.roles_opened.is_none() && self.replicas.shelves.are_smaller_than_found();
+        self.replicas.shelve(cx, self.has_room_for_shelves() || is_refill, is_in_use);
     }
 
     /// Takes up the peer's slots, once the disk is open.

@@ -2,7 +2,7 @@
 //!
 //! Each run plays a script from the start, so the real machines need not be copied or hashed.
 
-use super::Channel::Link;
+use super::Channel::{Link, Views};
 use super::Step::{self, *};
 use super::leftovers::GROWING;
 use super::std::{eprintln, thread};
@@ -44,6 +44,17 @@ const FLOOR_SCRIPTS: &[&[Step]] = &[
     &[FencedPut(X, 1, 9), FencedPut(Y, 2, 9), Kill(A), Kill(B), Restart(C), Restart(B), Restart(A), FencedPut(Y, 3, 8)],
     &[Copy(A), Down(B), FencedPut(X, 1, 9), Up(B), RollBack(A), Wait, Down(C), FencedPut(Y, 2, 8), Up(C)],
     &[FencedPut(X, 1, 9), Replace(A), Wipe(B), Wait, Down(C), FencedPut(Y, 2, 8), Up(C)],
+];
+
+/// An owner takes up a role that it has unloaded, and may have been deposed meanwhile.
+#[rustfmt::skip]
+const RELOAD_SCRIPTS: &[&[Step]] = &[
+    &[
+        Append(X, 1), Wait, Hold(Views(A)), Hold(Views(X)), Hold(Link(B, A)), Hold(Link(C, A)), Down(A),
+        Append(Y, 2), Append(X, 3), Read(X), Up(A),
+    ],
+    &[Append(X, 1), Wait, Hold(Views(A)), Hold(Views(X)), Down(A), Append(Y, 2), Read(X), Append(X, 3), Up(A)],
+    &[Append(X, 1), Wait, Append(X, 2), Down(A), Append(Y, 3), Read(X), Up(A), Settle(A), Append(X, 4), Read(Y)],
 ];
 
 /// Readers can't reach the first owner, so they poll the replicas while it goes on writing.
@@ -118,8 +129,15 @@ const GROWTH_SCRIPTS: &[&[Step]] = &[
 ];
 
 fn scripts() -> impl Iterator<Item = &'static [Step]> + Clone {
-    let kinds =
-        [FLOOR_SCRIPTS, SCRIPTS, POLLED_SCRIPTS, LOSS_SCRIPTS, RESTART_SCRIPTS, GROWTH_SCRIPTS];
+    let kinds = [
+        RELOAD_SCRIPTS,
+        FLOOR_SCRIPTS,
+        SCRIPTS,
+        POLLED_SCRIPTS,
+        LOSS_SCRIPTS,
+        RESTART_SCRIPTS,
+        GROWTH_SCRIPTS,
+    ];
     kinds.into_iter().flatten().copied()
 }
 
@@ -135,6 +153,8 @@ fn run(
 ) -> Result<usize, String> {
     let mut world = if matches!(script, [Hold(_), Append(..), ..]) {
         World::without_tails(bug)
+    } else if RELOAD_SCRIPTS.contains(&script) {
+        World::unloading(bug)
     } else if FLOOR_SCRIPTS.contains(&script) {
         World::without_fences(bug)
     } else {
@@ -245,6 +265,15 @@ fn the_check_finds_planted_bugs_in_polls() {
     let bugs = ["poll-ignores-later-record", "replica-reads-in-doubt"];
     let is_missed = |bug: &&'static str| sample(POLLED_SCRIPTS, 3000, Some(bug)).is_ok();
     assert_eq!(bugs.into_iter().filter(is_missed).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn a_deposed_owner_reloads_a_role_and_only_the_seals_stop_it() {
+    let (mut world, script) = (World::unloading(None), RELOAD_SCRIPTS[0]);
+    assert_eq!(world.play(&script[..8]).acts_in(A), None);
+    assert!(world.play(&script[8..9]).acts_in(A).is_some(), "it has heard from no other holder");
+    sample(RELOAD_SCRIPTS, 600, None).unwrap_or_else(|why| panic!("{why}"));
+    assert!(sample(RELOAD_SCRIPTS, 600, Some("commit-without-quorum")).is_err());
 }
 
 #[test]

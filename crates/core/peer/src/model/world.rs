@@ -127,6 +127,21 @@ impl World {
         World::with(bug, tuning, &[], RULES)
     }
 
+    /// Its list is not declared, and is unloaded between one step and the next.
+    pub fn unloading(bug: Option<&'static str>) -> World {
+        let mut tuning = Tuning::default();
+        tuning.data_plane.unload_after = Duration::from_millis(100);
+        let mut world = World::with(bug, tuning, &[], RULES);
+        world.decide(Edit::Order(Order::DeclareRoles { kind: "list".into(), count: 0 }));
+        world.play(&[Step::Wait]).deliveries = 0;
+        world
+    }
+
+    /// The generation in which the node acts as the list's owner.
+    pub fn acts_in(&self, node: usize) -> Option<selvedge_types::Generation> {
+        Some(self.data_plane(node)?.owners.acting(&History::list())?.0)
+    }
+
     /// Its holders keep only floors.
     pub fn without_fences(bug: Option<&'static str>) -> World {
         let mut tuning = Tuning::default();

@@ -1,11 +1,14 @@
 //! A deleted role that has left memory is still deleted, and still runs nothing twice.
 
 use crate::fabric::{Fabric, PEERS};
+use crate::mutate::mutate;
 use futures_util::FutureExt;
 use selvedge_peer::SHELVES_ARE_DAMAGED;
 use selvedge_role::Control;
 use selvedge_role::listing::{self, Selection};
 use selvedge_store::testing::Disk;
+use selvedge_testkit::Packet;
+use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Invocation, Operation, Outcome};
 use selvedge_types::{Duration, PeerId, RoleId};
 use std::cell::RefCell;
@@ -169,4 +172,60 @@ fn a_peer_whose_shelves_are_deleted_exits_and_loses_nothing() {
     assert_eq!(fabric.fatal[0], SHELVES_ARE_DAMAGED);
     restart(&mut fabric);
     assert_stay_deleted(&mut fabric);
+}
+
+#[test]
+fn a_full_disk_keeps_deleted_roles_in_memory_and_still_starts() {
+    for is_shelved in [false, true] {
+        let mut fabric = fabric(None);
+        fabric.tuning.data_plane.deleted_bytes = if is_shelved { 0 } else { 1 << 20 };
+        restart(&mut fabric);
+        ROLES.for_each(|number| drop(reply(&mut fabric, Control::Delete.operation(role(number)))));
+        fabric.wait(60);
+        fabric.disks.iter_mut().for_each(|disk| disk.size = disk.bytes() + (100 << 10));
+        fabric.tuning.data_plane.deleted_bytes = 0;
+        for _ in 0..3 {
+            restart(&mut fabric);
+        }
+        assert!(ROLES.take(10).all(|number| is_empty(&mut fabric, number)));
+        assert_eq!(fabric.fatal, [""; 0]);
+        fabric.disks.iter_mut().for_each(|disk| disk.size = 1 << 30);
+        assert_none_in_memory(&mut fabric);
+        assert_stay_deleted(&mut fabric);
+    }
+}
+
+#[test]
+fn no_frame_makes_a_shelved_role_anew() {
+    let (mut fabric, mut packets) = (fabric(None), Vec::new());
+    let kinds = [Protocol::Request, Protocol::Replication, Protocol::AntiEntropy, Protocol::Health];
+    ROLES.for_each(|number| _ = fabric.submit(Control::Delete.operation(role(number))));
+    for step in 0..3000 {
+        if step == 500 {
+            fabric.disks[1] = Disk::new(0);
+            fabric.start(1);
+            fabric.start(PEERS - 1);
+        }
+        fabric.step(&mut |_, Packet { from, to, frame }| {
+            let names_role = frame.head.windows(5).any(|it| it == b"list/");
+            if names_role && kinds.contains(&frame.open().unwrap().protocol) {
+                packets.push((*from, *to, frame.clone()));
+            }
+        });
+    }
+    // Late copies change nothing. Damaged frames may, but reach no assertion.
+    for is_damaged in [false, true] {
+        assert_none_in_memory(&mut fabric);
+        for _ in 0..4000 {
+            let ((from, to, frame), other) =
+                (fabric.rng.pick(&packets), fabric.rng.pick(&packets).2);
+            let frame = if is_damaged { mutate(&mut fabric.rng, &frame, &other) } else { frame };
+            fabric.deliver(Packet { from, to, frame });
+            fabric.step(&mut |_, _| {});
+        }
+        if !is_damaged {
+            assert_stay_deleted(&mut fabric);
+            fabric.most_deliveries = 1_000_000;
+        }
+    }
 }

@@ -55,6 +55,8 @@ pub struct Files {
     /// The file that is appended to.
     open: u32,
     unwanted: Vec<SmolStr>,
+    /// The size of the files that the start found.
+    pub found_bytes: u64,
     pub rest_until: Time,
     /// Why the last read failed, if it did.
     pub failure: Option<DiskError>,
@@ -75,6 +77,10 @@ impl Files {
 
     pub fn owns(&self, tag: DiskTag) -> bool {
         self.jobs.contains_key(&tag.id)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.values().map(|file| file.len).sum()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -161,7 +167,7 @@ impl Files {
         }
         match (job, done.result) {
             (Job::List, Ok(DiskReply::Files(found))) => {
-                self.is_listed = true;
+                (self.is_listed, self.found_bytes) = (true, found.iter().map(|it| it.1).sum());
                 self.unwanted.extend(found.into_iter().map(|(name, _)| name));
             }
             (Job::List, _) => {}

@@ -126,6 +126,11 @@ impl Shelves {
         self.files.traffic
     }
 
+    /// Whether they take less of the disk than those that the start has removed.
+    pub(super) fn are_smaller_than_found(&self) -> bool {
+        self.files.bytes() < self.files.found_bytes
+    }
+
     pub(super) fn deadline(&self) -> Time {
         self.look_at.into_iter().chain(self.trickle_at).min().unwrap_or(Time::NEVER)
     }
