@@ -46,7 +46,7 @@ def restart_all(fabric: Fabric, program: str) -> None:
     fabric.program = program
     fabric.processes = [fabric.start(peer) for peer in range(len(fabric.processes))]
     settle(fabric)
-    time.sleep(3)
+    time.sleep(20)
 
 
 def first_calls(fabric: Fabric, numbers: list[int]) -> dict[str, float]:

@@ -220,6 +220,7 @@ impl AntiEntropy {
         upcalls: &mut Upcalls,
         delays: &Delays,
     ) {
+        self.answer_more(cx, store);
         self.compare_more(cx, store, pulls);
         if cx.now >= self.retry_at {
             let mut due = Vec::new();
@@ -317,8 +318,12 @@ impl AntiEntropy {
 
     /// When `tick` is next due.
     pub fn deadline(&self) -> Time {
-        let turns =
-            self.queue.deadline().min(self.unread.deadline()).min(self.next_initial_round());
+        let turns = self
+            .queue
+            .deadline()
+            .min(self.unread.deadline())
+            .min(self.unanswered.deadline())
+            .min(self.next_initial_round());
         self.retry_at
             .min(self.audit_at)
             .min(self.begin_at)

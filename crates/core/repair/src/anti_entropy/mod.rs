@@ -6,6 +6,7 @@
 //! restarted disk's doubt, fills an incoming holder, and lets two holders carry on as if a third
 //! that is down did not count. The same exchange, some time after a write, restores third copies.
 
+mod answering;
 mod asking;
 mod enough;
 mod flow;
@@ -20,6 +21,7 @@ mod written;
 use crate::handover::Census;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
+use answering::Unanswered;
 use arrayvec::ArrayVec;
 pub use enough::CopyState;
 use enough::{is_enough, is_quorum_bereft, replaces_bereft};
@@ -97,6 +99,7 @@ pub struct AntiEntropy {
     flow: Flow,
     queue: QuestionQueue,
     unread: Unread,
+    unanswered: Unanswered,
     /// Fellows' questions that wait for deleted roles to be read.
     put_off: BTreeMap<(SlotId, PeerId), Question>,
     initial_rounds: Option<InitialRounds>,
@@ -137,6 +140,7 @@ impl AntiEntropy {
             queue: QuestionQueue::default(),
             put_off: BTreeMap::new(),
             unread: Unread::default(),
+            unanswered: Unanswered::default(),
             initial_rounds: None,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
@@ -276,23 +280,7 @@ impl AntiEntropy {
     ) {
         match message {
             AntiEntropyMessage::Questions(questions, number) => {
-                let put_off =
-                    |it: &Question| _ = self.put_off.insert((it.slot(), from), it.clone());
-                for (slot, same) in report::answer(cx, store, from, &questions, number, put_off) {
-                    if same {
-                        self.written.forget(slot);
-                    } else if store.slots.get(slot).is_some_and(|held| !held.has_gathered())
-                        && !must_catch_up(store, slot)
-                        && !self.rounds.contains_key(&slot)
-                    {
-                        // The asker may have restarted, and forgotten that this peer missed a write.
-                        self.begin(cx, store, slot);
-                    } else {
-                        self.audit_later(cx, store, slot);
-                    }
-                }
-                // The link is open now, and the questions share a packet with the answers.
-                self.ask_all(cx, store, from, asking::interval(store));
+                self.on_questions(cx, store, from, questions, number)
             }
             AntiEntropyMessage::Reports(reports, number) => {
                 for report in reports {

@@ -10,8 +10,6 @@ use selvedge_types::net::{Lane, Manner, Message, Protocol};
 use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
-/// A message is cut off once it lists this many slots, roles and fences.
-const ITEMS_PER_MESSAGE: usize = 4096;
 /// About the most that a report takes to list a role.
 const ROLE_BYTES: u64 = 256;
 
@@ -162,42 +160,6 @@ impl Question {
         let is_same = report.same_chunks && own == roles;
         Some((report, is_same))
     }
-}
-
-/// Answers `questions`, and says of each slot in its present epoch whether the asker has the same.
-pub fn answer(
-    cx: &mut Cx,
-    store: &mut LocalStore,
-    from: PeerId,
-    questions: &[Question],
-    number: BatchNumber,
-    mut put_off: impl FnMut(&Question),
-) -> Vec<(SlotId, bool)> {
-    let (mut compared, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
-    for question in questions {
-        if !question.is_current(store) {
-            continue;
-        }
-        let Some((report, is_same)) = question.answer(store) else {
-            put_off(question);
-            compared.push((question.slot, false));
-            continue;
-        };
-        compared.push((question.slot, is_same));
-        items += 1 + report.logs.len() + report.fences.len();
-        reports.push(report);
-        if items >= ITEMS_PER_MESSAGE {
-            store.send(
-                cx,
-                from,
-                Lane::Data,
-                &AntiEntropyMessage::Reports(core::mem::take(&mut reports), None),
-            );
-            items = 0;
-        }
-    }
-    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Reports(reports, Some(number)));
-    compared
 }
 
 /// Answers for a process that can't open its disk and was declared lost, as for an empty disk. It
