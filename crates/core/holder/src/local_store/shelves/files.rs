@@ -101,12 +101,12 @@ impl Files {
             && self.jobs.values().all(|job| matches!(job, Job::Read(..)))
     }
 
-    /// Removes the files that nothing is needed of.
-    pub fn tidy(&mut self, cx: &mut Cx) {
+    /// Removes the files that nothing is needed of. A peer without deleted roles looks for no old ones.
+    pub fn tidy(&mut self, cx: &mut Cx, has_deleted_roles: bool) {
         if cx.now < self.rest_until {
             return;
         }
-        if !self.is_listed && self.jobs.is_empty() {
+        if has_deleted_roles && !self.is_listed && self.jobs.is_empty() {
             self.start(cx, Job::List, DiskOp::List { prefix: PREFIX.into() });
         }
         while let Some(file) = self.unwanted.pop() {

@@ -52,7 +52,7 @@ impl Replicas {
         has_room: bool,
         is_in_use: impl Fn(&RoleId) -> bool,
     ) {
-        self.shelves.files.tidy(cx);
+        self.shelves.files.tidy(cx, !self.deleted.is_empty());
         self.shelves.look_at.take_if(|at| *at <= cx.now);
         self.shelves.trickle_at.take_if(|at| *at <= cx.now);
         if self.shelves.all.is_empty() && self.totals.deleted_memory <= self.share() {
