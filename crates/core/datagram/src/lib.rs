@@ -50,7 +50,7 @@ pub const MARK: u8 = 0xfe;
 /// kernel may join packets before it looks at them.
 pub const FOLLOWED: [u8; 2] = [MARK; 2];
 /// The first bytes of a datagram of the control lane that need wake nobody.
-pub const QUIET: [u8; 2] = [3, MARK];
+pub const QUIET: [u8; 2] = [4, MARK];
 
 const HEADER_BYTES: usize = 14;
 /// What a datagram without frames takes.
@@ -80,14 +80,15 @@ impl Header {
     pub fn read(packet: &[u8]) -> Option<Header> {
         let bytes = pass::past_preface(packet);
         let (&[first, MARK], rest) = bytes.split_first_chunk()? else { return None };
-        let lane =
-            *[Lane::Control, Lane::Data, Lane::Bulk, Lane::Control].get(usize::from(first))?;
+        let is_quiet = first == QUIET[0];
+        let place = if is_quiet { Lane::Control as usize } else { first.into() };
+        let lane = *[Lane::Control, Lane::Data, Lane::Bulk].get(place)?;
         let most = if lane == Lane::Bulk { MOST_PIECE_BYTES } else { MOST_BYTES };
         (HEADER_BYTES + TAG_BYTES..=most).contains(&bytes.len()).then_some(())?;
         let (sender, rest) = rest.split_first_chunk()?;
         Some(Header {
             lane,
-            is_quiet: first == QUIET[0],
+            is_quiet,
             sender: PeerId(u32::from_le_bytes(*sender)),
             number: Some(u64::from_le_bytes(*rest.first_chunk()?)).filter(|&it| it < u64::MAX)?,
         })

@@ -17,6 +17,7 @@ use selvedge_types::{FabricId, PeerId};
 
 /// No lane has this number.
 const START: [u8; 2] = [3, MARK];
+const _: () = assert!(START[0] != super::QUIET[0], "a preface must wake its receiver");
 /// What a visit's first datagrams carry before their header.
 pub const PREFACE_BYTES: usize = START.len() + 8 + 128;
 /// Set in every ticket, and in no member's id.

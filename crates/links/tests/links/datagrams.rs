@@ -49,6 +49,9 @@ fn frames_are_hidden_and_arrive_once_in_any_order() {
         taken[number] = true;
     }
     let full = Frame { head: vec![1; ROOM - 6].into(), body: Bytes::new() };
+    let quiet = Flags { is_quiet: true, ..Flags::default() };
+    let sealed = a.seal(Lane::Control, quiet, [&full].into_iter());
+    assert_eq!(b.open(&sealed).unwrap().frames, std::slice::from_ref(&full));
     let sealed = a.seal(Lane::Control, Flags::default(), [&full].into_iter());
     assert_eq!((sealed.len(), b.open(&sealed).unwrap().frames), (MOST_BYTES, vec![full]));
 }
