@@ -14,7 +14,10 @@ Of the sweep's seeds 0 to 399, 385 ran and passed. Three batches of five were cu
 | A deadline was earlier than the one that the doze had kept | 36 |
 
 So a doze does put off work that sets no timer, as it is meant to, until the first step after 100 ms at most. That work was not traced piece by piece.
-Nor was the last row. The probe's own earlier flushes may cause it, since by reading, nothing that a doze lets change is part of any deadline.
+
+The last row was first blamed on the probe's own flushes, wrongly: a probe that only compared deadlines saw it in 20 runs of 204. The new deadline was always "at once", mostly just after a checker's visit.
+`Peer::lookup` takes a shared borrow, and a name that is not in memory is noted in a cell, for the index to load at its next tick. Only onlookers call it from outside a step: the simulator's checkers, and the gateway's
+placement route, which asks again until it has an answer. So that load can begin 100 ms later than it would without dozes. No request waits for it, since a request wakes the data plane first.
 
 **Rebuffs.** Members also sent two rebuffs after one in eight of the datagrams that they had *taken*, and kept the visit. `ended-visit-returns.toml` ran 20 seeds with 0.5% loss
 and 20 with 3%. That happened 884 times, beside 841 ordinary rebuffs, and no checker saw a violation.
