@@ -86,4 +86,5 @@ Seven trunks share each line, and callers' windows hold back first, so no trunk 
 Roles' frames at first followed their pair's chunks onto the trunk, which doubled their p99 on full lines, from 132 to 242 ms. Each kind now follows only its own.
 
 Stamps don't show how long a sealed datagram waits for the end of its sender's round. With processors 70 times slower, false alarms shut gates 15 times in 24 s.
-Lateness now also allows for eight times both hosts' usual delay, and a sender that has just stalled ignores alarms. A lone round of over 40 ms at the asker still raises one.
+Allowing for eight times both hosts' usual delay left a few, since a lone long round does not show in an average. Now the adapter tells the core when its outputs have left.
+An asker takes its longest recent wait off the lateness, and a sender that has had one of 30 ms ignores alarms, its guests' too. The same run raises no alarm at all.

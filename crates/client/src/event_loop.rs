@@ -77,6 +77,7 @@ impl State {
         self.out.sends.drain(..).for_each(|outgoing| self.links.send(outgoing));
         self.out.datagrams.drain(..).for_each(|datagram| self.links.send_datagram(datagram));
         self.links.flush();
+        self.core.on_sent(self.clock.now().time);
         self.publish_view();
         for event in self.out.events.drain(..) {
             if let Event::Note(_, text) | Event::Fatal(text) = event {

@@ -23,6 +23,7 @@ extern crate alloc;
 
 pub mod channel;
 pub mod channels;
+pub mod departures;
 pub mod following;
 pub mod guests;
 mod keys;

@@ -2,6 +2,7 @@
 
 use super::channel::{Channel, Taken, Terms};
 use super::channels::Channels;
+use super::departures::Departures;
 use super::members::{Keys, Members};
 use super::pass::Rebuff;
 use super::passage::Site;
@@ -18,6 +19,8 @@ const HASTY_SHARE: u32 = 400;
 pub struct Datagrams {
     /// Their keys.
     pub members: Members,
+    /// How late its datagrams leave, to anybody.
+    pub departures: Departures,
     channels: Channels<PeerId>,
     sites: Table<SiteId, Site>,
     /// Rises by [`HASTY_SHARE`] with each loss, and falls by one with each arrival.
@@ -99,7 +102,9 @@ impl Datagrams {
         arrived: Time,
     ) -> Option<(PeerId, Taken)> {
         let from = Some(Header::read(bytes)?.sender).filter(|&it| self.members.may_send(it))?;
+        let unsent_for = self.departures.longest_wait(cx.now);
         let taken = self.with(view, from, |channel, site| {
+            channel.unsent_for = unsent_for;
             let taken = channel.open(cx, bytes, arrived)?;
             site.on_taken(cx, &taken);
             Ok(taken)

@@ -75,6 +75,7 @@ impl EventLoop {
         // A checker must find an activation on record before it can see any of its effects.
         logbook.flush();
         links.flush();
+        peer.on_sent(clock.now().time);
         // Without a majority nobody can be marked down, so the view's addresses may be stale.
         let view = peer.view().filter(|_| peer.has_majority(began));
         let version = view.map(|view| view.version());

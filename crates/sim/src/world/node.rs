@@ -439,6 +439,7 @@ impl Node {
         let wait = shared.shared_host.wait;
         process.busy_until += wait.cpu;
         let (id, at) = (self.id, process.busy_until);
+        process.machine.on_sent(self.clock.read(at).time);
         let mut out = std::mem::take(&mut local.out);
         let mut marks = std::mem::take(&mut local.marks_hit);
         if !shared.armed.is_empty() && id < shared.net.peers {

@@ -44,6 +44,13 @@ impl Machine {
         }
     }
 
+    pub fn on_sent(&mut self, now: Time) {
+        match self {
+            Machine::Peer(peer) => peer.on_sent(now),
+            Machine::Client(client) => client.on_sent(now),
+        }
+    }
+
     pub fn view(&self) -> Option<&Arc<View>> {
         match self {
             Machine::Peer(peer) => peer.view(),

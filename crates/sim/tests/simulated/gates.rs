@@ -107,10 +107,9 @@ fn one_thin_or_busy_line_shuts_only_its_own_gates() {
 
 /// A simulated clock stands still within a round, so the chunks are too small to make one very long.
 #[test]
-fn busy_processors_shut_hardly_any_gate() {
+fn busy_processors_shut_no_gate() {
     let run = run_on(30000, "128KiB = 10", READS, 1500, "profile = 'ordinary'");
     assert!(run.report.requests[&Kind::ChunkGet].p99_ms > 100.0, "{}", run.report);
     assert!(count(&run, "body-goes-direct") > 1000);
-    // There are 30 gates. Nothing shows a question that was sealed early in a long round.
-    assert!(count(&run, "alarms-shut-gate") <= 3, "{}", count(&run, "alarms-shut-gate"));
+    assert_eq!(count(&run, "alarms-shut-gate"), 0);
 }

@@ -131,9 +131,9 @@ impl Gates {
         allowance
     }
 
-    /// This process has read a packet that `arrived` then.
-    pub fn on_read(&mut self, now: Time, arrived: Time) {
-        if now - arrived >= STALL {
+    /// This process has read or sent a packet that had waited for it `since` then.
+    pub fn on_wait(&mut self, now: Time, since: Time) {
+        if now - since >= STALL {
             self.stalled_until = now + STALL_COUNTS_FOR;
         }
     }

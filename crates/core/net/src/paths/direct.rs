@@ -149,7 +149,7 @@ impl Paths {
         arrived: Time,
     ) -> Option<Vec<Delivery>> {
         let view = self.view.as_ref()?;
-        self.gates.on_read(cx.now, arrived);
+        self.gates.on_wait(cx.now, arrived);
         self.detours.delays.on_read(cx.now, arrived);
         if Header::read(bytes)?.is_clients() {
             return self.on_guests_packet(cx, &view.clone(), Packet { from, bytes, arrived });
@@ -196,6 +196,14 @@ impl Paths {
     pub fn flush(&mut self, cx: &mut Cx) {
         self.datagrams.flush(cx);
         self.guests.channels.flush(cx);
+        self.datagrams.departures.note(cx);
+    }
+
+    /// All that has been sealed has left by `now`.
+    pub fn on_sent(&mut self, now: Time) {
+        if let Some(sealed) = self.datagrams.departures.on_sent(now) {
+            self.gates.on_wait(now, sealed);
+        }
     }
 
     pub(super) fn tick_datagrams(&mut self, cx: &mut Cx, view: &View, timeout_slack: Duration) {
