@@ -61,9 +61,14 @@ impl Cache {
         (self.usage.limit / SEGMENTS).min(LARGEST_SEGMENT)
     }
 
+    /// Whether enough waits for a flush to write it.
+    pub fn has_batch(&self) -> bool {
+        self.buffered >= BATCH.0.min(self.segment_bytes())
+    }
+
     pub(crate) fn write(&mut self, cx: &mut Cx, queue: Queue) {
         let (segment_bytes, tail) = (self.segment_bytes(), &self.tails[queue as usize]);
-        let is_due = self.buffered >= BATCH.0.min(segment_bytes) || cx.now >= tail.since + BATCH.1;
+        let is_due = self.has_batch() || cx.now >= tail.since + BATCH.1;
         if tail.waiting.is_empty() || tail.writing.is_some() || !is_due {
             return;
         }

@@ -434,12 +434,11 @@ impl DataPlane {
         owners.resend(cx, &mut ocx);
     }
 
-    /// One of the peer's own operations ended.
+    /// One of the peer's own operations ended, other than a fetch for the cache.
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
         if self.uploads.on_outcome(cx, op) {
             return;
         }
-        let Some(outcome) = self.home.on_outcome(cx, op, outcome) else { return };
         let result = match outcome {
             Ok(Done::Reply { result, .. }) => Some(result),
             Ok(Done::Chunk(bytes)) => Some(Ok(bytes)),
@@ -499,7 +498,7 @@ impl DataPlane {
         any
     }
 
-    fn on_chunks(&mut self, cx: &mut Cx, notice: Notice) {
+    pub fn on_chunks(&mut self, cx: &mut Cx, notice: Notice) {
         let DataPlane { store, serving, anti_entropy, .. } = self;
         match notice {
             Notice::Opened { damaged } => store.on_chunks_opened(damaged),

@@ -5,17 +5,21 @@
 
 use crate::data_plane::DataPlane;
 use core::ops::{Deref, DerefMut};
+use selvedge_chunks::Notice;
 use selvedge_holder::caller::Caller;
+use selvedge_holder::replication::{ReplicationMessage, Step};
 use selvedge_holder::upcalls::Upcalls;
+use selvedge_repair::health::HealthMessage;
 use selvedge_types::disk::DiskDone;
+use selvedge_types::operation::Outcome;
 use selvedge_types::request::RequestKind;
-use selvedge_types::{Bytes, Cx, Duration, OpId, Time};
+use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, RoleId, Time};
 
 /// Work that sets no timer, and waits for the peer to wake anyway, gets its chance this often.
 const LONGEST_DOZE: Duration = Duration::from_millis(100);
 
-/// A data plane that any mutable borrow wakes. Only the methods here reach it without that, and they
-/// change nothing but the site's cache.
+/// A data plane that any mutable borrow wakes. Only the methods here reach it without that. They
+/// are for reads, and wake it if one turns out to leave work for a flush.
 pub struct Dozing {
     plane: DataPlane,
     doze: Option<Doze>,
@@ -82,12 +86,88 @@ impl Dozing {
         &mut self.plane.upcalls
     }
 
+    /// Whether none of `roles` may be on a shelf. Otherwise those shelves are read.
+    pub fn fetch<'a>(&mut self, roles: impl IntoIterator<Item = &'a RoleId>) -> bool {
+        let is_away = |role: &&RoleId| {
+            self.store.replicas.may_be_shelved(role) && !self.store.replicas.fetch(role)
+        };
+        roles.into_iter().filter(is_away).count() == 0
+    }
+
     pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, kind: RequestKind, body: Bytes) {
-        use RequestKind::{AwaitCached, GetCached, Witness};
-        if !matches!(kind, GetCached { .. } | AwaitCached(_) | Witness(_)) {
-            self.wake();
+        use RequestKind::{AwaitCached, Get, GetCached, Query, Witness};
+        match &kind {
+            GetCached { .. } | AwaitCached(_) | Witness(_) => {}
+            Get(hash) if self.plane.store.holds(hash) => {
+                self.plane.on_request(cx, caller, kind, body);
+                return self.take_reads(cx);
+            }
+            Query { invocation, .. } => {
+                let role = invocation.role.clone();
+                return self.for_owner(&role, |it| it.on_request(cx, caller, kind, body));
+            }
+            _ => self.wake(),
         }
         self.plane.on_request(cx, caller, kind, body);
+    }
+
+    pub fn on_replication(&mut self, cx: &mut Cx, from: PeerId, message: ReplicationMessage) {
+        if !matches!(message.step, Step::State { .. }) {
+            self.wake();
+        }
+        self.for_owner(&message.role.clone(), |it| it.on_replication(cx, from, message));
+    }
+
+    /// An owner that goes on acting, and writes nothing, can only have set a timer.
+    fn for_owner(&mut self, role: &RoleId, input: impl FnOnce(&mut DataPlane)) {
+        let state = |it: &DataPlane| {
+            let journal = it.store.replicas.journal();
+            Some((it.owners.acting(role)?.0, journal.last(), journal.deadline()))
+        };
+        let before = self.doze.and_then(|_| state(&self.plane));
+        input(&mut self.plane);
+        self.doze.take_if(|_| before.is_none() || state(&self.plane) != before);
+        if let Some(Doze { deadline, until }) = &mut self.doze {
+            *deadline = self.plane.owners.deadline().min(*deadline);
+            *until = (*until).min(*deadline);
+        }
+    }
+
+    pub fn on_chunks_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        if !self.plane.store.chunks.store().is_lone_read(&done) {
+            self.wake();
+        }
+        self.plane.store.on_chunks_disk(cx, done);
+        self.take_reads(cx);
+    }
+
+    fn take_reads(&mut self, cx: &mut Cx) {
+        while self.doze.is_some()
+            && let Some(notice) = self.plane.store.chunks.poll()
+        {
+            if !matches!(notice, Notice::Read { bytes: Some(_), .. }) {
+                self.wake();
+            }
+            self.plane.on_chunks(cx, notice);
+        }
+    }
+
+    /// Receipts and summaries are only noted for the next look.
+    pub fn on_health(&mut self, cx: &mut Cx, from: PeerId, message: HealthMessage) {
+        if let HealthMessage::Check(_) = message {
+            self.deref_mut().on_health(cx, from, message)
+        } else {
+            self.plane.health.on_message(cx, &mut self.plane.store, from, message)
+        }
+    }
+
+    /// One of the peer's own operations ended.
+    pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
+        if let Some(outcome) = self.plane.home.on_outcome(cx, op, outcome) {
+            self.deref_mut().on_outcome(cx, op, outcome);
+        } else if self.plane.home.has_batch() {
+            self.wake();
+        }
     }
 
     pub fn on_cache_disk(&mut self, cx: &mut Cx, done: DiskDone) {
@@ -112,7 +192,7 @@ mod tests {
     use selvedge_role::Registry;
     use selvedge_testkit::{address, running_view};
     use selvedge_types::net::{Endpoint, Sender};
-    use selvedge_types::{Hash, Outputs, Probe, Rng, RoleId};
+    use selvedge_types::{Hash, Outputs, Probe, Rng};
     use selvedge_view::Applicant;
 
     #[test]

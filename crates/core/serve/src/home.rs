@@ -262,6 +262,11 @@ impl Home {
         self.cache.flush(cx, limit);
     }
 
+    /// Whether enough waits for a flush to write it.
+    pub fn has_batch(&self) -> bool {
+        self.cache.has_batch()
+    }
+
     /// What it takes of the disk.
     pub fn usage(&self) -> Usage {
         self.cache.usage()

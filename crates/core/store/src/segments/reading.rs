@@ -9,7 +9,7 @@ use super::{Job, Jobs, SegmentNotice, Segments, Span};
 use alloc::{format, vec::Vec};
 use core::ops::Range;
 use selvedge_disk::queue::Need;
-use selvedge_types::disk::{DiskError, DiskOp, DiskReply, DiskTag};
+use selvedge_types::disk::{DiskDone, DiskError, DiskOp, DiskReply, DiskTag};
 use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
 
 /// The disk counts as failing once this many bodies in a row could not be read.
@@ -77,6 +77,14 @@ pub(super) struct Read<T> {
 }
 
 impl<T> Segments<T> {
+    /// Whether `done` brings the body that a request asked for, and no other work waits for its turn.
+    pub fn is_lone_read(&self, done: &DiskDone) -> bool {
+        let job = self.jobs.running.get(&done.tag.id);
+        matches!(job, Some(Job::Read(Read { purpose: Purpose::Serve(_), .. })))
+            && done.result.is_ok()
+            && self.jobs.queue.deadline() == Time::NEVER
+    }
+
     /// Reads from wherever the body is now.
     pub(super) fn read_for(&mut self, cx: &mut Cx, name: Hash, purpose: Purpose<T>) {
         if self.recovery.is_some() {

@@ -147,6 +147,11 @@ impl Replicas {
         label.marks.binary_search(&(role.point() as u16)).is_ok().then_some(key)
     }
 
+    /// Whether the role may be only on disk, and so must be fetched.
+    pub fn may_be_shelved(&self, role: &RoleId) -> bool {
+        self.shelf_of(role).is_some()
+    }
+
     /// How many deleted roles are only on disk.
     pub fn shelved(&self) -> u64 {
         self.shelves.roles
