@@ -4,8 +4,12 @@ use crate::{JUMBO_BYTES, MOST_BYTES, MOST_PIECE_BYTES};
 use selvedge_types::Duration;
 use serde::{Deserialize, Serialize};
 
-/// In bytes a millisecond, which is 200 Mbit/s. Many senders may be at it at once.
-const FASTEST: u32 = 25_000;
+/// In bytes a millisecond, which is 800 Mbit/s. Many senders may be at it at once.
+const FASTEST: u32 = 100_000;
+/// Any socket has room for this much.
+const LARGEST_BURST: u32 = 100_000;
+/// A socket's room is to last so many milliseconds. The kernel's own records take half of it.
+const UNREAD_MS: u32 = 16;
 /// A burst may always take so many milliseconds of the pace, like the trunk's own.
 const BURST_MS: u32 = 4;
 /// Or one part in so many of the window, which queues for that part of a round trip at worst.
@@ -37,6 +41,11 @@ impl Allowance {
             packet_bytes: packet_bytes.min(MOST_PIECE_BYTES) as u16,
             loss_per_mille: (1000.0 * loss) as u8,
         }
+    }
+
+    /// The same for sockets with so much `room`, which must not overflow while a process is busy.
+    pub fn for_sockets(self, room: u32) -> Allowance {
+        Allowance { pace: self.pace.min((room / UNREAD_MS).max(LARGEST_BURST / BURST_MS)), ..self }
     }
 
     /// The same without parity.
@@ -71,7 +80,7 @@ impl Allowance {
 
     /// How much leaves at once. Each burst costs its sender a timer.
     pub fn burst_bytes(self) -> usize {
-        (self.pace.max(self.bytes() / BURSTS / BURST_MS).min(FASTEST) * BURST_MS) as usize
+        self.pace.saturating_mul(BURST_MS).max(self.bytes() / BURSTS).min(LARGEST_BURST) as usize
     }
 
     /// Whether those who go by `told` should hear of this at once.

@@ -60,6 +60,7 @@ impl Links {
                     .allowance
                     .filter(|_| !lacks_quic && link.outbox.bytes() <= link.first_window as usize),
             };
+            let allowance = allowance.map(|it| it.for_sockets(self.quic.room()));
             Quality { lacks_quic, is_lossless, first_window: link.first_window, queued, allowance }
         })
     }

@@ -117,6 +117,11 @@ impl Quic {
         if self.is_listening() { self.accept_with(accept) } else { Ok(()) }
     }
 
+    /// What the kernel lets wait in a socket. The far end's is taken to be set up alike.
+    pub fn room(&self) -> u32 {
+        self.sockets.iter().flatten().next().map_or(0, |udp| udp.room)
+    }
+
     pub fn is_listening(&self) -> bool {
         self.accept.is_some()
     }

@@ -41,6 +41,8 @@ enum Watch {
 pub struct Udp {
     socket: Arc<UdpSocket>,
     state: UdpSocketState,
+    /// The size of the receive buffer that the kernel has granted.
+    pub room: u32,
     watch: Watch,
     stamps: Stamps,
     /// A second socket on a listener's port, which nothing watches.
@@ -78,6 +80,7 @@ impl Udp {
         state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), BUFFER_BYTES)?;
         Ok(Udp {
+            room: state.recv_buffer_size((&socket).into())? as u32,
             socket,
             state,
             watch: Watch::Resting(Instant::now()),
