@@ -53,10 +53,12 @@ pub fn delivery(socket: &impl AsFd) -> io::Result<(u64, bool)> {
 
 /// Reads once. Gives the length, and the kernel's stamp on the last packet that was read.
 pub fn read(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<(usize, Option<Duration>)> {
-    let (mut parts, mut control) =
-        ([io::IoSliceMut::new(buffer)], nix::cmsg_space!(libc::timespec));
+    /// Aligned for a `cmsghdr`.
+    #[repr(align(8))]
+    struct Control([u8; nix::sys::socket::cmsg_space::<libc::timespec>()]);
+    let (mut parts, mut control) = ([io::IoSliceMut::new(buffer)], Control([0; _]));
     let read =
-        recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut control), MsgFlags::empty())?;
+        recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut control.0), MsgFlags::empty())?;
     let stamp = read.cmsgs()?.find_map(|message| match message {
         ControlMessageOwned::ScmTimestampns(stamp) => Some(stamp.into()),
         _ => None,

@@ -3,8 +3,9 @@
 use super::{Body, View};
 use crate::Member;
 use alloc::{boxed::Box, collections::BTreeSet, vec, vec::Vec};
+use core::ops::Range;
 use selvedge_types::net::{Endpoint, SocketAddr};
-use selvedge_types::{PeerId, SiteId, SmolStr};
+use selvedge_types::{PeerId, SiteId, SmolStr, Table};
 
 /// What follows from the roster alone, and so survives peers going down and coming back.
 pub(super) struct Layout {
@@ -13,6 +14,8 @@ pub(super) struct Layout {
     /// For each id, its group and its index there.
     places: Vec<Option<(u32, u32)>>,
     by_address: Vec<PeerId>,
+    /// Where each address is in that. A search would wait for memory at every step.
+    addresses: Table<SocketAddr, Range<u32>>,
     /// For each id, the first on its host.
     hosts: Vec<PeerId>,
     kinds: BTreeSet<SmolStr>,
@@ -35,8 +38,13 @@ impl Layout {
         }
         let mut by_address: Vec<_> = body.roster().map(|(peer, _)| peer).collect();
         by_address.sort_by_cached_key(|&peer| body.address(peer));
+        let mut addresses = Table::default();
+        for (place, &peer) in (0..).zip(&by_address) {
+            let address = body.address(peer).expect("a member of the roster has an address");
+            addresses.entry(address).or_insert(place..place).end += 1;
+        }
         let hosts = crate::member::hosts(body.members.iter());
-        Layout { sites, groups, places, by_address, hosts, kinds }
+        Layout { sites, groups, places, by_address, addresses, hosts, kinds }
     }
 }
 
@@ -150,9 +158,8 @@ impl View {
     }
 
     fn peers_at(&self, address: SocketAddr) -> impl Iterator<Item = PeerId> {
-        let peers = &self.body.layout().by_address;
-        let from = peers.partition_point(|&peer| self.body.address(peer) < Some(address));
-        peers[from..].iter().copied().take_while(move |&p| self.body.address(p) == Some(address))
+        let Layout { by_address, addresses, .. } = self.body.layout();
+        addresses.get(&address).cloned().unwrap_or_default().map(|at| by_address[at as usize])
     }
 
     /// This view with some members at other addresses. It serves only to find paths, and is no view of the chain.
