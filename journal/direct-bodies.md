@@ -19,7 +19,7 @@ The mark is a packet's last two bytes, since the kernel may join packets before 
 
 **The gate** is the sender's, for reads and writes alike.
 
-1. A trunk's end reports its window, up to 1 MiB, and its pace, up to 200 Mbit/s, to the site's keeper. A larger body takes the trunk, and so widens the window.
+1. A trunk's end reports its window, up to 1 MiB, and its pace, up to [800 Mbit/s](cold-rounds.md#the-pace-of-large-bodies), to the site's keeper. A larger body takes the trunk, and so widens the window.
 2. A trunk allows nothing while it is saturated, nor after a back-off until it could have sent 32 MiB.
 3. The keeper sends its table each second to those that have had bodies lately. A table lasts 2.5 s.
 4. Each sender has at most one window under way to a site, in bursts of a quarter of it, or of 4 ms.

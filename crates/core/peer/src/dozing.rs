@@ -104,7 +104,7 @@ impl Dozing {
             }
             Query { invocation, .. } => {
                 let role = invocation.role.clone();
-                return self.for_owner(&role, |it| it.on_request(cx, caller, kind, body));
+                return self.for_owner(cx, &role, |it, cx| it.on_request(cx, caller, kind, body));
             }
             _ => self.wake(),
         }
@@ -115,19 +115,25 @@ impl Dozing {
         if !matches!(message.step, Step::State { .. }) {
             self.wake();
         }
-        self.for_owner(&message.role.clone(), |it| it.on_replication(cx, from, message));
+        self.for_owner(cx, &message.role.clone(), |it, cx| it.on_replication(cx, from, message));
     }
 
     /// An owner that goes on acting, and writes nothing, can only have set a timer.
-    fn for_owner(&mut self, role: &RoleId, input: impl FnOnce(&mut DataPlane)) {
+    fn for_owner(
+        &mut self,
+        cx: &mut Cx,
+        role: &RoleId,
+        input: impl FnOnce(&mut DataPlane, &mut Cx),
+    ) {
         let state = |it: &DataPlane| {
             let journal = it.store.replicas.journal();
             Some((it.owners.acting(role)?.0, journal.last(), journal.deadline()))
         };
         let before = self.doze.and_then(|_| state(&self.plane));
-        input(&mut self.plane);
+        input(&mut self.plane, cx);
         self.doze.take_if(|_| before.is_none() || state(&self.plane) != before);
         if let Some(Doze { deadline, until }) = &mut self.doze {
+            cx.mark("owner-dozes-on");
             *deadline = self.plane.owners.deadline().min(*deadline);
             *until = (*until).min(*deadline);
         }
@@ -145,8 +151,9 @@ impl Dozing {
         while self.doze.is_some()
             && let Some(notice) = self.plane.store.chunks.poll()
         {
-            if !matches!(notice, Notice::Read { bytes: Some(_), .. }) {
-                self.wake();
+            match notice {
+                Notice::Read { bytes: Some(_), .. } => cx.mark("holder-dozes-on"),
+                _ => self.wake(),
             }
             self.plane.on_chunks(cx, notice);
         }

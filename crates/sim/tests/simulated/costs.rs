@@ -1,10 +1,10 @@
 //! What each kind of request costs between distant sites. Lower a limit when a change beats it.
 
 use selvedge_role::Registry;
-use selvedge_sim::{Scenario, Simulator};
+use selvedge_sim::{Run, Scenario, Simulator};
 
 /// Runs one kind alone, and holds it to so many frames, packets and wake-ups, upkeep included.
-fn holds(kind: &str, most: [f64; 3]) {
+fn holds(kind: &str, most: [f64; 3]) -> Run {
     let text = format!(
         r#"
         name = "costs"
@@ -24,11 +24,13 @@ fn holds(kind: &str, most: [f64; 3]) {
     let counts = [cost.frames, cost.packets.unwrap(), cost.wakeups];
     let fits = counts.iter().zip(most).all(|(&count, most)| (0.8 * most..=most).contains(&count));
     assert!(fits, "{kind}: {counts:?} should be just under {most:?}");
+    run
 }
 
 #[test]
 fn of_a_chunk_read() {
-    holds("chunk_get", [3.4, 7.9, 4.0]);
+    let run = holds("chunk_get", [3.4, 7.9, 4.0]);
+    assert!(run.marks["holder-dozes-on"] > 4000, "{:?}", run.marks);
 }
 
 #[test]
@@ -38,7 +40,8 @@ fn of_a_chunk_write() {
 
 #[test]
 fn of_a_role_read() {
-    holds("role_read", [3.9, 9.1, 3.4]);
+    let run = holds("role_read", [3.9, 9.1, 3.4]);
+    assert!(run.marks["owner-dozes-on"] > 5000, "{:?}", run.marks);
 }
 
 #[test]
