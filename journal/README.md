@@ -89,6 +89,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The first large chunk on a link](first-window.md)
 - [Flow control for chunks](flow-control.md)
 - [Overload: who refuses, and when](overload.md)
+- [One HTTP client's flood](one-clients-flood.md)
 - [A role hotter than its holders' machines](hot-roles.md)
 - [Gathering a hot role's callers](gathering-callers.md)
 - [Hosts that are short of CPU](starved-hosts.md)

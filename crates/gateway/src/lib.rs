@@ -7,6 +7,7 @@ mod connections;
 mod error;
 mod metrics;
 mod parting;
+mod patron;
 mod public;
 mod reply;
 mod routes;
@@ -32,6 +33,7 @@ pub struct Gateway {
     registry: Registry,
     connections: Arc<Connections>,
     metrics: Metrics,
+    turnstile: patron::Turnstile,
     has_public_reads: bool,
     is_parting: AtomicBool,
 }
@@ -45,6 +47,7 @@ impl Gateway {
             registry,
             connections: Arc::new(Connections::new(Budgets::default())),
             metrics: Metrics::default(),
+            turnstile: Default::default(),
             has_public_reads: false,
             is_parting: AtomicBool::new(false),
         }

@@ -1,14 +1,16 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
 use crate::connections::{Connection, Connections, Watched};
-use crate::{Gateway, certificate, routes};
+use crate::{Gateway, certificate, patron, routes};
 use anyhow::Result;
+use hyper::Request;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::ServerConfig;
 use socket2::SockRef;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -106,13 +108,13 @@ impl Acceptor {
     async fn accept(self, listener: TcpListener) {
         loop {
             match listener.accept().await {
-                Ok((socket, _)) => {
+                Ok((socket, from)) => {
                     let connection = self.admit().await;
                     let (acceptor, connections) = (self.clone(), self.gateway.connections.clone());
                     tokio::spawn(async move {
                         tokio::select! {
                             biased;
-                            () = acceptor.open(socket, &connection) => {}
+                            () = acceptor.open(socket, from.ip(), &connection) => {}
                             () = connection.displaced() => {}
                         }
                         connections.remove(&connection);
@@ -139,16 +141,16 @@ impl Acceptor {
         }
     }
 
-    async fn open(self, socket: TcpStream, connection: &Arc<Connection>) {
+    async fn open(self, socket: TcpStream, from: IpAddr, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         let socket = Watched::new(socket, connection);
         let tls = self.tls.borrow().clone();
         match tls.map(TlsAcceptor::from) {
-            None => self.serve(socket, connection).await,
+            None => self.serve(socket, from, connection).await,
             Some(tls) => {
                 if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {
-                    Box::pin(self.serve(stream, connection)).await;
+                    Box::pin(self.serve(stream, from, connection)).await;
                 }
             }
         }
@@ -157,14 +159,19 @@ impl Acceptor {
     async fn serve(
         mut self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        from: IpAddr,
         on: &Arc<Connection>,
     ) {
         let (gateway, is_s3) = (&*self.gateway, self.is_s3);
-        let service = service_fn(|request| async {
-            if is_s3 {
-                return Ok(Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await);
-            }
-            Ok::<_, Infallible>(on.answering(routes::answer(gateway, on, request)).await)
+        let service = service_fn(|request: Request<_>| {
+            gateway.turnstile.pass(patron::of(from, request.headers()), || async {
+                if is_s3 {
+                    return Ok(
+                        Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await
+                    );
+                }
+                Ok::<_, Infallible>(on.answering(routes::answer(gateway, on, request)).await)
+            })
         });
         {
             let mut connection = pin!(

@@ -1,5 +1,6 @@
 //! How other tasks reach the task that owns a core.
 
+use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::{Duration, OpId, Table};
 use std::task::{Context, Poll};
@@ -34,7 +35,7 @@ fn stopped() -> Failure {
 type Visit<S> = Box<dyn FnOnce(&mut S) + Send>;
 
 enum Mail<S> {
-    Submit(Operation, Reply),
+    Submit(Operation, Option<Patron>, Reply),
     Visit(Visit<S>),
 }
 
@@ -47,20 +48,27 @@ pub enum Command<S> {
 }
 
 /// The sending side, for any task or thread.
-pub struct Handle<S>(mpsc::Sender<Mail<S>>);
+pub struct Handle<S>(mpsc::Sender<Mail<S>>, Option<Patron>);
 
 impl<S> Clone for Handle<S> {
     fn clone(&self) -> Self {
-        Handle(self.0.clone())
+        Handle(self.0.clone(), self.1)
     }
 }
 
 impl<S> Handle<S> {
+    /// A clone whose operations count as `patron`'s, when some must wait or be refused.
+    pub fn for_patron(&self, patron: Patron) -> Handle<S> {
+        Handle(self.0.clone(), Some(patron))
+    }
+
     /// Starts `operation`, and calls `done` once with its outcome. `done` runs on the event loop,
     /// so it must not block.
     pub fn submit_with(&self, operation: Operation, done: impl FnOnce(Outcome) + Send + 'static) {
         let cause = match self.0.try_reserve() {
-            Ok(room) => return room.send(Mail::Submit(operation, Reply(Some(Box::new(done))))),
+            Ok(room) => {
+                return room.send(Mail::Submit(operation, self.1, Reply(Some(Box::new(done)))));
+            }
             Err(mpsc::error::TrySendError::Full(())) => "too many operations are waiting",
             Err(mpsc::error::TrySendError::Closed(())) => "the event loop has stopped",
         };
@@ -100,17 +108,18 @@ impl<S> Mailbox<S> {
     /// Both sides.
     pub fn new() -> (Handle<S>, Mailbox<S>) {
         let (sender, mail) = mpsc::channel(CAPACITY);
-        (Handle(sender), Mailbox { mail, waiting: Table::default(), last: OpId(0) })
+        (Handle(sender, None), Mailbox { mail, waiting: Table::default(), last: OpId(0) })
     }
 
     /// The next command, or `None` with the task's waker registered.
     pub fn poll(&mut self, cx: &mut Context) -> Option<Command<S>> {
         match self.mail.poll_recv(cx) {
             Poll::Ready(Some(Mail::Visit(visit))) => Some(Command::Visit(visit)),
-            Poll::Ready(Some(Mail::Submit(operation, reply))) => {
+            Poll::Ready(Some(Mail::Submit(operation, patron, reply))) => {
                 self.last.0 += 1;
-                self.waiting.insert(self.last, reply);
-                Some(Command::Submit(self.last, operation))
+                let op = patron.map_or(self.last, |it| OpId::for_patron(it, self.last.0));
+                self.waiting.insert(op, reply);
+                Some(Command::Submit(op, operation))
             }
             Poll::Ready(None) | Poll::Pending => None,
         }

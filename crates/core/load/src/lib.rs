@@ -9,5 +9,6 @@ mod delay_probe;
 pub mod ingress_pacer;
 pub mod lobby;
 pub mod patience;
+pub mod patrons;
 pub mod transfers;
 pub mod window;

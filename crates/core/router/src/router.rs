@@ -13,8 +13,8 @@ use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
 use selvedge_flow::Place;
 use selvedge_flow::throttle::RetryBudget;
-use selvedge_load::lobby::Lobby;
 use selvedge_load::patience::Bench;
+use selvedge_load::patrons::{Lobbies, Patrons};
 use selvedge_load::transfers::Transfers;
 use selvedge_load::window::{Served, Window};
 use selvedge_net::{Paths, SlowStart};
@@ -73,7 +73,8 @@ pub struct Router {
     moving: Vec<(OpId, Time)>,
     flows: Flows,
     window: Window,
-    lobby: Lobby,
+    lobby: Lobbies,
+    patrons: Patrons,
     transfers: Transfers,
     /// How many of the operations were offered to the window.
     offered: usize,
@@ -114,7 +115,8 @@ impl Router {
             moving: Vec::new(),
             flows: Flows::new(tuning.unit),
             window: Window::default(),
-            lobby: Lobby::default(),
+            lobby: Lobbies::default(),
+            patrons: Patrons::default(),
             transfers: Transfers::default(),
             offered: 0,
             hearing: None,
@@ -245,6 +247,7 @@ impl Router {
         let (caller, wake, reservations) = (Some(op), Time::NEVER, Reservations::default());
         let mut op = Box::new(Op {
             standing,
+            patron: None,
             transfer_began: None,
             caller,
             reservations,
@@ -608,6 +611,9 @@ impl Router {
                 self.transfers.end(cx.now, began, outcome.is_ok());
             }
             self.offered -= usize::from(!matches!(op.standing, Standing::Exempt));
+            op.patron
+                .into_iter()
+                .for_each(|patron| self.patrons.end(cx.now, patron, outcome.is_ok()));
             match (op.standing, self.hearing.filter(|_| outcome.is_ok())) {
                 (Standing::Admitted(ticket), Some(served)) => {
                     let has_worked = !matches!(op.task, Task::Get(_));

@@ -9,8 +9,8 @@
 //! | `100` | A router that measures a round trip | When it was sent |
 //! | `111` | A peer that measures its network's delay | When it was sent |
 //!
-//! The handles of submitted operations never leave the process, and have only the one division of
-//! [`OpId::is_own`].
+//! The handles of submitted operations never leave the process, and are divided only by
+//! [`OpId::is_own`] and [`OpId::patron`].
 
 use crate::{OpId, Rng, Time};
 
@@ -21,6 +21,12 @@ const GATHERED: u64 = 0b01 << 62;
 const PING: u64 = 0b100 << 61;
 const DELAY_PROBE: u64 = 0b111 << 61;
 const OWN: u64 = 1 << 63;
+const FOR_PATRON: u64 = 0b011 << 61;
+const PATRON_SHIFT: u32 = 45;
+
+/// One of the clients for which a peer is the caller. Two may have the same number by chance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Patron(pub u16);
 
 /// Draws the number of a router's first operation. Counting up from it never reaches a tag.
 pub fn first_number(rng: &mut Rng) -> u64 {
@@ -71,6 +77,16 @@ impl OpId {
     /// The handle of the `nth` operation that a peer submits for itself.
     pub fn own(nth: u64) -> OpId {
         OpId(OWN + nth)
+    }
+
+    /// The handle of an adapter's `nth` operation, which is for `patron`.
+    pub fn for_patron(patron: Patron, nth: u64) -> OpId {
+        OpId(FOR_PATRON | u64::from(patron.0) << PATRON_SHIFT | (nth % (1 << PATRON_SHIFT)))
+    }
+
+    /// Whom the operation with this handle is for.
+    pub fn patron(self) -> Option<Patron> {
+        (self.0 >> 61 == FOR_PATRON >> 61).then_some(Patron((self.0 >> PATRON_SHIFT) as u16))
     }
 
     /// Whether the peer submitted this operation for itself, and its adapter did not.

@@ -20,7 +20,7 @@ pub const OCTETS: &str = "application/octet-stream";
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
     granted.require(Access::Write)?;
     let bytes = body.read("a chunk", MAX_CHUNK_BYTES).await?;
-    Ok(created(gateway.peer.execute(Operation::put(bytes, pin)).await?.into_hash()?))
+    Ok(created(gateway.caller().execute(Operation::put(bytes, pin)).await?.into_hash()?))
 }
 
 pub fn created(hash: Hash) -> Reply {
@@ -43,7 +43,7 @@ pub fn read_for(head: &Parts) -> Read {
 }
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
-    let bytes = fetch(&gateway.peer, hash, read).await?;
+    let bytes = fetch(&gateway.caller(), hash, read).await?;
     let reply = unchanged(head, hash)?.unwrap_or_else(|| reply::bytes(OCTETS, bytes));
     Ok(immutable(reply, hash))
 }

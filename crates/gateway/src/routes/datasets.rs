@@ -55,7 +55,7 @@ pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
 }
 
 pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
-    Ok(Datasets(Peer(gateway.peer.clone(), gateway.view().await?)))
+    Ok(Datasets(Peer(gateway.caller(), gateway.view().await?)))
 }
 
 /// Lets any page read `reply`, and keeps a published one from doing harm.

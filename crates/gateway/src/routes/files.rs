@@ -31,7 +31,7 @@ const FLUSH: Duration = Duration::from_millis(100);
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
     granted.require(Access::Write)?;
     let store = |part| {
-        let stored = gateway.peer.execute(Operation::put(part, pin));
+        let stored = gateway.caller().execute(Operation::put(part, pin));
         async move { Ok(stored.await?.into_hash()?) }
     };
     let parts = body.parts(PART_BYTES, (WINDOW + 2) * PART_BYTES);
@@ -39,12 +39,12 @@ pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Uplo
 }
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
-    let root = ChunkList::decode(&fetch(&gateway.peer, hash, read).await?)?;
+    let root = ChunkList::decode(&fetch(&gateway.caller(), hash, read).await?)?;
     if let Some(reply) = unchanged(head, hash)? {
         return Ok(immutable(reply, hash));
     }
     let (reply, range) = begin(head, hash, root.bytes())?;
-    let peer = gateway.peer.clone();
+    let peer = gateway.caller();
     let parts = file::read(&root, range, WINDOW, move |hash| {
         let peer = peer.clone();
         found(hash, file::persist(read(hash), move |it| peer.execute(it), tokio::time::sleep))

@@ -37,7 +37,7 @@ pub async fn call(
     let invocation = Invocation { role, method: method.into(), args };
     let operation =
         if is_query { Operation::Query(invocation) } else { Operation::Call { invocation, key } };
-    let (generation, result) = gateway.peer.execute(operation).await?.into_reply()?;
+    let (generation, result) = gateway.caller().execute(operation).await?.into_reply()?;
     let result = result.map_err(|error| Error::from(error).with(GENERATION, generation.0))?;
     let mut reply = reply::bytes(reply::JSON, result);
     reply.headers_mut().insert(GENERATION, generation.0.into());

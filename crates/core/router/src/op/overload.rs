@@ -30,6 +30,8 @@ pub(crate) struct Precedence {
     pub met_busy: bool,
     /// Whether it has been given to a gatherer.
     pub is_consigned: bool,
+    /// Whether it is for a gateway's client that asks little beside the others.
+    pub is_modest: bool,
     /// Whether its caller has as many chunks waiting for lines as it may.
     pub is_surplus: bool,
     /// Whether it is a file's part that waits for a peer of its own site, however many others do.
@@ -75,6 +77,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     let precedence = &mut run.contacts.precedence;
     let place = match precedence.waits {
         0 if is_hopeless => Place::None,
+        0 if precedence.is_modest => run.bench.join(run.cx.now, 2 * run.tuning.max_queued),
         0 => run.bench.join(run.cx.now, run.tuning.max_queued),
         _ => Place::Seat,
     };
@@ -105,7 +108,8 @@ fn shed(run: &mut Run, cause: String) -> Failure {
 
 /// Refuses a read that has just been left waiting for a window, if too many wait for too long.
 pub(super) fn limit_queue(task: &Task, run: &mut Run) -> Result<(), Failure> {
-    if run.is_shed_by_queue() { Err(shed_backlog(task, run)) } else { Ok(()) }
+    let is_shed = !run.contacts.precedence.is_modest && run.is_shed_by_queue();
+    if is_shed { Err(shed_backlog(task, run)) } else { Ok(()) }
 }
 
 fn shed_backlog(task: &Task, run: &mut Run) -> Failure {

@@ -6,7 +6,7 @@ use selvedge_load::window::{Served, Ticket};
 use selvedge_types::file::PART_BYTES;
 use selvedge_types::net::Sender;
 use selvedge_types::operation::Failure;
-use selvedge_types::{Cx, Duration, PeerId};
+use selvedge_types::{Cx, Duration, OpId, PeerId};
 
 /// A caller that is refused is told to wait for a time between these.
 const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(240), Duration::from_millis(960)];
@@ -16,11 +16,12 @@ impl Router {
     pub(super) fn offer(&mut self, cx: &mut Cx, id: u64) {
         self.window.on_offered();
         self.offered += 1;
-        self.lobby.push(
-            cx.now,
-            id,
-            self.window.is_tight() && self.offered > self.tuning.max_queued,
-        );
+        let op = self.ops.get_mut(&id).expect("it has just begun");
+        op.patron = op.caller.and_then(OpId::patron);
+        let is_modest = op.patron.is_some_and(|patron| self.patrons.begin(cx.now, patron));
+        op.contacts.precedence.is_modest = is_modest;
+        let is_past_limit = |count| self.window.is_tight() && count > self.tuning.max_queued;
+        self.lobby.push(cx.now, id, is_modest, self.offered, is_past_limit);
         self.admit(cx);
         if self.ops.get(&id).is_some_and(|op| matches!(op.standing, Standing::Waiting)) {
             // This only sets its timer.
@@ -41,7 +42,10 @@ impl Router {
             Task::Put(put) => Some(cx.probe.size_of(&put.bytes) as usize >= PART_BYTES),
             _ => None,
         };
-        let begin = |is_file| self.transfers.begin(cx.now, self.tuning.max_queued, is_file);
+        let begin = |is_file| match op.contacts.precedence.is_modest {
+            true => self.transfers.begin(cx.now, usize::MAX, true),
+            false => self.transfers.begin(cx.now, self.tuning.max_queued, is_file),
+        };
         let is_counted = is_file.map(begin);
         op.transfer_began = (is_counted == Some(true)).then_some(cx.now);
         // Chunks that wait for busy hosts keep their places in the window, which limits them.

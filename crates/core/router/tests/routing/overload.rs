@@ -4,9 +4,10 @@ use crate::caller::Caller;
 use crate::roles::call;
 use selvedge_router::Tuning;
 use selvedge_types::net::{LONGEST_SEND_INTERVAL, LinkEvent};
+use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{RequestKind, Response};
-use selvedge_types::{Bytes, Duration, Generation, Hash, PeerId};
+use selvedge_types::{Bytes, Duration, Generation, Hash, OpId, PeerId};
 
 impl Caller {
     /// Has a burst of calls answered at once, which opens the window to at least `size`.
@@ -215,4 +216,31 @@ fn what_waits_for_the_window_ends_in_its_time_and_is_not_sent_at_the_last_moment
     let outcomes: Vec<_> = std::iter::from_fn(|| caller.outcome()).collect();
     let in_doubt = outcomes.iter().filter(|it| matches!(it, Err(Failure::Unknown(_)))).count();
     assert!(outcomes.len() == 5000 && in_doubt <= 64 * 19, "{in_doubt} of {}", outcomes.len());
+}
+
+#[test]
+fn one_clients_flood_is_refused_while_anothers_requests_hardly_wait() {
+    let mut caller = Caller::warm(3, 3, 1);
+    let mut on_their_way = std::collections::VecDeque::from(vec![vec![]; 60]);
+    let (mut refused, mut served) = ([0; 2], 0);
+    caller.delay_ms = 600;
+    for step in 0..3000 {
+        let clients = [0, 0, 0].into_iter().chain((step % 100 == 0).then_some(1));
+        for (who, number) in clients.zip(4 * step..) {
+            let op = OpId::for_patron(Patron(who), number as u64);
+            caller.act(|router, cx| router.submit(cx, op, put(number)));
+        }
+        on_their_way.push_back(caller.drain());
+        caller.wait(10);
+        for sent in on_their_way.pop_front().unwrap() {
+            caller.answer(&sent, Response::Stored);
+        }
+        while let Some((op, outcome)) = caller.router.poll() {
+            let who = usize::from(op.patron().unwrap().0);
+            refused[who] += usize::from(outcome.is_err());
+            // One trip frees a place in the window, and the other is its own.
+            served += usize::from(who == 1 && step - op.0 as u32 as usize / 4 <= 2 * 61);
+        }
+    }
+    assert!(refused[0] > 6000 && (refused[1], served) == (0, 30), "{refused:?} {served}");
 }

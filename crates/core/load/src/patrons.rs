@@ -1,0 +1,119 @@
+//! Tells the clients that flood a gateway from the others, by their unfinished operations.
+
+use crate::lobby::Lobby;
+use crate::window::{Ticket, Window};
+use alloc::collections::VecDeque;
+use selvedge_types::{Duration, Table, Time, op_id::Patron};
+
+/// Or a flood that is refused at once would seem to be small.
+const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(1);
+
+/// How many unfinished operations each of a caller's clients has.
+#[derive(Clone, Debug, Default)]
+pub struct Patrons {
+    unfinished: Table<Patron, usize>,
+    total: usize,
+    /// The sum of the counts' squares.
+    squares: usize,
+    /// The failed operations that still count, and until when.
+    failed: VecDeque<(Time, Patron)>,
+}
+
+impl Patrons {
+    /// Counts an operation, and says whether it is *modest*: whether its client has at most a
+    /// quarter as many as the client of the average operation. Among equals none is.
+    pub fn begin(&mut self, now: Time, patron: Patron) -> bool {
+        while let Some((_, earlier)) = self.failed.pop_front_if(|(until, _)| *until <= now) {
+            self.forget(earlier);
+        }
+        let own = self.unfinished.entry(patron).or_default();
+        *own += 1;
+        self.total += 1;
+        self.squares += 2 * *own - 1;
+        4 * *own <= self.squares / self.total
+    }
+
+    /// An operation that was counted has had its outcome.
+    pub fn end(&mut self, now: Time, patron: Patron, is_served: bool) {
+        match is_served {
+            true => self.forget(patron),
+            false => self.failed.push_back((now + FAILURE_COUNTS_FOR, patron)),
+        }
+    }
+
+    fn forget(&mut self, patron: Patron) {
+        let own = self.unfinished.remove(&patron).expect("it was counted");
+        self.total -= 1;
+        self.squares -= 2 * own - 1;
+        if own > 1 {
+            self.unfinished.insert(patron, own - 1);
+        }
+    }
+}
+
+/// A [`Lobby`] for modest operations, which goes first, and one for the rest.
+#[derive(Clone, Debug, Default)]
+pub struct Lobbies {
+    modest: Lobby,
+    modest_waiting: usize,
+    rest: Lobby,
+}
+
+impl Lobbies {
+    /// Whether no operation waits.
+    pub fn is_empty(&self) -> bool {
+        self.modest_waiting == 0 && self.rest.is_empty()
+    }
+
+    /// Queues an operation. `is_past_limit` judges a number of them, and the caller has `offered`.
+    pub fn push(
+        &mut self,
+        now: Time,
+        id: u64,
+        is_modest: bool,
+        offered: usize,
+        is_past_limit: impl FnOnce(usize) -> bool,
+    ) {
+        if is_modest {
+            self.modest_waiting += 1;
+            self.modest.push(now, id, is_past_limit(self.modest_waiting));
+        } else {
+            self.rest.push(now, id, is_past_limit(offered));
+        }
+    }
+
+    /// The next operation that `window` has room for.
+    pub fn admit(&mut self, now: Time, window: &mut Window) -> Option<(u64, Ticket)> {
+        match self.modest_waiting {
+            0 => self.rest.admit(now, window),
+            _ => self.modest.admit(now, window).inspect(|_| self.modest_waiting -= 1),
+        }
+    }
+
+    /// The next operation to refuse.
+    pub fn pop_overdue(&mut self, now: Time) -> Option<u64> {
+        let modest = || self.modest.pop_overdue(now).inspect(|_| self.modest_waiting -= 1);
+        self.rest.pop_overdue(now).or_else(modest)
+    }
+
+    /// When there is one.
+    pub fn deadline(&self) -> Time {
+        self.modest.deadline().min(self.rest.deadline())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_is_modest_only_beside_a_flood() {
+        let (mut patrons, now) = (Patrons::default(), Time(0));
+        assert!((1..=500).all(|who| !patrons.begin(now, Patron(who))));
+        assert!((0..200).all(|_| !patrons.begin(now, Patron(0))));
+        assert!((1..=500).all(|who| patrons.begin(now, Patron(who))));
+        (0..200).for_each(|nth| patrons.end(now, Patron(0), nth < 50));
+        assert!(patrons.begin(now, Patron(1)));
+        assert!(!patrons.begin(now + FAILURE_COUNTS_FOR, Patron(0)));
+    }
+}

@@ -1,0 +1,143 @@
+//! Which client a request comes from, so that one's flood is refused before the others' requests.
+
+use crate::{Gateway, connections::lock};
+use hyper::HeaderMap;
+use hyper::header::{AUTHORIZATION, USER_AGENT};
+use selvedge_live::PeerHandle;
+use selvedge_types::{Table, op_id::Patron};
+use std::hash::{BuildHasher, RandomState};
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::{LazyLock, Mutex};
+use tokio::sync::Semaphore;
+
+/// A client with more requests than this open is flooding.
+const FLOOD: usize = 128;
+const FLOOD_IN_A_TURN: usize = 64;
+
+tokio::task_local! {
+    /// The client whose request is being answered.
+    static PATRON: Patron;
+}
+
+/// Secret, so that nobody can choose to share another's number.
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+/// The client that sent `headers` from this address.
+pub fn of(from: IpAddr, headers: &HeaderMap) -> Patron {
+    Patron(HASHER.hash_one(marks(from, headers)) as u16)
+}
+
+/// Headers count only from a private address, or anyone could pass for many clients. A proxy there
+/// puts its own client's address last.
+fn marks(from: IpAddr, headers: &HeaderMap) -> (IpAddr, [Option<&[u8]>; 2]) {
+    let is_private = match from.to_canonical() {
+        IpAddr::V4(from) => from.is_loopback() || from.is_private(),
+        IpAddr::V6(from) => from.is_loopback() || from.is_unique_local(),
+    };
+    let forwarded = || {
+        let list = headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
+        list.rsplit(',').next()?.trim().parse().ok()
+    };
+    match if is_private { forwarded() } else { Some(from) } {
+        Some(outside) => (subscriber(outside), [None; 2]),
+        None => (from, [AUTHORIZATION, USER_AGENT].map(|it| Some(headers.get(it)?.as_bytes()))),
+    }
+}
+
+/// One subscriber has a whole /64.
+fn subscriber(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+/// Lets the requests of floods in a few at a time. The connections share a thread with the peer, which
+/// would otherwise get one turn for each of thousands of them, as would the other clients.
+pub struct Turnstile {
+    open: Mutex<Table<Patron, usize>>,
+    places: Semaphore,
+}
+
+impl Default for Turnstile {
+    fn default() -> Turnstile {
+        Turnstile { open: Mutex::default(), places: Semaphore::new(FLOOD_IN_A_TURN) }
+    }
+}
+
+impl Turnstile {
+    /// Answers a request of `patron`'s, in its turn.
+    pub async fn pass<F: Future>(&self, patron: Patron, answer: impl FnOnce() -> F) -> F::Output {
+        let open = *lock(&self.open).entry(patron).and_modify(|open| *open += 1).or_insert(1);
+        let _counted = Counted(self, patron);
+        if open > FLOOD {
+            let _place = self.places.acquire().await;
+            tokio::task::yield_now().await;
+        }
+        PATRON.scope(patron, answer()).await
+    }
+}
+
+struct Counted<'a>(&'a Turnstile, Patron);
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        let mut open = lock(&self.0.open);
+        if let Some(count @ 2..) = open.remove(&self.1) {
+            open.insert(self.1, count - 1);
+        }
+    }
+}
+
+impl Gateway {
+    /// The peer, as the caller for the client whose request is being answered.
+    pub(crate) fn caller(&self) -> PeerHandle {
+        self.peer.for_patron(PATRON.get())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::Arc;
+    use tokio::sync::mpsc::unbounded_channel;
+
+    #[tokio::test]
+    async fn a_request_passes_most_of_a_flood_that_came_before_it() {
+        let (turnstile, (begun, mut order)) = (Arc::new(Turnstile::default()), unbounded_channel());
+        let mut requests = tokio::task::JoinSet::new();
+        for who in [0; 1000].into_iter().chain([1]) {
+            let (turnstile, begun) = (turnstile.clone(), begun.clone());
+            let answer = || async move {
+                begun.send(PATRON.get()).unwrap();
+                std::future::pending::<()>().await
+            };
+            requests.spawn(async move { turnstile.pass(Patron(who), answer).await });
+        }
+        for place in 0..=1000 {
+            assert!(order.recv().await == Some(Patron(0)) || place < 2 * FLOOD);
+        }
+        requests.shutdown().await;
+        assert!(lock(&turnstile.open).is_empty());
+    }
+
+    #[test]
+    fn only_a_private_address_can_speak_for_several_clients() {
+        let same = |requests: [(&str, &[(&'static str, &str)]); 2]| {
+            let [(a, of_a), (b, of_b)] = requests.map(|(from, headers)| {
+                let headers =
+                    headers.iter().map(|it| (it.0.parse().unwrap(), it.1.parse().unwrap()));
+                (from.parse().unwrap(), HeaderMap::from_iter(headers))
+            });
+            marks(a, &of_a) == marks(b, &of_b)
+        };
+        let (agent, via) = (("user-agent", "curl"), |list| ("x-forwarded-for", list));
+        assert!(!same([("192.0.2.1", &[]), ("192.0.2.2", &[])]));
+        assert!(!same([("::ffff:192.0.2.1", &[]), ("::ffff:192.0.2.2", &[])]));
+        assert!(same([("2001:db8::1", &[]), ("2001:db8::2", &[agent, via("192.0.2.9")])]));
+        assert!(!same([("127.0.0.1", &[]), ("127.0.0.1", &[agent])]));
+        let proxied = ("10.0.0.1", &[via("192.0.2.1")][..]);
+        assert!(!same([proxied, ("10.0.0.1", &[via("192.0.2.2")])]));
+        assert!(same([proxied, ("10.0.0.1", &[agent, via("192.0.2.2, 192.0.2.1")])]));
+    }
+}
