@@ -1,6 +1,7 @@
 //! Making the index, or the shards of it that are lost, from the segments' records.
 //!
-//! Each pass reads every segment's list, and keeps as many names as fit in memory, lowest first.
+//! Each pass keeps as many names as fit in memory, lowest first. The first reads every segment's
+//! list, and leaves the rest in a scratch file for the others.
 //! A store that is open goes on meanwhile, and says [`Loading`](super::Loading) of the lost names.
 //! Forgotten names may come back, so all are counted again before the new pieces are used.
 
@@ -11,12 +12,17 @@ use super::index::{Builder, ENTRY, Entry, Finding, LabelId, Recorded, combine, o
 use super::loading::Goal;
 use super::scan::{Scan, Visitor, recorded};
 use super::span::{Span, word};
-use super::{AT_ONCE, PAUSE, STEP, SegmentNotice, Segments};
+use super::spill::Spill;
+use super::{AT_ONCE, Job, PAUSE, STEP, SegmentNotice, Segments};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{format, vec::Vec};
+use core::ops::Range;
 use selvedge_disk::failures::Failures;
-use selvedge_types::disk::DiskError;
+use selvedge_types::disk::{DiskError, DiskReply};
 use selvedge_types::{Cx, Event, Hash, Time};
+
+/// A stripe of the scratch file has one in so many of the records that a pass may.
+const STRIPES: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 enum Stage {
@@ -25,6 +31,10 @@ enum Stage {
     Planning,
     /// The segments are read, from this one on.
     Reading(u32),
+    /// The scratch file is read instead, from this part on.
+    Rereading(usize),
+    /// One such read is under way.
+    Waiting,
     Sorting,
     Counting,
     /// No start may use an earlier manifest any more.
@@ -42,6 +52,8 @@ pub(super) struct Mending {
     last: u64,
     was_narrowed: bool,
     builder: Builder,
+    /// All that the first pass has left out, unless that has been given up.
+    spill: Option<Spill>,
     /// The segments that have been read, or have failed to be, and how many are not done with.
     read: VecDeque<Scan>,
     stuck: Vec<Scan>,
@@ -68,6 +80,7 @@ impl Mending {
             due: Time::NEVER,
             shards: [(0, u64::MAX)].into(),
             last: u64::MAX,
+            spill: Some(Spill::default()),
             fresh: Some((Recount::beside(&holdings.counts.tally), Vec::new())),
             ..Mending::default()
         }
@@ -77,20 +90,30 @@ impl Mending {
         self.fresh.is_some()
     }
 
-    /// Whether `name` is for this pass.
+    /// Whether `name` is for this pass, or for the scratch file.
     fn is_lost(&self, name: &Hash) -> bool {
         let word = word(name, 0);
-        (self.first..=self.last).contains(&word)
+        ((self.first..=self.last).contains(&word) || self.first == 0 && self.spill.is_some())
             && self.shards.range(..=word).next_back().is_some_and(|(_, &last)| word <= last)
     }
 
-    /// Takes a record, if it is for this pass, which may have `most`.
+    /// Takes such a record. A pass may have `most`.
     pub fn push(&mut self, name: Hash, record: impl FnOnce() -> Recorded, most: usize) {
-        if self.is_lost(&name) {
-            self.builder.push(name, record());
-            if self.builder.records > most && self.first < self.last {
-                (self.last, self.was_narrowed) = (self.builder.narrow(), true);
+        if !self.is_lost(&name) {
+            return;
+        }
+        let mut spill = self.spill.as_mut().filter(|_| self.first == 0);
+        let mut leave = |name, record| {
+            if let Some(spill) = &mut spill {
+                spill.push(name, record);
             }
+        };
+        if word(&name, 0) > self.last {
+            return leave(name, record());
+        }
+        self.builder.push(name, record());
+        if self.builder.records > most && self.first < self.last {
+            (self.last, self.was_narrowed) = (self.builder.narrow(leave), true);
         }
     }
 
@@ -149,6 +172,8 @@ impl<T> Segments<T> {
         let next = self.holdings.counts.recount.as_ref().and_then(|it| it.next);
         match mending.stage {
             Stage::Planning => self.plan(&mut mending),
+            Stage::Rereading(next) => self.reread(cx, &mut mending, next),
+            Stage::Waiting => mending.due = Time::NEVER,
             Stage::Reading(next) => self.read_lists(cx, &mut mending, next),
             Stage::Sorting if self.is_index_behind() => {
                 mending.due = cx.now + self.tuning.retry / 8
@@ -171,7 +196,68 @@ impl<T> Segments<T> {
         self.mending = Some(mending);
     }
 
+    /// Writes to the scratch file if that is due, and says whether reading must wait for it.
+    pub(super) fn is_spill_behind(&mut self, cx: &mut Cx, mending: &mut Mending) -> bool {
+        let most = self.most_sorted();
+        // These would be kept for all the passes at once.
+        if mending.doubted.len() > most / STRIPES {
+            self.drop_spill(&mut mending.spill);
+        }
+        self.write_stripe(cx, &mut mending.spill, most / STRIPES);
+        mending.spill.as_ref().is_some_and(Spill::is_behind)
+    }
+
+    fn reread(&mut self, cx: &mut Cx, mending: &mut Mending, next: usize) {
+        let Some((run, spill)) = mending.spill.as_ref().and_then(|it| Some((it.run?, it))) else {
+            (mending.builder, mending.stage) = (Builder::default(), Stage::Reading(0));
+            return mending.doubted.clear();
+        };
+        match spill.read(Span { first: mending.first, last: mending.last }, next) {
+            _ if spill.writing > 0 => mending.due = Time::NEVER,
+            Some((parts, op)) => {
+                (mending.stage, mending.due) = (Stage::Waiting, Time::NEVER);
+                self.jobs.start(cx, Job::Spill(run, Some(parts)), op);
+            }
+            None => mending.stage = Stage::Sorting,
+        }
+    }
+
+    pub(super) fn on_spill(
+        &mut self,
+        cx: &mut Cx,
+        run: u32,
+        parts: Option<Range<usize>>,
+        result: Result<DiskReply, DiskError>,
+    ) {
+        let is_its = |it: &mut Mending| it.spill.as_ref().is_some_and(|it| it.run == Some(run));
+        let Some(mut mending) = self.mending.take_if(|it| is_its(it)) else { return };
+        let (spill, most) = (mending.spill.as_mut().expect("it has this run"), self.most_sorted());
+        let ok = if let Some(parts) = parts {
+            mending.stage = Stage::Rereading(parts.end);
+            let records = match result {
+                Ok(DiskReply::Data(bytes)) => spill.records(parts, &bytes),
+                _ => None,
+            };
+            let push = |(name, record)| mending.push(name, || record, most);
+            records.map(|records| records.into_iter().for_each(push)).is_some()
+        } else {
+            spill.writing -= 1;
+            result.is_ok()
+        };
+        if !ok {
+            cx.mark("index-spill-fails");
+            self.drop_spill(&mut mending.spill);
+        }
+        // A start makes its own first pass, and says when that is over.
+        if !mending.is_fresh() || mending.first > 0 {
+            mending.due = mending.due.min(cx.now);
+        }
+        self.mending = Some(mending);
+    }
+
     fn plan(&mut self, mending: &mut Mending) {
+        self.drop_spill(&mut mending.spill);
+        mending.spill = Some(Spill::default());
         let Holdings { index, counts, .. } = &mut self.holdings;
         let lost = index.runs.shards.iter().filter(|(_, it)| it.is_lost() && it.rebuilt.is_none());
         mending.shards = lost.map(|(&first, _)| (first, index.runs.span_at(first).last)).collect();
@@ -183,6 +269,9 @@ impl<T> Segments<T> {
     }
 
     fn read_lists(&mut self, cx: &mut Cx, mending: &mut Mending, mut next: u32) {
+        if self.is_spill_behind(cx, mending) {
+            return mending.due = Time::NEVER;
+        }
         if !mending.stuck.is_empty() && cx.now >= mending.backoff.until {
             mending.stuck.drain(..).for_each(|scan| scan.read(cx, &mut self.jobs));
         }
@@ -250,15 +339,19 @@ impl<T> Segments<T> {
         if !is_over {
             return;
         }
-        mending.doubted.clear();
         if let Some(first) = mending.last.checked_add(1) {
             cx.mark("index-takes-another-pass");
             let width = (first - mending.first).saturating_add((first - mending.first) / 4);
             let width = if core::mem::take(&mut mending.was_narrowed) { width } else { u64::MAX };
             (mending.first, mending.last) = (first, first.saturating_add(width));
-            mending.stage = Stage::Reading(0);
+            self.write_stripe(cx, &mut mending.spill, 1);
+            let planned = mending.spill.as_ref().map(|it| it.last_for(first, self.most_sorted()));
+            (mending.last, mending.stage) = (planned.unwrap_or(mending.last), Stage::Rereading(0));
             return;
-        } else if mending.fresh.is_some() {
+        }
+        mending.doubted.clear();
+        self.drop_spill(&mut mending.spill);
+        if mending.fresh.is_some() {
             // What was kept of the half-made index says that its later names are absent.
             self.holdings.index.cache = Default::default();
             mending.entries.drain(..).for_each(|entry| self.holdings.index.set(entry));

@@ -25,6 +25,7 @@ mod room;
 mod scan;
 mod scrub;
 mod span;
+mod spill;
 mod storing;
 mod tour;
 mod upkeep;
@@ -166,6 +167,8 @@ enum Job<T> {
     /// The same for one part of a gathering.
     Blocks(u64, usize, u8, Option<Need>),
     Storing,
+    /// A write to a mending's scratch file, or a read of these parts of it.
+    Spill(u32, Option<core::ops::Range<usize>>),
     /// The removal of what an earlier try left of an index file, and then its writing.
     Clear,
     Finalising(u32),
@@ -185,7 +188,7 @@ impl<T> Job<T> {
             Job::Unmark(_) | Job::Remove(_) | Job::RemoveData(_) => Some(Need::Spare),
             _ if is_starting => None,
             Job::Scan(scan) if scan.visitor == Visitor::Mending => Some(Need::Soon),
-            Job::Scan(_) | Job::Storing => Some(Need::Spare),
+            Job::Scan(_) | Job::Storing | Job::Mark(_) => Some(Need::Spare),
             Job::Blocks(.., need) => *need,
             _ => None,
         }
@@ -667,6 +670,7 @@ impl<T> Segments<T> {
             (Job::Blocks(number, part, tries, _), result) => {
                 self.on_blocks(cx, (number, part, tries), result);
             }
+            (Job::Spill(run, parts), result) => self.on_spill(cx, run, parts, result),
             (Job::Storing, result) => self.on_stored(cx, result.err()),
             (Job::Begin, Ok(_)) => {
                 self.jobs.start(cx, Job::Commit, markers::make(self.writer.segment));

@@ -338,6 +338,13 @@ impl<T> Segments<T> {
 
     /// Takes in what has been read, as far as one step goes. Gives nothing once that is all.
     fn read_segments(&mut self, cx: &mut Cx, recovery: &mut Recovery) -> Option<Step> {
+        if let Some(mut mending) = self.mending.take_if(|it| it.is_fresh()) {
+            let waits = self.is_spill_behind(cx, &mut mending);
+            self.mending = Some(mending);
+            if waits {
+                return Some(Step::Rests(None));
+            }
+        }
         loop {
             while recovery.running < AT_ONCE
                 && let Some((segment, sizes)) = recovery.folder.segments.pop_first()

@@ -286,3 +286,47 @@ fn segments_whose_index_files_go_bad_are_still_scrubbed_and_compacted() {
     rig.wait(MINUTE);
     assert!(rig.store.stats().disk_bytes < before / 3 && rig.store.stats().chunks == kept);
 }
+
+#[test]
+fn a_lost_index_is_made_with_one_read_of_each_list_unless_its_scratch_file_fails() {
+    let mut first = holding_with(20_000, many_segments());
+    first.tuning.index.sorted_names = 2000;
+    let summary = first.store.summary(selvedge_store::Span::ALL);
+    for (restarts, fault) in [true, false].into_iter().flat_map(|it| (0..4).map(move |n| (it, n))) {
+        let mut rig = Rig::new(1, first.tuning.clone());
+        rig.bench.disk = first.bench.disk.clone();
+        rig.reopen();
+        rig.wait(MINUTE / 6);
+        let files = |rig: &Rig| {
+            let files = rig.bench.disk.files().filter(|it| it.0.contains("index"));
+            Vec::from_iter(files.map(|it| it.0.clone()))
+        };
+        let gone = files(&rig);
+        gone.iter().for_each(|name| rig.bench.disk.remove(name));
+        if restarts {
+            rig.restart()
+        } else {
+            rig.report_vanished(gone)
+        }
+        match fault {
+            1 => rig.store.set_space(Space { for_bodies: 100_000, ..Space::AMPLE }),
+            2 => rig.bench.disk.failing_syncs = 1,
+            _ => {}
+        }
+        let (mut count, mut rots) = (0, fault == 3);
+        for step in 0..1000 {
+            let span = Duration::from_micros(if step < 100 { 1 } else { 10_000 });
+            count += reads_during(&mut rig, span).get("chunks-000000009.idx").map_or(0, Vec::len);
+            let scratch = rig.bench.disk.files().find(|it| it.1.len() > 800_000);
+            if let Some((file, len)) = scratch.map(|it| (it.0.clone(), it.1.len())).filter(|_| rots)
+            {
+                rig.bench.disk.insert(&file, &[vec![0; len].into()]);
+                rots = false;
+            }
+        }
+        assert!(!rots && (count == 1) == (fault == 0), "{count} reads with fault {fault}");
+        assert_eq!(rig.store.summary(selvedge_store::Span::ALL), summary);
+        assert_eq!(rig.store.stats().chunks, 20_000);
+        assert!(rig.bench.disk.files().all(|it| it.1.len() < 500_000), "the scratch file stays");
+    }
+}

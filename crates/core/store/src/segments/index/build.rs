@@ -33,6 +33,12 @@ pub(crate) struct Recorded {
 }
 
 impl Recorded {
+    /// One that was kept as an entry, with its pins among `labels`.
+    pub fn of(entry: &Entry, labels: &Labels) -> Recorded {
+        let pins = labels.get(entry.label()).pins.clone();
+        Recorded { place: entry.place(), pins, was_held: entry.was_held() }
+    }
+
     /// Whether its segment may have bytes of the name. A record with no pins says only that.
     pub fn may_have_bytes(&self) -> bool {
         self.place.body.is_some() || self.was_held || self.pins.is_none()
@@ -73,8 +79,8 @@ impl Builder {
         self.unsorted.clear();
     }
 
-    /// Drops about the highest quarter of the names, and gives the last word of those that stay.
-    pub fn narrow(&mut self) -> u64 {
+    /// Hands about the highest quarter of the names to `leave`, and gives the last word of those that stay.
+    pub fn narrow(&mut self, mut leave: impl FnMut(Hash, Recorded)) -> u64 {
         self.end_run();
         let step = (self.records / RUN).clamp(1, PAGE);
         let pages = self.runs.iter().flatten();
@@ -83,6 +89,8 @@ impl Builder {
         let at = (words.len() - 1) * 3 / 4;
         let last = *words.select_nth_unstable(at).1;
         for run in &mut self.runs {
+            let leaving = run.iter().flatten().rev().take_while(|it| it.word() > last);
+            leaving.for_each(|it| leave(it.name, Recorded::of(it, &self.recorded)));
             run.truncate(run.partition_point(|page| page[0].word() <= last));
             run.last_mut().into_iter().for_each(|page| page.retain(|it| it.word() <= last));
         }
@@ -99,8 +107,7 @@ impl Builder {
         });
         let (mut records, mut taken) = (Vec::new(), 0);
         while let Some((key, entry)) = merge.pop() {
-            let pins = self.recorded.get(entry.label()).pins.clone();
-            records.push(Recorded { place: entry.place(), pins, was_held: entry.was_held() });
+            records.push(Recorded::of(&entry, &self.recorded));
             if merge.heads.peek().is_none_or(|next| next.0.0 != key) {
                 taken += records.len();
                 take(entry.name, &mut records);
