@@ -16,6 +16,9 @@ use selvedge_disk::failures::Failures;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Cx, Duration, Event, Hash, Pins, SmolStr, Time};
 
+/// How many names of files one step goes through.
+const SORTED: usize = 4096;
+
 /// How many records one step adds to a manifest's index, and how many of them may wait for the runs.
 const REPLAYED: usize = 2048;
 const ASKED: usize = 128;
@@ -234,7 +237,7 @@ impl<T> Segments<T> {
         let soon = Step::Rests(Some(cx.now + PAUSE));
         if recovery.stage == Stage::Sorting {
             let Recovery { files, folder, .. } = recovery;
-            for (name, size) in files.drain(files.len().saturating_sub(STEP)..) {
+            for (name, size) in files.drain(files.len().saturating_sub(SORTED)..) {
                 folder.stored.extend(Stored::parse(&name).map(|file| (file, size)));
                 if let Some((segment, file)) = File::parse(&name) {
                     folder.segments.entry(segment).or_default()[file as usize] = Some(size);

@@ -199,7 +199,10 @@ impl<T> Segments<T> {
 
     /// Takes the list of a segment that is to be scrubbed or compacted.
     pub(super) fn on_toured(&mut self, cx: &mut Cx, scan: Scan, ok: bool) {
-        let (upkeep, is_whole) = (&mut self.upkeep, ok && !scan.is_damaged);
+        let segment = self.holdings.counts.segments.get(&scan.segment);
+        let has_all =
+            scan.index_size.is_some() || segment.is_some_and(|it| it.is_covered_by(&scan));
+        let (upkeep, is_whole) = (&mut self.upkeep, ok && has_all);
         upkeep.stirred = true;
         if scan.visitor == Visitor::Compaction {
             return upkeep.tour.on_scanned(scan, is_whole);
@@ -207,7 +210,6 @@ impl<T> Segments<T> {
         if let Some(segment) = self.holdings.counts.segments.get_mut(&scan.segment)
             && matches!(segment.finalising, Finalising::Done)
             && (is_whole && scan.index_size.is_none() && scan.last.is_empty())
-            && segment.is_covered_by(&scan)
         {
             cx.mark("segment-is-listed-again");
             segment.finalising = Finalising::Due(scan.proven.clone());

@@ -215,3 +215,19 @@ fn a_wanted_body_that_does_not_fit_makes_a_little_garbage_worth_compacting() {
     assert!(rig.store.stats().disk_bytes < before * 98 / 100);
     assert!(rig.wait(MINUTE) < 10, "it compacts once");
 }
+
+#[test]
+fn a_body_is_scrubbed_though_both_lists_that_have_it_are_bad() {
+    let mut rig =
+        Rig::new(1, Tuning { segment_names: 5, scrub_period: MINUTE, ..Tuning::default() });
+    assert!((1..=5).all(|number| rig.keep(number)));
+    rig.wait(MINUTE / 60);
+    let file = "chunks-000000001.seg";
+    let size = rig.bench.disk.files().find(|it| it.0 == file).unwrap().1.len();
+    // A bad last list looks like a torn write.
+    rig.bench.disk.flip(file, size - chunk(5).1.len() - 5);
+    rig.bench.disk.flip(file, size - 1);
+    rig.bench.disk.flip("chunks-000000001.idx", 50);
+    rig.wait(3 * MINUTE);
+    assert_eq!((rig.lookup(4), rig.lookup(5)), (Presence::Held, Presence::Wanted));
+}

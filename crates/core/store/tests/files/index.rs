@@ -298,7 +298,7 @@ fn a_migration_survives_a_loss_of_power_at_each_step_and_needs_no_room() {
     let mut rig = Rig::new(1, Tuning { segment_names: 10, ..Tuning::default() });
     assert!((1..=80).all(|number| rig.keep(number)) && files(&rig, "index").is_empty());
     let (disk, summary) = (rig.bench.disk.clone(), rig.store.summary(Span::ALL));
-    rig.tuning.index = TINY;
+    rig.tuning.index = IndexTuning { sorted_names: 25, ..TINY };
     for steps in 0.. {
         rig.restart();
         rig.bench.disk = disk.clone();

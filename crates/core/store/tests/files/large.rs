@@ -72,6 +72,7 @@ fn start(rig: &mut Rig, budget: IndexBudget) -> Result<usize, String> {
 fn reads_during(rig: &mut Rig, span: Duration) -> BTreeMap<String, Vec<u64>> {
     let (end, mut reads) = (rig.bench.now + span, BTreeMap::<_, Vec<_>>::new());
     while rig.bench.now < end {
+        rig.store.free(&mut rig.bench.cx(), |_| true);
         rig.store.flush(&mut rig.bench.cx());
         if rig.bench.out.disk.is_empty() {
             rig.bench.now = rig.store.deadline().min(end);

@@ -79,14 +79,14 @@ impl Builder {
         self.unsorted.clear();
     }
 
-    /// Hands about the highest quarter of the names to `leave`, and gives the last word of those that stay.
+    /// Hands about the highest sixteenth of the names to `leave`, and gives the last word of those that stay.
     pub fn narrow(&mut self, mut leave: impl FnMut(Hash, Recorded)) -> u64 {
         self.end_run();
         let step = (self.records / RUN).clamp(1, PAGE);
         let pages = self.runs.iter().flatten();
         let mut words =
             Vec::from_iter(pages.flat_map(|page| page.iter().step_by(step)).map(Entry::word));
-        let at = (words.len() - 1) * 3 / 4;
+        let at = (words.len() - 1) * 15 / 16;
         let last = *words.select_nth_unstable(at).1;
         for run in &mut self.runs {
             let leaving = run.iter().flatten().rev().take_while(|it| it.word() > last);
