@@ -30,4 +30,4 @@ A flood that is refused at once has few unfinished operations, which is why fail
 ## The price
 
 A flood that fills the gateway's own processor waits instead of being refused: a median of 11 s in the second column, where refusals took 3 s. Refusing it there would cost much of what serving it does.
-Nothing shares out the gateway's connections, or its memory for uploads and replies. Floods on a full line were not measured.
+A client that keeps a full gateway's connections busy loses each after its answer, until it has half. Nothing shares out the memory for uploads and replies. Floods on a full line were not measured.

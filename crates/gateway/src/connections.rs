@@ -218,6 +218,10 @@ impl Connections {
         activities.any(|it| it.is_transfer && !has_ended(&it))
     }
 
+    pub fn most(&self) -> usize {
+        self.budgets.connections
+    }
+
     pub fn is_full(&self) -> bool {
         lock(&self.open).connections.len() >= self.budgets.connections
     }

@@ -90,6 +90,13 @@ impl Drop for Counted<'_> {
 }
 
 impl Gateway {
+    /// Whether the client that is being answered must give up this connection, since all are taken
+    /// and it has requests on over half.
+    pub(crate) fn is_hogged(&self) -> bool {
+        let open = || lock(&self.turnstile.open)[&PATRON.get()];
+        self.connections.is_full() && open() > self.connections.most() / 2
+    }
+
     /// The peer, as the caller for the client whose request is being answered.
     pub(crate) fn caller(&self) -> PeerHandle {
         self.peer.for_patron(PATRON.get())

@@ -4,6 +4,7 @@ use crate::connections::{Connection, Connections, Watched};
 use crate::{Gateway, certificate, patron, routes};
 use anyhow::Result;
 use hyper::Request;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -165,12 +166,14 @@ impl Acceptor {
         let (gateway, is_s3) = (&*self.gateway, self.is_s3);
         let service = service_fn(|request: Request<_>| {
             gateway.turnstile.pass(patron::of(from, request.headers()), || async {
-                if is_s3 {
-                    return Ok(
-                        Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await
-                    );
+                let mut reply = match is_s3 {
+                    true => Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await,
+                    false => on.answering(routes::answer(gateway, on, request)).await,
+                };
+                if gateway.is_hogged() {
+                    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
-                Ok::<_, Infallible>(on.answering(routes::answer(gateway, on, request)).await)
+                Ok::<_, Infallible>(reply)
             })
         });
         {

@@ -265,3 +265,22 @@ async fn a_head_that_trickles_in_does_not_hold_up_a_stop() {
     let stop = tokio::time::timeout(Duration::from_secs(13), fabric.servers[0].close());
     assert!(stop.await.is_ok(), "the stop was held up");
 }
+
+#[tokio::test]
+async fn a_client_that_keeps_every_connection_busy_gives_some_up() {
+    let mut fabric = Fabric::start().await;
+    fabric.http = fabric.serve_within(Budgets { connections: 8, ..Budgets::default() }, None);
+    let token = fabric.bearer(Access::Write);
+    let request = format!("POST /v1/roles/list/0/read HTTP/1.1\r\nhost: x\r\n{token}\r\n\r\n");
+    for _ in 0..8 {
+        let (mut socket, request) =
+            (TcpStream::connect(fabric.http).await.unwrap(), request.clone());
+        tokio::spawn(async move {
+            while socket.write_all(request.as_bytes()).await.is_ok()
+                && matches!(socket.read(&mut [0; 1024]).await, Ok(1..))
+            {}
+        });
+    }
+    let other = tokio::time::timeout(Duration::from_secs(20), fabric.put("another's")).await;
+    assert_eq!(other, Ok(selvedge_types::Hash::of(b"another's")));
+}
