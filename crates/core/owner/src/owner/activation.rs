@@ -1,5 +1,6 @@
 //! One role on its owner: sealing a quorum, adopting the newest log, and keeping replicas fed.
 
+use super::batches::Batches;
 use super::gate::Gate;
 use super::outbox::Outbox;
 use super::turns::Work;
@@ -45,6 +46,7 @@ pub struct Activation {
     pub phase: Phase,
     pub gate: Gate,
     pub outbox: Outbox,
+    pub batches: Batches,
     /// Requests that wait for the role to run, each with when to give up.
     pub queued: VecDeque<(Time, Caller, Work)>,
     /// Callers whose methods go on in later turns.
@@ -85,6 +87,7 @@ impl Activation {
             phase: Phase::Waiting,
             gate: Gate::default(),
             outbox: Outbox::default(),
+            batches: Batches::default(),
             queued: VecDeque::new(),
             unfinished: Table::default(),
             timer_at: Time::NEVER,
@@ -125,7 +128,10 @@ impl Activation {
         }
         let old = core::mem::replace(self, Activation::new(self.role.clone(), self.slot));
         old.gate.abandon(cx, epoch);
-        old.unfinished.values().for_each(|caller| caller.answer(cx, epoch, Response::Deposed));
+        old.unfinished
+            .values()
+            .chain(old.batches.callers())
+            .for_each(|caller| caller.answer(cx, epoch, Response::Deposed));
         (self.queued, self.armed, self.least) = (old.queued, old.armed, old.least);
         (self.is_declared, self.unload_at) = (old.is_declared, old.unload_at);
     }
@@ -451,6 +457,7 @@ impl Activation {
             self.advance(cx, ocx, shared);
         }
         self.refuse_overdue(cx, ocx);
+        self.step_batches(cx, ocx, shared);
         self.fire_timers(cx, ocx, shared);
         self.send_effects(cx, ocx, shared);
     }
@@ -497,7 +504,7 @@ impl Activation {
     pub fn deadline(&self) -> Time {
         let queued = self.queued.front().map_or(Time::NEVER, |(until, ..)| *until);
         let own = self.resend_at.min(self.timer_at).min(self.unload_at);
-        own.min(queued).min(self.outbox.deadline())
+        own.min(queued).min(self.outbox.deadline()).min(self.batches.deadline())
     }
 }
 

@@ -1,6 +1,7 @@
 //! The roles that the peer owns: activating them, running their turns and gating their outputs.
 
 mod activation;
+mod batches;
 mod gate;
 mod intake;
 mod outbox;

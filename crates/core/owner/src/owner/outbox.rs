@@ -4,9 +4,10 @@
 //! under its own generation, so one that a stale owner committed but could not deliver isn't lost.
 
 use super::activation::Activation;
-use super::{OwnerCx, Shared};
+use super::{OwnerCx, Shared, batches};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
+use core::ops::ControlFlow;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::{Effect, Input, Lift, State};
 use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
@@ -23,7 +24,7 @@ const BURST: u32 = 1024;
 /// How often the wait before an effect is sent again doubles.
 const DOUBLINGS: u32 = 4;
 
-/// Effects for one target go one at a time, in order.
+/// Effects for one target go in order, one at a time or, to a role, one batch at a time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Target {
     Role(RoleId),
@@ -36,13 +37,15 @@ pub enum Target {
 struct Queue {
     /// Each effect, with the index that must commit before it is sent, and its number.
     effects: VecDeque<(u64, u64, Effect)>,
-    /// The index of the previous effect's result. A receiver remembers only its last reply, so
-    /// the next effect waits until no later owner can need that reply again.
+    /// The index of the previous effect's result. A receiver remembers only its last replies, so
+    /// the next effect waits until no later owner can need those again.
     after: u64,
     /// How often the first effect has failed.
     failures: u32,
     /// When the first effect was sent, while it is under way.
     sent: Option<Time>,
+    /// How many went then, if they went as a batch.
+    batch: Option<usize>,
 }
 
 /// Each queue is under way, or in one of the three lists. So no input visits a queue that it does
@@ -142,7 +145,12 @@ impl Outbox {
         assert!(queue.awaited() <= commit, "an effect leaves only once it has committed");
         assert!(queue.sent.replace(now).is_none(), "a target has one effect under way");
         (self.under_way, self.burst.1) = (self.under_way + 1, self.burst.1 + 1);
-        Some((target, queue.effects[0].2.clone()))
+        // What has failed goes alone, so that a receiver that is away is sent little.
+        let most = if queue.failures == 0 { usize::MAX } else { 1 };
+        let committed = queue.effects.iter().take(most).take_while(|(index, ..)| *index <= commit);
+        let (effect, count) = batches::pack(committed.map(|(.., effect)| effect)).unzip();
+        queue.batch = count;
+        Some((target, effect.unwrap_or_else(|| queue.effects[0].2.clone())))
     }
 
     /// Has the target's queue wait until the record at `index` has committed.
@@ -256,6 +264,42 @@ impl Activation {
         }
     }
 
+    /// Takes the replies to a batch up to the last, or to one that must wait, and returns that one.
+    /// It breaks if it goes on at a later step.
+    fn finish_batch(
+        &mut self,
+        cx: &mut Cx,
+        ocx: &mut OwnerCx,
+        shared: &mut Shared,
+        target: &Target,
+        answer: Result<Bytes, RoleError>,
+    ) -> ControlFlow<(), Option<Result<Bytes, RoleError>>> {
+        let Some(count) = self.outbox.queues[target].batch else {
+            return ControlFlow::Continue(Some(answer));
+        };
+        let mut replies = batches::replies(answer, count).into_iter();
+        let all = replies.len();
+        while replies.len() > 1 && ocx.quorum_check.majority && !self.is_backlogged(ocx.store) {
+            if all - replies.len() == batches::TURNS_PER_STEP {
+                self.batches.finish_later(cx.now, target, replies.as_slice());
+                return ControlFlow::Break(());
+            }
+            let (effect, result) =
+                (self.outbox.queues[target].effects[0].1, replies.as_slice()[0].clone());
+            let turn = self.compute(cx, ocx.store, shared, Input::Finished { effect, result });
+            if turn.is_put_off {
+                break;
+            }
+            replies.next();
+            self.outbox.queues.get_mut(target).expect("a turn drops no queue").effects.pop_front();
+            self.outbox.backlog -= 1;
+            self.apply(cx, ocx.store, shared, turn, false);
+            let queue = self.outbox.queues.get_mut(target).expect("a turn drops no queue");
+            queue.after = ocx.store.replicas.last_of(&self.role).index;
+        }
+        ControlFlow::Continue(replies.next())
+    }
+
     /// The effect at the head of the target's queue ended, or with `None` must be sent again.
     pub fn finish_effect(
         &mut self,
@@ -265,6 +309,10 @@ impl Activation {
         target: &Target,
         result: Option<Result<Bytes, RoleError>>,
     ) {
+        let result = result.map(|answer| self.finish_batch(cx, ocx, shared, target, answer));
+        let ControlFlow::Continue(result) = result.unwrap_or(ControlFlow::Continue(None)) else {
+            return;
+        };
         let may_write = ocx.quorum_check.majority && !self.is_backlogged(ocx.store);
         let has_failed = result.is_none();
         let queue = self.outbox.end(target);

@@ -225,6 +225,7 @@ impl Activation {
             && self.acting().is_some()
             && !self.is_resending()
             && self.unfinished.is_empty()
+            && self.batches.deadline() == Time::NEVER
             && !store.replicas.working().contains(&self.role)
             && (reloads < MOST_RELOADS || self.generation.view() < store.view.version())
     }

@@ -1,6 +1,7 @@
 //! Runs a role's turns. Each sees the turns before it, committed or not, so they pipeline.
 
 use super::activation::{Activation, Phase, config};
+use super::batches::{self, Taking};
 use super::{OwnerCx, Resource, Shared};
 use alloc::{borrow::Cow, format, sync::Arc, vec};
 use selvedge_holder::caller::Caller;
@@ -124,7 +125,7 @@ impl Activation {
         if self.phase != Phase::Running {
             return self.queued.push_back((cx.now + store.tuning.timeout, caller, work));
         }
-        let Work { invocation: Invocation { method, args, .. }, id, round_trips } = work;
+        let Work { invocation: Invocation { mut method, mut args, .. }, id, round_trips } = work;
         let Some(id) = id else {
             let (state, env) = self.prepare(cx, store);
             let reply = (self.generation, shared.registry.query(&state, &env, &method, &args));
@@ -137,6 +138,7 @@ impl Activation {
                 Response::Reading { generation, result },
             );
         };
+        let batch = batches::unpack(&id, &mut method, &mut args);
         let turn =
             self.compute(cx, store, shared, Input::Call { id: &id, method: &method, args: &args });
         if self.is_declared && Control::named(&method) == Some(Control::Delete) && !turn.is_repeat {
@@ -149,6 +151,9 @@ impl Activation {
             return caller.refuse(cx, self.gate.epoch, refusal);
         }
         match self.apply(cx, store, shared, turn, false) {
+            Some(Ok((_, first))) if let Some(rest) = batch => {
+                return self.take_more(cx, ocx, shared, Taking::new(caller, id, first, rest));
+            }
             Some(Ok(reply)) => {
                 let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
                 let (generation, result) = reply;
@@ -174,7 +179,7 @@ impl Activation {
         }
     }
 
-    fn refusal(&self, store: &LocalStore, writes: bool) -> Option<Refusal> {
+    pub fn refusal(&self, store: &LocalStore, writes: bool) -> Option<Refusal> {
         let Some(config) = config(store, self.slot) else { return Some(Refusal::Misdirected) };
         let waiting = self.queued.len() + self.gate.waiting() + self.unfinished.len();
         if !config.missing.is_empty() {
@@ -317,7 +322,7 @@ impl Activation {
     }
 
     /// Where memory or disk space is short, a call may only shrink its role.
-    fn refuse_growth(&self, now: Time, store: &LocalStore, turn: &Turn) -> Option<Refusal> {
+    pub fn refuse_growth(&self, now: Time, store: &LocalStore, turn: &Turn) -> Option<Refusal> {
         if self.has_room(store) && store.lets_roles_grow()
             || store.replicas.get(&self.role)?.log.growth(&turn.writes) <= turn.may_add
         {

@@ -1,5 +1,6 @@
 //! Seeded fuzzing of running peers and clients, with frames of every protocol.
 
+mod batches;
 mod disks;
 mod fabric;
 mod forgotten_effects;

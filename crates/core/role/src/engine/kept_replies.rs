@@ -1,6 +1,6 @@
-//! Frees the large replies that a role keeps for the roles that have called it.
+//! Frees the replies that a role keeps for the roles that have called it.
 //!
-//! Only its caller's next message replaces a reply, since that leaves once the reply has committed
+//! Only its caller's next batch replaces a reply, since that leaves once the reply has committed
 //! there. So a role that keeps too much reminds its callers, and each sends an empty message.
 //! A caller that is deleted does so unasked.
 
@@ -26,6 +26,8 @@ const KEPT_BYTES: u64 = 1 << 20;
 const KEEPERS: u64 = 3;
 /// And of the callers whose replies a round has seen, with whether they have been reminded.
 const CALLERS: u64 = 4;
+/// And the replies to the messages that came in one batch with a later one, by caller and number.
+const EARLIER: u64 = 5;
 
 const INTERVAL: Duration = Duration::from_secs(60);
 /// How many senders one turn looks at.
@@ -48,7 +50,47 @@ fn note_key(class: u64, role: &RoleId) -> Bytes {
     Space::Receivers.key(&[class], role.as_str().as_bytes())
 }
 
+/// No role's name has a zero.
+fn earlier_key(caller: &RoleId, seq: &[u8]) -> Bytes {
+    Space::Receivers.key(&[EARLIER], &[caller.as_str().as_bytes(), &[0], seq].concat())
+}
+
 impl Context<'_> {
+    /// The reply to a message before the last. If none is kept, it was empty or its caller has it.
+    pub(crate) fn earlier_reply(&self, caller: &RoleId, seq: u64) -> Result<Bytes> {
+        let kept = self.store.get(&earlier_key(caller, &seq.to_be_bytes()));
+        kept.and_then(|it| self.unpack::<()>(it)).map_or(Ok(Bytes::new()), |(_, reply)| reply)
+    }
+
+    /// Keeps a reply that a later one replaces, and that `caller` may yet ask for again.
+    pub(crate) fn keep_earlier_reply(&mut self, caller: &RoleId, seq: u64, reply: &Result<Bytes>) {
+        if !reply.as_ref().is_ok_and(Bytes::is_empty) {
+            self.store.set(earlier_key(caller, &seq.to_be_bytes()), layout::pack(&(), reply));
+            self.remind_later();
+        }
+    }
+
+    pub(crate) fn drop_replies_before(&mut self, caller: &RoleId, oldest: u64) {
+        let is_old = |key: &&[u8]| **key < earlier_key(caller, &oldest.to_be_bytes())[..];
+        let old = self.earlier_keys(caller).take_while(is_old).map(Bytes::copy_from_slice);
+        let old: Vec<_> = old.collect();
+        if !old.is_empty() {
+            old.into_iter().for_each(|key| self.store.remove(key));
+            self.store.take(&note_key(CALLERS, caller));
+        }
+    }
+
+    fn earlier_keys(&self, caller: &RoleId) -> impl Iterator<Item = &[u8]> {
+        let span = Span::of_prefix(earlier_key(caller, &[]).into());
+        self.store.scan(span, Direction::Up).map(|(key, _)| key)
+    }
+
+    fn remind_later(&mut self) {
+        if self.due(Chore::Reminders.name()).is_none() {
+            self.schedule(Chore::Reminders, INTERVAL, layout::encode(&Round::default()));
+        }
+    }
+
     /// Notes that `keeper` has given a large reply to the message `seq`.
     pub(crate) fn note_keeper(&mut self, keeper: RoleId, seq: u64) {
         self.store.set(note_key(KEEPERS, &keeper), layout::encode(&(keeper, seq)));
@@ -94,9 +136,8 @@ impl Context<'_> {
         if is_large(new)
             && self.machine.has_memory
             && (self.env.state_bytes > KEPT_BYTES || self.lifecycle.is_deleted())
-            && self.due(Chore::Reminders.name()).is_none()
         {
-            self.schedule(Chore::Reminders, INTERVAL, layout::encode(&Round::default()));
+            self.remind_later();
         }
     }
 
@@ -119,18 +160,21 @@ impl Context<'_> {
             senders.take(BATCH + 1).map(|(key, it)| (name(key), it.clone())).collect();
         for (count, (name, record)) in senders.into_iter().enumerate() {
             let Some((Sender { seq, .. }, reply)) = self.unpack(&record) else { return };
+            let caller = str::from_utf8(&name).ok().and_then(|it| it.parse::<RoleId>().ok());
+            let has_several =
+                caller.as_ref().is_some_and(|it| self.earlier_keys(it).next().is_some());
+            let caller = caller.filter(|_| has_several || is_large(&reply));
             // Reminders for callers that are away must leave room for the role's own messages.
             let is_crowded =
-                is_large(&reply) && self.ledger.effects_waiting > self.tuning.outbox / 2;
+                caller.is_some() && self.ledger.effects_waiting > self.tuning.outbox / 2;
             if count == BATCH || is_crowded {
                 let delay = if is_crowded { Duration::from_secs(5) } else { Duration::ZERO };
                 let rest = layout::encode(&Round { next: name, ..round });
                 return self.schedule(Chore::Reminders, delay, rest);
             }
-            let caller = str::from_utf8(&name).ok().and_then(|it| it.parse::<RoleId>().ok());
-            let Some(caller) = caller.filter(|_| is_large(&reply)) else { continue };
+            let Some(caller) = caller else { continue };
             round.kept_bytes += record.len() as u64;
-            if round.kept_bytes > KEPT_BYTES || self.lifecycle.is_deleted() {
+            if has_several || round.kept_bytes > KEPT_BYTES || self.lifecycle.is_deleted() {
                 round.needs_another |= !self.remind_if_quiet(caller, seq);
             }
         }

@@ -215,3 +215,22 @@ fn an_idle_role_keeps_no_large_reply_for_a_client() {
     let role = &world.roles[&id("till/a")];
     assert!(role.state.values().all(|it| it.len() < 100) && role.next_timer.is_none());
 }
+
+#[test]
+fn batches_that_overlap_get_the_first_replies() {
+    let (mut world, hub) = (world(), id("till/hub"));
+    let mut deliver = |generation, seqs: std::ops::RangeInclusive<u64>| {
+        for seq in seqs.clone() {
+            let from = Fence { role: id("till/a"), generation: Generation(generation) };
+            let (id, oldest) = (&CallId::Message { from, seq, backlog: 0 }, *seqs.start());
+            let (method, args) = (&format!("?{seq}:page"), &format!(r#"{{"bytes":{seq}}}"#).into());
+            let turn = world.turn(&hub, Input::Following { oldest, id, method, args });
+            assert_eq!(turn.reply.unwrap().unwrap().1.unwrap().len() as u64, seq + 2);
+        }
+    };
+    deliver(1, 1..=5);
+    deliver(2, 3..=7);
+    deliver(2, 3..=3);
+    deliver(3, 4..=8);
+    assert_eq!(world.call(Till::at("hub").refunds()), Ok(8), "each call ran once");
+}
