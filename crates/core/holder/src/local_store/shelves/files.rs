@@ -12,6 +12,9 @@ const FIRST_TAG: u64 = 0xe << 59;
 /// How long nothing is tried after a failure.
 const REST: Duration = Duration::from_secs(1);
 
+/// So many failed reads in a row show a failing disk. That moves its slots, which reads more shelves.
+const FAILURES_TO_REPORT: u32 = 8;
+
 /// Where a shelf is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Place {
@@ -58,7 +61,8 @@ pub struct Files {
     /// The size of the files that the start found.
     pub found_bytes: u64,
     pub rest_until: Time,
-    /// Why the last read failed, if it did.
+    /// How many reads in a row have failed, and why, once they are too many.
+    failed_reads: u32,
     pub failure: Option<DiskError>,
     /// All the bytes that have been written, and how many files have been removed.
     pub traffic: (u64, u64),
@@ -184,7 +188,7 @@ impl Files {
                 return Some(Ended::Write(Vec::new()));
             }
             (Job::Read(key, place), Ok(DiskReply::Data(bytes))) => {
-                self.failure = None;
+                (self.failed_reads, self.failure) = (0, None);
                 let is_whole = xxh3_64(&bytes) == place.checksum;
                 return Some(Ended::Read(key, place, is_whole.then_some(bytes)));
             }
@@ -192,7 +196,8 @@ impl Files {
                 return Some(Ended::Read(key, place, None));
             }
             (Job::Read(key, _), Err(error)) => {
-                self.failure = Some(error);
+                self.failed_reads = self.failed_reads.saturating_add(1);
+                self.failure = Some(error).filter(|_| self.failed_reads >= FAILURES_TO_REPORT);
                 return Some(Ended::FailedRead(key));
             }
         }
