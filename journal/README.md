@@ -314,6 +314,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Deleted roles go on shelves](deleted-roles-on-shelves.md)
 - [An unloaded role keeps its generation](unloaded-roles-keep-their-generation.md)
 - [A role's messages go in batches](messages-go-in-batches.md)
+- [Copying many small roles](copying-many-small-roles.md)
 - [The fences of roles' chunks were never freed](fences-are-never-freed.md)
 - [The watchdog blamed sound methods, and could hang](watchdog-blames-sound-methods.md)
 - [Two runaway reports of one role chased each other](runaway-reports-chase.md)

@@ -20,4 +20,4 @@ It keeps the replies from the batch's first message on, and drops those before i
 **Cost.** The replies of a sender's last batch stay for two minutes, until [a reminder](replies-to-roles-stayed-for-good.md#callers-that-live) frees them. They count as growth, so a full role takes calls one at a time, as before.
 A first draft ran a whole batch in one input, so 64 methods of 100 ms would have got the peer marked down. Each side now takes eight turns at a time.
 
-**Result.** 200 calls at once take 4 requests, where they took 200. `wire/batches.rs` of `peer` restarts either owner at each of the first 29 frames, and catches the planted `batch-forgets-replies`.
+**Result.** 200 calls at once take at most 8 requests, which a test counts. Each used to take its own. `wire/batches.rs` of `peer` restarts either owner at each of the first 29 frames, and catches the planted `batch-forgets-replies`.
