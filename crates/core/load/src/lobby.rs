@@ -12,7 +12,7 @@ use selvedge_types::{Duration, Time};
 /// An operation that has waited this long is passed over, so that later ones are still in time.
 const PASSED_AFTER: Duration = Duration::from_millis(300);
 /// It goes first again once it has waited this long.
-const RECALLED_AFTER: Duration = Duration::from_secs(5);
+const RECALLED_AFTER: Duration = Duration::from_secs(7);
 /// The longest wait while the shortage lasts.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// A caller counts as past its limit until it has kept to it, with no refusal, for this long.
@@ -31,6 +31,16 @@ impl Lobby {
     /// Whether no operation waits.
     pub fn is_empty(&self) -> bool {
         self.oldest().is_none()
+    }
+
+    /// Whether the caller is being refused, so that nothing of it is worth a wait.
+    pub fn is_refusing(&self, now: Time) -> bool {
+        now < self.floods_until && self.patience.is_spent(now)
+    }
+
+    /// Peers have gone or come back, so the shortage so far may pass.
+    pub fn forgive(&mut self) {
+        self.patience.forgive();
     }
 
     fn oldest(&self) -> Option<Time> {
@@ -55,6 +65,9 @@ impl Lobby {
         }
         let ticket = ticket?;
         self.patience.on_begun(now, self.passed.len() + self.fresh.len() - 1, window.served_at());
+        if now - oldest >= RECALLED_AFTER + Duration::from_secs(1) {
+            self.patience.on_outrun(now);
+        }
         let (id, _) = if now >= self.floods_until {
             self.pop_oldest()
         } else if self.patience.is_spent(now) {
@@ -86,7 +99,6 @@ impl Lobby {
     /// When there is one.
     pub fn deadline(&self) -> Time {
         let due = self.oldest().map(|since| since + LONGEST_WAIT);
-        due.filter(|&due| due < self.floods_until && self.patience.is_spent(due))
-            .unwrap_or(Time::NEVER)
+        due.filter(|&due| self.is_refusing(due)).unwrap_or(Time::NEVER)
     }
 }

@@ -14,7 +14,8 @@ const MOST: f64 = 7.0;
 const REMEMBERED: Duration = Duration::from_secs(5);
 /// A stall, and the extra work that it leaves, are over within this time.
 const STANDS_FOR: Duration = Duration::from_secs(4);
-/// Each of them looks for a seat again sooner than this.
+const MOST_FORGIVEN: Duration = Duration::from_secs(15);
+/// An operation that stands looks for a seat again sooner than this.
 pub const LOOKS_WITHIN: Duration = Duration::from_millis(400);
 
 /// A caller's patience with the backlog in front of its window.
@@ -31,6 +32,8 @@ pub(crate) struct Patience {
     lasted: Duration,
     /// For how long there has been a backlog while anything was served.
     standing: Duration,
+    /// How much of that time has been put down to peers that went or came.
+    forgiven: Duration,
     spent_until: Time,
 }
 
@@ -44,8 +47,9 @@ impl Patience {
         }
         let rate = f64::from(self.begun) / span.as_secs_f64();
         if now - served < SPAN {
-            self.rate = rate.max(self.rate * 15.0 / 16.0);
+            self.rate = rate.max(self.rate * 31.0 / 32.0);
             self.standing = (self.standing + span) * (waiting > 0).into();
+            self.forgiven *= (waiting > 0).into();
             // In a stall, only that counts which the fabric could not have served without it.
             let is_stall = 2.0 * rate < self.rate && self.standing <= STANDS_FOR;
             let lost = if is_stall { (self.rate - rate) * span.as_secs_f64() } else { 0.0 };
@@ -58,6 +62,21 @@ impl Patience {
             self.on_refused(now);
         }
         (self.began, self.waiting, self.begun) = (now, waiting, 0);
+    }
+
+    /// Peers have gone or come back, which explains the backlog so far, unless that keeps happening.
+    pub fn forgive(&mut self) {
+        if self.forgiven < MOST_FORGIVEN {
+            self.forgiven += core::mem::take(&mut self.standing);
+            (self.excess, self.lasted) = (0, Duration::ZERO);
+        }
+    }
+
+    /// The oldest are about to fail although they go first. Only an outage excuses that.
+    pub fn on_outrun(&mut self, now: Time) {
+        if self.standing + self.forgiven > STANDS_FOR {
+            self.on_refused(now);
+        }
     }
 
     pub fn on_refused(&mut self, now: Time) {

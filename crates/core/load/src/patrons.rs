@@ -65,6 +65,17 @@ impl Lobbies {
         self.modest_waiting == 0 && self.rest.is_empty()
     }
 
+    /// Whether those that are not modest are being refused.
+    pub fn is_refusing(&self, now: Time) -> bool {
+        self.rest.is_refusing(now)
+    }
+
+    /// See [`Lobby::forgive`].
+    pub fn forgive(&mut self) {
+        self.modest.forgive();
+        self.rest.forgive();
+    }
+
     /// Queues an operation. `is_past_limit` judges a number of them, and the caller has `offered`.
     pub fn push(
         &mut self,

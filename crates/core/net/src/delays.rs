@@ -46,6 +46,8 @@ impl Reading {
 #[derive(Clone, Default)]
 pub struct Delays {
     own: Reading,
+    /// How late answers are in general. It shows queues that lie before the kernel's stamps.
+    unseen: Reading,
     share: Share,
     silences: Silences,
     /// Of each peer whose last frame had any.
@@ -81,6 +83,16 @@ impl Delays {
             self.peers.remove(&peer);
             self.sites.remove(&member.site);
         }
+    }
+
+    /// Answers from all peers have lately been this late on average.
+    pub(crate) fn on_lateness(&mut self, now: Time, lateness: Duration) {
+        self.unseen = Reading { delay: lateness, at: now };
+    }
+
+    /// Whether that makes one more late answer no news.
+    pub(crate) fn is_lateness_common(&self, now: Time) -> bool {
+        self.unseen.faded(now, OWN_FADES) > LATE
     }
 
     fn on_silence(&mut self, now: Time) -> &mut Silences {

@@ -32,6 +32,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 /// How often an operation that may be waiting for a view says so again.
 const WORRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A view in which one peer in so many goes or comes makes work that passes.
+const UPHEAVAL: usize = 200;
+
 /// The most that writes which have had their outcomes may hold, to send their last copies.
 const LINGERING_BYTES: usize = 64 << 20;
 
@@ -144,6 +147,10 @@ impl Router {
         if self.health.home.is_some_and(|home| self.health.slow_start.covers(cx.now, home)) {
             // Its machines are busy starting, which passes and is no overload.
             self.flows.down.expect_backlog(cx.now);
+        }
+        let before = self.view.as_ref().map_or(0, |old| old.up_count());
+        if before.abs_diff(view.up_count()) * UPHEAVAL > before {
+            self.lobby.forgive();
         }
         self.view = Some(view);
         self.drive_all(cx, |_| true);
@@ -439,6 +446,7 @@ impl Router {
     pub fn advise(&mut self, cx: &mut Cx, paths: &mut Paths) {
         paths.take_distances().for_each(|(site, distance)| self.health.tell(site, distance));
         self.health.path_delay = paths.delay(cx.now);
+        self.health.take_lateness().into_iter().for_each(|it| paths.note_lateness(cx.now, it));
         paths.is_home_busy = self.health.home_overload(cx.now) > 0;
         self.health.unanswered.drain(..).for_each(|peer| paths.on_unanswered(cx, peer));
     }
@@ -533,7 +541,7 @@ impl Router {
         let mut wake = op.contacts.moved + self.tuning.budget;
         if let Some(view) = self.view.as_ref().filter(|_| !matches!(op.standing, Standing::Waiting))
         {
-            let moved = op.contacts.moved;
+            let (moved, is_refusing) = (op.contacts.moved, self.lobby.is_refusing(cx.now));
             let mut run = Run {
                 cx,
                 view,
@@ -546,6 +554,7 @@ impl Router {
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
                 bench: &mut self.bench,
+                is_refusing,
                 retry_budget: &mut self.retry_budget,
                 crowd,
                 was_queued: op.reservations.waits,

@@ -63,7 +63,7 @@ fn hosts_with_a_quarter_to_spare_refuse_nothing_through_stalls_and_a_sites_loss(
     let stalls = "{ at = '2s', kind = 'pause', who = 'peers:30%', lasts = '400ms', every = '1s' }";
     let freeze = "{ at = '2s', kind = 'pause', who = 'peers:100%', lasts = '700ms', every = '4s' }";
     let loss = "{ at = '2s', kind = 'power_loss', who = 'site:0', lasts = '3s' }";
-    for fault in [freeze, stalls, loss] {
+    for fault in [freeze.into(), format!("{stalls}, {loss}")] {
         for run in passing_runs(&format!(
             "name = 'x'
             duration = '9s'

@@ -298,7 +298,8 @@ impl Detours {
 /// Whether a search may open links only if the link to `peer` has failed again and again. In a
 /// large roster, the handshakes of hundreds of searches would keep a late host late.
 fn is_thrifty(cx: &Cx, view: &View, delays: &Delays, peer: PeerId) -> bool {
-    view.roster_len() > cx.probe.scale.thrifty_searches && delays.covers(cx.now, view, peer)
+    view.roster_len() > cx.probe.scale.thrifty_searches
+        && (delays.covers(cx.now, view, peer) || delays.is_lateness_common(cx.now))
 }
 
 fn send(

@@ -207,7 +207,8 @@ impl Paths {
     }
 
     pub(super) fn tick_datagrams(&mut self, cx: &mut Cx, view: &View, timeout_slack: Duration) {
-        let slack = timeout_slack + BUSY_SLACK * cx.sender.is_late().into();
+        let is_late = cx.sender.is_late() || self.detours.delays.is_lateness_common(cx.now);
+        let slack = timeout_slack + BUSY_SLACK * is_late.into();
         // A guest is told of its own spoilt bodies, and asks again by itself.
         while self.guests.channels.poll_silent(cx.now, slack).is_some() {}
         while let Some(peer) = self.datagrams.poll_silent(cx.now, view, slack) {

@@ -79,6 +79,8 @@ pub(crate) struct Health {
     sites: Vec<Site>,
     peers: Table<PeerId, Peer>,
     lateness: Lateness,
+    /// Whether that has changed since the path table was told.
+    is_lateness_news: bool,
     /// The same for the peers of its own site, and when one last answered.
     home_lateness: (Lateness, Time),
     /// What the path table has seen those add to an exchange.
@@ -139,6 +141,11 @@ impl Health {
     pub fn timeout(&self, site: SiteId, least_slack: Duration) -> Duration {
         let round_trip = self.round_trip(site).unwrap_or(UNMEASURED);
         round_trip + round_trip / 8 + least_slack.max(self.lateness.limit()).max(self.path_delay)
+    }
+
+    /// How late quick answers are on average, if one has come since this was last called.
+    pub fn take_lateness(&mut self) -> Option<Duration> {
+        core::mem::take(&mut self.is_lateness_news).then(|| self.lateness.mean())
     }
 
     /// For how many reads in a hundred the caller's own site is too short of CPU to fetch a chunk.
@@ -270,6 +277,7 @@ impl Health {
                 self.home_lateness.1 = now;
             }
             let lag = self.lateness.update(lag);
+            self.is_lateness_news = true;
             let record = self.peer(peer, member);
             (record.lag, record.measured) = ((3 * record.lag + lag) / 4, now);
         }

@@ -78,6 +78,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     let place = match precedence.waits {
         0 if is_hopeless => Place::None,
         0 if precedence.is_modest => run.bench.join(run.cx.now, 2 * run.tuning.max_queued),
+        0 if run.is_refusing => Place::None,
         0 => run.bench.join(run.cx.now, run.tuning.max_queued),
         _ => Place::Seat,
     };
