@@ -158,6 +158,8 @@ impl Observer {
                 (subject.refused, subject.redials) = (false, 0);
                 self.check_on(cx, dcx, peer);
             }
+            // A crash breaks a link at every peer. Those that can't afford a dial leave it to others.
+            None if dcx.local_health.is_starved() => {}
             _ => self.check_on(cx, dcx, peer),
         }
     }
@@ -266,8 +268,10 @@ impl Observer {
 
     fn beat(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, has_majority: bool) {
         self.next_beat = cx.now + dcx.tuning.beat;
-        self.subjects
-            .retain(|_, subject| subject.neighbour || subject.suspicions < SECOND_OPINIONS);
+        // Without a majority it gives no more, and its dials may be what keeps it from having one.
+        let is_futile = !has_majority && dcx.local_health.is_starved();
+        let most = if is_futile { 1 } else { SECOND_OPINIONS };
+        self.subjects.retain(|_, subject| subject.neighbour || subject.suspicions < most);
         let mut conviction_near = false;
         self.turn = !self.turn;
         let (period, mut is_due) = (period(dcx), self.turn);
