@@ -51,6 +51,8 @@ pub(crate) struct SiteMonitor {
     turn: usize,
     /// The member whose flashes it expects.
     beacon: Option<PeerId>,
+    /// The last beacon to miss a flash, and when. That costs a challenge, so others go first for a while.
+    missed: Option<(PeerId, Time)>,
     next_round: Time,
     /// When the newest answered ping was sent.
     answered: Time,
@@ -73,6 +75,7 @@ impl SiteMonitor {
             turn: 0,
             next_round: now,
             beacon: None,
+            missed: None,
             answered: now,
             round_trip: None,
             phase: Phase::Calm,
@@ -150,7 +153,14 @@ impl SiteMonitor {
             }
         }
         (self.armed, self.phase) = (true, Phase::Calm);
-        let is_better = self.beacon.is_none() || seat == Some(0) && self.beacon != Some(peer);
+        let missed_at = self.missed.filter(|it| it.0 == peer).map(|it| it.1);
+        let is_better = match self.beacon {
+            None => missed_at.is_none(),
+            Some(beacon) => {
+                let is_forgiven = missed_at.is_none_or(|at| cx.now - at > dcx.tuning.keep_warm);
+                seat == Some(0) && beacon != peer && is_forgiven
+            }
+        };
         if is_better && self.begins_by.is_none() {
             // Flashes are not answered until the first has come.
             let wait = self.timeout() + dcx.tuning.site_ping;
@@ -252,6 +262,8 @@ impl SiteMonitor {
             Phase::Suspecting { as_of, repeats } => self.suspect(cx, dcx, as_of, repeats),
             _ if !self.armed => self.phase_ends = Time::NEVER,
             Phase::Calm => {
+                // If only that one has answered the last challenge, it will do after this one.
+                self.missed = self.beacon.map(|beacon| (beacon, cx.now));
                 self.challenge(cx, dcx, Phase::Challenged { at: cx.now }, self.timeout());
             }
             Phase::Challenged { at } => {

@@ -81,6 +81,22 @@ fn a_site_is_watched_as_closely_while_its_beacon_is_paused() {
 }
 
 #[test]
+fn a_beacon_that_keeps_stalling_is_left_for_another() {
+    let mut fabric = Fabric::new(&[16; 5], 1);
+    let site = fabric.site(0);
+    let mut messages = |stall| {
+        fabric.nodes.iter_mut().for_each(|node| node.messages = 0);
+        for _ in 0..40 {
+            fabric.net.pause(site[0], ms(stall));
+            fabric.run(ms(430));
+        }
+        site.iter().map(|&peer| fabric.nodes[peer].messages).min().unwrap()
+    };
+    let (calm, stalling) = (messages(0), messages(140));
+    assert!(stalling < calm * 3 / 2, "{calm} became {stalling}");
+}
+
+#[test]
 fn an_idle_peer_wakes_for_little_but_its_probes() {
     for (shape, most) in [(vec![10; 10], 12), (vec![67; 6], 8)] {
         let mut fabric = Fabric::new(&shape, 1);
