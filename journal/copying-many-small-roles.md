@@ -21,7 +21,8 @@ We had guessed that the number of roles made the longest turn. It was the number
 | Before | 52 | 199 | 99 |
 | The last three changes | 24 | 129 | 70 |
 | And the first | 17; 25 | 76; 65 | 107; 150 |
+| And the second, at a load average of 270 | 36; 35 | 123; 148 | 86; 112 |
 
-The second change has no clean figure yet. With 100,000 roles and simulations on the same cores, the longest turns were 120 to 168 ms.
+So the goal of 100 ms is not shown. The last row needs repeating on a quiet machine, since the second change may also have slowed the copy.
 
-The first call to [an unloaded role](unloaded-roles-keep-their-generation.md) took 1.5 ms at the median. The first after a restart is a whole activation. That took 2.5 ms among 1,000 roles, and 10 to 25 ms soon after replaying 700,000, with idle processors. The cause was not traced.
+The first call to [an unloaded role](unloaded-roles-keep-their-generation.md) took 1.5 ms at the median. The first after a restart is a whole activation. That took 2.5 ms among 1,000 roles, and 6 to 25 ms soon after replaying 700,000, with idle processors. The cause was not traced.
