@@ -14,12 +14,14 @@ pub struct Caller {
     pub op: OpId,
     /// The part of a chunk that it wants, and when it asked.
     pub part: Option<(ReadPart, Time)>,
+    /// If the way to it has a budget, how many milliseconds of chunks were ahead when it asked.
+    pub backlog_ms: Option<u16>,
 }
 
 impl Caller {
     /// One that wants no part of a chunk.
     pub fn new(to: Endpoint, op: OpId) -> Caller {
-        Caller { to, op, part: None }
+        Caller { to, op, part: None, backlog_ms: None }
     }
 
     /// Sends the response to its request.

@@ -21,6 +21,7 @@ mod slow_start;
 #[cfg(test)]
 mod tests;
 mod trunks;
+mod uplink;
 
 pub use delays::Delays;
 pub use gates::GateMessage;
@@ -33,6 +34,7 @@ pub use selvedge_datagram as datagram;
 pub use selvedge_line::{Allowance, congestion, fec};
 pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
+pub use uplink::{Mark, Spending, UplinkMessage};
 
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] =

@@ -1,6 +1,6 @@
 //! What is said in order to find a path, to watch it and to use it.
 
-use crate::{GateMessage, Listing};
+use crate::{GateMessage, Listing, UplinkMessage};
 use alloc::{string::ToString, vec::Vec};
 use selvedge_types::net::{
     Access, Endpoint, Envelope, Frame, Lane, Message, Outgoing, Protocol, Sender, SocketAddr,
@@ -43,6 +43,8 @@ pub enum PathMessage {
     Moved(Vec<(PeerId, SocketAddr)>),
     /// Which bodies may pass the trunks by.
     Gate(GateMessage),
+    /// Measuring a site's line, and sharing it.
+    Uplink(UplinkMessage),
 }
 
 impl Message for PathMessage {

@@ -49,21 +49,30 @@ const KEPT_BYTES: usize = 320 << 10;
 /// A trunk carries the chunks of any number of senders, each with a window of its own. Only here can
 /// their sum be bounded, so that a part which its sender gives up for lost is not still on its way.
 pub fn is_stale(frame: &Frame, sojourn: Duration, behind: usize) -> bool {
-    let protocol = || match frame.open().ok()? {
+    sojourn > LONGEST_SOJOURN
+        && behind > KEPT_BYTES
+        && matches!(
+            protocol_of(frame),
+            Some(Protocol::Request | Protocol::Answer | Protocol::Repair)
+        )
+}
+
+/// The protocol of `frame`, or of the one that it forwards.
+pub(crate) fn protocol_of(frame: &Frame) -> Option<Protocol> {
+    match frame.open().ok()? {
         envelope if envelope.protocol != Protocol::Path => Some(envelope.protocol),
         envelope => match envelope.message().ok()? {
             PathMessage::Forward(forward) => forward.innermost().protocol(),
             _ => None,
         },
-    };
-    sojourn > LONGEST_SOJOURN
-        && behind > KEPT_BYTES
-        && matches!(protocol(), Some(Protocol::Request | Protocol::Answer | Protocol::Repair))
+    }
 }
 
 /// What the port knows of the link that a frame came by.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Quality {
+    /// Whether its round trip is [`DISTANT`].
+    pub is_distant: bool,
     /// Whether it is distant and busy enough for a QUIC connection, and has none.
     pub lacks_quic: bool,
     /// Whether it has lately sent many packets, and lost next to none.

@@ -23,6 +23,8 @@ pub struct Tuning {
     pub data_plane: DataPlaneTuning,
     /// When the peer counts as overloaded.
     pub admission: AdmissionTuning,
+    /// The most that it sends, to anywhere.
+    pub max_upload: Option<selvedge_view::Speed>,
 }
 
 impl Tuning {
@@ -35,6 +37,7 @@ impl Tuning {
             router: selvedge_router::Tuning::draw(rng),
             roles: selvedge_role::Tuning::draw(rng),
             data_plane: DataPlaneTuning::draw(rng),
+            max_upload: None,
             admission: AdmissionTuning {
                 longest_wait: Duration::from_micros(rng.pick(&[0, 100_000])),
                 link_bytes: rng.pick(&[64 << 10, 24 << 20]),

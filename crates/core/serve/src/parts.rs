@@ -20,8 +20,15 @@ const STALLED: Duration = Duration::from_secs(2);
 pub const PROMPT_BYTES: u32 = 256 << 10;
 const NEWS_INTERVAL: Duration = Duration::from_millis(500);
 
+/// No read begins behind more than this on a thin uplink. Another holder is sooner, and a shorter
+/// queue would run dry while those who were refused come back.
+const LONGEST_BACKLOG_MS: u16 = 600;
+
 /// How a [`Caller`] is sent a chunk.
 pub(crate) trait SendChunk {
+    /// Refuses a read that does not fit the uplink. One that has begun is finished.
+    fn check_uplink(self, cx: &mut Cx) -> Result<(), Refusal>;
+
     /// Sends the chunk, or the part of it that was asked for and keeps it for the next.
     fn send_chunk(self, cx: &mut Cx, recent: &mut Recent, hints: Hints, hash: Hash, chunk: Bytes);
 
@@ -33,6 +40,16 @@ pub(crate) trait SendChunk {
 }
 
 impl SendChunk for Caller {
+    fn check_uplink(self, cx: &mut Cx) -> Result<(), Refusal> {
+        let has_begun = self.part.is_some_and(|(part, _)| part.offset > 0);
+        let Some(backlog) = self.backlog_ms.filter(|&it| it > LONGEST_BACKLOG_MS && !has_begun)
+        else {
+            return Ok(());
+        };
+        cx.mark("uplink-refuses");
+        Err(Refusal::Busy { retry_after_ms: (backlog - LONGEST_BACKLOG_MS / 2).into() })
+    }
+
     fn send_chunk(self, cx: &mut Cx, recent: &mut Recent, hints: Hints, hash: Hash, chunk: Bytes) {
         match self.send_part(cx, hints, &chunk) {
             true => recent.keep(cx.now, hash, chunk),
@@ -55,7 +72,7 @@ impl SendChunk for Caller {
         let bytes = cx.probe.size_of(&body);
         let is_part = bytes < total;
         let lane = if is_part || yields { Lane::Bulk } else { Lane::for_size(bytes as usize) };
-        if announce && lane == Lane::Bulk || bytes > PROMPT_BYTES {
+        if announce && lane == Lane::Bulk || self.backlog_ms > Some(0) || bytes > PROMPT_BYTES {
             let held_ms = (cx.now - asked).as_millis().try_into().unwrap_or(u16::MAX);
             self.answer(cx, ViewVersion(0), Response::Sending { offset, bytes, total, held_ms });
         }

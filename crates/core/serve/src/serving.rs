@@ -100,6 +100,7 @@ impl Serving {
                 Err(BUSY)
             }
             Presence::Held => {
+                caller.check_uplink(cx)?;
                 let place = Some(self.reads.join(cx.now));
                 let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place })?;
                 store.chunks.read(cx, hash, ticket);

@@ -1,6 +1,6 @@
 //! The steps from one view to the next, and what peers ask the proposer for.
 
-use crate::{Applicant, Cause, Disk, Outgrown, Recall, Sighting};
+use crate::{Applicant, Cause, Disk, Outgrown, Recall, Sighting, UplinkReport};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::dating::OrderId;
 use selvedge_types::net::{Card, SocketAddr};
@@ -93,6 +93,8 @@ pub enum Edit {
     Repay { peer: PeerId, since: ViewVersion },
     /// The listed incarnation has stood in for first ranks that are silent, and is the proposer now.
     Preside { peer: PeerId, incarnation: Incarnation },
+    /// The listed incarnation's word on how fast it or its site can send.
+    Uplink { peer: PeerId, incarnation: Incarnation, report: UplinkReport },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -162,6 +164,8 @@ pub enum MemberRequest {
     LoseNames { slot: SlotId, epoch: ViewVersion },
     /// I have made the handover that I have [owed](crate::Member::owes) since this version.
     Repay { since: ViewVersion },
+    /// This is how fast I or my site can send.
+    Uplink(UplinkReport),
 }
 
 /// Why a change makes no view.

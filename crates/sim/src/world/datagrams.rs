@@ -8,7 +8,7 @@ use super::process::Process;
 use selvedge_net::datagram::{Bearer, Cipher, FOLLOWED, Keyring, Nonce, Pass, QUIET, TAG_BYTES};
 use selvedge_peer::Input;
 use selvedge_types::net::{Access, Card, Datagram, Endpoint, Lane, SocketAddr};
-use selvedge_types::{Bytes, ClientId, Hash, Table, Time};
+use selvedge_types::{Bytes, ClientId, Hash, Rng, Table, Time};
 use std::sync::Arc;
 
 /// IP's and UDP's.
@@ -115,7 +115,9 @@ pub fn send(
             || net.nat(to, me).is_some()
             || there.life != Life::Running;
     let is_erratic = here.loss + there.loss > 0;
-    let mut delay = wire.mailer.jitter(net.latency(me, to), wire.rng);
+    // Packets that leave for one place together meet the same queues on their way.
+    let mut luck = Rng::new(wire.batch ^ u64::from(me) << 48 ^ u64::from(to) << 32);
+    let mut delay = wire.mailer.jitter(net.latency(me, to), &mut luck);
     if is_erratic && wire.rng.one_in(ERRATIC) {
         delay += wire.rng.below(LATEST);
     }

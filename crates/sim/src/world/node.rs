@@ -243,7 +243,15 @@ impl Node {
                     (net.is_lossless(from, self.id), wire.first_window());
                 let queued = process.links.queued(from, now);
                 let allowance = process.links.allowance(&wire, from).filter(|_| !lacks_quic);
-                let quality = Quality { lacks_quic, is_lossless, first_window, queued, allowance };
+                let is_distant = net.is_far(from, self.id);
+                let quality = Quality {
+                    is_distant,
+                    lacks_quic,
+                    is_lossless,
+                    first_window,
+                    queued,
+                    allowance,
+                };
                 let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent, quality });
                 process.inbox.push(Input::Frame { from, access, frame, pressure });
             }

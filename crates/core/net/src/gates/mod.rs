@@ -64,6 +64,8 @@ struct Use {
 
 #[derive(Clone, Default)]
 pub struct Gates {
+    /// Whether this process's uplink has a budget. Its bodies then wait for that, and take links.
+    pub is_budgeted: bool,
     /// A process that has none keeps its own gates.
     keeper: Option<Endpoint>,
     own: Keeper,
@@ -120,7 +122,9 @@ impl Gates {
     pub fn admits(&self, now: Time, site: SiteId, bytes: u32) -> bool {
         let Use { under_way, shut_until } = self.uses.get(&site).copied().unwrap_or_default();
         let room = |it: Allowance| Some(it.time_for(it.bytes().checked_sub(bytes)? as usize));
-        now >= shut_until && self.allowance(now, site).and_then(room) >= Some(under_way.debt(now))
+        !self.is_budgeted
+            && now >= shut_until
+            && self.allowance(now, site).and_then(room) >= Some(under_way.debt(now))
     }
 
     /// Counts a body that the gate admits as sent, and gives its terms.

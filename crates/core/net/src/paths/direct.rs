@@ -55,6 +55,7 @@ impl Paths {
             _ => lane == Lane::Data && frame.body.is_empty(),
         };
         let goes = fits
+            && self.budget.queued(now).is_zero()
             && !self.following.keeps_to_trunk(now, peer, envelope.manner)
             && self.datagrams.reaches(now, view, peer)
             && (body == 0
@@ -163,7 +164,7 @@ impl Paths {
         }
         let (peer, taken) = self.datagrams.open(cx, view, bytes, arrived)?;
         let (from, site) = (view.endpoint(peer)?, view.member(peer)?.site);
-        self.is_last_a_datagram = true;
+        (self.is_last_a_datagram, self.last_arrived) = (true, arrived);
         self.is_last_link_lossless = taken.hearing == Hearing::Lossless;
         match taken.hearing {
             Hearing::Lossless => self.shortcuts.on_lossless(cx.now, site),
@@ -194,8 +195,10 @@ impl Paths {
 
     /// Seals the datagrams of a batch of inputs.
     pub fn flush(&mut self, cx: &mut Cx) {
+        let first = cx.out.datagrams.len();
         self.datagrams.flush(cx);
         self.guests.channels.flush(cx);
+        self.book_datagrams(cx, first);
         self.datagrams.departures.note(cx);
     }
 

@@ -79,6 +79,7 @@ impl Paths {
         let Some(ticket) = self.guests.reach(cx.now, client) else { return Some(send) };
         let (now, bytes) = (cx.now, cx.probe.size_of(&send.frame.body));
         let fits = send.frame.open().is_ok_and(may_be_lost)
+            && self.budget.queued(now).is_zero()
             && send.frame.head.len() <= LARGEST_HEAD
             && (bytes > 0 || send.lane == Lane::Data);
         // Only a client beside a trunk's end shares that trunk's way.

@@ -117,6 +117,9 @@ impl<'a> Draft<'a> {
             Edit::LoseNames(slot) => self.lose_names(slot),
             Edit::Repay { peer, since } => self.repay(peer, since),
             Edit::Preside { peer, incarnation } => self.preside(peer, incarnation),
+            Edit::Uplink { peer, incarnation, report } => {
+                self.report_uplink(peer, incarnation, report)
+            }
             Edit::Rules(rules) => self.raise_rules(rules),
             Edit::Disk { .. }
             | Edit::Evict(_)

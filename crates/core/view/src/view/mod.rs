@@ -17,6 +17,7 @@ mod roster_edits;
 mod row;
 mod slot_edits;
 mod snapshot;
+mod uplinks;
 mod versions;
 
 pub use deletions::Pin;

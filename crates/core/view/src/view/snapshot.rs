@@ -1,7 +1,7 @@
 //! A whole view as bytes, and the digest that both ways of getting a view must agree on.
 
 use super::{Body, Declared, Deletions, Delta, Header, Members, Row, Rows, Versions, View};
-use crate::{Disk, MAX_SLOTS, Member, RULES, Ration};
+use crate::{Disk, MAX_SLOTS, Member, RULES, Ration, Uplink};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::net::Card;
@@ -53,6 +53,9 @@ type Cards = Vec<(PeerId, Arc<Card>)>;
 /// Follows those.
 type Debts = Vec<(PeerId, ViewVersion)>;
 
+/// Follows those.
+type Uplinks = Vec<(PeerId, Uplink)>;
+
 impl View {
     /// The whole view, for a disk or for a peer that is far behind. It is encoded only once.
     pub fn snapshot(&self) -> Bytes {
@@ -87,6 +90,9 @@ impl View {
                 let all = (0..).map(PeerId).zip(members.iter());
                 let debts = all.filter_map(|(peer, it)| Some((peer, it.owes?)));
                 bytes = encode(&debts.collect::<Debts>(), bytes);
+                let all = (0..).map(PeerId).zip(members.iter().map(|it| it.uplink));
+                let uplinks = all.filter(|it| it.1 != Uplink::default());
+                bytes = encode(&uplinks.collect::<Uplinks>(), bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -140,7 +146,14 @@ impl View {
         let (lost_chunks, rest) = take_addition(rest, &header).map_err(damaged)?;
         let (listed, rest) = take_addition::<Listed>(rest, &header).map_err(damaged)?;
         let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
-        for (peer, since) in take_addition::<Debts>(rest, &header).map_err(damaged)?.0 {
+        let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
+        for (peer, uplink) in take_addition::<Uplinks>(rest, &header).map_err(damaged)?.0 {
+            if members.get(peer.0).is_none() {
+                return Err(DecodeError::Damaged("it lists the uplink of no member".into()));
+            }
+            members.get_mut(peer.0).uplink = uplink;
+        }
+        for (peer, since) in debts {
             if members.get(peer.0).is_none() {
                 return Err(DecodeError::Damaged("it lists the debt of no member".into()));
             }
@@ -213,7 +226,9 @@ pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u1
         (Some(disk), None) => term(id, &(member, disk), scratch),
         (None, None) => term(id, member, scratch),
     };
-    own ^ member.versions.as_ref().map_or(0, |it| term(id, it, scratch))
+    let uplink = Some(member.uplink).filter(|it| *it != Uplink::default());
+    own ^ uplink.map_or(0, |it| term(id, &("uplink", it), scratch))
+        ^ member.versions.as_ref().map_or(0, |it| term(id, it, scratch))
         ^ member.card.as_ref().map_or(0, |it| term(id, &("card", it), scratch))
         ^ member.owes.map_or(0, |it| term(id, &("owes", it), scratch))
 }

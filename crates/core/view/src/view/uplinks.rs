@@ -1,0 +1,46 @@
+//! Listing how fast members can send.
+
+use super::View;
+use super::draft::{Applied, Draft, require};
+use crate::UplinkReport;
+use selvedge_types::{Incarnation, PeerId};
+
+impl View {
+    /// The [thinness](crate::Uplink::thinness) of the uplink of `peer`.
+    pub fn thinness(&self, peer: PeerId) -> u8 {
+        self.member(peer).map_or(0, |member| member.uplink.thinness())
+    }
+
+    /// The members of which a report by `peer` would say something new.
+    pub(super) fn outdated_by(
+        &self,
+        peer: PeerId,
+        report: UplinkReport,
+    ) -> impl Iterator<Item = PeerId> {
+        let site = self.member(peer).map_or(&[][..], |member| self.site_members(member.site));
+        site.iter().copied().filter(move |&other| {
+            (other == peer || matches!(report, UplinkReport::Line(_)))
+                && self.member(other).is_some_and(|it| it.uplink != it.uplink.with(report))
+        })
+    }
+}
+
+impl Draft<'_> {
+    pub fn report_uplink(
+        &mut self,
+        peer: PeerId,
+        incarnation: Incarnation,
+        report: UplinkReport,
+    ) -> Applied {
+        require(self.body.header.rules >= 4, "the fabric's rules are too old for this edit")?;
+        let site = self.listed(peer, incarnation)?.site;
+        let mut has_changed = false;
+        for other in self.base.outdated_by(peer, report) {
+            if self.member(other).is_ok_and(|member| member.site == site) {
+                self.change_member(other, |member| member.uplink = member.uplink.with(report));
+                has_changed = true;
+            }
+        }
+        require(has_changed, "nothing would change")
+    }
+}
