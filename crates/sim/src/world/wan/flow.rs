@@ -18,6 +18,8 @@ use std::{collections::VecDeque, slice};
 /// What a round trip of a handshake carries.
 const HANDSHAKE_BYTES: u64 = 700;
 const QUIC_ACK_DELAY: Nanos = 10 * MILLISECOND;
+/// The live adapter pings a connection that has heard nothing for so long.
+const QUIC_PING: Nanos = SECOND;
 
 /// A frame, or the start of one.
 struct Part {
@@ -228,7 +230,10 @@ impl Flow {
     fn timeout(&self) -> Nanos {
         let first = match self.timeouts {
             _ if self.handshakes > 1 => FIRST_REDIAL,
-            _ if self.transport.has_streams() => 3 * self.round_trip / 2 + QUIC_ACK_DELAY,
+            timeouts if self.transport.has_streams() => {
+                let first = 3 * self.round_trip / 2 + QUIC_ACK_DELAY;
+                return (first << timeouts.min(16)).min(QUIC_PING.max(first));
+            }
             // A tail loss probe. A lone packet's acknowledgement may have been delayed.
             0 if self.in_flight > PAYLOAD_BYTES => 2 * self.round_trip + 2 * MILLISECOND,
             _ => FIRST_RETRANSMISSION + self.round_trip,
@@ -245,16 +250,13 @@ impl Flow {
         if !self.unnoticed.is_empty() && now >= self.progress_at + STALL_TIMEOUT {
             return false;
         }
-        let mut has_timed_out = false;
-        for hole in self.unnoticed.extract_if(.., |hole| hole.due <= now) {
-            has_timed_out |= !hole.is_revealed;
+        for hole in self.unnoticed.extract_if(.., |hole| hole.is_revealed && hole.due <= now) {
             self.in_flight -= hole.bytes;
             self.transport.lost(now, hole.sent_at, hole.bytes);
             self.noticed.push_back(hole);
         }
-        self.timeouts += u32::from(has_timed_out);
-        if has_timed_out && self.timeouts > 1 {
-            self.transport.timed_out(now);
+        if let Some(first) = self.unnoticed.iter().position(|hole| hole.due <= now) {
+            self.probe(wire, first);
         }
         let is_drained = self.in_flight == 0 && self.socket.is_empty() && self.noticed.is_empty();
         if is_drained && self.is_moving(now) {
@@ -266,6 +268,24 @@ impl Flow {
             self.pump_by(wire, due.min(self.progress_at + STALL_TIMEOUT));
         }
         true
+    }
+
+    /// After a timeout, a real sender tries a packet or two of the `first` hole, whatever its window.
+    /// All else waits until one of those is answered, or for a longer timeout.
+    fn probe(&mut self, wire: &mut Wire, first: usize) {
+        let packets = if self.transport.has_streams() { 2 } else { 1 };
+        let Hole { piece, bytes, sent_at, .. } = self.unnoticed[first];
+        let bytes = bytes.min(packets * PAYLOAD_BYTES);
+        self.unnoticed[first].bytes -= bytes;
+        self.unnoticed.retain(|hole| hole.bytes > 0);
+        (self.in_flight, self.timeouts) = (self.in_flight - bytes, self.timeouts + 1);
+        self.transport.lost(wire.now, sent_at, bytes);
+        if self.timeouts > 1 {
+            self.transport.timed_out(wire.now);
+        }
+        let next = wire.now + self.timeout();
+        self.unnoticed.iter_mut().filter(|it| !it.is_revealed).for_each(|hole| hole.due = next);
+        self.launch(wire, piece, bytes, None);
     }
 
     /// Sends one flight, if there is one that the window allows.
