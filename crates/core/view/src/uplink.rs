@@ -63,6 +63,11 @@ impl Uplink {
         self.cap.map_or(0, Speed::thinness)
     }
 
+    /// How long a small frame may queue on its line, behind one link's first window.
+    pub fn slack(self) -> Duration {
+        self.line.map_or(Duration::ZERO, |line| line.time_for(48 << 10))
+    }
+
     pub(crate) fn with(self, report: UplinkReport) -> Uplink {
         match report {
             UplinkReport::Line(line) => Uplink { line, ..self },

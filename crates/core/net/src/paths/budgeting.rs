@@ -21,9 +21,7 @@ impl Paths {
 
     /// Takes the site's line from `view`.
     pub(super) fn find_line(&mut self, view: &View) {
-        let first = || view.site_members(self.trunks.home?).first().copied();
-        let member = self.me.or_else(first).and_then(|peer| view.member(peer));
-        self.uplink.line = member.and_then(|member| member.uplink.line);
+        self.uplink.line = self.trunks.home.and_then(|home| view.uplink_of_site(home).line);
         self.budget.set(self.uplink);
         self.gates.is_budgeted = self.uplink != Uplink::default();
         let peers = self.trunks.home.map_or(&[][..], |home| view.site_members(home));
@@ -67,9 +65,10 @@ impl Paths {
             .then(|| self.budget.backlog(now, self.leaves_site(to)))?
     }
 
-    /// How long small frames wait for it.
+    /// How long small frames wait for it: here, and on a line that chunks keep full.
     pub fn queued(&self, now: Time) -> Duration {
-        self.budget.queued(now)
+        let backlog = self.budget.backlog(now, true);
+        backlog.map_or(Duration::ZERO, |it| self.budget.queued(now) + it.min(self.uplink.slack()))
     }
 
     /// Holds back those of the frames from index `first` that must wait, and adds those that have.

@@ -2,13 +2,19 @@
 
 use super::View;
 use super::draft::{Applied, Draft, require};
-use crate::UplinkReport;
-use selvedge_types::{Incarnation, PeerId};
+use crate::{Uplink, UplinkReport};
+use selvedge_types::{Incarnation, PeerId, SiteId};
 
 impl View {
     /// The [thinness](crate::Uplink::thinness) of the uplink of `peer`.
     pub fn thinness(&self, peer: PeerId) -> u8 {
         self.member(peer).map_or(0, |member| member.uplink.thinness())
+    }
+
+    /// The uplink of a process in `site` which is no member.
+    pub fn uplink_of_site(&self, site: SiteId) -> Uplink {
+        let first = self.site_members(site).first().and_then(|&peer| self.member(peer));
+        Uplink { line: first.and_then(|member| member.uplink.line), cap: None }
     }
 
     /// The members of which a report by `peer` would say something new.
