@@ -156,11 +156,12 @@ impl Trunks {
 }
 
 /// The ends in `site` of its trunk to `other`: the peer that was dealt it, and then the others by
-/// rendezvous hashing. Only those that are up count.
+/// rendezvous hashing. Only those that are up, and not spared, count.
 pub fn ends(view: &View, site: SiteId, other: SiteId) -> Pair {
     let peers = view.site_members(site);
-    let dealt = dealt(peers, other).filter(|&peer| view.is_up(peer));
-    let spares = rendezvous(peers, other.0.into(), |peer| view.is_up(peer) && Some(peer) != dealt);
+    let is_fit = |peer| view.is_up(peer) && !view.is_spared_in_site(peer);
+    let dealt = dealt(peers, other).filter(|&peer| is_fit(peer));
+    let spares = rendezvous(peers, other.0.into(), |peer| is_fit(peer) && Some(peer) != dealt);
     dealt.into_iter().chain(spares).take(2).collect()
 }
 

@@ -54,7 +54,15 @@ impl Choice {
         SearchStep { step, is_sure, is_strained, is_sparse }: SearchStep,
         rng: &mut Rng,
     ) -> ArrayVec<PeerId, 4> {
-        let is_fit = |peer: &PeerId| Some(*peer) != me && *peer != target && view.is_up(*peer);
+        // The proposer has one of the best uplinks. A thinner one forwards only as a last resort.
+        let best = view.proposer().filter(|_| !(is_sure && step > 2));
+        let thinnest = best.map_or(u8::MAX, |best| view.thinness(best));
+        let is_fit = |&peer: &PeerId| {
+            Some(peer) != me
+                && peer != target
+                && view.is_up(peer)
+                && view.thinness(peer) <= thinnest
+        };
         if is_strained || (is_sparse && !is_sure) {
             let find = || match me {
                 Some(me) => mutual_fellows(view, me, target).filter(is_fit).take(3).collect(),

@@ -16,6 +16,8 @@ const KEEPALIVE: Duration = Duration::from_secs(5);
 const SEARCH: Duration = Duration::from_millis(300);
 /// How many sites of unknown distance are tried in each round.
 const SURVEYED: usize = 8;
+/// Only the best uplinks are tried, but those of at least so many sites.
+const CHOICES: usize = 2;
 /// Every change is gossiped, so a relay is replaced only by one that is this much nearer.
 const WORTH_A_CHANGE: Duration = Duration::from_millis(10);
 /// A second relay in the first one's site fails with it, which counts as this much distance.
@@ -74,7 +76,12 @@ impl Relays {
                     true => distance.unwrap_or_default(),
                     false => distance? + WORTH_A_CHANGE,
                 };
-                Some((!view.is_up(peer), distance + SAME_SITE * is_beside.into(), peer))
+                Some((
+                    !view.is_up(peer),
+                    view.thinness(peer),
+                    distance + SAME_SITE * is_beside.into(),
+                    peer,
+                ))
             };
             let known = old.iter().chain(&self.candidates).copied();
             let best =
@@ -83,7 +90,11 @@ impl Relays {
         }
 
         // Before the first view nobody is up, and that view may need these relays.
-        let is_usable = |peer| is_fit(peer) && (view.is_up(peer) || self.chosen.is_empty());
+        let is_usable = |peer| {
+            is_fit(peer)
+                && !view.is_spared_in_site(peer)
+                && (view.is_up(peer) || self.chosen.is_empty())
+        };
         let sites = (0..view.site_count() as u16).map(SiteId);
         let mut offers: Vec<_> = sites
             .map(|site| {
@@ -92,6 +103,9 @@ impl Relays {
             .filter(|(_, peers)| !peers.is_empty())
             .collect();
         cx.rng.shuffle(&mut offers);
+        offers.sort_by_key(|(_, peers)| view.thinness(peers[0]));
+        let thinnest = offers.get(CHOICES - 1).map_or(u8::MAX, |it| view.thinness(it.1[0]));
+        offers.retain(|(_, peers)| view.thinness(peers[0]) <= thinnest);
         offers.sort_by_key(|(distance, _)| *distance);
         let (unknown, known) = offers.split_at(offers.partition_point(|it| it.0.is_none()));
         let firsts = unknown.iter().take(SURVEYED).chain(known.iter().take(2)).map(|it| it.1[0]);

@@ -97,8 +97,8 @@ impl Get {
         let mut is_waiting = false;
         // Holders that the view calls down come last but are asked, since a minority's view is old.
         let mut ranked = run.by_rank(config.members());
-        // One that has not been asked goes before one that has already failed, and a crowded one
-        // goes last of its kind. A file's part waits for a holder of the site, however busy.
+        // One that has not been asked goes before one that has already failed, and a crowded
+        // or thin one goes last of its kind. A file's part waits for a holder of the site, however busy.
         let is_far = |run: &Run, peer| run.homes.reads_files() && !run.spares_line(peer);
         ranked.sort_by_key(|&((down, silent, _), peer)| {
             (
@@ -107,6 +107,7 @@ impl Get {
                 silent,
                 run.is_crowded(peer),
                 is_far(run, peer),
+                run.thinness(peer),
             )
         });
         for ((down, silent, _), peer) in ranked {

@@ -5,6 +5,7 @@
 
 use super::{Heard, Run};
 use arrayvec::ArrayVec;
+use core::cmp::Ordering;
 use selvedge_types::file::{FIRST_WINDOW, PART_BYTES};
 use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::RequestKind;
@@ -194,8 +195,13 @@ impl Put {
                 let unstored = run.flows.unstored_bytes;
                 let is_file = run.cx.probe.size_of(&self.bytes) as usize >= PART_BYTES
                     && unstored >= (FIRST_WINDOW * PART_BYTES) as u64;
+                // The copies leave from the better uplink.
+                let is_line_dear = match run.uplink().thinness().cmp(&least_thinness(run, config)) {
+                    Ordering::Equal => is_file || !run.flows.up.line_carries(FAR_COPIES * unstored),
+                    thinner => thinner.is_gt(),
+                };
                 let is_dear = !run.is_small(&self.bytes)
-                    && (is_file || !run.flows.up.line_carries(FAR_COPIES * unstored))
+                    && is_line_dear
                     && !config.is_quorum(|peer| run.is_cheap_to_write_to(peer));
                 // A fenced chunk is stored only by holders that have checked its fence.
                 if is_dear && self.fence.is_none() { Plan::Asking } else { direct }
@@ -203,7 +209,12 @@ impl Put {
             Plan::Asking => {
                 let is_settled = !config.up.iter().any(|&it| run.is_awaited(it) && !run.rank(it).1);
                 match self.fit(run, config).min_by_key(|&peer| load(run, peer)) {
-                    Some(via) if is_settled || load(run, via) == (false, 0) => Plan::Through(via),
+                    Some(via)
+                        if is_settled
+                            || load(run, via) == (least_thinness(run, config), false, 0) =>
+                    {
+                        Plan::Through(via)
+                    }
                     _ => Plan::Asking,
                 }
             }
@@ -297,8 +308,12 @@ impl Put {
 }
 
 /// The least is best. Spreading takes twice the chunk's bytes of that holder's own line.
-fn load(run: &Run, peer: PeerId) -> (bool, u32) {
-    (run.is_slow_to_spread(peer), run.flows.spreads_at(peer))
+fn load(run: &Run, peer: PeerId) -> (u8, bool, u32) {
+    (run.view.thinness(peer), run.is_slow_to_spread(peer), run.flows.spreads_at(peer))
+}
+
+fn least_thinness(run: &Run, config: &SlotConfig) -> u8 {
+    config.up.iter().map(|&peer| run.view.thinness(peer)).min().unwrap_or(0)
 }
 
 fn is_hopeful(run: &mut Run, config: &SlotConfig, peer: PeerId) -> bool {

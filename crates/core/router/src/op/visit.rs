@@ -228,6 +228,7 @@ fn homes<'a, 'c>(
     let view = run.view;
     ranked(hash, view.site_members(site)).filter(move |&peer| {
         !config.holders.contains(&peer)
+            && !view.is_spared_in_site(peer)
             && view.member(peer).is_some_and(|it| it.is_up() && !it.stalled && !it.has_bad_disk())
     })
 }

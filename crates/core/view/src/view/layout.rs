@@ -97,12 +97,18 @@ impl Body {
         let smallest = sites.iter().map(Vec::len).filter(|&len| len > 0).min().unwrap_or(0);
         let flaws = |member: &Member| {
             let exposed = size(member) == largest && largest > smallest;
-            (!member.can_write(), member.draining, !member.settled, exposed)
+            (
+                !member.can_write(),
+                member.draining,
+                !member.settled,
+                member.uplink.thinness(),
+                exposed,
+            )
         };
         let sitting = self.header.proposer;
         if let Some(member) = sitting.and_then(|peer| self.members.get(peer.0))
             && member.is_up()
-            && flaws(member) == (false, false, false, false)
+            && flaws(member) == (false, false, false, 0, false)
         {
             return sitting;
         }
@@ -183,7 +189,7 @@ impl View {
     }
 
     /// The whole roster in the order in which its members step in to propose: the proposer, the
-    /// others that are up, then those that are down. Neighbours are in different sites where
+    /// others that are up, the thin ones last, then those that are down. Neighbours are in different sites where
     /// they can be, so that the loss of a site costs one step. Sites with a member down go after
     /// the others, and those that have been quiet for longest go first. Otherwise an overloaded
     /// one would be given the first ranks' work, and the links for it, again and again.
@@ -195,7 +201,12 @@ impl View {
                 let rank = |&peer: &PeerId| {
                     let member = self.member(peer)?;
                     let is_reluctant = member.is_up() && !member.can_write();
-                    let class = (!member.is_up(), Some(peer) != self.proposer(), is_reluctant);
+                    let class = (
+                        !member.is_up(),
+                        Some(peer) != self.proposer(),
+                        is_reluctant,
+                        member.uplink.thinness(),
+                    );
                     // Peers with nearby ids may share a machine, which could not serve all first ranks.
                     let spread = peer.0.reverse_bits();
                     Some((class, member.since, spread, peer, Some(member.site) != home))

@@ -17,6 +17,15 @@ impl View {
         Uplink { line: first.and_then(|member| member.uplink.line), cap: None }
     }
 
+    /// Whether `peer` has a low cap, and leaves its site's duties to a fellow that is up.
+    pub fn is_spared_in_site(&self, peer: PeerId) -> bool {
+        self.member(peer).filter(|it| it.uplink.thinness_in_site() > 0).is_some_and(|member| {
+            let mut fellows =
+                self.site_members(member.site).iter().filter_map(|&it| self.member(it));
+            fellows.any(|it| it.is_up() && it.uplink.thinness_in_site() == 0)
+        })
+    }
+
     /// The members of which a report by `peer` would say something new.
     pub(super) fn outdated_by(
         &self,
