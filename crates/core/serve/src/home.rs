@@ -117,6 +117,8 @@ impl Home {
             return;
         } else if self.reads.is_full() {
             return caller.refuse(cx, ViewVersion(0), BUSY);
+        } else if let Err(refusal) = caller.check_uplink(cx) {
+            return caller.refuse(cx, ViewVersion(0), refusal);
         }
         self.issued += 1;
         match self.cache.lookup(cx, hash, self.issued) {

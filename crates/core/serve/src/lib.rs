@@ -7,4 +7,5 @@ pub mod deletion;
 mod heat;
 pub mod home;
 pub mod parts;
+mod referrals;
 pub mod serving;

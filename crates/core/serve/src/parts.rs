@@ -64,8 +64,14 @@ impl SendChunk for Caller {
 
     fn send_part(self, cx: &mut Cx, hints: Hints, chunk: &Bytes) -> bool {
         let total = cx.probe.size_of(chunk);
-        let (ReadPart { offset, most, announce, yields }, asked) = self.part.unwrap_or((
-            ReadPart { offset: 0, most: total, announce: false, yields: false },
+        let (ReadPart { offset, most, announce, yields, .. }, asked) = self.part.unwrap_or((
+            ReadPart {
+                offset: 0,
+                most: total,
+                announce: false,
+                yields: false,
+                sharing: Default::default(),
+            },
             cx.now,
         ));
         let body = cut(cx.probe, chunk, offset..offset.saturating_add(most));

@@ -2,6 +2,7 @@
 
 use crate::heat::Heat;
 use crate::parts::SendChunk;
+use crate::referrals::Referrals;
 use alloc::{boxed::Box, format};
 use selvedge_chunks::Presence;
 use selvedge_flow::Recent;
@@ -50,6 +51,7 @@ pub struct Serving {
     issued: u64,
     reads: ReadQueue,
     heat: Heat,
+    referrals: Referrals,
     recent: Recent,
     /// Whether a body did not fit since the disk became full. It then takes no smaller ones either, so
     /// that it can tell a writer in advance.
@@ -96,6 +98,12 @@ impl Serving {
         match presence {
             Presence::TakenDown => Err(Refusal::TakenDown),
             _ if caller.send_more(cx, &self.recent, Hints::default(), &hash) => Ok(()),
+            Presence::Held
+                if let Some(cache) = self.referrals.refer(cx, &store.view, caller, hash) =>
+            {
+                caller.answer(cx, ViewVersion(0), Response::Elsewhere(cache));
+                Ok(())
+            }
             Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => {
                 Err(BUSY)
             }
@@ -134,6 +142,7 @@ impl Serving {
         }
         match bytes {
             Some(bytes) => {
+                self.referrals.note(cx.now, &store.view, caller, hash, cx.probe.size_of(&bytes));
                 let homes = self.heat.count(cx, hash, bytes.len(), HOLDERS);
                 let hints = Hints { homes: if homes > HOLDERS { homes } else { 0 }, source: None };
                 caller.send_chunk(cx, &mut self.recent, hints, hash, bytes);

@@ -8,8 +8,11 @@ use super::Run;
 use super::visit::Visit;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome};
-use selvedge_types::request::{Refusal, Request, RequestKind, Response};
+use selvedge_types::request::{Refusal, Request, RequestKind, Response, Sharing};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, SlotConfig, ViewVersion};
+
+/// A read that has been sent to so many caches in vain insists on a holder.
+const MOST_REFERRALS: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -29,14 +32,17 @@ pub(crate) struct Get {
     pub lacked: Option<ViewVersion>,
     /// Whether a holder that lacks it has said that it was stored.
     pub is_lost: bool,
+    referrals: u8,
 }
 
 impl Get {
     pub fn new(hash: Hash, purpose: Purpose) -> Get {
-        Get { hash, purpose, visit: None, lacked: None, is_lost: false }
+        Get { hash, purpose, visit: None, lacked: None, is_lost: false, referrals: 0 }
     }
 
     pub fn choose_home(&mut self, run: &mut Run) {
+        run.contacts.sharing =
+            Sharing { keeps: self.is_fill(), follows: self.purpose != Purpose::Check };
         self.visit = match self.purpose {
             Purpose::Read => Visit::for_read(run, self.hash),
             Purpose::Fill => Visit::for_fill(run, self.hash),
@@ -45,6 +51,19 @@ impl Get {
             }
             Purpose::Check => None,
         };
+    }
+
+    /// `holder` has sent request `op` on to another site's `cache`.
+    pub fn on_referred(&mut self, run: &mut Run, holder: PeerId, op: OpId, cache: PeerId) {
+        run.retry_later(holder, op, Duration::ZERO);
+        let follows = run.contacts.sharing.follows;
+        self.referrals = self.referrals.saturating_add(1);
+        run.contacts.sharing.follows &= self.referrals < MOST_REFERRALS;
+        if follows && run.view.is_up(cache) && run.contacts.heard(cache).is_none() {
+            run.cx.mark("router-follows-referral");
+            run.contacts.forget(holder);
+            self.visit = Some(Visit::referred(run, cache, self.hash));
+        }
     }
 
     pub fn is_fill(&self) -> bool {

@@ -94,6 +94,13 @@ impl Visit {
         }
     }
 
+    /// Asks another site's cache, which is not to fetch the chunk for this.
+    pub fn referred(run: &mut Run, cache: PeerId, hash: Hash) -> Visit {
+        let kind = RequestKind::GetCached { hash, homes: 1, may_fetch: false };
+        run.ask(cache, ViewVersion(0), kind, Bytes::new());
+        Visit { retries: RETRIES, ..Visit::to(run, cache, 1) }
+    }
+
     pub fn begin(&self, run: &mut Run, hash: Hash) {
         run.counters.cached_reads += 1;
         let is_surplus = run.contacts.precedence.is_surplus;

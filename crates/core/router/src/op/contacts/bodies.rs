@@ -203,7 +203,13 @@ impl Run<'_, '_> {
         // Among calls, small chunks that queue would hold those up, and would seem lost.
         let may_queue = down.is_congested(now, to) || self.is_far(peer) && down.is_half_full(to);
         let yields = down.is_small(self.flows.usual_bytes) && may_queue;
-        ReadPart { offset, most, announce: !down.is_fast(now, to), yields }
+        ReadPart {
+            offset,
+            most,
+            announce: !down.is_fast(now, to),
+            yields,
+            sharing: self.contacts.sharing,
+        }
     }
 
     /// `peer` has put a part of request `op` on its link.
@@ -271,7 +277,13 @@ impl Run<'_, '_> {
                 RequestKind::Get(hash)
             };
             let announce = !self.flows.down.is_fast(now, to);
-            let portion = Portion::Read(ReadPart { offset, most, announce, yields: true });
+            let portion = Portion::Read(ReadPart {
+                offset,
+                most,
+                announce,
+                yields: true,
+                sharing: Default::default(),
+            });
             let takedowns = self.view.must_heed(&kind);
             let request =
                 Request { priority: u16::MAX, takedowns, portion, ..Request::new(op, kind) };

@@ -68,6 +68,8 @@ struct Contact {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Contacts {
+    /// What a read says of itself to holders.
+    pub sharing: selvedge_types::request::Sharing,
     list: ArrayVec<Contact, 5>,
     attempts: u8,
     /// So many attempts were made for another task.
