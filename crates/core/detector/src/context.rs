@@ -153,13 +153,15 @@ pub(crate) fn group(view: &View, peer: PeerId) -> &[PeerId] {
 
 /// The members of `group` in the order in which they serve as its delegate. Peers with nearby ids
 /// may share a machine, so the order takes long strides, of a length that visits every member.
+/// Those with thinner uplinks than the best come last.
 pub(crate) fn delegates<'a>(
     view: &'a View,
     group: &'a [PeerId],
 ) -> impl Iterator<Item = PeerId> + 'a {
-    let size = group.len();
+    let size = group.partition_point(|&peer| view.thinness(peer) == view.thinness(group[0]));
     let stride = golden_stride(size as u64) as usize;
-    let order = move || (0..size).map(move |turn| group[turn * stride % size]);
+    let best = (0..size).map(move |turn| group[turn * stride % size]);
+    let order = move || best.clone().chain(group[size..].iter().copied());
     let with = move |up| order().filter(move |&peer| view.is_up(peer) == up);
     with(true).chain(with(false))
 }

@@ -102,7 +102,12 @@ impl Fanout {
             let mut members = group.to_vec();
             members.retain(|&peer| matches!(news, News::Call { .. }) || is_audience(&view, peer));
             members.sort_by_cached_key(|&peer| {
-                ((on.is_suspect)(peer), !view.is_up(peer), !on.proven.contains(peer))
+                (
+                    (on.is_suspect)(peer),
+                    !view.is_up(peer),
+                    view.thinness(peer),
+                    !on.proven.contains(peer),
+                )
             });
             Branch {
                 is_done: members.is_empty(),

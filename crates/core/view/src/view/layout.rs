@@ -29,7 +29,8 @@ impl Layout {
             sites[usize::from(member.site.0)].push(peer);
             kinds.extend(member.kinds.iter().cloned());
         }
-        let groups = group(&sites, body.roster_len.isqrt().max(4));
+        let thinness = |peer: PeerId| body.members.get(peer.0).map_or(0, |it| it.uplink.thinness());
+        let groups = super::groups::of(&sites, body.roster_len.isqrt().max(4), thinness);
         let mut places = vec![None; body.members.len()];
         for (group, peers) in (0..).zip(&groups) {
             for (index, peer) in (0..).zip(peers) {
@@ -48,29 +49,6 @@ impl Layout {
     }
 }
 
-/// Makes each site a group, but splits those over twice `size` and pools those under a quarter
-/// of it. A group that mixes sites costs its tree one more wide-area round trip.
-fn group(sites: &[Vec<PeerId>], size: usize) -> Vec<Vec<PeerId>> {
-    let mut groups = Vec::new();
-    let mut pool = Vec::new();
-    for site in sites {
-        if site.len() > 2 * size {
-            let parts = site.len().div_ceil(size);
-            let part =
-                |n: usize| site[n * site.len() / parts..(n + 1) * site.len() / parts].to_vec();
-            groups.extend((0..parts).map(part));
-        } else if site.len() * 4 >= size {
-            groups.push(site.clone());
-        } else {
-            pool.extend(site);
-            if pool.len() >= size {
-                groups.push(core::mem::take(&mut pool));
-            }
-        }
-    }
-    groups.extend((!pool.is_empty()).then_some(pool));
-    groups
-}
 
 pub(super) fn is_fit_to_propose(member: &Member) -> bool {
     member.is_up() && member.can_write() && !member.draining
@@ -139,7 +117,8 @@ impl View {
     }
 
     /// The roster in groups of about the square root of its size, for two-level trees. A group is
-    /// a site, a part of a large site, or several small sites. Who is up makes no difference.
+    /// a site, a part of a large site, or several small sites. Its best uplinks come first. Who is up
+    /// makes no difference.
     pub fn groups(&self) -> &[Vec<PeerId>] {
         &self.body.layout().groups
     }

@@ -5,6 +5,7 @@ mod declared;
 mod deletions;
 mod draft;
 mod founding;
+mod groups;
 mod layout;
 mod leftovers;
 mod lone_starts;

@@ -1,0 +1,66 @@
+//! The groups of two-level trees.
+
+use alloc::{vec, vec::Vec};
+use core::cmp::Reverse;
+use selvedge_types::PeerId;
+
+/// How many members with ample uplinks a group of homes is given, each from another site.
+const ANCHORS: usize = 3;
+
+/// The members of `sites` in groups of about `size`, each with its best uplinks first.
+///
+/// Small sites on thin lines are *homes*. They make groups twice as large, whose delegates are lent
+/// by the largest other sites. So a home answers one delegate and asks one, in a fabric of any size.
+pub(super) fn of(
+    sites: &[Vec<PeerId>],
+    size: usize,
+    thinness: impl Fn(PeerId) -> u8,
+) -> Vec<Vec<PeerId>> {
+    let (mut pools, mut others) = (vec![Vec::new(); size / 2], Vec::new());
+    for (id, site) in sites.iter().enumerate() {
+        // A home's group does not depend on which others have been measured yet.
+        match site.len() < size && site.iter().all(|&peer| thinness(peer) > 0) {
+            true => pools[id % (size / 2)].extend(site),
+            false => others.push(site.clone()),
+        }
+    }
+    pools.retain(|pool| !pool.is_empty());
+    let mut lenders = Vec::from_iter(0..others.len());
+    lenders.sort_by_key(|&site| Reverse(others[site].len()));
+    for (turn, pool) in
+        (0..ANCHORS).flat_map(|turn| (0..pools.len()).map(move |it| (turn, it))).collect::<Vec<_>>()
+    {
+        lenders.retain(|&site| others[site].last().is_some_and(|&peer| thinness(peer) == 0));
+        if let Some(nth) = (pool + turn).checked_rem(lenders.len().min(ANCHORS)) {
+            pools[pool].extend(others[lenders[nth]].pop());
+        }
+    }
+    let mut groups = group(&others, size);
+    groups.append(&mut pools);
+    groups.iter_mut().for_each(|group| group.sort_by_key(|&peer| thinness(peer)));
+    groups
+}
+
+/// Makes each site a group, but splits those over twice `size` and pools those under a quarter
+/// of it. A group that mixes sites costs its tree one more wide-area round trip.
+fn group(sites: &[Vec<PeerId>], size: usize) -> Vec<Vec<PeerId>> {
+    let mut groups = Vec::new();
+    let mut pool = Vec::new();
+    for site in sites {
+        if site.len() > 2 * size {
+            let parts = site.len().div_ceil(size);
+            let part =
+                |n: usize| site[n * site.len() / parts..(n + 1) * site.len() / parts].to_vec();
+            groups.extend((0..parts).map(part));
+        } else if site.len() * 4 >= size {
+            groups.push(site.clone());
+        } else {
+            pool.extend(site);
+            if pool.len() >= size {
+                groups.push(core::mem::take(&mut pool));
+            }
+        }
+    }
+    groups.extend((!pool.is_empty()).then_some(pool));
+    groups
+}
