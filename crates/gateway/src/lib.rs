@@ -2,6 +2,7 @@
 
 mod archive;
 mod auth;
+mod capped;
 mod certificate;
 mod connections;
 mod error;
@@ -32,6 +33,7 @@ pub struct Gateway {
     tokens: watch::Receiver<TokenDigests>,
     registry: Registry,
     connections: Arc<Connections>,
+    cap: Option<capped::Cap>,
     metrics: Metrics,
     turnstile: patron::Turnstile,
     has_public_reads: bool,
@@ -46,6 +48,7 @@ impl Gateway {
             tokens: watch::channel(tokens).1,
             registry,
             connections: Arc::new(Connections::new(Budgets::default())),
+            cap: None,
             metrics: Metrics::default(),
             turnstile: Default::default(),
             has_public_reads: false,
@@ -61,6 +64,11 @@ impl Gateway {
     /// Sets whether anyone may read chunks and files without a token.
     pub fn with_public_reads(self, has_public_reads: bool) -> Gateway {
         Gateway { has_public_reads, ..self }
+    }
+
+    /// Has its answers wait for the peer's cap, which is so many bits a second.
+    pub fn with_max_upload(self, bits_per_s: Option<u64>) -> Gateway {
+        Gateway { cap: bits_per_s.map(|it| capped::Cap::new(self.peer.clone(), it)), ..self }
     }
 
     /// Changes what its clients may take.

@@ -1,5 +1,6 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
+use crate::capped::Capped;
 use crate::connections::{Connection, Connections, Watched};
 use crate::{Gateway, certificate, patron, routes};
 use anyhow::Result;
@@ -145,7 +146,7 @@ impl Acceptor {
     async fn open(self, socket: TcpStream, from: IpAddr, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
-        let socket = Watched::new(socket, connection);
+        let socket = Capped::new(Watched::new(socket, connection), self.gateway.cap.clone());
         let tls = self.tls.borrow().clone();
         match tls.map(TlsAcceptor::from) {
             None => self.serve(socket, from, connection).await,

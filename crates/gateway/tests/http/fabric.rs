@@ -65,6 +65,7 @@ impl Fabric {
             limits: Limits::default(),
             record: None,
             site_repair_bytes_per_s: None,
+            max_upload: None,
             fault_switch: None,
             spinning_disk: false,
         }));

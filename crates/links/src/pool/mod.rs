@@ -196,6 +196,8 @@ pub struct Links {
     stage: Vec<u8>,
     shaper: Option<Shaper>,
     traffic: Traffic,
+    /// What QUIC has sent, less the frames that it has taken and what has been reported.
+    overhead: i64,
 }
 
 /// Binds a port that can be bound again as soon as its process dies.
@@ -290,6 +292,7 @@ impl Links {
             stage: Vec::new(),
             shaper: None,
             traffic: Traffic::default(),
+            overhead: 0,
         }
     }
 

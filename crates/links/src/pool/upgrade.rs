@@ -46,6 +46,14 @@ impl Link {
 }
 
 impl Links {
+    /// What QUIC has sent besides frames since this was last asked: headers, acknowledgements, parity
+    /// and second tries.
+    pub fn take_overhead(&mut self) -> u32 {
+        let bytes = self.overhead.clamp(0, u32::MAX.into());
+        self.overhead -= bytes;
+        bytes as u32
+    }
+
     /// What is known of the link to `to`.
     pub fn quality(&self, to: Endpoint) -> Quality {
         let link = self.routes.get(&to).and_then(|&key| self.links.get(key));
@@ -151,7 +159,9 @@ impl Links {
         }
         let before = link.outbox.bytes();
         let is_unfinished = self.quic.write(key, connection, (!held).then_some(&mut link.outbox));
-        self.traffic.queued_bytes -= before - link.outbox.bytes();
+        let taken = before - link.outbox.bytes();
+        self.traffic.queued_bytes -= taken;
+        self.overhead += std::mem::take(&mut connection.sent_bytes) as i64 - taken as i64;
         if is_unfinished {
             self.touch(key);
         }

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 /// The most packets that one link sends before the others have their turn.
 const PACKETS_PER_TURN: usize = 512;
+const IP_AND_UDP_BYTES: usize = 28;
 const PING_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,6 +50,8 @@ pub struct Connection {
     /// When its newest packet reached the kernel, and the first since it last wrote.
     pub arrived: Instant,
     stirred: Option<Instant>,
+    /// The bytes of all its packets, with their headers, since this was last taken.
+    pub sent_bytes: usize,
 }
 
 impl Connection {
@@ -77,6 +80,7 @@ impl Connection {
             next_turn: None,
             arrived: Instant::now(),
             stirred: None,
+            sent_bytes: 0,
         }
     }
 
@@ -258,6 +262,7 @@ impl Connection {
         let count = packets.len();
         for packet in packets {
             let datagram = out.batch.next(out.udp, way, HEADER_BYTES + packet.len());
+            self.sent_bytes += IP_AND_UDP_BYTES + HEADER_BYTES + packet.len();
             let start = datagram.len();
             match is_protected {
                 true => self.encoder.protected(packet, loss, datagram),
@@ -274,6 +279,7 @@ impl Connection {
     fn send_parity(&mut self, way: Way, out: &mut Output) {
         for (label, symbol) in self.encoder.close() {
             let datagram = out.batch.next(out.udp, way, label.len() + symbol.len());
+            self.sent_bytes += IP_AND_UDP_BYTES + label.len() + symbol.len();
             datagram.extend(label);
             datagram.extend(symbol);
         }

@@ -68,6 +68,8 @@ pub struct Settings {
     pub limits: Limits,
     /// The limit on the repair that crosses its site's line, for all the site's peers.
     pub site_repair_bytes_per_s: Option<u64>,
+    /// The most that it sends, in bits a second.
+    pub max_upload: Option<u64>,
     /// A file to append [`Record`](crate::Record)s to.
     pub record: Option<PathBuf>,
     /// The file of [`Faults`](crate::Faults) to make. A production peer has none.
@@ -138,6 +140,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let mut tuning = Tuning::default();
     tuning.data_plane.cache_bytes = settings.cache_bytes.unwrap_or(tuning.data_plane.cache_bytes);
     tuning.membership.view.parting = Duration::from_secs(2);
+    tuning.max_upload = settings.max_upload.map(selvedge_view::Speed::of_bits);
     tuning.data_plane.size = settings.size;
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
     tuning.data_plane.total_memory_bytes = settings.memory_bytes;
@@ -256,6 +259,11 @@ impl Host {
     pub fn leave(&mut self) {
         self.is_leaving = true;
         self.handle(Input::Leave);
+    }
+
+    /// See [`Peer::book_upload`].
+    pub fn book_upload(&mut self, bytes: u32) -> Duration {
+        self.peer.book_upload(self.clock.now().time, bytes)
     }
 
     /// Follows [`Peer::is_parting`].

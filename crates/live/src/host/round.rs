@@ -76,6 +76,7 @@ impl EventLoop {
         logbook.flush();
         links.flush();
         peer.on_sent(clock.now().time);
+        peer.book_upload(began, links.take_overhead());
         // Without a majority nobody can be marked down, so the view's addresses may be stale.
         let view = peer.view().filter(|_| peer.has_majority(began));
         let version = view.map(|view| view.version());

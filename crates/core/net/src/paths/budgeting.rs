@@ -19,6 +19,11 @@ impl Paths {
         self.budget.set(self.uplink);
     }
 
+    /// Books against the cap what the process sends besides frames, and says how long that should wait.
+    pub fn book_upload(&mut self, now: Time, bytes: u32) -> Duration {
+        self.budget.book(now, bytes)
+    }
+
     /// Takes the site's line from `view`.
     pub(super) fn find_line(&mut self, view: &View) {
         self.uplink.line = self.trunks.home.and_then(|home| view.uplink_of_site(home).line);

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 /// The share of a line that is booked. The rest is for what no frame accounts for: acknowledgements,
 /// handshakes, parity and second tries.
 const LINE_PERCENT: u64 = 90;
+/// The same of a cap. The adapter books what QUIC adds, and TCP's headers take up to 4%.
+const CAP_PERCENT: u64 = 98;
 /// What a link adds to each frame.
 const FRAMING_BYTES: u32 = 100;
 /// A larger request or answer waits among the chunks.
@@ -38,6 +40,15 @@ enum Class {
     Small,
     Bulk,
     Repair,
+}
+
+impl Class {
+    fn spends(self, bytes: u32) -> Spending {
+        match self {
+            Class::Control | Class::Small => Spending { small: bytes, bulk: 0 },
+            Class::Bulk | Class::Repair => Spending { small: 0, bulk: bytes },
+        }
+    }
 }
 
 /// The bookings against one limit.
@@ -95,7 +106,7 @@ pub struct Budget {
 impl Budget {
     pub fn set(&mut self, Uplink { line, cap }: Uplink) {
         self.line.speed = line.map(|line| Speed::of_bits(line.bits() * LINE_PERCENT / 100));
-        self.cap.speed = cap;
+        self.cap.speed = cap.map(|cap| Speed::of_bits(cap.bits() * CAP_PERCENT / 100));
     }
 
     /// Whether it has a limit, or frames that still wait for one.
@@ -133,6 +144,14 @@ impl Budget {
         }
     }
 
+    /// Books bytes of unknown destination, and says how long they should wait.
+    pub fn book(&mut self, now: Time, bytes: u32) -> Duration {
+        let class = if bytes > SMALL_BYTES { Class::Bulk } else { Class::Small };
+        let wait = self.cap.wait(now, class);
+        self.cap.charge(now, class.spends(bytes));
+        wait
+    }
+
     /// Books what another peer of the site has sent.
     pub fn on_spent(&mut self, now: Time, spending: Spending) {
         self.line.charge(now, spending);
@@ -156,7 +175,7 @@ impl Budget {
         }
         let wait = self.wait(now, class, leaves_site);
         if class == Class::Control {
-            self.charge(now, Spending { small: held.bytes, bulk: 0 }, leaves_site);
+            self.charge(now, class.spends(held.bytes), leaves_site);
             return cx.out.sends.push(held.send);
         } else if self.held_bytes > MOST_HELD_BYTES
             || is_stale(&held.send.frame, wait, self.held_bytes)
@@ -168,13 +187,9 @@ impl Budget {
             return self.repair.push_back(held);
         }
         held.at = now + wait;
-        if class == Class::Small {
-            self.charge(now, Spending { small: held.bytes, bulk: 0 }, leaves_site);
-            self.small.push_back(held);
-        } else {
-            self.charge(now, Spending { small: 0, bulk: held.bytes }, leaves_site);
-            self.bulk.push_back(held);
-        }
+        self.charge(now, class.spends(held.bytes), leaves_site);
+        let queue = if class == Class::Small { &mut self.small } else { &mut self.bulk };
+        queue.push_back(held);
     }
 
     /// When the first frame of repair may book its time.
@@ -196,7 +211,7 @@ impl Budget {
             }
             let takes = self.line.time_for(held.bytes).max(self.cap.time_for(held.bytes));
             self.repair_turn = now + REPAIR_SHARE * takes;
-            self.charge(now, Spending { small: 0, bulk: held.bytes }, held.leaves_site);
+            self.charge(now, Class::Repair.spends(held.bytes), held.leaves_site);
             self.bulk.push_back(Held { at, ..held });
         }
         for queue in [&mut self.small, &mut self.bulk] {

@@ -27,6 +27,8 @@ const ECHO: Duration = Duration::from_secs(1);
 const STOP: Duration = Duration::from_secs(60);
 /// The exit code which tells a service manager that no restart can help.
 pub(super) const REMOVED: u8 = 3;
+/// Under a lower cap, control traffic could leave too little for anything else.
+const LEAST_UPLOAD: selvedge_scenario::Rate = selvedge_scenario::Rate(500_000);
 /// How many lines may wait for the log.
 const LOG_LINES: usize = 1024;
 
@@ -109,6 +111,10 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
     let credentials = options.credentials.as_ref().context(
         "a peer does not listen without credentials: give --credentials, from `init` or `issue`",
     )?;
+    ensure!(
+        options.max_upload.is_none_or(|rate| rate.0 >= LEAST_UPLOAD.0),
+        "--max-upload must be at least {LEAST_UPLOAD}, since heartbeats and votes can't wait"
+    );
     let limits = Limits::default();
     Ok(Settings {
         credentials: Credentials::load(credentials)?,
@@ -131,6 +137,7 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         limits: Limits { links: options.max_links.unwrap_or(limits.links), ..limits }
             .within(file_handles()),
         site_repair_bytes_per_s: options.site_repair_bytes_per_s(),
+        max_upload: options.max_upload.map(|rate| rate.0),
         record: args.record.clone(),
         fault_switch: args.fault_switch.clone(),
         spinning_disk: args.spinning_disk,
@@ -184,6 +191,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let budgets = Budgets::within(file_handles(), memory_bytes);
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone())
         .following(accepted)
+        .with_max_upload(options.max_upload.map(|rate| rate.0))
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);

@@ -88,6 +88,16 @@ pub struct Options {
     // users can't wait that long. The cap's own gain is not measured. See journal/flow-control.md.
     #[arg(long, env = "SELVEDGE_PEER_SITE_REPAIR", value_name = "SPEED")]
     pub site_repair: Option<Rate>,
+    /// The most that this peer sends, its HTTP answers included, such as 20Mbit/s [default: no limit]
+    // Leaves the rest of a line to its other users. Off, since a thin line is measured and kept to
+    // without it. Turn it on if the line is metered or shared. See journal/homes.md.
+    #[arg(
+        long,
+        env = "SELVEDGE_PEER_MAX_UPLOAD",
+        value_name = "SPEED",
+        allow_hyphen_values = true
+    )]
+    pub max_upload: Option<Rate>,
     /// The memory that this peer may use. Its roles get two fifths [default: all that the process can]
     #[arg(long, env = "SELVEDGE_PEER_MEMORY_MIB", value_name = "MIB")]
     pub memory_mib: Option<NonZeroU32>,
@@ -135,6 +145,7 @@ impl Options {
             max_links: self.max_links.or(file.max_links),
             site_line: self.site_line.or(file.site_line),
             site_repair: self.site_repair.or(file.site_repair),
+            max_upload: self.max_upload.or(file.max_upload),
             memory_mib: self.memory_mib.or(file.memory_mib),
             method_ms: self.method_ms.or(file.method_ms),
             log: self.log.or(file.log),
