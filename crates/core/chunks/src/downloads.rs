@@ -119,6 +119,10 @@ impl Downloads {
         self.class
     }
 
+    pub fn share_line(&mut self, sharers: u32) {
+        self.flow.sharers = sharers;
+    }
+
     /// Moves every download to fresh windows of `class`, unless they have it already.
     pub fn set_class(&mut self, now: Time, class: Class) {
         if core::mem::replace(&mut self.class, class) == class {

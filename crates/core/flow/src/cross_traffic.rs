@@ -33,6 +33,8 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct CrossTraffic {
+    /// How many peers share a modest window.
+    pub sharers: u64,
     baseline: Baseline,
     plateau: Plateau,
     standing_queue: StandingQueue,
@@ -53,6 +55,7 @@ pub(super) struct CrossTraffic {
 impl CrossTraffic {
     pub fn new(now: Time) -> CrossTraffic {
         CrossTraffic {
+            sharers: 1,
             // Its memory is long, or a queue that stands would soon pass for the distance.
             baseline: Baseline::new(Class::Background),
             plateau: Plateau::new(now),
@@ -111,7 +114,9 @@ impl CrossTraffic {
         if self.averaged == SMOOTHING {
             jitter = jitter.min(JITTER_SPREAD * self.least_jitter.update(now, sent, jitter));
         }
-        if taken.min(smoothed) > base + LEAST_QUEUE + jitter || stands && in_use > MODEST_WINDOW {
+        if taken.min(smoothed) > base + LEAST_QUEUE + jitter
+            || stands && in_use * self.sharers > MODEST_WINDOW
+        {
             (self.limit, self.cut) = (in_use - in_use / if was_cut { 2 } else { CUT_PARTS }, now);
         } else if now - self.cut > LONGEST_CALM && self.limit / 2 > window {
             (self.limit, self.cut) = (in_use / 2, now);

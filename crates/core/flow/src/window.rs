@@ -24,7 +24,10 @@ const JITTER_FACTOR: u32 = 6;
 const LEAST_BACKGROUND_BYTES: u64 = 2 << 10;
 /// And this much a second on a line, unless the queue is longer than foreground work allows. Delay
 /// also comes from detours, jitter and downloads that never end, and a copy can't wait for those.
+/// The peers behind a thin line share it.
 const LEAST_BACKGROUND_RATE: f64 = 100e3;
+/// A smaller part of the first would let a source's answers come so seldom that it passed for silent.
+const MOST_SHARERS: u32 = 4;
 /// Several windows on one line take each other's queues for distance. This bounds their sum.
 const LONGEST_TARGET: Duration = Duration::from_secs(1);
 
@@ -57,6 +60,8 @@ pub struct Sample {
     pub base: Duration,
     /// How far the path's delay usually falls from one part to the next.
     pub jitter: Duration,
+    /// How many peers share the least rate of background work.
+    pub sharers: u32,
     /// The part's own size.
     pub bytes: u64,
 }
@@ -153,18 +158,19 @@ impl Window {
 
     /// Follows the path.
     pub fn update(&mut self, now: Time, sample: Sample) {
-        let Sample { sent, taken, total, on_line, base, jitter, bytes } = sample;
+        let Sample { sent, taken, total, on_line, base, jitter, sharers, bytes } = sample;
         let longest_queue = QUEUE + MENDING_TRIPS * base;
         let queue = match self.class {
             Class::Foreground => longest_queue,
             Class::Background => {
                 let has_room = taken <= (base + longest_queue).min(LONGEST_TARGET);
-                let share = total as f64 / on_line.max(total).max(1) as f64;
+                let share = total as f64 / on_line.max(total).max(1) as f64 / f64::from(sharers);
                 let due = (share * LEAST_BACKGROUND_RATE * taken.as_secs_f64()) as u64;
                 // It is approached slowly, since many peers may share the line.
                 let least =
                     if has_room { due.min(self.least + bytes / 16) } else { self.least / 2 };
-                self.least = least.max(LEAST_BACKGROUND_BYTES);
+                self.least =
+                    least.max(LEAST_BACKGROUND_BYTES / u64::from(sharers.min(MOST_SHARERS)));
                 self.size = self.size.max(self.least);
                 BACKGROUND_QUEUE + (JITTER_FACTOR * jitter).min(2 * (base + BACKGROUND_QUEUE))
             }

@@ -76,12 +76,11 @@ fn repair_yields_to_a_download_that_came_first_and_not_to_jitter() {
     assert!(jittery.iter().all(|&share| share > 0.2), "{jittery:?}");
 }
 
-/// Each peer keeps its own least rate, and together those are a third of this line.
+/// With a least rate each, they would take a third of this line.
 #[test]
-#[should_panic(expected = "repair crowded the download")]
-fn known_issue_eight_peers_behind_one_line_yield_to_a_download() {
+fn eight_peers_behind_one_line_yield_to_a_download() {
     let shares = shares_of_repair_by(24, "site = [{ sites = [0], download = true }]", 3);
-    assert!(shares.iter().any(|&share| share < 0.25), "repair crowded the download: {shares:?}");
+    assert!(shares.iter().all(|&share| share < 0.25), "repair crowded the download: {shares:?}");
 }
 
 /// The steady path is as long as the other is at its worst.

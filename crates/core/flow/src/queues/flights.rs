@@ -140,6 +140,7 @@ impl Flow {
             Arrival::Whole(size) => !self.is_small(size),
             Arrival::AmongSmall(_) => true,
         };
+        let sharers = if to.line() == FAR { self.sharers } else { 1 };
         let (mut taken, path) = ((now - sent).saturating_sub(held), self.path(to));
         let base = path.baseline.update(now, sent, taken);
         if !is_telling {
@@ -154,7 +155,7 @@ impl Flow {
         path.jitter = (7 * path.jitter + fall) / 8;
         let probed = path.cross_traffic.as_ref().map(|it| it.part_jitter());
         let jitter = path.jitter.max(probed.unwrap_or_default());
-        let sample = Sample { sent, taken, total, on_line, base, jitter, bytes: size };
+        let sample = Sample { sent, taken, total, on_line, base, jitter, sharers, bytes: size };
         path.account.window.update(now, sample);
         path.cross_traffic.iter().for_each(|it| path.account.window.limit(it.limit(now)));
         if base < WIDE_AREA && total as f64 >= FAST_RATE * taken.max(2 * WIDE_AREA).as_secs_f64() {
@@ -180,6 +181,7 @@ impl Flow {
             self.paths.get_mut(&from)
         {
             it.find_distance(now, sent).into_iter().for_each(|distance| baseline.raise(distance));
+            it.sharers = self.sharers.into();
             it.on_probe(now, sent, account.window.size());
             account.window.limit(it.limit(now));
         }

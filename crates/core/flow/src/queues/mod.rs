@@ -113,6 +113,8 @@ struct Path {
 /// The bodies that one process moves in one direction.
 #[derive(Clone, Debug)]
 pub struct Flow {
+    /// How many peers share the least rate of background work on the site's line. At least 1.
+    pub sharers: u32,
     class: Class,
     unit: u64,
     /// For the local destinations, and for the far ones.
@@ -141,6 +143,7 @@ impl Flow {
         let line = Account { window: Window::new(class, unit), in_flight: [0; 2] };
         let (line_moved, review_at) = (Time(0), Time::NEVER);
         Flow {
+            sharers: 1,
             class,
             unit,
             lines: [line.clone(), line],
