@@ -94,8 +94,10 @@ impl Internet {
             let queue = entries().find_map(|entry| entry.queue).or(network.queue).unwrap_or(QUEUE);
             let duplex =
                 |up, down| Duplex { up: Line::new(up, queue), down: Line::new(down, queue) };
-            let down = entries().find_map(|entry| entry.line).or(network.line).unwrap_or(line);
-            let up = entries().find_map(|entry| entry.uplink).unwrap_or(down);
+            let own = entries().find_map(|entry| entry.line);
+            let down = own.or(network.line).unwrap_or(line);
+            let up = entries().find_map(|entry| entry.uplink);
+            let up = up.or(own).or(network.uplink).unwrap_or(down);
             let client = entries().find_map(|entry| entry.client_line).or(network.client_line);
             let is_behind_nat = network.is_behind_nat(site);
             Gateway {

@@ -73,8 +73,13 @@ impl Topology {
     pub fn new(scenario: &Scenario, seed: u64) -> Topology {
         let (peers, sites) = (scenario.fabric.peers, scenario.fabric.sites);
         let largest = scenario.fabric.largest_site.unwrap_or(peers.div_ceil(sites));
-        let after = |others: usize| ((peers - largest) * others).div_ceil((sites - 1).max(1));
-        let firsts = [0].into_iter().chain((0..sites).map(|others| largest + after(others)));
+        let (mut firsts, mut named) = (vec![0, largest], largest);
+        for peers in &scenario.fabric.next_sites {
+            named += peers;
+            firsts.push(named);
+        }
+        let others = sites + 1 - firsts.len();
+        firsts.extend((1..=others).map(|nth| named + ((peers - named) * nth).div_ceil(others)));
 
         let range = scenario.fabric.wan_rtt.unwrap_or_default();
         let mut rng = stream(seed, "round trips", 0);
@@ -93,7 +98,7 @@ impl Topology {
         }
         let has_nat = |site| scenario.network.as_ref().is_some_and(|net| net.is_behind_nat(site));
         let behind_nat = (0..sites).map(has_nat).collect();
-        Topology { firsts: firsts.collect(), round_trips, behind_nat }
+        Topology { firsts, round_trips, behind_nat }
     }
 
     /// How many sites there are.

@@ -7,7 +7,7 @@ use selvedge_view::{MAX_DECLARED, MAX_SLOTS};
 use std::{fmt::Debug, ops::RangeInclusive};
 
 const MOST_PEERS: usize = 20_000;
-pub(crate) const MOST_SITES: usize = 1_000;
+pub(crate) const MOST_SITES: usize = 2_000;
 const MOST_KEYS: u32 = 10_000_000;
 const MOST_REQUESTS: f64 = 200e6;
 const MOST_FIRINGS: usize = 100_000;
@@ -83,6 +83,22 @@ impl Scenario {
         if let Some(largest) = fabric.largest_site {
             let fewest = if fabric.sites == 1 { fabric.peers } else { 1 };
             table.within("largest_site", largest, fewest..=fabric.peers - (fabric.sites - 1))?;
+        }
+        if !fabric.next_sites.is_empty() {
+            let (key, named) = ("next_sites", 1 + fabric.next_sites.len());
+            table.require(fabric.largest_site.is_some(), key, "needs `largest_site`")?;
+            let largest = fabric.largest_site.unwrap_or(0);
+            fabric
+                .next_sites
+                .iter()
+                .try_for_each(|&peers| table.within(key, peers, 1..=largest))?;
+            table.require(
+                named < fabric.sites,
+                key,
+                "must leave at least one site for the rest",
+            )?;
+            let needed = largest + fabric.next_sites.iter().sum::<usize>() + fabric.sites - named;
+            table.require(needed <= fabric.peers, key, "leaves some site without a peer")?;
         }
         let longest = fabric.wan_rtt.unwrap_or_default().high;
         table.within("wan_rtt", longest, Duration::ZERO..=Duration::from_secs(2))

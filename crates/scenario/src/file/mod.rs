@@ -68,6 +68,9 @@ pub struct Fabric {
     pub sites: usize,
     /// The peers at site 0. The rest are spread evenly.
     pub largest_site: Option<usize>,
+    /// The peers at sites 1, 2 and so on, which then take no part in that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub next_sites: Vec<usize>,
     /// Declares `list/0` up to `list/(roles - 1)`.
     pub roles: u32,
     /// Each pair of sites draws its round trip from this range.

@@ -23,6 +23,8 @@ pub struct Network {
     pub jitter: Option<Duration>,
     /// Each site's line, each way.
     pub line: Option<Rate>,
+    /// Its speed outwards, if that differs, but not at a site whose entry gives a line.
+    pub uplink: Option<Rate>,
     /// How much a line buffers before it drops packets.
     #[serde_as(as = "Option<Text>")]
     pub queue: Option<Duration>,

@@ -33,6 +33,7 @@ const SCENARIO_CHANGES: [Change<Scenario>; 12] = [
     |scenario| resize(scenario, scenario.fabric.peers - 1),
     |scenario| (scenario.fabric.sites, scenario.fabric.largest_site) = (1, None),
     |scenario| scenario.fabric.largest_site = None,
+    |scenario| scenario.fabric.next_sites.clear(),
     |scenario| scenario.fabric.wan_rtt = None,
     |scenario| scenario.fabric.grace = None,
     |scenario| scenario.fabric.roles = scenario.fabric.roles.div_ceil(2),

@@ -162,7 +162,12 @@ impl World {
     }
 
     pub fn wan_bytes(&self) -> u64 {
-        self.sites.iter().map(|site| site.local.mailer.wan_bytes).sum()
+        self.wan_bytes_by_site().sum()
+    }
+
+    /// What each site has sent of those.
+    pub fn wan_bytes_by_site(&self) -> impl Iterator<Item = u64> {
+        self.sites.iter().map(|site| site.local.mailer.wan_bytes)
     }
 
     /// What has been counted since the world began.
