@@ -34,7 +34,7 @@ pub use selvedge_datagram as datagram;
 pub use selvedge_line::{Allowance, congestion, fec};
 pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
-pub use uplink::{Mark, Spending, UplinkMessage};
+pub use uplink::{Spending, Spread, UplinkMessage};
 
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] =

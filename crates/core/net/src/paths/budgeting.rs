@@ -3,7 +3,7 @@
 use super::Paths;
 use super::sending::member_at;
 use crate::datagram::channel::Terms;
-use crate::uplink::{Car, Gauge, Mark, Spending};
+use crate::uplink::{Car, Gauge, Spending};
 use crate::{PathMessage, UplinkMessage};
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing};
 use selvedge_types::{Bytes, ClientId, Cx, Duration, PeerId, SiteId, Time};
@@ -114,19 +114,25 @@ impl Paths {
     pub(super) fn on_uplink_message(
         &mut self,
         cx: &mut Cx,
+        view: &View,
         from: Endpoint,
         message: UplinkMessage,
     ) {
         match message {
-            UplinkMessage::Marker { train, place } => {
-                let marked = UplinkMessage::Marked(Mark { train, place, at: self.last_arrived.0 });
-                cx.send(from, Lane::Control, &PathMessage::Uplink(marked));
-            }
-            UplinkMessage::Marked(mark) => {
-                let Some(witness) = self.view.as_ref().and_then(|it| it.peer_at(from)) else {
+            UplinkMessage::Marker { train, place, is_behind_nat } => {
+                let Some(peer) = view.peer_at(from) else { return };
+                let Some(spread) = self.witness.on_marker(peer, train, place, self.last_arrived)
+                else {
                     return;
                 };
-                self.gauge.on_marked(cx.now, witness, mark, self.uplink.line);
+                let answer = UplinkMessage::Spread(spread);
+                match is_behind_nat {
+                    true => cx.send(from, Lane::Control, &PathMessage::Uplink(answer)),
+                    false => self.send_at_once(cx, view, peer, answer, &[]),
+                }
+            }
+            UplinkMessage::Spread(spread) => {
+                self.gauge.on_spread(cx.now, spread, self.uplink.line);
                 self.may_have_news = true;
             }
             UplinkMessage::Spent(it) if !self.leaves_site(from) => self.budget.on_spent(cx.now, it),
@@ -134,11 +140,9 @@ impl Paths {
         }
     }
 
-    /// A peer measures the line once it knows how answers reach it. Two sites have few
-    /// enough links for their own controllers.
+    /// Two sites have few enough links for those links' own controllers.
     pub(super) fn gauge_deadline(&self) -> Time {
         let is_able = self.is_gauger
-            && self.dial_back.as_ref().is_some_and(|it| it.finding.is_some())
             && self.datagrams.members.is_party()
             && self.view.as_ref().is_some_and(|view| view.site_count() > 2);
         if is_able { self.gauge.due } else { Time::NEVER }
@@ -148,28 +152,50 @@ impl Paths {
         if cx.now < self.gauge_deadline() {
             return;
         }
-        let proven = self.gauge.witness.and_then(|peer| Some((peer, view.member(peer)?.site)));
-        // Trains would add to a full line, and lose their padding there.
-        let is_idle = self.budget.backlog(cx.now, true) <= Some(Duration::ZERO);
-        let witness = proven.or_else(|| self.draw_receiver(cx, view, None)).filter(|_| is_idle);
+        let witness = self.draw_receiver(cx, view, None);
         let sink = witness.and_then(|(_, site)| self.draw_receiver(cx, view, Some(site)));
         let Some(((witness, _), (sink, _))) = witness.zip(sink) else {
             return self.gauge.put_off(cx.now);
         };
         let (train, cars) = self.gauge.begin(cx.now);
         self.datagrams.flush(cx);
+        let is_behind_nat = self.relays.is_some();
         for car in cars {
-            let (peer, message, body): (_, _, &[u8]) = match car {
-                Car::Marker(place) => (witness, UplinkMessage::Marker { train, place }, &[]),
-                Car::Padding => (sink, UplinkMessage::Padding, &[0; Gauge::PADDING_BYTES]),
-            };
-            let Some(to) = view.endpoint(peer) else { return };
-            let frame =
-                Frame::new(cx.sender, &PathMessage::Uplink(message), Bytes::from_static(body));
-            let send = Outgoing { to, lane: Lane::Control, frame };
-            self.datagrams.push(cx, view, peer, send, Terms::default());
-            self.datagrams.flush(cx);
+            match car {
+                Car::Marker(place) => {
+                    let marker = UplinkMessage::Marker { train, place, is_behind_nat };
+                    self.send_at_once(cx, view, witness, marker, &[])
+                }
+                Car::Padding => self.send_at_once(
+                    cx,
+                    view,
+                    sink,
+                    UplinkMessage::Padding,
+                    &[0; Gauge::PADDING_BYTES],
+                ),
+            }
         }
+    }
+
+    /// Sends a datagram ahead of any that is sealed later.
+    fn send_at_once(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        peer: PeerId,
+        message: UplinkMessage,
+        body: &'static [u8],
+    ) {
+        let Some(to) = view.endpoint(peer) else { return };
+        let frame = Frame::new(cx.sender, &PathMessage::Uplink(message), Bytes::from_static(body));
+        self.datagrams.push(
+            cx,
+            view,
+            peer,
+            Outgoing { to, lane: Lane::Control, frame },
+            Terms::default(),
+        );
+        self.datagrams.flush(cx);
     }
 
     /// A member that datagrams may reach, in neither this site nor the one that is `taken`.
@@ -185,8 +211,7 @@ impl Paths {
             let peer = cx.rng.pick(peers);
             let is_fit = ![self.trunks.home, taken].contains(&Some(site))
                 && view.is_up(peer)
-                && (taken.is_some() || self.directory.hidden(peer).is_none())
-                && self.datagrams.members.is_mutual(cx.now, view, peer);
+                && (taken.is_some() || self.directory.hidden(peer).is_none());
             is_fit.then_some((peer, site))
         })
     }

@@ -109,7 +109,9 @@ impl Paths {
                 self.directory.on_digest(cx, link, digest)
             }
             (PathMessage::Gate(it), _) => self.gates.on_message(cx, link, it, view.site_count()),
-            (PathMessage::Uplink(it), Endpoint::Peer(_)) => self.on_uplink_message(cx, link, it),
+            (PathMessage::Uplink(it), Endpoint::Peer(_)) => {
+                self.on_uplink_message(cx, &view, link, it)
+            }
             (PathMessage::Fetch, _) => self.directory.send_all(cx, link),
             (report, Endpoint::Peer(_)) => self.on_report(cx, &view, report),
             _ => {}

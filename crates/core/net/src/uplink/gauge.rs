@@ -5,7 +5,8 @@
 //! pairs, whose own distance shows what a packet costs a slow sender.
 
 use alloc::vec::Vec;
-use selvedge_types::{Backoff, Duration, PeerId, Time};
+use arrayvec::ArrayVec;
+use selvedge_types::{Backoff, Duration, PeerId, Table, Time};
 use selvedge_view::Speed;
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +19,10 @@ const STRETCH_BYTES: u64 = PACKETS as u64 * (Gauge::PADDING_BYTES as u64 + 95) +
 /// A measurement rests on so many stretches.
 const SAMPLES: usize = 9;
 
-/// The next train follows the last one's answers by this long.
-const SPACING: Duration = Duration::from_millis(150);
-/// The wait for those. It doubles while none come, as where UDP is blocked.
+/// The time between trains. It doubles once so many have brought nothing, as where UDP is blocked.
+const SPACING: Duration = Duration::from_millis(250);
+const QUICK_TRAINS: u8 = 4;
+/// No train takes this long to pass.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The time between measurements. It doubles too, up to 16 minutes, while they agree.
 const REST: Duration = Duration::from_secs(15);
@@ -31,27 +33,42 @@ pub enum Car {
     Padding,
 }
 
-/// When a marker reached its witness.
+/// How long one stretch took, and the pair of markers before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    pub(crate) train: u16,
-    pub(crate) place: u8,
-    /// In nanoseconds, by the witness's clock.
-    pub(crate) at: u64,
+pub struct Spread {
+    pub(crate) stretch_us: u32,
+    pub(crate) pair_us: u32,
+}
+
+/// Times the markers of other sites' trains.
+#[derive(Clone, Default)]
+pub struct Witness(Table<PeerId, (u16, ArrayVec<Time, { MARKERS as usize }>)>);
+
+impl Witness {
+    /// Takes a marker that arrived `at` that time. Gives the spread of the stretch that it ends.
+    pub fn on_marker(&mut self, from: PeerId, train: u16, place: u8, at: Time) -> Option<Spread> {
+        if place == 0 {
+            self.0.retain(|_, (_, times)| at - times[0] < PATIENCE);
+            self.0.insert(from, (train, [at].into_iter().collect()));
+            return None;
+        }
+        // A queue that has dropped a marker has dropped padding too, so the rest says nothing.
+        let (_, times) =
+            self.0.get_mut(&from).filter(|it| (it.0, it.1.len()) == (train, place.into()))?;
+        times.try_push(at).ok()?;
+        let &[.., first, second, _] = &times[..] else { return None };
+        let micros = |span: Duration| span.min(PATIENCE).as_micros() as u32;
+        let spread = Spread { stretch_us: micros(at - second), pair_us: micros(second - first) };
+        place.is_multiple_of(2).then_some(spread)
+    }
 }
 
 #[derive(Clone, Default)]
 pub struct Gauge {
     pub due: Time,
     train: u16,
-    /// Its last marker that has been reported, and when that arrived.
-    marked: Option<(u8, u64)>,
-    /// Who reported it, and so has a link to this peer.
-    pub witness: Option<PeerId>,
-    /// How far apart the last pair of markers was.
-    pair: Duration,
-    /// How long stretches have taken, each with the pair before it.
-    samples: Vec<[Duration; 2]>,
+    /// Of the measurement that is under way.
+    samples: Option<Vec<Spread>>,
     vain_trains: u8,
     agreements: u8,
     /// Whether the last measurement disagreed with a listed speed.
@@ -67,7 +84,7 @@ impl Gauge {
     pub fn begin(&mut self, now: Time) -> (u16, impl Iterator<Item = Car> + use<>) {
         self.put_off(now);
         self.train = self.train.wrapping_add(1);
-        (self.marked, self.witness) = (None, None);
+        self.samples.get_or_insert_default();
         let cars = (0..MARKERS).flat_map(|place| {
             let padding = if place > 0 && place % 2 == 0 { PACKETS } else { 0 };
             (0..padding).map(|_| Car::Padding).chain([Car::Marker(place)])
@@ -75,40 +92,27 @@ impl Gauge {
         (self.train, cars)
     }
 
-    /// Waits longer each time, until a train brings something.
+    /// Waits longer and longer, until a train brings something.
     pub fn put_off(&mut self, now: Time) {
-        self.due = now + Backoff::new(PATIENCE, 10).wait(self.vain_trains.saturating_sub(2));
+        let doublings = self.vain_trains.saturating_sub(QUICK_TRAINS);
+        self.due = now + Backoff::new(SPACING, 12).wait(doublings);
         self.vain_trains = self.vain_trains.saturating_add(1);
     }
 
-    /// Takes the word of `witness` on when a marker came. The view has the line as `listed`.
-    pub fn on_marked(&mut self, now: Time, witness: PeerId, mark: Mark, listed: Option<Speed>) {
-        let Mark { train, place, at } = mark;
-        // A queue that has dropped a marker has dropped padding too, so the rest says nothing.
-        let next = self.marked.map_or(0, |(place, _)| place + 1);
-        if train != self.train || place != next || place >= MARKERS {
-            return;
-        }
-        let Some((_, earlier)) = self.marked.replace((place, at)) else { return };
-        let took = Duration::from_nanos(at.saturating_sub(earlier)).min(PATIENCE);
-        if place % 2 == 1 {
-            self.pair = took;
-            return;
-        }
-        self.samples.push([took, self.pair]);
-        (self.vain_trains, self.due, self.witness) = (0, now + SPACING, Some(witness));
-        if self.samples.len() == SAMPLES {
-            self.conclude(now, listed);
+    /// Takes a witness's word. The view has the line as `listed`.
+    pub fn on_spread(&mut self, now: Time, spread: Spread, listed: Option<Speed>) {
+        self.samples.iter_mut().for_each(|samples| samples.push(spread));
+        self.vain_trains = 0;
+        if let Some(samples) = self.samples.take_if(|samples| samples.len() == SAMPLES) {
+            self.conclude(now, &samples, listed);
         }
     }
 
-    fn conclude(&mut self, now: Time, listed: Option<Speed>) {
-        let samples = core::mem::take(&mut self.samples);
-        let [stretch, pair] = [0, 1].map(|nth| usual(samples.iter().map(|it| it[nth]).collect()));
-        (self.train, self.witness) = (self.train.wrapping_add(1), None);
-        let speed =
-            Speed::of_bits(8_000_000_000 * STRETCH_BYTES / stretch.as_nanos().max(1) as u64);
-        let is_lines_doing = stretch > 2 * (PACKETS as u32 + 1) * pair;
+    fn conclude(&mut self, now: Time, samples: &[Spread], listed: Option<Speed>) {
+        let stretch = usual(samples.iter().map(|it| it.stretch_us.into()).collect());
+        let pair = usual(samples.iter().map(|it| it.pair_us.into()).collect());
+        let speed = Speed::of_bits(8_000_000 * STRETCH_BYTES / stretch.max(1));
+        let is_lines_doing = stretch > 2 * (PACKETS as u64 + 1) * pair;
         // Each change takes a view, and may move roles.
         let is_near = |listed: &Speed| listed.bits().abs_diff(speed.bits()) < listed.bits() / 6;
         let is_thin = is_lines_doing && speed.thinness() > 0;
@@ -123,8 +127,8 @@ impl Gauge {
 }
 
 /// The mean of the middle half.
-fn usual(mut samples: Vec<Duration>) -> Duration {
+fn usual(mut samples: Vec<u64>) -> u64 {
     samples.sort_unstable();
     let middle = &samples[samples.len() / 4..samples.len() - samples.len() / 4];
-    middle.iter().sum::<Duration>() / middle.len().max(1) as u32
+    middle.iter().sum::<u64>() / middle.len() as u64
 }

@@ -8,7 +8,7 @@ mod budget;
 mod gauge;
 
 pub use budget::{Budget, Spending};
-pub use gauge::{Car, Gauge, Mark};
+pub use gauge::{Car, Gauge, Spread, Witness};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +18,10 @@ use serde::{Deserialize, Serialize};
 pub enum UplinkMessage {
     /// Its body only takes time on the line.
     Padding,
-    /// Asks when this reached the receiver's machine.
-    Marker { train: u16, place: u8 },
-    /// The answer.
-    Marked(Mark),
+    /// Its receiver times it. A sender behind NAT takes no datagrams.
+    Marker { train: u16, place: u8, is_behind_nat: bool },
+    /// What those times have shown.
+    Spread(Spread),
     /// To the site's other peers: what the sender has given the line since it last said so.
     Spent(Spending),
 }
