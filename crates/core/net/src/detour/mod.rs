@@ -296,9 +296,11 @@ impl Detours {
 }
 
 /// Whether a search may open links only if the link to `peer` has failed again and again. In a
-/// large roster, the handshakes of hundreds of searches would keep a late host late.
+/// large roster, the handshakes of hundreds of searches would keep a late host late. In any
+/// roster, they and the detours that they find would keep a thin line full.
 fn is_thrifty(cx: &Cx, view: &View, delays: &Delays, peer: PeerId) -> bool {
-    view.roster_len() > cx.probe.scale.thrifty_searches
+    let is_thin = cx.sender.peer.into_iter().chain([peer]).any(|end| view.thinness(end) > 0);
+    (view.roster_len() > cx.probe.scale.thrifty_searches || is_thin)
         && (delays.covers(cx.now, view, peer) || delays.is_lateness_common(cx.now))
 }
 
