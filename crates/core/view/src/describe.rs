@@ -1,6 +1,6 @@
 //! A member as operators are shown it, by commands, the gateway and the web page alike.
 
-use crate::{Cause, Condition, Member, State, View};
+use crate::{Cause, Condition, Member, Speed, State, View};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::{PeerId, SmolStr, ViewVersion, net::SocketAddr};
 use serde::Serialize;
@@ -30,6 +30,9 @@ pub struct Description {
     pub draining: bool,
     pub leaving: bool,
     pub lost: bool,
+    /// Its site's uplink, if that is thin, and its `--max-upload`.
+    pub uplink_bits_per_s: Option<u64>,
+    pub max_upload_bits_per_s: Option<u64>,
     /// Why it is down, and anything else that is unusual, in words.
     pub notes: Vec<&'static str>,
 }
@@ -63,6 +66,8 @@ impl View {
             draining: member.draining,
             leaving: member.leaving,
             lost: member.lost,
+            uplink_bits_per_s: member.uplink.line.map(Speed::bits),
+            max_upload_bits_per_s: member.uplink.cap.map(Speed::bits),
             notes: down_because
                 .map(why_down)
                 .into_iter()

@@ -84,6 +84,13 @@ fn free_space(disk: &Value) -> String {
     format!("{free} of {total}{}", fault.map_or(String::new(), |fault| format!(", {fault}")))
 }
 
+fn notes(peer: &Description) -> String {
+    let speed = |what, bits: Option<u64>| Some(format!("{what} {:.1} Mbit/s", bits? as f64 / 1e6));
+    let notes = peer.notes.iter().map(|note| note.to_string());
+    let notes = notes.chain(speed("its site's uplink has", peer.uplink_bits_per_s));
+    Vec::from_iter(notes.chain(speed("sends at most", peer.max_upload_bits_per_s))).join("; ")
+}
+
 fn table(peers: &[Row]) -> String {
     let header =
         ["PEER", "SITE", "ADDRESS", "STATE", "SINCE VIEW", "SLOTS", "BUILD", "FREE", "NOTES"];
@@ -97,7 +104,7 @@ fn table(peers: &[Row]) -> String {
             peer.slots.to_string(),
             build.as_str().unwrap_or("-").into(),
             free_space(disk),
-            peer.notes.join("; "),
+            notes(peer),
         ]
     });
     output::table(&header, rows)
