@@ -15,5 +15,6 @@ mod own_roles;
 mod stops;
 #[path = "../support/mod.rs"]
 mod support;
+mod uploads;
 mod verdicts;
 mod workloads;

@@ -26,7 +26,7 @@ const FAULT_CHANGES: [Change<Fault>; 6] = [
     },
 ];
 
-const SCENARIO_CHANGES: [Change<Scenario>; 12] = [
+const SCENARIO_CHANGES: [Change<Scenario>; 13] = [
     |scenario| scenario.network = None,
     |scenario| scenario.network.iter_mut().for_each(|network| network.sites.clear()),
     |scenario| resize(scenario, scenario.fabric.peers / 2),

@@ -10,6 +10,7 @@ mod failovers;
 mod floods;
 mod gates;
 mod holes;
+mod homes;
 mod hosts;
 mod lines;
 mod nat;

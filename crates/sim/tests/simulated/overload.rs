@@ -111,8 +111,7 @@ fn chunks_are_served_within_3_s_when_the_sites_lines_are_offered_twice_what_they
 }
 
 #[test]
-#[should_panic(expected = "the lines stayed full")]
-fn known_issue_very_thin_lines_stay_full_after_a_flood_of_small_chunks() {
+fn very_thin_lines_are_free_again_after_a_flood_of_small_chunks() {
     let text = "name = 'x'
         duration = '14s'
         fabric = { peers = 30, sites = 6, roles = 24, slots = 256, wan_rtt = ['20ms', '100ms'] }

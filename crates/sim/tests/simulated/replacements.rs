@@ -106,13 +106,14 @@ fn a_survivor_that_has_found_rot_stands_for_nobody() {
 }
 
 /// The role takes 32 s on the line, which is longer than the least time to settle.
+/// With three sites the slow cards would be measured, and the role could move for that too.
 #[test]
 fn a_peer_that_returns_takes_a_large_role_back_only_once_it_has_it() {
     let handbacks = (0..3).filter(|peer| {
         let text = format!(
             "name = 'x'
             duration = '120s'
-            fabric = {{ peers = 3, sites = 3, roles = 0, slots = 4, wan_rtt = '40ms' }}
+            fabric = {{ peers = 3, sites = 2, roles = 0, slots = 4, wan_rtt = '40ms' }}
             fault = [{{ at = '1s', kind = 'wipe', who = 'peer:{peer}', lasts = '1s' }}]
             sim = {{ hoard_kb = 4000, hoard_kb_s = 10, hoard_keeps_up = true, host = {{ card_mbit_s = 1 }} }}"
         );

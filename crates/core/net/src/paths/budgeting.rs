@@ -132,7 +132,7 @@ impl Paths {
                 }
             }
             UplinkMessage::Spread(spread) => {
-                self.gauge.on_spread(cx.now, spread, self.uplink.line);
+                self.gauge.on_spread(cx, spread, self.uplink.line);
                 self.may_have_news = true;
             }
             UplinkMessage::Spent(it) if !self.leaves_site(from) => self.budget.on_spent(cx.now, it),

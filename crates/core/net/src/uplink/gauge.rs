@@ -6,7 +6,7 @@
 
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
-use selvedge_types::{Backoff, Duration, PeerId, Table, Time};
+use selvedge_types::{Backoff, Cx, Duration, PeerId, Table, Time};
 use selvedge_view::Speed;
 use serde::{Deserialize, Serialize};
 
@@ -100,11 +100,12 @@ impl Gauge {
     }
 
     /// Takes a witness's word. The view has the line as `listed`.
-    pub fn on_spread(&mut self, now: Time, spread: Spread, listed: Option<Speed>) {
+    pub fn on_spread(&mut self, cx: &mut Cx, spread: Spread, listed: Option<Speed>) {
         self.samples.iter_mut().for_each(|samples| samples.push(spread));
         self.vain_trains = 0;
         if let Some(samples) = self.samples.take_if(|samples| samples.len() == SAMPLES) {
-            self.conclude(now, &samples, listed);
+            self.conclude(cx.now, &samples, listed);
+            cx.mark(if self.finding == Some(None) { "line-is-ample" } else { "line-is-thin" });
         }
     }
 
