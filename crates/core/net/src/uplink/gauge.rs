@@ -45,21 +45,22 @@ pub struct Spread {
 pub struct Witness(Table<PeerId, (u16, ArrayVec<Time, { MARKERS as usize }>)>);
 
 impl Witness {
-    /// Takes a marker that arrived `at` that time. Gives the spread of the stretch that it ends.
+    /// Takes a marker that arrived `at` that time. If it ends a pair, gives the stretch before that.
     pub fn on_marker(&mut self, from: PeerId, train: u16, place: u8, at: Time) -> Option<Spread> {
         if place == 0 {
             self.0.retain(|_, (_, times)| at - times[0] < PATIENCE);
             self.0.insert(from, (train, [at].into_iter().collect()));
             return None;
         }
-        // A queue that has dropped a marker has dropped padding too, so the rest says nothing.
-        let (_, times) =
-            self.0.get_mut(&from).filter(|it| (it.0, it.1.len()) == (train, place.into()))?;
-        times.try_push(at).ok()?;
-        let &[.., first, second, _] = &times[..] else { return None };
+        // A queue that has dropped a marker has dropped padding too, and one that another has passed
+        // was held up elsewhere. Either ends the train.
+        let (known, mut times) = self.0.remove(&from)?;
+        ((known, times.len()) == (train, place.into())).then(|| times.try_push(at))?.ok()?;
+        self.0.insert(from, (train, times.clone()));
+        let &[.., first, second, third, _] = &times[..] else { return None };
         let micros = |span: Duration| span.min(PATIENCE).as_micros() as u32;
-        let spread = Spread { stretch_us: micros(at - second), pair_us: micros(second - first) };
-        place.is_multiple_of(2).then_some(spread)
+        let spread = Spread { stretch_us: micros(third - second), pair_us: micros(second - first) };
+        (place % 2 == 1).then_some(spread)
     }
 }
 
