@@ -24,6 +24,10 @@ const PROMISES: u8 = 4;
 /// than the site's line would.
 const RETRIES: u8 = 8;
 
+/// A chunk may take this long to come down a tree of homes' caches. If the fetch seemed stuck
+/// meanwhile, each of its readers would fetch a copy of its own.
+const TREE_WAIT: Duration = Duration::from_secs(8);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Visit {
     pub home: PeerId,
@@ -39,6 +43,8 @@ pub(crate) struct Visit {
     is_file: bool,
     /// Whether the home is thought to be sending a large chunk, and so is asked why it is late.
     is_sending: bool,
+    /// Until when another site's cache counts as progress by answering.
+    trusted_until: Time,
     /// Whether the read has turned to the holders.
     is_over: bool,
 }
@@ -90,6 +96,7 @@ impl Visit {
             retries: 0,
             is_file,
             is_sending: is_file,
+            trusted_until: Time(0),
             is_over: false,
         }
     }
@@ -98,7 +105,11 @@ impl Visit {
     pub fn referred(run: &mut Run, cache: PeerId, hash: Hash) -> Visit {
         let kind = RequestKind::GetCached { hash, homes: 1, may_fetch: false };
         run.ask(cache, ViewVersion(0), kind, Bytes::new());
-        Visit { retries: RETRIES, ..Visit::to(run, cache, 1) }
+        Visit {
+            retries: RETRIES,
+            trusted_until: run.cx.now + TREE_WAIT,
+            ..Visit::to(run, cache, 1)
+        }
     }
 
     pub fn begin(&self, run: &mut Run, hash: Hash) {
@@ -145,6 +156,7 @@ impl Visit {
         if !self.is_over {
             let poll = run.cx.now + Backoff::new(POLL, 2).wait(self.polls);
             self.next_poll = Some(poll);
+            let idle = if run.cx.now < self.trusted_until { Duration::ZERO } else { idle };
             run.on_held(self.home, op, poll, idle);
         }
     }

@@ -15,6 +15,8 @@ const WAITS_PER_COPY: u32 = 4;
 /// A full line drops parts, and each loss takes seconds to notice. So many tries at one holder cost
 /// a write none of its budget, while that line delivers others.
 const TRIES_ON_FULL_LINE: u8 = 4;
+/// A part that waits for a thin uplink is taken to be in a moving queue for this long.
+const THIN_QUEUE: Duration = Duration::from_secs(3);
 /// An operation that waits for room looks this often whether the queue is moving.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
@@ -52,6 +54,8 @@ pub(super) struct Announced {
     last: Time,
     /// How often they have said so. Parts that keep getting lost are not waited for without end.
     count: u8,
+    /// Whether the last waits for a thin uplink.
+    is_thin: bool,
 }
 
 impl Run<'_, '_> {
@@ -221,7 +225,8 @@ impl Run<'_, '_> {
             self.follow_announced_part();
             let (from, last) = (self.destination(peer), self.cx.now);
             let first = self.contacts.announced.map_or(last, |it| it.first);
-            self.contacts.announced = Some(Announced { from, first, last, count });
+            let is_thin = self.thinness(peer) > 0;
+            self.contacts.announced = Some(Announced { from, first, last, count, is_thin });
         }
         self.excuse(peer, op, Duration::ZERO);
     }
@@ -465,7 +470,12 @@ impl Run<'_, '_> {
     /// Puts off giving up while parts arrive that were ahead of an announced one. The holders of a
     /// site share a trunk, and a part may still come when its request is overdue or replaced.
     fn follow_announced_part(&mut self) {
-        let Some(Announced { from, first, last, .. }) = self.contacts.announced else { return };
+        let Some(Announced { from, first, last, is_thin, .. }) = self.contacts.announced else {
+            return;
+        };
+        if is_thin {
+            self.contacts.wait_on_link(first, self.cx.now.min(last + THIN_QUEUE));
+        }
         if let Some(moved) = self.flows.down.moved_ahead(from, last) {
             self.contacts.wait_on_link(first, moved);
         }
