@@ -158,7 +158,7 @@ pub(crate) fn delegates<'a>(
     view: &'a View,
     group: &'a [PeerId],
 ) -> impl Iterator<Item = PeerId> + 'a {
-    let size = group.partition_point(|&peer| view.thinness(peer) == view.thinness(group[0]));
+    let size = group.partition_point(|&peer| view.weakness(peer) == view.weakness(group[0]));
     let stride = golden_stride(size as u64) as usize;
     let best = (0..size).map(move |turn| group[turn * stride % size]);
     let order = move || best.clone().chain(group[size..].iter().copied());

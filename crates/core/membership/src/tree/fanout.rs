@@ -105,7 +105,7 @@ impl Fanout {
                 (
                     (on.is_suspect)(peer),
                     !view.is_up(peer),
-                    view.thinness(peer),
+                    view.weakness(peer),
                     !on.proven.contains(peer),
                 )
             });

@@ -56,12 +56,9 @@ impl Choice {
     ) -> ArrayVec<PeerId, 4> {
         // The proposer has one of the best uplinks. A thinner one forwards only as a last resort.
         let best = view.proposer().filter(|_| !(is_sure && step > 2));
-        let thinnest = best.map_or(u8::MAX, |best| view.thinness(best));
+        let weakest = best.map_or(u8::MAX, |best| view.weakness(best));
         let is_fit = |&peer: &PeerId| {
-            Some(peer) != me
-                && peer != target
-                && view.is_up(peer)
-                && view.thinness(peer) <= thinnest
+            Some(peer) != me && peer != target && view.is_up(peer) && view.weakness(peer) <= weakest
         };
         if is_strained || (is_sparse && !is_sure) {
             let find = || match me {

@@ -78,7 +78,7 @@ impl Relays {
                 };
                 Some((
                     !view.is_up(peer),
-                    view.thinness(peer),
+                    view.weakness(peer),
                     distance + SAME_SITE * is_beside.into(),
                     peer,
                 ))
@@ -103,9 +103,9 @@ impl Relays {
             .filter(|(_, peers)| !peers.is_empty())
             .collect();
         cx.rng.shuffle(&mut offers);
-        offers.sort_by_key(|(_, peers)| view.thinness(peers[0]));
-        let thinnest = offers.get(CHOICES - 1).map_or(u8::MAX, |it| view.thinness(it.1[0]));
-        offers.retain(|(_, peers)| view.thinness(peers[0]) <= thinnest);
+        offers.sort_by_key(|(_, peers)| view.weakness(peers[0]));
+        let weakest = offers.get(CHOICES - 1).map_or(u8::MAX, |it| view.weakness(it.1[0]));
+        offers.retain(|(_, peers)| view.weakness(peers[0]) <= weakest);
         offers.sort_by_key(|(distance, _)| *distance);
         let (unknown, known) = offers.split_at(offers.partition_point(|it| it.0.is_none()));
         let firsts = unknown.iter().take(SURVEYED).chain(known.iter().take(2)).map(|it| it.1[0]);

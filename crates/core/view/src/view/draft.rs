@@ -242,6 +242,9 @@ impl<'a> Draft<'a> {
     }
 
     fn finish(mut self, edits: &[Edit]) -> View {
+        if self.body.header.rules != self.base.rules() {
+            self.body.layout = Arc::default();
+        }
         self.index_members();
         self.index_slots();
         self.body.header.link = Hash::of(&encode(&(self.base.digest, edits), Vec::new()));

@@ -4,40 +4,41 @@ use alloc::{vec, vec::Vec};
 use core::cmp::Reverse;
 use selvedge_types::PeerId;
 
-/// How many members with ample uplinks a group of homes is given, each from another site.
+/// How many members of other sites a group of homes is given.
 const ANCHORS: usize = 3;
 
-/// The members of `sites` in groups of about `size`, each with its best uplinks first.
+/// The members of `sites` in groups of about `size`, each with its least weak first.
 ///
-/// Small sites on thin lines are *homes*. They make groups twice as large, whose delegates are lent
+/// Small sites of weak peers are *homes*. They make groups twice as large, whose delegates are lent
 /// by the largest other sites. So a home answers one delegate and asks one, in a fabric of any size.
 pub(super) fn of(
     sites: &[Vec<PeerId>],
     size: usize,
-    thinness: impl Fn(PeerId) -> u8,
+    weakness: impl Fn(PeerId) -> u8,
 ) -> Vec<Vec<PeerId>> {
     let (mut pools, mut others) = (vec![Vec::new(); size / 2], Vec::new());
     for (id, site) in sites.iter().enumerate() {
         // A home's group does not depend on which others have been measured yet.
-        match site.len() < size && site.iter().all(|&peer| thinness(peer) > 0) {
+        match site.len() < size && site.iter().all(|&peer| weakness(peer) > 0) {
             true => pools[id % (size / 2)].extend(site),
             false => others.push(site.clone()),
         }
     }
     pools.retain(|pool| !pool.is_empty());
+    others.iter_mut().for_each(|site| site.sort_by_key(|&peer| Reverse(weakness(peer))));
     let mut lenders = Vec::from_iter(0..others.len());
     lenders.sort_by_key(|&site| Reverse(others[site].len()));
-    for (turn, pool) in
-        (0..ANCHORS).flat_map(|turn| (0..pools.len()).map(move |it| (turn, it))).collect::<Vec<_>>()
-    {
-        lenders.retain(|&site| others[site].last().is_some_and(|&peer| thinness(peer) == 0));
-        if let Some(nth) = (pool + turn).checked_rem(lenders.len().min(ANCHORS)) {
-            pools[pool].extend(others[lenders[nth]].pop());
+    for turn in 0..ANCHORS {
+        for (nth, pool) in pools.iter_mut().enumerate() {
+            lenders.retain(|&site| others[site].last().is_some_and(|&peer| weakness(peer) == 0));
+            if let Some(nth) = (nth + turn).checked_rem(lenders.len().min(ANCHORS)) {
+                pool.extend(others[lenders[nth]].pop());
+            }
         }
     }
     let mut groups = group(&others, size);
     groups.append(&mut pools);
-    groups.iter_mut().for_each(|group| group.sort_by_key(|&peer| thinness(peer)));
+    groups.iter_mut().for_each(|group| group.sort_by_key(|&peer| weakness(peer)));
     groups
 }
 

@@ -10,6 +10,8 @@ use selvedge_types::{PeerId, SiteId, SmolStr, Table};
 /// What follows from the roster alone, and so survives peers going down and coming back.
 pub(super) struct Layout {
     sites: Vec<Vec<PeerId>>,
+    /// For each id, its [`View::weakness`].
+    weakness: Vec<u8>,
     groups: Vec<Vec<PeerId>>,
     /// For each id, its group and its index there.
     places: Vec<Option<(u32, u32)>>,
@@ -29,8 +31,13 @@ impl Layout {
             sites[usize::from(member.site.0)].push(peer);
             kinds.extend(member.kinds.iter().cloned());
         }
-        let thinness = |peer: PeerId| body.members.get(peer.0).map_or(0, |it| it.uplink.thinness());
-        let groups = super::groups::of(&sites, body.roster_len.isqrt().max(4), thinness);
+        let size = body.roster_len.isqrt().max(4);
+        let weakness = Vec::from_iter(body.members.iter().map(|member| {
+            // Older rules chose the proposer without this.
+            let is_tiny = sites[usize::from(member.site.0)].len() * 4 < size;
+            2 * member.uplink.thinness() + u8::from(is_tiny && body.header.rules >= 4)
+        }));
+        let groups = super::groups::of(&sites, size, |peer| weakness[peer.0 as usize]);
         let mut places = vec![None; body.members.len()];
         for (group, peers) in (0..).zip(&groups) {
             for (index, peer) in (0..).zip(peers) {
@@ -45,7 +52,7 @@ impl Layout {
             addresses.entry(address).or_insert(place..place).end += 1;
         }
         let hosts = crate::member::hosts(body.members.iter());
-        Layout { sites, groups, places, by_address, addresses, hosts, kinds }
+        Layout { sites, weakness, groups, places, by_address, addresses, hosts, kinds }
     }
 }
 
@@ -73,26 +80,29 @@ impl Body {
         let size = |member: &Member| sites[usize::from(member.site.0)].len();
         let largest = sites.iter().map(Vec::len).max().unwrap_or(0);
         let smallest = sites.iter().map(Vec::len).filter(|&len| len > 0).min().unwrap_or(0);
-        let flaws = |member: &Member| {
+        let flaws = |peer: PeerId, member: &Member| {
             let exposed = size(member) == largest && largest > smallest;
             (
                 !member.can_write(),
                 member.draining,
                 !member.settled,
-                member.uplink.thinness(),
+                self.layout().weakness[peer.0 as usize],
                 exposed,
             )
         };
         let sitting = self.header.proposer;
-        if let Some(member) = sitting.and_then(|peer| self.members.get(peer.0))
+        if let Some(peer) = sitting
+            && let Some(member) = self.members.get(peer.0)
             && member.is_up()
-            && flaws(member) == (false, false, false, 0, false)
+            && flaws(peer, member) == (false, false, false, 0, false)
         {
             return sitting;
         }
         let up = self.roster().filter(|(_, member)| member.is_up());
-        up.min_by_key(|&(peer, member)| (flaws(member), Some(peer) != sitting, member.since, peer))
-            .map(|(peer, _)| peer)
+        up.min_by_key(|&(peer, member)| {
+            (flaws(peer, member), Some(peer) != sitting, member.since, peer)
+        })
+        .map(|(peer, _)| peer)
     }
 }
 
@@ -100,6 +110,12 @@ impl View {
     /// The site's members, up or down, by ascending id.
     pub fn site_members(&self, site: SiteId) -> &[PeerId] {
         self.body.layout().sites.get(usize::from(site.0)).map_or(&[], |peers| peers)
+    }
+
+    /// How ill `peer` is suited to serve the whole fabric, as a delegate, relay or proposer. It is 0
+    /// unless its uplink is thin, or its site is so tiny beside the roster that it is probably a home.
+    pub fn weakness(&self, peer: PeerId) -> u8 {
+        self.body.layout().weakness.get(peer.0 as usize).copied().unwrap_or(0)
     }
 
     /// The first member that was ever on the [host](Member::host) of `peer`.
@@ -168,8 +184,8 @@ impl View {
     }
 
     /// The whole roster in the order in which its members step in to propose: the proposer, the
-    /// others that are up, the thin ones last, then those that are down. Neighbours are in different sites where
-    /// they can be, so that the loss of a site costs one step. Sites with a member down go after
+    /// others that are up, then those that are down. Neighbours are in different sites where
+    /// they can be, so that the loss of a site costs one step. Weak sites, and those with a member down, go after
     /// the others, and those that have been quiet for longest go first. Otherwise an overloaded
     /// one would be given the first ranks' work, and the links for it, again and again.
     pub fn succession(&self) -> &[PeerId] {
@@ -180,22 +196,23 @@ impl View {
                 let rank = |&peer: &PeerId| {
                     let member = self.member(peer)?;
                     let is_reluctant = member.is_up() && !member.can_write();
-                    let class = (
-                        !member.is_up(),
-                        Some(peer) != self.proposer(),
-                        is_reluctant,
-                        member.uplink.thinness(),
-                    );
+                    let class = (!member.is_up(), Some(peer) != self.proposer(), is_reluctant);
                     // Peers with nearby ids may share a machine, which could not serve all first ranks.
                     let spread = peer.0.reverse_bits();
-                    Some((class, member.since, spread, peer, Some(member.site) != home))
+                    Some((
+                        class,
+                        (self.weakness(peer), member.since),
+                        spread,
+                        peer,
+                        Some(member.site) != home,
+                    ))
                 };
                 let mut site: Vec<_> = peers.iter().filter_map(rank).collect();
                 site.sort_unstable();
                 let has_down = site.last().is_some_and(|((is_down, ..), ..)| *is_down);
-                let trouble = (has_down, site.iter().map(|(_, since, ..)| *since).max());
-                for (turn, (class, _, _, peer, away)) in site.into_iter().enumerate() {
-                    ranked.push((class, turn, trouble, away, peers.len(), peer));
+                let trouble = (has_down, site.iter().map(|(_, (_, since), ..)| *since).max());
+                for (turn, (class, (weakness, _), _, peer, away)) in site.into_iter().enumerate() {
+                    ranked.push((class, turn, weakness, trouble, away, peers.len(), peer));
                 }
             }
             ranked.sort_unstable();
