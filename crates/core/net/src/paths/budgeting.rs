@@ -72,8 +72,15 @@ impl Paths {
 
     /// How long small frames wait for it: here, and on a line that chunks keep full.
     pub fn queued(&self, now: Time) -> Duration {
-        let backlog = self.budget.backlog(now, true);
-        backlog.map_or(Duration::ZERO, |it| self.budget.queued(now) + it.min(self.uplink.slack()))
+        if !self.budget.is_in_force() {
+            return Duration::ZERO;
+        }
+        self.budget.queued(now) + self.budget.chunks_on_line(now).min(self.uplink.slack())
+    }
+
+    /// The part of that which small frames cause, and which only refusing calls can shorten.
+    pub fn queued_behind_calls(&self, now: Time) -> Duration {
+        self.budget.queued(now)
     }
 
     /// Holds back those of the frames from index `first` that must wait, and adds those that have.

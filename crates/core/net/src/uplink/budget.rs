@@ -1,7 +1,7 @@
 //! When each frame may go to its link, so that all together keep to an uplink's speed.
 //!
 //! A frame books its time on the line as it comes, and waits here until that begins. Control never
-//! waits, small frames wait only for each other, and repair books only what the others have left.
+//! waits, small frames wait only for each other under a cap, and repair books only what the others have left.
 
 use crate::transport::{is_stale, protocol_of};
 use alloc::collections::VecDeque;
@@ -17,11 +17,13 @@ const LINE_PERCENT: u64 = 90;
 const CAP_PERCENT: u64 = 98;
 /// What a link adds to each frame.
 const FRAMING_BYTES: u32 = 100;
-/// A larger request or answer waits among the chunks.
+/// A chunk of up to 4 KiB waits for no larger one.
 const SMALL_BYTES: u32 = 4400;
 /// Small frames may run this far ahead of the line, and chunks this far.
 const SMALL_LEAD: Duration = Duration::from_millis(100);
 const BULK_LEAD: Duration = Duration::from_millis(20);
+/// A line has dropped the small frames that are further ahead of it.
+const LONGEST_BUFFER: Duration = Duration::from_millis(300);
 /// On a line that stays full, repair takes one part in so many.
 const REPAIR_SHARE: u32 = 8;
 /// Beyond this much, frames are dropped, as by a link that overflows.
@@ -115,7 +117,9 @@ impl Budget {
     }
 
     fn wait(&self, now: Time, class: Class, leaves_site: bool) -> Duration {
-        self.cap.wait(now, class).max(self.line.wait(now, class) * leaves_site.into())
+        // A line queues small frames itself, and its drops slow their callers sooner than a wait would.
+        let is_on_line = leaves_site && class != Class::Small;
+        self.cap.wait(now, class).max(self.line.wait(now, class) * is_on_line.into())
     }
 
     /// How long a chunk would wait, if any limit applies to it.
@@ -124,16 +128,21 @@ impl Budget {
         limit.map(|_| self.wait(now, Class::Bulk, leaves_site))
     }
 
-    /// How long a small frame for another site would.
+    /// How long a small frame would.
     pub fn queued(&self, now: Time) -> Duration {
         self.wait(now, Class::Small, true)
+    }
+
+    /// For how long chunks will keep the line full.
+    pub fn chunks_on_line(&self, now: Time) -> Duration {
+        self.line.wait(now, Class::Bulk).saturating_sub(self.line.small.debt(now))
     }
 
     /// Books what this process sends.
     pub fn charge(&mut self, now: Time, spending: Spending, leaves_site: bool) {
         self.cap.charge(now, spending);
         if leaves_site && self.line.speed.is_some() {
-            self.line.charge(now, spending);
+            self.on_spent(now, spending);
             // The line has long since carried a trickle.
             if now - self.untold.1 > Duration::from_secs(1) {
                 self.untold = (Spending::default(), now);
@@ -152,9 +161,17 @@ impl Budget {
         wait
     }
 
-    /// Books what another peer of the site has sent.
+    /// Books what some peer of the site has sent.
     pub fn on_spent(&mut self, now: Time, spending: Spending) {
-        self.line.charge(now, spending);
+        let small = match self.line.small.debt(now) {
+            // Calls that overfill a line by themselves still leave the other frames their turns.
+            ahead if ahead > SMALL_LEAD => {
+                self.line.time_for(spending.small).min(LONGEST_BUFFER.saturating_sub(ahead))
+            }
+            _ => return self.line.charge(now, spending),
+        };
+        self.line.small.charge(now, small);
+        self.line.all.charge(now, small / 2 + self.line.time_for(spending.bulk));
     }
 
     /// What to tell the others, in a site of so many `peers`, if that is worth a frame to each.
@@ -186,8 +203,10 @@ impl Budget {
         if class == Class::Repair {
             return self.repair.push_back(held);
         }
-        held.at = now + wait;
-        self.charge(now, class.spends(held.bytes), leaves_site);
+        // A small frame of the bulk lane waits only for those before it.
+        let booked = if bytes > SMALL_BYTES { class } else { Class::Small };
+        held.at = now + self.wait(now, booked, leaves_site);
+        self.charge(now, booked.spends(held.bytes), leaves_site);
         let queue = if class == Class::Small { &mut self.small } else { &mut self.bulk };
         queue.push_back(held);
     }
@@ -233,7 +252,9 @@ fn class_of(send: &Outgoing, bytes: u32) -> Class {
     match (send.lane, protocol_of(&send.frame)) {
         (Lane::Control, _) => Class::Control,
         (Lane::Bulk, Some(Protocol::Repair)) => Class::Repair,
-        (Lane::Data, Some(Protocol::Request | Protocol::Answer)) if bytes > SMALL_BYTES => {
+        (Lane::Data, Some(Protocol::Request | Protocol::Answer))
+            if bytes > SMALL_BYTES && !send.frame.body.is_empty() =>
+        {
             Class::Bulk
         }
         (Lane::Data, _) => Class::Small,

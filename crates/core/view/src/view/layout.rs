@@ -56,7 +56,6 @@ impl Layout {
     }
 }
 
-
 pub(super) fn is_fit_to_propose(member: &Member) -> bool {
     member.is_up() && member.can_write() && !member.draining
 }
