@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 /// News is passed on once, to this many peers, with whatever else comes within `BATCH`.
 const FANOUT: usize = 4;
 const BATCH: Duration = Duration::from_millis(50);
+/// A weak peer gathers news for this long, since stronger ones pass it on meanwhile.
+const LAZY_BATCH: Duration = Duration::from_secs(2);
 /// The time between digests doubles from the first to the second while nothing changes.
 const DIGEST_INTERVALS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(16)];
 /// Many peers show a newcomer their digests at once, and one copy is enough.
@@ -45,6 +47,8 @@ impl Listing {
 
 #[derive(Clone, Default)]
 pub struct Directory {
+    /// Whether this peer is weaker than others, and leaves most of the gossip to them.
+    pub is_lazy: bool,
     listings: BTreeMap<PeerId, Listing>,
     digest: u64,
     hidden: usize,
@@ -82,6 +86,7 @@ impl Directory {
         let serial = known.map_or(0, |known| known.serial);
         if known.map_or(wanted.is_behind_nat, |it| *it != Listing { serial, ..wanted.clone() }) {
             self.merge(now, None, [Listing { serial: serial.saturating_add(1), ..wanted }]);
+            self.gossip_at = self.gossip_at.min(now + BATCH);
         }
     }
 
@@ -101,7 +106,7 @@ impl Directory {
                 continue;
             }
             if self.news.is_empty() {
-                self.gossip_at = now + BATCH;
+                self.gossip_at = now + if self.is_lazy { LAZY_BATCH } else { BATCH };
             }
             self.digest ^= known.map_or(0, Listing::hash) ^ listing.hash();
             self.hidden += usize::from(listing.is_behind_nat);
@@ -152,7 +157,15 @@ impl Directory {
             true => (1, PathMessage::Digest(self.digest)),
             false => (FANOUT, PathMessage::Listings(news)),
         };
-        let peers = links.draw_open(cx, count, |peer| view.member(peer).is_some());
+        let mut peers = links.draw_open(cx, count, |peer| view.member(peer).is_some());
+        // News that reached only weak peers would rest there.
+        let is_strong = |peer| !view.is_weaker_than_proposer(peer);
+        let lacking = peers.iter().filter(|&&peer| count > 1 && !is_strong(peer)).count();
+        if lacking > 0 {
+            let is_fit = |peer| is_strong(peer) && !peers.contains(&peer);
+            let more = links.draw_open(cx, lacking, is_fit);
+            peers.extend(more);
+        }
         for to in peers.into_iter().filter_map(|peer| view.endpoint(peer)) {
             cx.send(to, Lane::Control, &message);
         }

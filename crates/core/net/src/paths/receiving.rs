@@ -43,7 +43,10 @@ impl Paths {
             self.is_last_link_lossless = true;
             self.shortcuts.on_lossless(cx.now, member.site);
         }
-        if self.links.heard(cx.now, peer, sender, quality) && self.me.is_some() {
+        if self.links.heard(cx.now, peer, sender, quality)
+            && self.me.is_some()
+            && !self.directory.is_lazy
+        {
             // It may have just started, and know of no peer behind NAT.
             self.directory.send_digest(cx, link);
         }

@@ -117,6 +117,11 @@ impl View {
         self.body.layout().weakness.get(peer.0 as usize).copied().unwrap_or(0)
     }
 
+    /// Whether others are better suited than `peer`. The proposer is one of the least weak.
+    pub fn is_weaker_than_proposer(&self, peer: PeerId) -> bool {
+        self.proposer().is_some_and(|best| self.weakness(peer) > self.weakness(best))
+    }
+
     /// The first member that was ever on the [host](Member::host) of `peer`.
     pub fn host_of(&self, peer: PeerId) -> PeerId {
         self.body.layout().hosts.get(peer.0 as usize).copied().unwrap_or(peer)
