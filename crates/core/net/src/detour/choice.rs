@@ -54,11 +54,12 @@ impl Choice {
         SearchStep { step, is_sure, is_strained, is_sparse }: SearchStep,
         rng: &mut Rng,
     ) -> ArrayVec<PeerId, 4> {
-        // The proposer has one of the best uplinks. A thinner one forwards only as a last resort.
-        let best = view.proposer().filter(|_| !(is_sure && step > 2));
-        let weakest = best.map_or(u8::MAX, |best| view.weakness(best));
+        let is_last_resort = is_sure && step > 2;
         let is_fit = |&peer: &PeerId| {
-            Some(peer) != me && peer != target && view.is_up(peer) && view.weakness(peer) <= weakest
+            Some(peer) != me
+                && peer != target
+                && view.is_up(peer)
+                && (is_last_resort || !view.is_outclassed(peer))
         };
         if is_strained || (is_sparse && !is_sure) {
             let find = || match me {

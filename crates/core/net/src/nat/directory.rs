@@ -159,7 +159,7 @@ impl Directory {
         };
         let mut peers = links.draw_open(cx, count, |peer| view.member(peer).is_some());
         // News that reached only weak peers would rest there.
-        let is_strong = |peer| !view.is_weaker_than_proposer(peer);
+        let is_strong = |peer| !view.is_outclassed(peer);
         let lacking = peers.iter().filter(|&&peer| count > 1 && !is_strong(peer)).count();
         if lacking > 0 {
             let is_fit = |peer| is_strong(peer) && !peers.contains(&peer);

@@ -12,6 +12,7 @@ pub(super) struct Layout {
     sites: Vec<Vec<PeerId>>,
     /// For each id, its [`View::weakness`].
     weakness: Vec<u8>,
+    least_weakness: u8,
     groups: Vec<Vec<PeerId>>,
     /// For each id, its group and its index there.
     places: Vec<Option<(u32, u32)>>,
@@ -52,7 +53,19 @@ impl Layout {
             addresses.entry(address).or_insert(place..place).end += 1;
         }
         let hosts = crate::member::hosts(body.members.iter());
-        Layout { sites, weakness, groups, places, by_address, addresses, hosts, kinds }
+        let least_weakness =
+            body.roster().map(|(it, _)| weakness[it.0 as usize]).min().unwrap_or(0);
+        Layout {
+            sites,
+            weakness,
+            least_weakness,
+            groups,
+            places,
+            by_address,
+            addresses,
+            hosts,
+            kinds,
+        }
     }
 }
 
@@ -117,9 +130,9 @@ impl View {
         self.body.layout().weakness.get(peer.0 as usize).copied().unwrap_or(0)
     }
 
-    /// Whether others are better suited than `peer`. The proposer is one of the least weak.
-    pub fn is_weaker_than_proposer(&self, peer: PeerId) -> bool {
-        self.proposer().is_some_and(|best| self.weakness(peer) > self.weakness(best))
+    /// Whether some member is better suited than `peer`.
+    pub fn is_outclassed(&self, peer: PeerId) -> bool {
+        self.weakness(peer) > self.body.layout().least_weakness
     }
 
     /// The first member that was ever on the [host](Member::host) of `peer`.
