@@ -55,6 +55,11 @@ impl Lobby {
         }
     }
 
+    /// Takes any shortage for one that lasts.
+    pub fn lose_patience(&mut self, now: Time) {
+        self.patience.on_refused(now);
+    }
+
     /// The next operation that `window` has room for. While some are refused that is the newest, so
     /// those that are served have hardly waited.
     pub fn admit(&mut self, now: Time, window: &mut Window) -> Option<(u64, Ticket)> {

@@ -93,6 +93,11 @@ impl Lobbies {
         }
     }
 
+    /// Takes any shortage for one that lasts, except for the modest.
+    pub fn lose_patience(&mut self, now: Time) {
+        self.rest.lose_patience(now);
+    }
+
     /// The next operation that `window` has room for.
     pub fn admit(&mut self, now: Time, window: &mut Window) -> Option<(u64, Ticket)> {
         match self.modest_waiting {

@@ -16,6 +16,12 @@ impl Router {
     pub(super) fn offer(&mut self, cx: &mut Cx, id: u64) {
         self.window.on_offered();
         self.offered += 1;
+        // A thin line has no room to spare for a backlog, which would outlast the flood by many seconds.
+        if let Some((view, home)) = self.view.as_ref().zip(self.health.home)
+            && view.uplink_of_site(home).line.is_some()
+        {
+            self.lobby.lose_patience(cx.now);
+        }
         let op = self.ops.get_mut(&id).expect("it has just begun");
         op.patron = op.caller.and_then(OpId::patron);
         let is_modest = op.patron.is_some_and(|patron| self.patrons.begin(cx.now, patron));
