@@ -48,7 +48,7 @@ impl Referrals {
         }
         caches.extend((!caches.contains(&cache)).then_some(cache));
         if caches.len() > MOST_CACHES {
-            let thinnest = (0..caches.len()).rev().max_by_key(|&it| view.thinness(caches[it]));
+            let thinnest = (0..caches.len()).min_by_key(|&it| view.speed(caches[it]));
             caches.remove(thinnest.unwrap_or(0));
         }
     }
@@ -71,8 +71,10 @@ impl Referrals {
         }
         let asker = view.peer_at(caller.to);
         let earlier = caches.iter().copied().take_while(|&cache| Some(cache) != asker);
-        let fit = earlier.filter(|&it| view.is_up(it) && view.thinness(it) <= own.thinness());
-        let cache = fit.min_by_key(|&it| (view.thinness(it), cx.rng.u64()))?;
+        let fit = earlier
+            .filter(|&it| view.is_up(it) && view.speed(it).steps_below(Some(own.speed())) == 0);
+        let best = view.best_speed(caches);
+        let cache = fit.min_by_key(|&it| (view.speed(it).steps_below(best), cx.rng.u64()))?;
         self.note(cx.now, view, caller, hash, bytes);
         Some(cache)
     }

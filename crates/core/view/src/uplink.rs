@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 pub struct Speed(NonZeroU32);
 
 impl Speed {
-    /// A slower uplink is thin. The other two divide the thin ones, and lie between usual offers.
-    const CLASSES_KBIT: [u32; 3] = [45_000, 9_000, 3_500];
+    /// A slower uplink is thin.
+    const THIN_KBIT: u32 = 45_000;
+    /// What any other counts as, so that one which is barely thin is no step below it.
+    const AMPLE: Speed = Speed(NonZeroU32::new(64_000).unwrap());
 
     /// The nearest to so many bits a second.
     pub fn of_bits(bits: u64) -> Speed {
@@ -28,9 +30,16 @@ impl Speed {
         Duration::from_nanos(8_000_000 * u64::from(bytes) / u64::from(self.0.get()))
     }
 
-    /// From 0 for an ample uplink to 3 for the thinnest.
-    pub fn thinness(self) -> u8 {
-        Speed::CLASSES_KBIT.iter().filter(|&&least| self.0.get() < least).count() as u8
+    /// Whether an uplink of this speed needs a budget.
+    pub fn is_thin(self) -> bool {
+        self.0.get() < Speed::THIN_KBIT
+    }
+
+    /// By how many factors of 2.5 it falls short of `best`. Duties go to those that are no step below
+    /// the best. Fixed classes would give all to whichever of like lines was measured a little faster.
+    pub fn steps_below(self, best: Option<Speed>) -> u8 {
+        let steps = core::iter::successors(Some(self.bits()), |bits| Some(bits * 5 / 2)).skip(1);
+        steps.take_while(|&bits| Some(bits) <= best.map(Speed::bits)).count() as u8
     }
 }
 
@@ -53,14 +62,14 @@ pub enum UplinkReport {
 }
 
 impl Uplink {
-    /// The [thinness](Speed::thinness) of its way to other sites. Duties go to the least thin.
-    pub fn thinness(self) -> u8 {
-        self.line.map_or(0, Speed::thinness).max(self.thinness_in_site())
+    /// How fast it sends to other sites, as far as that matters for duties.
+    pub fn speed(self) -> Speed {
+        self.line.unwrap_or(Speed::AMPLE).min(self.speed_in_site())
     }
 
-    /// The same for the way to its own site's peers.
-    pub fn thinness_in_site(self) -> u8 {
-        self.cap.map_or(0, Speed::thinness)
+    /// The same for its own site's peers.
+    pub fn speed_in_site(self) -> Speed {
+        self.cap.unwrap_or(Speed::AMPLE).min(Speed::AMPLE)
     }
 
     /// How long a small frame may queue on its line, behind one link's first window.
@@ -73,5 +82,21 @@ impl Uplink {
             UplinkReport::Line(line) => Uplink { line, ..self },
             UplinkReport::Cap(cap) => Uplink { cap, ..self },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn like_lines_are_no_step_apart_at_any_speed() {
+        let line =
+            |kbit: u64| Uplink { line: Some(Speed::of_bits(1000 * kbit)), cap: None }.speed();
+        let ample = Some(Uplink::default().speed());
+        for kbit in (500..45_000).step_by(500) {
+            assert_eq!(line(kbit).steps_below(Some(line(2 * kbit))), 0);
+        }
+        assert_eq!([44_000, 20_000, 1500].map(|it| line(it).steps_below(ample)), [0, 1, 4]);
     }
 }

@@ -299,7 +299,7 @@ impl Detours {
 /// large roster, the handshakes of hundreds of searches would keep a late host late. In any
 /// roster, they and the detours that they find would keep a thin line full.
 fn is_thrifty(cx: &Cx, view: &View, delays: &Delays, peer: PeerId) -> bool {
-    let is_thin = cx.sender.peer.into_iter().chain([peer]).any(|end| view.thinness(end) > 0);
+    let is_thin = cx.sender.peer.into_iter().chain([peer]).any(|end| view.speed(end).is_thin());
     (view.roster_len() > cx.probe.scale.thrifty_searches || is_thin)
         && (delays.covers(cx.now, view, peer) || delays.is_lateness_common(cx.now))
 }

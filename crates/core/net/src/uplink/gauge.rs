@@ -117,7 +117,7 @@ impl Gauge {
         let is_lines_doing = stretch > 2 * (PACKETS as u64 + 1) * pair;
         // Each change takes a view, and may move roles.
         let is_near = |listed: &Speed| listed.bits().abs_diff(speed.bits()) < listed.bits() / 6;
-        let is_thin = is_lines_doing && speed.thinness() > 0;
+        let is_thin = is_lines_doing && speed.is_thin();
         let finding = listed.filter(is_near).or(is_thin.then_some(speed));
         self.agreements = if finding == listed { self.agreements.saturating_add(1) } else { 0 };
         self.due = now + Backoff::new(REST, 6).wait(self.agreements);

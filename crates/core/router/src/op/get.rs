@@ -119,6 +119,7 @@ impl Get {
         // One that has not been asked goes before one that has already failed, and a crowded
         // or thin one goes last of its kind. A file's part waits for a holder of the site, however busy.
         let is_far = |run: &Run, peer| run.homes.reads_files() && !run.spares_line(peer);
+        let best = config.members().map(|peer| run.speed(peer)).max();
         ranked.sort_by_key(|&((down, silent, _), peer)| {
             (
                 run.contacts.heard(peer).is_some(),
@@ -126,7 +127,7 @@ impl Get {
                 silent,
                 run.is_crowded(peer),
                 is_far(run, peer),
-                run.thinness(peer),
+                run.speed(peer).steps_below(best),
             )
         });
         for ((down, silent, _), peer) in ranked {

@@ -5,7 +5,6 @@
 
 use super::{Heard, Run};
 use arrayvec::ArrayVec;
-use core::cmp::Ordering;
 use selvedge_types::file::{FIRST_WINDOW, PART_BYTES};
 use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::RequestKind;
@@ -196,10 +195,10 @@ impl Put {
                 let is_file = run.cx.probe.size_of(&self.bytes) as usize >= PART_BYTES
                     && unstored >= (FIRST_WINDOW * PART_BYTES) as u64;
                 // The copies leave from the better uplink.
-                let is_line_dear = match run.uplink().thinness().cmp(&least_thinness(run, config)) {
-                    Ordering::Equal => is_file || !run.flows.up.line_carries(FAR_COPIES * unstored),
-                    thinner => thinner.is_gt(),
-                };
+                let (own, best) = (run.uplink().speed(), run.view.best_speed(&config.up));
+                let is_line_dear = own.steps_below(best) > 0
+                    || best.is_none_or(|best| best.steps_below(Some(own)) == 0)
+                        && (is_file || !run.flows.up.line_carries(FAR_COPIES * unstored));
                 let is_dear = !run.is_small(&self.bytes)
                     && is_line_dear
                     && !config.is_quorum(|peer| run.is_cheap_to_write_to(peer));
@@ -208,11 +207,8 @@ impl Put {
             }
             Plan::Asking => {
                 let is_settled = !config.up.iter().any(|&it| run.is_awaited(it) && !run.rank(it).1);
-                match self.fit(run, config).min_by_key(|&peer| load(run, peer)) {
-                    Some(via)
-                        if is_settled
-                            || load(run, via) == (least_thinness(run, config), false, 0) =>
-                    {
+                match self.fit(run, config).min_by_key(|&peer| load(run, config, peer)) {
+                    Some(via) if is_settled || load(run, config, via) == (0, false, 0) => {
                         Plan::Through(via)
                     }
                     _ => Plan::Asking,
@@ -250,7 +246,7 @@ impl Put {
             peer != via && !run.has_queue(peer) && run.acked(peer, config.epoch).is_none()
         };
         let others = self.fit(run, config).filter(is_clear);
-        let other = others.min_by_key(|&peer| (run.is_spreading(peer), load(run, peer)))?;
+        let other = others.min_by_key(|&peer| (run.is_spreading(peer), load(run, config, peer)))?;
         run.cx.mark("router-changes-spreader");
         run.begin_turn();
         Some(other)
@@ -308,12 +304,9 @@ impl Put {
 }
 
 /// The least is best. Spreading takes twice the chunk's bytes of that holder's own line.
-fn load(run: &Run, peer: PeerId) -> (u8, bool, u32) {
-    (run.view.thinness(peer), run.is_slow_to_spread(peer), run.flows.spreads_at(peer))
-}
-
-fn least_thinness(run: &Run, config: &SlotConfig) -> u8 {
-    config.up.iter().map(|&peer| run.view.thinness(peer)).min().unwrap_or(0)
+fn load(run: &Run, config: &SlotConfig, peer: PeerId) -> (u8, bool, u32) {
+    let steps = run.view.speed(peer).steps_below(run.view.best_speed(&config.up));
+    (steps, run.is_slow_to_spread(peer), run.flows.spreads_at(peer))
 }
 
 fn is_hopeful(run: &mut Run, config: &SlotConfig, peer: PeerId) -> bool {

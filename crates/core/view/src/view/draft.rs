@@ -285,9 +285,8 @@ impl<'a> Draft<'a> {
             if old.and_then(share) != new.and_then(share) {
                 body.header.retargeted = body.header.version;
             }
-            let place = |m: &Member| {
-                (m.is_listed(), m.site, m.address, m.kinds.clone(), m.uplink.thinness())
-            };
+            let place =
+                |m: &Member| (m.is_listed(), m.site, m.address, m.kinds.clone(), m.uplink.speed());
             if old.map(place) != new.map(place) {
                 body.layout = Arc::default();
             }

@@ -33,10 +33,13 @@ impl Layout {
             kinds.extend(member.kinds.iter().cloned());
         }
         let size = body.roster_len.isqrt().max(4);
+        let best = body.roster().map(|(_, member)| member.uplink.speed()).max();
         let weakness = Vec::from_iter(body.members.iter().map(|member| {
             // Older rules chose the proposer without this.
             let is_tiny = sites[usize::from(member.site.0)].len() * 4 < size;
-            2 * member.uplink.thinness() + u8::from(is_tiny && body.header.rules >= 4)
+            let speed = member.uplink.speed();
+            2 * (u8::from(speed.is_thin()) + speed.steps_below(best))
+                + u8::from(is_tiny && body.header.rules >= 4)
         }));
         let groups = super::groups::of(&sites, size, |peer| weakness[peer.0 as usize]);
         let mut places = vec![None; body.members.len()];

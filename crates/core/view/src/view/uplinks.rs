@@ -2,13 +2,18 @@
 
 use super::View;
 use super::draft::{Applied, Draft, require};
-use crate::{Uplink, UplinkReport};
+use crate::{Speed, Uplink, UplinkReport};
 use selvedge_types::{Incarnation, PeerId, SiteId};
 
 impl View {
-    /// The [thinness](crate::Uplink::thinness) of the uplink of `peer`.
-    pub fn thinness(&self, peer: PeerId) -> u8 {
-        self.member(peer).map_or(0, |member| member.uplink.thinness())
+    /// The [speed](Uplink::speed) of the uplink of `peer`.
+    pub fn speed(&self, peer: PeerId) -> Speed {
+        self.member(peer).map(|member| member.uplink).unwrap_or_default().speed()
+    }
+
+    /// The best among `peers`.
+    pub fn best_speed(&self, peers: &[PeerId]) -> Option<Speed> {
+        peers.iter().map(|&peer| self.speed(peer)).max()
     }
 
     /// The uplink of a process in `site` which is no member.
@@ -19,10 +24,10 @@ impl View {
 
     /// Whether `peer` has a low cap, and leaves its site's duties to a fellow that is up.
     pub fn is_spared_in_site(&self, peer: PeerId) -> bool {
-        self.member(peer).filter(|it| it.uplink.thinness_in_site() > 0).is_some_and(|member| {
+        self.member(peer).filter(|it| it.uplink.speed_in_site().is_thin()).is_some_and(|member| {
             let mut fellows =
                 self.site_members(member.site).iter().filter_map(|&it| self.member(it));
-            fellows.any(|it| it.is_up() && it.uplink.thinness_in_site() == 0)
+            fellows.any(|it| it.is_up() && !it.uplink.speed_in_site().is_thin())
         })
     }
 

@@ -225,7 +225,7 @@ impl Run<'_, '_> {
             self.follow_announced_part();
             let (from, last) = (self.destination(peer), self.cx.now);
             let first = self.contacts.announced.map_or(last, |it| it.first);
-            let is_thin = self.thinness(peer) > 0;
+            let is_thin = self.speed(peer).is_thin();
             self.contacts.announced = Some(Announced { from, first, last, count, is_thin });
         }
         self.excuse(peer, op, Duration::ZERO);
