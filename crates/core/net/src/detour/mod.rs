@@ -10,7 +10,7 @@ use crate::{Delays, Forward, Leg, PathMessage};
 use alloc::collections::{BTreeMap, VecDeque};
 pub use choice::Origin;
 use choice::{Choice, SearchStep};
-use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
+use selvedge_types::net::{Endpoint, Frame, LATE, Lane, LinkEvent, SocketAddr};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
@@ -300,8 +300,9 @@ impl Detours {
 /// roster, they and the detours that they find would keep a thin line full.
 fn is_thrifty(cx: &Cx, view: &View, delays: &Delays, peer: PeerId) -> bool {
     let is_thin = cx.sender.peer.into_iter().chain([peer]).any(|end| view.speed(end).is_thin());
-    (view.roster_len() > cx.probe.scale.thrifty_searches || is_thin)
-        && (delays.covers(cx.now, view, peer) || delays.is_lateness_common(cx.now))
+    // A full line that is only a little thin adds few milliseconds to the delay.
+    is_thin && delays.with(cx.now, view, peer) > LATE / 8
+        || view.roster_len() > cx.probe.scale.thrifty_searches && (delays.covers(cx.now, view, peer) || delays.is_lateness_common(cx.now))
 }
 
 fn send(
