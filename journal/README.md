@@ -96,6 +96,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The gateway on thin lines, behind proxies and in small containers](gateway-on-real-lines.md)
 - [Four ways in which real hosts differed from the tests'](hosts-as-they-are.md)
 - [Bodies go direct while their trunk allows it](direct-bodies.md)
+- [Homes on thin uplinks](homes.md)
 - [One delay, and a window at the caller](one-delay-and-a-callers-window.md)
 - [Control first, and background work last](control-first.md)
 

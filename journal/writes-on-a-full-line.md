@@ -10,7 +10,9 @@ although the line kept delivering other chunks.
 Now neither counts for the first four tries at a holder, as long as the way is congested and parts reach the holder's
 site. All 12 seeds pass. The cost: on such a line, a write whose holders are silent takes longer to fail.
 
-## What stays open
+## What stayed open
+
+[A budget for each uplink](homes.md) has since mended this.
 
 The scenario below failed on seeds 3, 5, 7 and 8 of the six that finished. In seed 3, parts left a trunk up to 36 s
 after they had entered it, copies also took detours, and two running peers were marked down. Why the trunks stand
