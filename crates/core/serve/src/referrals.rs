@@ -21,6 +21,8 @@ struct Fetched {
     at: Time,
     /// In the order in which they asked.
     caches: Vec<PeerId>,
+    /// How many readers have been sent on.
+    referred: usize,
 }
 
 #[derive(Default)]
@@ -41,7 +43,12 @@ impl Referrals {
         if self.0.len() >= MOST_CHUNKS {
             self.0.clear();
         }
-        let fetched = self.0.entry(hash).or_insert(Fetched { bytes, at: now, caches: Vec::new() });
+        let fetched = self.0.entry(hash).or_insert(Fetched {
+            bytes,
+            at: now,
+            caches: Vec::new(),
+            referred: 0,
+        });
         let Fetched { at, caches, .. } = fetched;
         if now - core::mem::replace(at, now) >= MEMORY {
             caches.clear();
@@ -62,8 +69,8 @@ impl Referrals {
         hash: Hash,
     ) -> Option<PeerId> {
         let backlog = caller.backlog_ms.filter(|_| sharing(caller).follows)?;
-        let Fetched { bytes, caches, .. } =
-            self.0.get(&hash).filter(|it| cx.now - it.at < MEMORY)?;
+        let Fetched { bytes, caches, referred, .. } =
+            self.0.get_mut(&hash).filter(|it| cx.now - it.at < MEMORY)?;
         let (own, bytes) = (view.member(cx.sender.peer?)?.uplink, *bytes);
         let speed = own.line.into_iter().chain(own.cap).min()?;
         if Duration::from_millis(backlog.into()) + speed.time_for(bytes) < DETOUR {
@@ -73,8 +80,12 @@ impl Referrals {
         let earlier = caches.iter().copied().take_while(|&cache| Some(cache) != asker);
         let fit = earlier
             .filter(|&it| view.is_up(it) && view.speed(it).steps_below(Some(own.speed())) == 0);
-        let best = view.best_speed(caches);
-        let cache = fit.min_by_key(|&it| (view.speed(it).steps_below(best), cx.rng.u64()))?;
+        let mut fit = Vec::from_iter(fit);
+        let best = view.best_speed(&fit);
+        fit.retain(|&it| view.speed(it).steps_below(best) == 0);
+        // Each gets two readers in turn, which keeps the tree shallow.
+        let cache = fit[(*referred / 2).checked_rem(fit.len())?];
+        *referred += 1;
         self.note(cx.now, view, caller, hash, bytes);
         Some(cache)
     }
