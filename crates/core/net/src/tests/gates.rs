@@ -90,7 +90,7 @@ fn without_tables_bodies_take_the_trunk() {
 fn a_site_that_sends_no_more_bodies_falls_silent() {
     let mut gate = Gate::open();
     gate.mesh.run(22_000);
-    assert!(gate.mesh.peers.iter().all(|peer| peer.deadline() == Time::NEVER));
+    assert!(gate.mesh.peers.iter().all(|peer| peer.deadline_of_traffic() == Time::NEVER));
 }
 
 #[test]
