@@ -31,7 +31,7 @@ A controller that learns the speed from congestion was not built: it acts only a
 |---|---|---|---|
 | Measuring, and so all rules | A flood of 8 KiB chunks on 8 Mbit/s: packets dropped | 14,000 | 369,000 |
 | Rule 2's delay | The same: p99 of the three seconds after it, seeds 1 and 2, and requests refused in the next two | 3.8, 5.7 s; 31 | 4.8, 7.4 s; 133 |
-| Rule 4 | 30 homes of 4 Mbit/s read one chunk of 256 KiB: p99, failed, MB | 3.7 s, 0, 9 | 15.7 s, 217, 31 |
+| Rule 4 | 30 homes of 4 Mbit/s read one chunk of 256 KiB: p99, failed, MB | 3.0 s, 0, 9 | 15.7 s, 217, 31 |
 | Lent delegates before the first measurement | `homes-thousand.toml` | All up after 8 s | No view in 120 s |
 
 Rules 3 and 5 were not switched off by themselves. Rule 5 ended 75 kbit/s of counting at each thin home of the blackout.
@@ -48,10 +48,11 @@ the live run of the crowd had three cores for 108 peers, and measured those. It 
 - **Trains answered on links** could not measure a line that was already full. The witness now times them, and answers in datagrams.
 - **Every peer of a small site measuring** made 246 views in 35 s, as two findings took turns.
 - **A marker that was held up** made a lossy path seem thin. A stretch now counts only if the next marker has not passed it.
-- **Referrals alone** left a p99 of 11 s: a fetch deep in the tree seemed stuck after 2 s, so each of its readers fetched a copy.
+- **Referrals alone** left a p99 of 11 s: a fetch deep in the tree seemed stuck after 2 s, so each of its readers fetched a copy. Caches drawn at random then gave 3.5 to 5.4 s, and two readers for each in turn 3.0 to 3.7.
+- **Waiting for a delay of 50 ms** before sparing searches: a full line of 8 Mbit/s adds 49. Probes then took frames off their trunks, and the flood outlasted itself on four seeds of six. Now on none.
 - **A caller's patience** with a passing shortage kept a flood's backlog on thin lines long after it. Such a caller now refuses at once.
 
-Eight peers behind one line each kept repair's least rate, and took a third of it from a download. They now share that rate, and take under a quarter.
+Eight peers behind one line each kept repair's least rate, and took a third of it from a download. They now share that rate, and take 12 to 25%, where they took 27 to 34%.
 
 ## Still open
 

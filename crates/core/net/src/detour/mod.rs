@@ -302,7 +302,8 @@ fn is_thrifty(cx: &Cx, view: &View, delays: &Delays, peer: PeerId) -> bool {
     let is_thin = cx.sender.peer.into_iter().chain([peer]).any(|end| view.speed(end).is_thin());
     // A full line that is only a little thin adds few milliseconds to the delay.
     is_thin && delays.with(cx.now, view, peer) > LATE / 8
-        || view.roster_len() > cx.probe.scale.thrifty_searches && (delays.covers(cx.now, view, peer) || delays.is_lateness_common(cx.now))
+        || view.roster_len() > cx.probe.scale.thrifty_searches
+            && (delays.covers(cx.now, view, peer) || delays.is_lateness_common(cx.now))
 }
 
 fn send(
