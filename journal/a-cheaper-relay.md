@@ -33,3 +33,21 @@ Their CPU for each frame did not change measurably. They had fewer frames in two
 Writes to the devices take 64% of the relay, and reads 13%. A write runs the receiver's IP, TCP and UDP and wakes its process, which a real host would do for itself.
 Joining a flow's packets on the way in, or taking them uncut on the way out, would save most. Both make the peers' own system calls cheaper too, so neither was built.
 Joining a site's hosts in the kernel would only move that work to the senders.
+
+## On a machine that is far overloaded
+
+With a load average of 200 to 330 on 32 cores, few threads seem to add delay. The median read took 6 to 22 ms, while `ef8cb30d` took 2 to 4 beside it.
+In one pair of runs of one build it took 28 ms with one thread, and 19 with four. With a lighter load the medians were alike.
+
+## The clients, and HTTP
+
+The load's generator now shares its client's thread and kind of timer. The client itself was not changed: no function of it has over 4% of its profile.
+Two fabrics of 32 peers in eight sites ran at the same moment on that machine, at 600 requests a second each. The new build is `512ee911`, built as `dist`. No request failed.
+
+| CPU seconds | Clients | Peers |
+|---|---|---|
+| `ef8cb30d`, against the new build | 4.8, 4.9, 5.3, 5.4 against 4.1, 4.3, 4.7, 4.4 | 15.7, 15.5, 16.9, 17.1 against 12.7, 13.2, 13.8, 13.7 |
+| The new build, against itself with a fifth through HTTP | 4.4, 4.3, 4.4 against 4.2, 4.1, 4.5 | 13.7, 12.9, 13.0 against 14.6, 13.8, 15.6 |
+
+Delays let the new clients batch more, and they too wake the relay less often. Two calmer pairs of 18 peers gave them 10 and 11% less than `ef8cb30d`.
+The gateway and hyper are 0.6% of the peers' profile, so they were left alone. The cost of HTTP is its extra hop.
