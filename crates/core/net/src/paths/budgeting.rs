@@ -5,7 +5,7 @@ use super::sending::member_at;
 use crate::datagram::channel::Terms;
 use crate::uplink::{Car, Gauge, Spending};
 use crate::{PathMessage, UplinkMessage};
-use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing};
+use selvedge_types::net::{Endpoint, Frame, LATE, Lane, Outgoing};
 use selvedge_types::{Bytes, ClientId, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::{MemberRequest, Speed, Uplink, UplinkReport, View};
 
@@ -137,6 +137,13 @@ impl Paths {
                     true => cx.send(from, Lane::Control, &PathMessage::Uplink(answer)),
                     false => self.send_at_once(cx, view, peer, answer, &[]),
                 }
+            }
+            // A starved host sends unevenly, and a view would only add to its work.
+            UplinkMessage::Spread(_)
+                if self.is_last_a_datagram && cx.now - self.last_arrived > LATE
+                    || self.gauge.finding.is_some() && self.delays().own(cx.now) > LATE =>
+            {
+                self.gauge.abandon(cx.now)
             }
             UplinkMessage::Spread(spread) => {
                 self.gauge.on_spread(cx, spread, self.uplink.line);

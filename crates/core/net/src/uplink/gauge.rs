@@ -72,7 +72,7 @@ pub struct Gauge {
     samples: Option<Vec<Spread>>,
     vain_trains: u8,
     agreements: u8,
-    /// Whether the last measurement disagreed with a listed speed.
+    /// Whether the last measurement disagreed with what was known.
     is_doubted: bool,
     /// The line, once it has been measured, unless it is ample.
     pub finding: Option<Option<Speed>>,
@@ -100,6 +100,13 @@ impl Gauge {
         self.vain_trains = self.vain_trains.saturating_add(1);
     }
 
+    /// Gives up the measurement that is under way, if any, and rests.
+    pub fn abandon(&mut self, now: Time) {
+        if self.samples.take().is_some() {
+            self.due = now + if self.finding.is_some() { REST } else { PATIENCE };
+        }
+    }
+
     /// Takes a witness's word. The view has the line as `listed`.
     pub fn on_spread(&mut self, cx: &mut Cx, spread: Spread, listed: Option<Speed>) {
         self.samples.iter_mut().for_each(|samples| samples.push(spread));
@@ -121,8 +128,8 @@ impl Gauge {
         let finding = listed.filter(is_near).or(is_thin.then_some(speed));
         self.agreements = if finding == listed { self.agreements.saturating_add(1) } else { 0 };
         self.due = now + Backoff::new(REST, 6).wait(self.agreements);
-        // One odd measurement does not undo a listing.
-        let is_doubted = listed.is_some() && finding != listed;
+        // One odd measurement does not undo an earlier one.
+        let is_doubted = (listed.is_some() || self.finding.is_some()) && finding != listed;
         let was_doubted = core::mem::replace(&mut self.is_doubted, is_doubted);
         self.finding = Some(if is_doubted && !was_doubted { listed } else { finding });
     }
