@@ -71,7 +71,7 @@ pub(crate) fn protocol_of(frame: &Frame) -> Option<Protocol> {
 /// What the port knows of the link that a frame came by.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Quality {
-    /// Whether its round trip is [`DISTANT`].
+    /// Whether its other end names another site, or names none and is [`DISTANT`].
     pub is_distant: bool,
     /// Whether it is distant and busy enough for a QUIC connection, and has none.
     pub lacks_quic: bool,

@@ -69,7 +69,9 @@ impl Links {
                     .filter(|_| !lacks_quic && link.outbox.bytes() <= link.first_window as usize),
             };
             let allowance = allowance.map(|it| it.for_sockets(self.quic.room()));
-            let (is_distant, first_window) = (link.is_distant, link.first_window);
+            let is_distant =
+                link.leaves(&self.hello.site) || link.is_distant && link.site().is_none();
+            let first_window = link.first_window;
             Quality { is_distant, lacks_quic, is_lossless, first_window, queued, allowance }
         })
     }

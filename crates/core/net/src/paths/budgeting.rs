@@ -46,7 +46,7 @@ impl Paths {
             .filter(move |report| place.is_some_and(|(view, me)| !view.reflects(me, report)))
     }
 
-    /// A frame has come from `client`, on a link that is long enough to leave the site.
+    /// A frame has come from `client`, on a link that leaves the site.
     pub fn on_distant_client(&mut self, client: ClientId) {
         self.distant_clients.extend(self.uplink.line.map(|_| client));
     }
