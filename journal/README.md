@@ -132,6 +132,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Why proofs lapsed on 1,000 machines](lapsed-proofs.md)
 - [What the fixes since `020da4d` cost the main job](what-the-fixes-cost.md)
 - [What a wake-up costs, once frames go direct](cheaper-rounds.md)
+- [Upkeep that wakes nobody](quiet-datagrams.md)
 - [A round waits for memory](cold-rounds.md)
 - [The main job on `5edfcb11`, against the last release](figures-of-5edfcb11.md)
 

@@ -32,6 +32,8 @@ Two peers must not take turns across a cut link. So a stand-in does that only in
 
 The first guess, that the repeated searches cost the most, was wrong. One search did: the view that admits the rest puts all the dead before them, and the stand-in that decided it had passed only one rank.
 
+A large fabric's first proof also gave each dead delegate 3 s more. That is now 4 ms for each member, up to the 3 s.
+
 Now a peer that is down is out within a second. What is left is detection: 5 s of silence, and 5 s more for the few that have one living neighbour or none.
 The test therefore times three quarters of the dead, and the simulator's checker still times each from when it is down.
 

@@ -127,6 +127,18 @@ fn pauses_bring_no_conviction_even_on_busy_machines() {
 }
 
 #[test]
+fn lost_beats_do_not_add_to_the_pause_that_follows() {
+    for step in 1..40 {
+        let mut fabric = Fabric::new(&[10; 4], 1);
+        fabric.lossy = Some(5);
+        fabric.run(ms(step * 70));
+        fabric.net.pause(5, ms(4000));
+        fabric.run(ms(6000));
+        assert!(fabric.convictions.is_empty(), "{step}");
+    }
+}
+
+#[test]
 fn short_stalls_everywhere_bring_no_conviction() {
     let mut fabric = Fabric::new(&sites(200, 20, 15), 1);
     (0..300).for_each(|_| fabric.stutter(70));

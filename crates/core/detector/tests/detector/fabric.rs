@@ -67,6 +67,8 @@ pub struct Fabric {
     /// The most that a starved process waits for the CPU, each time that it is woken.
     pub starvation: Duration,
     pub machines: Machines,
+    /// A peer whose quiet frames are lost, as datagrams may be.
+    pub lossy: Option<usize>,
     /// The first conviction of each peer.
     pub convictions: BTreeMap<usize, (Time, Cause)>,
     /// How often a running peer lost its majority.
@@ -145,6 +147,7 @@ impl Fabric {
             jitter: Duration::ZERO,
             starvation: Duration::ZERO,
             machines: Machines::default(),
+            lossy: None,
             convictions: BTreeMap::new(),
             unproven: Duration::ZERO,
             lapses: 0,
@@ -349,7 +352,8 @@ impl Fabric {
         let last = self.links.entry((from, to)).or_insert(opened);
         *last = (*last).max(self.net.now() + delay + self.rng.between(Duration::ZERO, self.jitter));
         if is_quiet {
-            return self.nodes[to].quiet.push((from, *last, frame));
+            let arrives = self.lossy != Some(from);
+            return self.nodes[to].quiet.extend(arrives.then_some((from, *last, frame)));
         }
         self.net.send(Packet { from, to, frame }, *last - self.net.now());
     }
