@@ -51,6 +51,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The index goes on the disk, in sorted runs](index-on-disk.md)
 - [Checking the stored index, the disk's queue and removal](checking-the-stored-index.md)
 - [Background work gets a disk's spare time](disk-queue.md)
+- [Refills, upkeep and rebuilds on a real disk](a-real-disk.md)
 - [Datasets are trees of chunks, under a catalog's pin](datasets.md)
 - [A check of datasets](datasets-checked.md)
 - [A publisher asks the holders about every chunk](datasets-ask-the-holders.md)

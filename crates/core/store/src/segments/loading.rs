@@ -373,7 +373,7 @@ impl<T> Segments<T> {
             if index.runs.is_lost(span) || index.cache.spanned() > SPANNED {
                 self.rest(cx.now, true);
             } else if !is_begun && index.cache.span(span).is_none() {
-                self.gather_span(cx, Goal::Span, span);
+                self.gather_span(cx, Goal::Span, self.around(span));
             }
         }
         let missed = self.holdings.index.cache.missed_names.get_mut();
@@ -384,6 +384,17 @@ impl<T> Segments<T> {
         }
         self.holdings.index.cache.missed_names.get_mut().extend(next);
         self.gather_missed(cx);
+    }
+
+    /// `span` with about half a cell of names in the same shards, since holders ask for slot after slot.
+    fn around(&self, Span { first, last }: Span) -> Span {
+        let parts = 2 * self.holdings.counts.names() / self.tuning.index.cell_names as u64;
+        let (mask, runs) = (u64::MAX >> parts.max(1).ilog2(), &self.holdings.index.runs);
+        let mask = if last - first < mask / 2 { mask } else { 0 };
+        Span {
+            first: (first & !mask).max(runs.span_at(first).first),
+            last: (last | mask).min(runs.span_at(last).last),
+        }
     }
 
     /// Frees what has not been used for a while, but for the names in `kept`.

@@ -331,3 +331,16 @@ fn a_lost_index_is_made_with_one_read_of_each_list_unless_its_scratch_file_fails
         assert!(rig.bench.disk.files().all(|it| it.1.len() < 500_000), "the scratch file stays");
     }
 }
+
+#[test]
+fn many_small_ranges_in_order_take_few_reads() {
+    let mut rig = holding_with(10_000, many_segments());
+    let mut reads = 0;
+    for span in selvedge_store::Span::ALL.split(1024) {
+        if rig.store.pinned(span).is_err() {
+            reads += reads_during(&mut rig, Duration::from_millis(1)).len();
+        }
+        assert!(rig.store.pinned(span).is_ok());
+    }
+    assert!((1..50).contains(&reads), "{reads}");
+}
