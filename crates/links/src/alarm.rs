@@ -19,6 +19,8 @@ const SLACK: Duration = Duration::from_micros(500);
 /// puts its deadline off in every round, so that is done at most this often.
 const PUT_OFF_INTERVAL: Duration = Duration::from_micros(200);
 
+/// A task that always waits should use one too. While any of tokio's timers is pending, each sleep of
+/// the process sets and cancels a timer in the kernel.
 pub struct Alarm {
     timer: AsyncFd<OwnedFd>,
     set_for: Option<Instant>,
@@ -26,12 +28,19 @@ pub struct Alarm {
 }
 
 impl Alarm {
+    /// One that is not set.
     #[expect(deprecated, reason = "it is sound for an `OwnedFd`, and its successor is unsafe")]
     pub fn new() -> io::Result<Alarm> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Boottime, flags)?;
         let timer = AsyncFd::with_interest(timer, Interest::READABLE)?;
         Ok(Alarm { timer, set_for: None, set_at: Instant::now() })
+    }
+
+    /// Waits for `span`.
+    pub async fn sleep(&mut self, span: Duration) {
+        let until = Instant::now() + span;
+        std::future::poll_fn(|cx| self.poll(cx, until)).await
     }
 
     /// Ready if `until` has passed. Otherwise the task is woken by then.

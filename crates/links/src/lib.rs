@@ -19,6 +19,7 @@ mod trust;
 mod wake;
 mod wire;
 
+pub use alarm::Alarm;
 pub use clock::{Clock, random};
 pub use drive::{Next, drive};
 pub use faults::{Cut, Faults, PeerFaults};

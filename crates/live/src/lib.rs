@@ -24,8 +24,8 @@ pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
 pub use restored::mark_restored;
 pub use selvedge_links::{
-    Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults, TokenDigests,
-    Traffic, delivery, listen,
+    Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
+    TokenDigests, Traffic, delivery, listen,
 };
 
 /// What a launcher of many peers adds to their environment. A peer turns huge pages off by

@@ -3,7 +3,7 @@
 use super::options::Options;
 use crate::cli::{is_name, parse_seed, resolve_peer, resolve_seeds};
 use anyhow::Result;
-use selvedge_live::{Host, PeerHandle};
+use selvedge_live::{Alarm, Host, PeerHandle};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -57,7 +57,7 @@ impl Addresses {
     }
 
     /// Keeps the peer's address and seeds up to date, for as long as it runs.
-    pub async fn follow(mut self, peer: PeerHandle) -> Option<()> {
+    pub async fn follow(mut self, peer: PeerHandle, mut alarm: Alarm) -> Option<()> {
         // Only a peer that listens on every address can move to another by itself.
         let is_bound = self.advertise.ip().is_loopback() || !self.listen.ip().is_unspecified();
         let is_fixed = !is_name(&self.given) && is_bound;
@@ -66,7 +66,7 @@ impl Addresses {
             return None;
         }
         loop {
-            tokio::time::sleep(INTERVAL).await;
+            alarm.sleep(INTERVAL).await;
             // A peer that has a majority asks no seed, so a large fabric spares its name servers.
             let is_lost = peer.visit(|host| !host.peer().has_majority(host.now().time)).await?;
             let old_seeds = self.seeds.clone();

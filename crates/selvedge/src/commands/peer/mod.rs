@@ -183,7 +183,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
-    tokio::spawn(addresses.follow(handle.clone()));
+    tokio::spawn(addresses.follow(handle.clone(), selvedge_live::Alarm::new()?));
     let (tokens, accepted) = tokio::sync::watch::channel(credentials.tokens.clone());
     if let Some(file) = options.credentials.clone() {
         tokio::spawn(growth::follow(file, credentials.clone(), handle.clone(), tokens));
