@@ -40,6 +40,7 @@ Where groups run different programs it resolves about 3%, since a larger group k
 | The last crate at level 3 | −1.6%, −1.7%, +1.2% | Kept, for what it does to loops over bodies |
 | Dozing through reads | Not timed alone. The idle machines' share of the profile halved | Kept |
 | mimalloc never gives memory back | −2.6%, −2.3%, −0.2%, −1.8% | Dropped: a peer must shrink after a burst |
+| It gives memory back after 10 s, not 1 | −1.2%, 0%, −1.8% | Dropped: 2.6 MB more for each peer |
 | The heap in huge pages | −1%, −6% | Dropped: 8 MB more for each peer |
 | Shared code in huge pages | −1% | Dropped |
 | The sampled functions side by side, at level 3 | −1.7%, −0.7%, +1.2% | Dropped |
@@ -52,9 +53,20 @@ a query or an acknowledgement that an acting owner takes without writing; a fill
 
 A wrong start: sampling by process gave 14% to the scheduler, since the sampler sets a timer at each switch. Sampling by core does not.
 
+## Wake-ups that nobody needed
+
+The labels showed two. The first counts are the old limits of the simulator's tests of costs, which are set a little over what is measured. Each is for one kind of request with its upkeep.
+
+| Change | Wake-ups for each request |
+|---|---|
+| A receipt for a third copy is a quiet datagram, read within 200 ms. It is still sent twice, since a lost one could name a sound peer | A chunk write: 10.7 to 7.1 |
+| An owner ends its timer for resending once every member has answered | A role write: 13.2 to 10.9 |
+
+A task that looks at the peer's address always had a timer of tokio's pending, so each wait for the sockets set and cancelled one in the kernel. That was 0.6% of the profile, and the task now has a timer of its own.
+
 ## The pace of large bodies
 
-Direct bodies left at 200 Mbit/s at most, so 1 MiB took 42 ms. They now keep their trunk's pace up to 800 Mbit/s, in bursts of the same size. Nothing is sent again, so the receiver's socket must last while it is busy:
+Direct bodies left at 200 Mbit/s at most, so 1 MiB took 42 ms. They now keep their trunk's pace up to 800 Mbit/s, in bursts of 4 ms like the trunk's own. Nothing is sent again, so the receiver's socket must last while it is busy:
 a trunk's end whose own socket has under 1.6 MB reports a lower pace, down to the old one. Simulated, on 48 peers without caches, seeds 1 and 2:
 
 | 1 MiB, ms | `ef8cb30d` | 200 Mbit/s | 800 Mbit/s |
@@ -69,7 +81,7 @@ So the cap cost the median, and the p99 is still about a tenth over.
 | Option | Estimated gain | Why not |
 |---|---|---|
 | Requests within a site as datagrams | None in CPU: a witness takes 123 µs by TCP and 134 as a datagram. About 1.6 packets a read | Bodies from several homes could overflow a reader's socket, and a loss would cost a poll |
-| A home does not say that a chunk is coming | 1.3%, and 0.4 packets | A dead home would cost its readers a far round trip, where it now costs a near one |
+| A home does not say that a chunk is coming | 1.3%, and 0.4 packets | A dead home would cost its readers a far round trip, and callers measure their site's load by that answer |
 | The third replica syncs with its next record | 2% | It is the one that commits when another is slow |
 | AES-GCM for pieces | 1.3% | It does not survive a repeated nonce |
 | Logs written in place | 1.5% | Recovery would have to find a log's end. Reads from the page cache are made in place already |

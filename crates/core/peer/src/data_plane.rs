@@ -576,10 +576,10 @@ impl DataPlane {
         owners.tick(cx, &mut ocx);
     }
 
-    pub fn deadline(&self) -> Time {
+    /// When any machine but the owners is due for a tick.
+    pub fn upkeep_deadline(&self) -> Time {
         let stall = self.stall.deadline(self.store.stalled_since(), self.store.tuning.stall_limit);
-        let machines =
-            self.pulls.deadline().min(self.anti_entropy.deadline()).min(self.owners.deadline());
+        let machines = self.pulls.deadline().min(self.anti_entropy.deadline());
         let machines = machines.min(self.handover.deadline());
         machines.min(self.store.deadline()).min(stall).min(self.disk_report.deadline())
     }

@@ -29,6 +29,8 @@ pub struct Dozing {
 
 #[derive(Clone, Copy)]
 struct Doze {
+    /// That of the owners, and that of all else.
+    owners: Time,
     deadline: Time,
     until: Time,
 }
@@ -59,7 +61,7 @@ impl Dozing {
 
     /// The data plane, if it may have work.
     pub fn awake(&mut self, now: Time) -> Option<&mut DataPlane> {
-        self.doze.take_if(|doze| now >= doze.until);
+        self.doze.take_if(|doze| now >= doze.until.min(doze.owners));
         self.doze.is_none().then_some(&mut self.plane)
     }
 
@@ -75,10 +77,15 @@ impl Dozing {
     /// Call it once all is flushed. Gives the data plane's deadline.
     pub fn doze(&mut self, now: Time) -> Time {
         let begin = || {
-            let deadline = self.plane.deadline().min(self.plane.health.deadline());
-            Doze { deadline, until: deadline.min(now + LONGEST_DOZE) }
+            let deadline = self.plane.upkeep_deadline().min(self.plane.health.deadline());
+            Doze {
+                owners: self.plane.owners.deadline(),
+                deadline,
+                until: deadline.min(now + LONGEST_DOZE),
+            }
         };
-        self.doze.get_or_insert_with(begin).deadline
+        let doze = self.doze.get_or_insert_with(begin);
+        doze.deadline.min(doze.owners)
     }
 
     /// What it asks of the rest of the peer, to be taken.
@@ -112,8 +119,11 @@ impl Dozing {
     }
 
     pub fn on_replication(&mut self, cx: &mut Cx, from: PeerId, message: ReplicationMessage) {
-        if !matches!(message.step, Step::State { .. }) {
-            self.wake();
+        match message.step {
+            // It leaves at once, or when a sync ends that its record has begun.
+            Step::DirectReply(_) => return self.plane.on_replication(cx, from, message),
+            Step::State { .. } => {}
+            _ => self.wake(),
         }
         self.for_owner(cx, &message.role.clone(), |it, cx| it.on_replication(cx, from, message));
     }
@@ -132,10 +142,9 @@ impl Dozing {
         let before = self.doze.and_then(|_| state(&self.plane));
         input(&mut self.plane, cx);
         self.doze.take_if(|_| before.is_none() || state(&self.plane) != before);
-        if let Some(Doze { deadline, until }) = &mut self.doze {
+        if let Some(doze) = &mut self.doze {
             cx.mark("owner-dozes-on");
-            *deadline = self.plane.owners.deadline().min(*deadline);
-            *until = (*until).min(*deadline);
+            doze.owners = self.plane.owners.deadline();
         }
     }
 
@@ -211,7 +220,7 @@ mod tests {
         let cx = &mut Cx { now: Time(0), wall_ms: 0, sender: Sender::default(), rng, probe, out };
         let mut it = Dozing::new(DataPlane::open(cx, view, Registry::stock(), &Tuning::default()));
         let (now, later) = (cx.now, cx.now + LONGEST_DOZE);
-        let doze = Some(Doze { deadline: Time::NEVER, until: later });
+        let doze = Some(Doze { owners: Time::NEVER, deadline: Time::NEVER, until: later });
         let hash = Hash::of(b"");
         for (kind, wakes) in [
             (RequestKind::GetCached { hash, homes: 1, may_fetch: true }, false),
@@ -233,7 +242,8 @@ mod tests {
 
         // Another machine's ticks reach it now and then, however often it begins a new doze.
         let ticks = [now, now, later].map(|at| {
-            it.doze = Some(Doze { deadline: Time::NEVER, until: at + LONGEST_DOZE });
+            it.doze =
+                Some(Doze { owners: Time::NEVER, deadline: Time::NEVER, until: at + LONGEST_DOZE });
             it.for_tick(at).is_some()
         });
         assert_eq!(ticks, [true, false, true]);

@@ -173,6 +173,8 @@ pub enum Manner {
     Routine,
     /// The same, and it need not wake its receiver, which reads it when it next looks.
     Quiet,
+    /// Like [`Manner::Tells`], but as a datagram it wakes nobody either.
+    Mentions,
 }
 
 impl Manner {

@@ -35,7 +35,7 @@ fn of_a_chunk_read() {
 
 #[test]
 fn of_a_chunk_write() {
-    holds("chunk_put", [7.3, 45.0, 10.7]);
+    holds("chunk_put", [7.3, 45.0, 7.4]);
 }
 
 #[test]
@@ -46,5 +46,5 @@ fn of_a_role_read() {
 
 #[test]
 fn of_a_role_write() {
-    holds("role_write", [9.2, 20.2, 13.2]);
+    holds("role_write", [9.2, 20.2, 11.4]);
 }

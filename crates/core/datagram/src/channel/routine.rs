@@ -52,10 +52,14 @@ impl Channel {
         self.routine.passage.is_open()
     }
 
-    /// Adds a frame of the control lane. Its datagram is quiet if all its frames are.
+    /// Adds a beat or a proof.
     pub fn push_routine(&mut self, cx: &mut Cx, send: Outgoing, is_quiet: bool) {
+        self.push_control(cx, send, is_quiet, cx.now < self.routine.doubled_until);
+    }
+
+    /// Adds a frame of the control lane. Its datagram is quiet if all its frames are.
+    pub fn push_control(&mut self, cx: &mut Cx, send: Outgoing, is_quiet: bool, is_doubled: bool) {
         let was_quiet = self.draft(Lane::Control).flags.is_quiet;
-        let is_doubled = cx.now < self.routine.doubled_until;
         self.push(cx, send, Terms { is_doubled, ..Terms::default() });
         let draft = self.draft(Lane::Control);
         draft.flags.is_quiet = is_quiet && (was_quiet || draft.frames.len() == 1);

@@ -87,13 +87,17 @@ impl Paths {
     pub(super) fn send_direct(&mut self, cx: &mut Cx, view: &View, forward: Forward, body: Bytes) {
         let Some((peer, site)) = member_at(view, forward.to) else { return };
         let inner = forward.inner(Default::default());
-        let asks = inner.open().is_ok_and(|envelope| envelope.manner.asks());
+        let manner = inner.open().map_or(Manner::Ordered, |envelope| envelope.manner);
         let is_urgent = forward.is_urgent();
-        let round_trip = asks.then(|| self.trunks.distance(site).unwrap_or_default());
+        let round_trip = manner.asks().then(|| self.trunks.distance(site).unwrap_or_default());
         let terms = Terms { round_trip, is_doubled: !self.shortcuts.is_lossless(cx.now, site) };
         let bytes = cx.probe.size_of(&body);
         let Some(send) = self.last_hop(cx, view, Leg::Last, forward, body) else { return };
-        if bytes == 0 {
+        if bytes == 0 && manner == Manner::Mentions {
+            let send = Outgoing { lane: Lane::Control, ..send };
+            self.datagrams
+                .with(view, peer, |it, _| it.push_control(cx, send, true, terms.is_doubled));
+        } else if bytes == 0 {
             cx.mark("datagram-sent");
             let lane = if is_urgent { Lane::Control } else { send.lane };
             self.datagrams.push(cx, view, peer, Outgoing { lane, ..send }, terms);

@@ -316,6 +316,9 @@ impl Activation {
         }
         self.gate.note(from, last);
         self.commit(cx, ocx, shared);
+        if self.is_answered(ocx.store) {
+            self.resend_at = Time::NEVER;
+        }
         self.advance(cx, ocx, shared);
     }
 
@@ -381,6 +384,15 @@ impl Activation {
             generation,
             last,
         ));
+    }
+
+    /// Whether all that was sent has committed, and every member that is up has it.
+    fn is_answered(&self, store: &LocalStore) -> bool {
+        let sent = Some(Pos { generation: self.generation, index: self.gate.sent });
+        let mut members = config(store, self.slot).into_iter().flat_map(|config| &config.up);
+        self.acting().is_some()
+            && self.gate.commit == self.gate.sent
+            && members.all(|&peer| self.gate.has(peer) >= sent)
     }
 
     pub fn is_resending(&self) -> bool {

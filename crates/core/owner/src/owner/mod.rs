@@ -13,9 +13,8 @@ mod turns;
 
 use activation::Activation;
 use alloc::boxed::Box;
-use alloc::collections::{BTreeSet, BinaryHeap, VecDeque};
+use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{string::String, vec::Vec};
-use core::cmp::Reverse;
 use intake::Intake;
 use outbox::Target;
 use refusals::Refusals;
@@ -101,7 +100,7 @@ pub struct Owners {
     /// them.
     unborn: Table<SlotId, Vec<RoleId>>,
     /// An entry counts only while it equals its activation's `armed`.
-    timers: BinaryHeap<Reverse<(Time, RoleId)>>,
+    timers: BTreeSet<(Time, RoleId)>,
     /// No records are sent before this.
     next_batch: Time,
     wakeups: Wakeups,
@@ -140,9 +139,13 @@ impl Owners {
         input(activation, cx, ocx, &mut self.shared);
         self.acting += acts(activation);
         let deadline = activation.deadline();
-        if deadline < activation.armed {
+        // A commit ends the wait for a resend, whose timer would cost each write a wake-up.
+        let is_needless =
+            deadline > activation.armed && activation.armed <= cx.now + ocx.store.tuning.resend;
+        if deadline < activation.armed || is_needless {
+            self.timers.remove(&(activation.armed, role.clone()));
             activation.armed = deadline;
-            self.timers.push(Reverse((deadline, role.clone())));
+            self.timers.extend((deadline != Time::NEVER).then(|| (deadline, role.clone())));
         }
     }
 
@@ -343,9 +346,9 @@ impl Owners {
         }
         let mut due = Vec::new();
         while self.next_timer() <= cx.now {
-            due.extend(self.timers.pop());
+            due.extend(self.timers.pop_first());
         }
-        for Reverse((at, role)) in due {
+        for (at, role) in due {
             self.unload_if_idle(cx, ocx, &role);
             self.with(cx, ocx, &role, |it, cx, ocx, shared| {
                 if it.armed == at {
@@ -363,7 +366,7 @@ impl Owners {
     }
 
     fn next_timer(&self) -> Time {
-        self.timers.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
+        self.timers.first().map_or(Time::NEVER, |(at, _)| *at)
     }
 
     /// The generation in which the peer acts as the role's owner, and its last committed index.

@@ -115,7 +115,7 @@ impl Message for HealthMessage {
     fn manner(&self) -> Manner {
         match self {
             HealthMessage::Check(_) => Manner::Asks,
-            HealthMessage::Have(_) => Manner::Tells,
+            HealthMessage::Have(_) => Manner::Mentions,
             _ => Manner::Ordered,
         }
     }
