@@ -66,7 +66,7 @@ A task that looks at the peer's address always had a timer of tokio's pending, s
 
 ## The pace of large bodies
 
-Direct bodies left at 200 Mbit/s at most, so 1 MiB took 42 ms. They now keep their trunk's pace up to 800 Mbit/s, in bursts of 4 ms like the trunk's own. Nothing is sent again, so the receiver's socket must last while it is busy:
+Direct bodies left at 200 Mbit/s at most, so 1 MiB took 42 ms. They now keep their trunk's pace up to 800 Mbit/s, in bursts of the same size. Nothing is sent again, so the receiver's socket must last while it is busy:
 a trunk's end whose own socket has under 1.6 MB reports a lower pace, down to the old one. Simulated, on 48 peers without caches, seeds 1 and 2:
 
 | 1 MiB, ms | `ef8cb30d` | 200 Mbit/s | 800 Mbit/s |
@@ -74,7 +74,8 @@ a trunk's end whose own socket has under 1.6 MB reports a lower pace, down to th
 | Median | 26, 26 | 53, 53 | 24, 24 |
 | p99 | 151, 137 | 164, 153 | 168, 149 |
 
-So the cap cost the median, and the p99 is still about a tenth over.
+So the cap cost the median, and the p99 is still about a tenth over. Bursts of 4 ms of that pace saved 0.07 wake-ups a request, but the p99 was 196 and 167 ms against 159 and 161.
+At the higher pace a line sometimes overflows: 1,196 packets in one run of six.
 
 ## Not built
 

@@ -88,3 +88,4 @@ Roles' frames at first followed their pair's chunks onto the trunk, which double
 Stamps don't show how long a sealed datagram waits for the end of its sender's round. With processors 70 times slower, false alarms shut gates 15 times in 24 s.
 Allowing for eight times both hosts' usual delay left a few, since a lone long round does not show in an average. Now the adapter tells the core when its outputs have left.
 An asker takes its longest recent wait off the lateness, and a sender that has had one of 30 ms ignores alarms, its guests' too. The same run raises no alarm at all.
+That measure at first replaced the allowance, which was wrong: a busy host also delays packets in its drivers and tunnels, after they are sent and before they are stamped. The simulator has no such wait, so no test holds this.

@@ -61,6 +61,8 @@ pub struct Channel {
     routine: routine::Routine,
     /// Whether the other's last frame said that it is short of time.
     is_busy: bool,
+    /// How long it said that its frames wait.
+    delay: Duration,
     /// How long this process has lately kept sealed datagrams from leaving.
     pub(super) unsent_for: Duration,
     /// For each lane, whether the copy of its last datagram has yet to come.
@@ -94,6 +96,7 @@ impl Channel {
             ledger: Ledger::default(),
             routine: Default::default(),
             is_busy: false,
+            delay: Duration::ZERO,
             unsent_for: Duration::ZERO,
             owes_copy: [false; 3],
             drafts: Vec::new(),

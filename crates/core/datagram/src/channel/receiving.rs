@@ -12,6 +12,8 @@ use selvedge_types::{Cx, Duration, Time};
 /// A body that is this late raises an alarm. No queue gets longer than the second without passing the
 /// first, so what is later than that has met a pause, or a machine that had to be found first.
 const LATE: core::ops::Range<Duration> = Duration::from_millis(40)..Duration::from_secs(1);
+/// A busy host's drivers and tunnels may keep a packet so many times as long as its frames wait.
+const DELAYS_UNSEEN: u32 = 8;
 /// A process that reads its socket this late may have lost packets there.
 const UNREAD_FOR: Duration = Duration::from_millis(5);
 /// For how long pieces are small after a long datagram has vanished.
@@ -97,6 +99,7 @@ impl Channel {
         let (flags, receipt) = (opened.flags, opened.receipt);
         if let Some(Ok(envelope)) = opened.frames.first().map(Frame::open) {
             self.is_busy = envelope.sender.is_overloaded() || envelope.sender.is_late();
+            self.delay = envelope.sender.delay();
         }
         let (mut settled, mut has_passed) = (Settled::default(), false);
         if lane == Lane::Control {
@@ -117,7 +120,8 @@ impl Channel {
         // Both hosts' waits are left out, so that a busy processor does not pass for a full line.
         let on_hosts = Duration::from_millis(flags.held_ms.into()) + waited.unwrap_or_default();
         // The other discounts the alarm by how long its own datagrams have waited to leave.
-        let on_hosts = on_hosts + self.unsent_for;
+        let on_hosts =
+            on_hosts + self.unsent_for + DELAYS_UNSEEN * (self.delay + cx.sender.delay());
         let late = settled.timed.filter(|&(earliest, _)| {
             LATE.contains(&(arrived - (earliest + on_hosts)))
                 && !self.is_busy
