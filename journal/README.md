@@ -99,6 +99,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Bodies go direct while their trunk allows it](direct-bodies.md)
 - [Homes on thin uplinks](homes.md)
 - [One delay, and a window at the caller](one-delay-and-a-callers-window.md)
+- [Shortages that pass](shortages-that-pass.md)
 - [Control first, and background work last](control-first.md)
 
 ### Testing and tools

@@ -140,3 +140,29 @@ impl Delays {
         self.with(now, view, peer) > LATE
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time(0) + Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn silence_at_many_sites_or_after_its_own_pause_is_a_stall_but_not_for_long() {
+        let mut delays = Delays::default();
+        let looks = [(0, 1), (10, 2), (20, 1), (30, 3), (40, 1), (1500, 1), (3000, 4)];
+        let stalls = looks.map(|(ms, site)| delays.is_stall(at(ms), SiteId(site)));
+        assert_eq!(stalls, [false, false, false, true, true, false, false]);
+        delays.on_read(at(9000), at(8500));
+        assert!(delays.is_stall(at(9001), SiteId(1)) && !delays.is_stall(at(10_500), SiteId(1)));
+    }
+
+    #[test]
+    fn lateness_that_no_answer_renews_stops_excusing_silence() {
+        let mut delays = Delays::default();
+        delays.on_lateness(at(0), 100 * LATE);
+        assert!(delays.is_lateness_common(at(1000)) && !delays.is_lateness_common(at(4000)));
+    }
+}

@@ -20,8 +20,12 @@ fn scenario(fabric: &str, host: &str) -> Scenario {
 }
 
 fn run(scenario: &Scenario, threads: usize) -> Run {
+    run_seed(scenario, 1, threads)
+}
+
+fn run_seed(scenario: &Scenario, seed: u64, threads: usize) -> Run {
     let options = Options { threads, ..Options::default() };
-    let run = Simulator::new(Registry::stock()).run_with(scenario, 1, options).unwrap();
+    let run = Simulator::new(Registry::stock()).run_with(scenario, seed, options).unwrap();
     assert!(run.report.ok, "{:?}", run.report.violations);
     run
 }
@@ -177,10 +181,10 @@ fn roles_on_a_saturated_machine_get_owners_in_time() {
         sim.cpu_cost_percent = 3600
         sim.host = { machine_cores = 4, packet_us = 300, handshake_us = 7200 }
     "#;
-    let (scenario, options) = (Scenario::parse(text).unwrap(), Options::default());
-    let report = Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap().report;
-    let is_late = |it: &Violation| matches!(it.promise, Promise::Convergence | Promise::Liveness);
-    assert!(report.violations.iter().all(is_late), "an answer was wrong");
-    assert!(report.longest_role_gap_ms <= 30_000.0, "a role waited for over 30 s");
-    assert!(report.ok, "{report}");
+    let scenario = Scenario::parse(text).unwrap();
+    // Dials that feed the overload take this near to the promised 30 s on one seed in three.
+    crate::support::each_seed(1..9, |seed| {
+        let report = run_seed(&scenario, seed, 1).report;
+        assert!(report.longest_role_gap_ms <= 22_000.0, "seed {seed}: {report}");
+    });
 }
