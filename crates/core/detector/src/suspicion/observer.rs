@@ -17,11 +17,6 @@ const SECOND_OPINIONS: u32 = 3;
 /// A late peer may be silent for so many times its delay longer, since its queue may be growing.
 const DELAYS_FORGIVEN: u32 = 16;
 
-const HARMLESS_LAG: Duration = Duration::from_millis(10);
-const DEFERENCE_PER_LAG: u32 = 200;
-/// A starved peer repeats a suspicion so many times before it dials more aggregators.
-const STARVED_REPEATS: u32 = 4;
-
 /// A way round is looked for from this long before a suspicion. Most pauses end sooner.
 const DETOUR_LEAD: Duration = Duration::from_millis(1900);
 
@@ -33,13 +28,6 @@ const OVERDUE: Duration = Duration::from_millis(50);
 /// the next beat misses it as soon as all would have, and two reporters make a conviction.
 fn period(dcx: &DetectorCx) -> Duration {
     dcx.tuning.beat * if dcx.view.up_count() > dcx.scale.alternate_beats { 2 } else { 1 }
-}
-
-/// For how long a late peer of a large fabric leaves a silence to the monitors of sites. If a site is
-/// gone, the dials of all its peers' neighbours would starve the aggregators, who make the next view.
-fn deference(dcx: &DetectorCx) -> Duration {
-    let lag = dcx.local_health.lag().saturating_sub(HARMLESS_LAG) * dcx.is_large().into();
-    (lag * DEFERENCE_PER_LAG).min(2 * dcx.tuning.longest_pause)
 }
 
 #[derive(Clone)]
@@ -87,7 +75,7 @@ impl Subject {
         // Marking a late peer down, and up again, would cost its host two more views.
         let pause = dcx.tuning.longest_pause;
         let pause = pause + (self.delay * DELAYS_FORGIVEN).min(pause);
-        let limit = self.silent_from + expected + pause + dcx.timeout_slack().max(deference(dcx));
+        let limit = self.silent_from + expected + pause + dcx.timeout_slack();
         if self.refused { self.next_suspicion } else { limit.max(self.next_suspicion) }
     }
 }
@@ -271,8 +259,6 @@ impl Observer {
         }
         if !suspected.is_empty() {
             self.rests_until = cx.now + (4 * dcx.local_health.lag()).min(2 * dcx.tuning.repeat);
-            let repeats =
-                if dcx.local_health.is_starved() { repeats / STARVED_REPEATS } else { repeats };
             let last = self.is_last(dcx).then_some(dcx.me);
             for aggregator in aggregators(&dcx.view, repeats, cx.rng).into_iter().chain(last) {
                 dcx.send(cx, aggregator, DetectorMessage::Suspect(suspected.clone()));

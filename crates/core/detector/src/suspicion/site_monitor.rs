@@ -269,11 +269,10 @@ impl SiteMonitor {
             Phase::Challenged { at } => {
                 cx.mark("watch-site-challenge-missed");
                 renewer.want(dcx, cx.now);
-                // A jittery path earns a longer timeout. On a late host the jitter is mostly its lag.
+                // A jittery path earns a longer timeout.
                 let jitter = self.round_trip.map_or(Duration::ZERO, |(_, spread)| spread * 8);
                 (self.phase, self.next_round) = (Phase::Proving { at }, cx.now);
-                self.phase_ends =
-                    cx.now + dcx.tuning.site_timeout + jitter.max(dcx.timeout_slack());
+                self.phase_ends = cx.now + dcx.tuning.site_timeout + jitter + dcx.timeout_slack();
             }
             Phase::Proving { at } | Phase::Unproven { at } if renewer.proven_since() < Some(at) => {
                 (self.phase, self.phase_ends) = (Phase::Unproven { at }, Time::NEVER);
