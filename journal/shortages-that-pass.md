@@ -15,7 +15,7 @@ This entry is also a check of [the window](one-delay-and-a-callers-window.md) an
 | A path's queue moves when its parts arrive | They may be behind another path's on one line. A read failed so once the router's tests met the window | It moves until a later part has passed them |
 | A stall makes no work | After 0.5 s each caller dialled each stalled peer, and the echo kept it off datagrams for 10 s | Silence at three sites, or a process's own pause, puts searches off for 1.5 s. Answers by datagram afterwards rose from a third of the usual to half, so something else still moves them |
 | Hosts see their own delay | Not where packets queue in a tunnel | The mean lateness of answers counts too. Its gain was not measured |
-| A second opinion ends after three suspicions | With no majority none is sent. Starved peers dialled 30 crashed ones 950 times a second, which kept them starved | A starved peer leaves that to others. On the saturated machine, ten seeds' gaps fell from 12.5–30.0 s to 12.0–16.4 |
+| A second opinion ends after three suspicions | With no majority none is sent. Starved peers dialled 30 crashed ones 950 times a second, which kept them starved | A starved peer leaves that to others. On the saturated machine, ten seeds' gaps fell from 12.5–30.0 s to 12.0–16.4. A later build had one of 23 |
 | A peer's first comparisons are quick | On a late host, health said `healthy` for 14 s while a late founder lacked a record | It says that it has yet to compare. Slots whose first round has not begun, in a large roster, are still not counted |
 | Background work costs by the frame | A returned peer spent 18% of its CPU retrying rounds that only waited for their turn, and 11% on looks at its readiness | The retries went, and fewer looks left 7%: with a site lost at 12,000 a second, timely answers rose from 2,650 and 3,290 to 3,910. The looks were then made cheap |
 
@@ -53,4 +53,9 @@ At 76% busy, neither those pauses nor stalls with a site's loss refuse anything.
 
 - **Chunks on full lines** take over 3 s on two seeds of twelve. Callers that stay just under 128 in flight are never refused, and their reads wait at a cache for up to 4.8 s.
   Warier growth of the others' limit left one seed of twelve, and served 2% less. Refusing reads that had waited a second in the caller's own queue changed nothing. Neither was kept.
+- **1,000 peers on slow hosts that lose a fifth** broke the promise of 30 s on all six seeds that were run, with gaps of 23 to 56 s and up to 63 running peers marked down. An earlier build kept it on one seed, at five times that load; whether the load or the build differs is unknown.
+  The site's monitors took 6 to 8 s, and by then its peers' neighbours sent 7,000 suspicions a second to ever more aggregators.
+  The commit "Have late observers leave a silent site to its monitors" brought the view from 12 s to 2, and one seed's gap to 5.8 s. But three seeds of four then never settled, so it was taken back. That build had others' changes too.
+  The return is the harder part: views keep coming every 3.5 s, and a fifth of the requests are still refused after the load falls.
+- Full lines were not run live.
 - Handshakes have no budget, and no older threshold was deleted.

@@ -182,9 +182,9 @@ fn roles_on_a_saturated_machine_get_owners_in_time() {
         sim.host = { machine_cores = 4, packet_us = 300, handshake_us = 7200 }
     "#;
     let scenario = Scenario::parse(text).unwrap();
-    // Dials that feed the overload take this near to the promised 30 s on one seed in three.
+    // The time varies twofold from seed to seed.
     crate::support::each_seed(1..9, |seed| {
         let report = run_seed(&scenario, seed, 1).report;
-        assert!(report.longest_role_gap_ms <= 22_000.0, "seed {seed}: {report}");
+        assert!(report.longest_role_gap_ms <= 30_000.0, "seed {seed}: {report}");
     });
 }

@@ -128,3 +128,21 @@ fn very_thin_lines_are_free_again_after_a_flood_of_small_chunks() {
     let after = &run.report.goodput.phases[3].all;
     assert!(after.timely == after.sent, "the lines stayed full: {after:?}");
 }
+
+#[test]
+#[ignore = "takes two minutes"]
+#[should_panic(expected = "seed 1")]
+fn known_issue_a_thousand_overloaded_peers_take_over_30_s_to_get_over_a_sites_loss() {
+    passing_runs(
+        "name = 'thousand'
+        duration = '40s'
+        fabric = { peers = 1000, sites = 30, largest_site = 200, roles = 3000, slots = 8192, wan_rtt = ['10ms', '120ms'] }
+        load = { rate = 1500, preload_chunks = 1000, role_skew = 0.5, chunk_skew = 0.5, \
+            mix = { chunk_get = 70, chunk_put = 3, role_read = 20, role_write = 7 }, chunk_sizes = { 1KiB = 1, 4KiB = 1 } }
+        phase = [{ at = '2s', rate = 12000 }, { at = '6s', rate = 12000 }, { at = '8s', rate = 12000 }, \
+            { at = '25s', rate = 1500 }, { at = '28s', rate = 1500 }]
+        fault = [{ at = '8s', kind = 'power_loss', who = 'site:0', lasts = '10s' }]
+        sim = { stand_ins = true, cpu_cost_percent = 300, host = { peers = 16, slowness_percent = [700, 1000], \
+            packet_us = 55, megabyte_us = 3400, handshake_us = 800, view_us = 1000 } }",
+    );
+}
