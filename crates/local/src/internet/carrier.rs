@@ -16,7 +16,8 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// The name of the threads.
 pub const RELAY_THREAD: &str = "relay";
-const CORES_FOR_A_THREAD: usize = 4;
+/// The relay can need over a quarter of a busy machine, and a full thread passes for a full line.
+const CORES_FOR_A_THREAD: usize = 2;
 /// Threads wake for held packets at multiples of this, so a packet may be this late.
 const GRAIN: Duration = Duration::from_micros(250);
 /// How soon an idle thread sees that the relay has stopped.
