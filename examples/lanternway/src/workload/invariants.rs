@@ -16,10 +16,15 @@ pub(super) async fn check(user: &User, mesh: Mesh, records: Vec<Record>) -> Verd
         merge(&mut all.published, record.published);
         merge(&mut all.requested, record.requested);
         merge(&mut all.completed, record.completed);
+        for (dataset, seen) in record.newest_seen {
+            let newest = all.newest_seen.entry(dataset).or_default();
+            *newest = seen.max(*newest);
+        }
     }
     let deadline = user.now() + TIMEOUT;
     let datasets = all.published.iter().map(|(dataset, published)| {
-        by(user, deadline, move || check_dataset(user, mesh, dataset, published))
+        let seen = all.newest_seen.get(dataset).copied().unwrap_or(0);
+        by(user, deadline, move || check_dataset(user, mesh, dataset, published, seen))
     });
     futures_util::future::try_join_all(datasets).await?;
     let none = Tries::default();
@@ -65,6 +70,7 @@ async fn check_dataset(
     mesh: Mesh,
     dataset: &str,
     published: &Tries<Version>,
+    seen: u64,
 ) -> Result<(), Setback> {
     let version = match user.datasets().resolve(dataset, None).await {
         Err(Error::NotFound(_)) if published.done.is_empty() => return Ok(()),
@@ -81,11 +87,17 @@ async fn check_dataset(
         require!(kept == wanted, "{dataset}@{number} is {kept:?} in place of {wanted:?}");
         files::verify(user, dataset, number).await?;
     }
-    let announced = user.call(mesh.indexer(dataset).refresh(dataset.into())).await?.announced;
+    let indexed =
+        user.call(mesh.indexer(dataset).latest(dataset.into())).await?.unwrap_or_default();
+    require!(
+        (seen..=version).contains(&indexed.version),
+        "{dataset} had version {seen} in its index, and has {indexed:?}"
+    );
     let audit = user.call(mesh.scheduler(dataset).report(dataset.into())).await?;
     require!(
-        (audit.releases, audit.audited, audit.damaged.len()) == (announced, version, 0),
-        "{dataset} is at version {version}, and its scheduler has {audit:?}"
+        (audit.releases, audit.audited, audit.damaged.len())
+            == (indexed.announced, indexed.version, 0),
+        "{dataset} has {indexed:?} in its index, and its scheduler has {audit:?}"
     );
     Ok(())
 }
