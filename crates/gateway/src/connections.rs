@@ -226,6 +226,10 @@ impl Connections {
         lock(&self.open).connections.len() >= self.budgets.connections
     }
 
+    pub fn reply_budget(&self) -> usize {
+        self.budgets.reply_bytes
+    }
+
     pub fn remove(&self, connection: &Connection) {
         lock(&self.open).close(connection.number);
     }

@@ -13,6 +13,7 @@ mod public;
 mod reply;
 mod routes;
 mod server;
+mod sharing;
 mod upload;
 
 pub use certificate::https;
@@ -36,6 +37,7 @@ pub struct Gateway {
     cap: Option<capped::Cap>,
     metrics: Metrics,
     turnstile: patron::Turnstile,
+    sharing: sharing::Sharing,
     has_public_reads: bool,
     is_parting: AtomicBool,
 }
@@ -51,6 +53,7 @@ impl Gateway {
             cap: None,
             metrics: Metrics::default(),
             turnstile: Default::default(),
+            sharing: sharing::Sharing::default(),
             has_public_reads: false,
             is_parting: AtomicBool::new(false),
         }

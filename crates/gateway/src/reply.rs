@@ -17,7 +17,11 @@ pub type Reply = Response<Either<Full<Bytes>, UnsyncBoxBody<Bytes, std::io::Erro
 /// A reply up to this size fits the socket's buffer, and needs no budget.
 const SMALL_BYTES: u64 = 128 << 10;
 /// About what a streamed reply holds in memory at a time.
-const STREAM_BYTES: u64 = 4 << 20;
+pub const STREAM_BYTES: u64 = 4 << 20;
+
+/// An extension of a streamed reply that holds fewer bytes than that.
+#[derive(Clone, Copy)]
+pub struct Holds(pub u64);
 
 pub const JSON: &str = "application/json";
 
@@ -50,7 +54,8 @@ pub fn try_charged(
     let stated = || reply.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
     let length = reply.body().size_hint().exact().or_else(stated);
     let Some(length) = length.filter(|&length| length > SMALL_BYTES) else { return Ok(reply) };
-    let charge = Arc::new(charge(length.min(STREAM_BYTES) as usize)?);
+    let most = reply.extensions().get().map_or(STREAM_BYTES, |&Holds(bytes)| bytes);
+    let charge = Arc::new(charge(length.min(most) as usize)?);
     let mut reply = reply.map(|body| {
         let keep = move |bytes| Bytes::from_owner(Charged { bytes, _charge: charge.clone() });
         let body = body.map_frame(move |frame| frame.map_data(&keep));

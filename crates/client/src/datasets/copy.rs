@@ -104,10 +104,9 @@ impl Copy {
     }
 
     /// Its file may have been replaced since.
-    fn read_piece(&self, hash: Hash) -> Option<Bytes> {
+    fn read_piece(&self, hash: Hash, mut bytes: Vec<u8>) -> Option<Bytes> {
         let piece = self.piece(hash)?;
         let (folder, name) = split(&self.found.paths[piece.path as usize]);
-        let mut bytes = vec![0; piece.bytes as usize];
         self.root.at(folder).ok()?.read(name).ok()?.read_exact_at(&mut bytes, piece.offset).ok()?;
         (Hash::of(&bytes) == hash).then(|| bytes.into())
     }
@@ -120,9 +119,11 @@ pub struct Beside(pub Client, pub Arc<Copy>);
 impl Fabric for Beside {
     async fn execute(&self, operation: Operation) -> Outcome {
         if let Operation::Get(hash) = operation
-            && self.1.piece(hash).is_some()
+            && let Some(piece) = self.1.piece(hash)
+            // Made here, or the allocator would keep such memory for each thread.
+            && let buffer = vec![0; piece.bytes as usize]
             && let copy = self.1.clone()
-            && let Some(bytes) = off_thread(move || copy.read_piece(hash)).await
+            && let Some(bytes) = off_thread(move || copy.read_piece(hash, buffer)).await
         {
             return Ok(Done::Chunk(bytes));
         }

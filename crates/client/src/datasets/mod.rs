@@ -14,6 +14,7 @@ use crate::Client;
 use selvedge_dataset::{Datasets, Fabric};
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, Hash, PinId};
+use tokio::sync::Semaphore;
 
 impl Client {
     /// Lists, reads, publishes and retires datasets. For folders on disk, see
@@ -42,6 +43,12 @@ impl Fabric for Client {
 
 /// Runs `work` where it may wait for a disk.
 async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let ended = tokio::task::spawn_blocking(work).await;
-    ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    // More threads only wait for each other in the file system, and each keeps memory of its own.
+    static THREADS: Semaphore = Semaphore::const_new(16);
+    // A read that is ahead of its file is not polled, so the turn must not be its own.
+    let ended = tokio::spawn(async {
+        let _turn = THREADS.acquire().await;
+        tokio::task::spawn_blocking(work).await
+    });
+    ended.await.flatten().unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

@@ -7,6 +7,7 @@ use crate::auth::Granted;
 use crate::connections::Connection;
 use crate::error::Error;
 use crate::reply::{self, Reply};
+use crate::sharing::Reads;
 use crate::{Gateway, public};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
@@ -25,6 +26,10 @@ const VERSION: HeaderName = HeaderName::from_static("selvedge-version");
 /// How many of a file's pieces are under way at once.
 const WINDOW: usize = 24;
 
+/// The same once readers would take an eighth of the replies' budget, so that a crowd fits in the rest.
+const CROWDED_WINDOW: usize = 2;
+const CROWDED_BYTES: u64 = 384 << 10;
+
 /// The most names in one answer.
 pub const PAGE: usize = 1000;
 
@@ -32,11 +37,23 @@ pub const PAGE: usize = 1000;
 const LAST_SECOND: i64 = 253_402_300_799;
 
 #[derive(Clone)]
-pub struct Peer(PeerHandle, Arc<View>);
+pub struct Peer {
+    handle: PeerHandle,
+    view: Arc<View>,
+    /// The inner count is that of the requests.
+    #[allow(clippy::redundant_allocation)]
+    reads: Arc<Arc<Reads>>,
+    is_crowded: bool,
+}
 
 impl Fabric for Peer {
-    fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
-        self.0.execute(operation)
+    async fn execute(&self, operation: Operation) -> Outcome {
+        match operation {
+            Operation::Get(hash) if self.lists_takedown(&hash) == Some(false) => {
+                self.reads.get(hash, || self.handle.execute(operation)).await
+            }
+            _ => self.handle.execute(operation).await,
+        }
     }
 
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send {
@@ -44,7 +61,7 @@ impl Fabric for Peer {
     }
 
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
-        Some(self.1.check_not_deleted(hash, PinId::PERMANENT).is_err())
+        Some(self.view.check_not_deleted(hash, PinId::PERMANENT).is_err())
     }
 }
 
@@ -55,7 +72,11 @@ pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
 }
 
 pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
-    Ok(Datasets(Peer(gateway.caller(), gateway.view().await?)))
+    let (handle, view) = (gateway.caller(), gateway.view().await?);
+    let budget = gateway.connections.reply_budget();
+    let reads = gateway.sharing.join(budget / 4);
+    let is_crowded = Arc::strong_count(&reads) * reply::STREAM_BYTES as usize > budget / 8;
+    Ok(Datasets(Peer { handle, view, reads: Arc::new(reads), is_crowded }))
 }
 
 /// Lets any page read `reply`, and keeps a published one from doing harm.
@@ -162,8 +183,13 @@ pub async fn file(
     let mut reply = match unchanged(head, hash)?.or(by_date) {
         Some(reply) => reply,
         None => {
-            let (reply, range) = files::begin(head, hash, file.bytes())?;
-            let pieces = futures_util::StreamExt::boxed(datasets.read(file, range, WINDOW).await?);
+            let (mut reply, range) = files::begin(head, hash, file.bytes())?;
+            let mut window = WINDOW;
+            if datasets.0.is_crowded {
+                window = CROWDED_WINDOW;
+                reply.extensions_mut().insert(reply::Holds(CROWDED_BYTES));
+            }
+            let pieces = futures_util::StreamExt::boxed(datasets.read(file, range, window).await?);
             files::stream(head, hash, reply, pieces).await?
         }
     };
