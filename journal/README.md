@@ -56,6 +56,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A check of datasets](datasets-checked.md)
 - [A publisher asks the holders about every chunk](datasets-ask-the-holders.md)
 - [Python publishes a tar archive, and the gateway cuts it](datasets-from-python.md)
+- [Datasets, measured](datasets-measured.md)
 - [Datasets over S3](datasets-over-s3.md)
 
 ### Roles

@@ -7,7 +7,7 @@ The fabric stored single files by hash. It had no paths, listings or "latest", a
 ## The design
 
 Files are cut by content with FastCDC, into pieces of about 128 KiB. A file of up to 4 KiB lies in its folder's page. Folders are sorted pages of about 32 KiB, cut by a hash of the name,
-and each folder has pages of its own, so a rename rewrites only its parent's. **These sizes are first choices. The trade-off of small pieces against few requests is not measured yet.** Readers take any sizes.
+and each folder has pages of its own, so a rename rewrites only its parent's. These sizes were first choices, and were [measured later](datasets-measured.md). Readers take any sizes.
 
 A pin takes a view, so 16 catalog roles share the datasets, each with one current pin. To free space a catalog makes a new pin, carries its kept versions to it without moving bodies, and drops the old one.
 The walk's stack is in the role's state, so it goes on after a failover.
