@@ -46,7 +46,7 @@ All are from optimised development builds on four cores, with folders in memory,
 | Tiny writes | 80% | 47; 63; 62%. Spinning: 76; 63% | **No** |
 | A refill, spinning, MB/s | 105 | 111; 99; 103, alternated with 34; 38; 37 before, and beside another refill. Alone, 115 | About |
 | From one source | 105 | 92, and 28 before | **No** |
-| With stored indexes: 400,000 chunks of 16 KiB | 105 | About 3 before small ranges were read together. Not run since | Unknown |
+| With stored indexes: 400,000 chunks of 16 KiB | 105 | 86 over the first 25 s of one run, after 12 s for the names | **No** |
 | With 100 million | 105 | About 100 at best (E) | Unknown |
 | On a fast disk | 70% | 448, in one run with all three peers on the four cores | Unknown |
 | Reads' p99 beside a refill, ms, at 30 and 60 a second | Twice | 21 to 33; 28 to 55. None refused. The refill then gets 11 and 9 MB/s | Yes |
