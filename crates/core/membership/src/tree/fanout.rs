@@ -178,7 +178,10 @@ impl Fanout {
                 1 => on.tuning.delegates + usize::from(is_decision),
                 _ => 2,
             };
-            let width = width.min(branch.members.len());
+            // No home passes the news to its whole group merely as a spare.
+            let weakness = |peer| self.view.weakness(peer) * u8::from(self.rounds == 1);
+            let is_fit = |&&peer: &&PeerId| weakness(peer) <= weakness(branch.members[0]);
+            let width = branch.members.iter().take(width).take_while(is_fit).count();
             branch.spare = branch.members.len() - width;
             (0..width).for_each(|_| self.send(cx, on.addresses, at));
         }
