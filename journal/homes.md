@@ -48,6 +48,7 @@ the live run of the crowd had three cores for 108 peers, and measured those. It 
 - **Trains answered on links** could not measure a line that was already full. The witness now times them, and answers in datagrams.
 - **Every peer of a small site measuring** made 246 views in 35 s, as two findings took turns.
 - **A marker that was held up** made a lossy path seem thin. A stretch now counts only if the next marker has not passed it.
+- **Insisting on three trains.** On seed 8 of the blackout, a home behind NAT got one through before its line filled, and was never listed. Seven running peers were marked down. One clear train now does.
 - **Measuring on starved hosts.** With 108 live peers on three cores, lines of 1.5 Mbit/s were found to have 1.1 to 3.6, and each finding took a view. A late host now measures nothing.
 - **Referrals alone** left a p99 of 11 s: a fetch deep in the tree seemed stuck after 2 s, so each of its readers fetched a copy. Caches drawn at random then gave 3.5 to 5.4 s, and two readers for each in turn 3.0 to 3.7.
 - **Waiting for a delay of 50 ms** before sparing searches: a full line of 8 Mbit/s adds 49. Probes then took frames off their trunks, and the flood outlasted itself on four seeds of six. Now on none.

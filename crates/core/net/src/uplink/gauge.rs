@@ -18,6 +18,8 @@ const MARKERS: u8 = 2 * (STRETCHES + 1);
 const STRETCH_BYTES: u64 = PACKETS as u64 * (Gauge::PADDING_BYTES as u64 + 95) + 100;
 /// A measurement rests on so many stretches.
 const SAMPLES: usize = 9;
+/// A stretch takes this long at about 10 Mbit/s.
+const CLEAR_STRETCH_US: u32 = 3000;
 
 /// The time between trains. It doubles once so many have brought nothing, as where UDP is blocked.
 const SPACING: Duration = Duration::from_millis(250);
@@ -109,9 +111,12 @@ impl Gauge {
 
     /// Takes a witness's word. The view has the line as `listed`.
     pub fn on_spread(&mut self, cx: &mut Cx, spread: Spread, listed: Option<Speed>) {
-        self.samples.iter_mut().for_each(|samples| samples.push(spread));
-        self.vain_trains = 0;
-        if let Some(samples) = self.samples.take_if(|samples| samples.len() == SAMPLES) {
+        let Some(samples) = &mut self.samples else { return };
+        samples.push(spread);
+        (self.vain_trains, self.due) = (0, self.due.min(cx.now + SPACING));
+        if let Some(samples) =
+            self.samples.take_if(|samples| samples.len() == SAMPLES || are_clear(samples))
+        {
             self.conclude(cx.now, &samples, listed);
             cx.mark(if self.finding == Some(None) { "line-is-ample" } else { "line-is-thin" });
         }
@@ -133,6 +138,15 @@ impl Gauge {
         let was_doubted = core::mem::replace(&mut self.is_doubted, is_doubted);
         self.finding = Some(if is_doubted && !was_doubted { listed } else { finding });
     }
+}
+
+/// Whether a train's worth of long stretches agree within a tenth, as no chance delays do. Such a
+/// line may be too full for another train by the time that it leaves.
+fn are_clear(samples: &[Spread]) -> bool {
+    let least = samples.iter().map(|it| it.stretch_us).min().unwrap_or(0);
+    samples.len() >= STRETCHES.into()
+        && least >= CLEAR_STRETCH_US
+        && samples.iter().all(|it| it.stretch_us - least <= least / 10)
 }
 
 /// The mean of the middle half.
