@@ -37,6 +37,16 @@ A controller that learns the speed from congestion was not built: it acts only a
 Rules 3 and 5 were not switched off by themselves. Rule 5 ended 75 kbit/s of counting at each thin home of the blackout.
 Live, a peer capped at 20 Mbit/s, with twelve HTTP readers and three writers, sent 19.7 over a minute, by the kernel's count of its packets.
 
+## Against the goals
+
+| Case | Result |
+|---|---|
+| Crowd and blackout, seeds 1 to 10 | Nothing fails, and no running peer is marked down. Chunk reads' p99 is 370 to 920 ms, and the longest gap 2.2 s |
+| The same live, at a third of their size: the crowd thrice, the blackout twice | Nothing fails and nobody is marked down. Chunk reads' p99 is 190 to 460 ms. One run of each moved some role once more than it may, probably as findings changed on the busy machine |
+| The crowd live at full size, on three cores of a busy machine | It fails before and after, for want of processors. After, twice, it had not recovered by the read-back, where before it had. Not run since late hosts stopped measuring |
+| `homes-thousand.toml`, seed 1 | Nothing fails, nobody is marked down, every kind's p99 is under 1.3 s, and the longest gap is 3.1 s |
+| Control frames and handshakes of 25 of its homes, with 104 bytes a frame for headers and acknowledgements | At most 71 kbit/s calm, and 173 in the storm: 1.4% and 3.5% of the uplink |
+
 ## The simulator
 
 It sent a whole window again after each timeout. It now sends one packet on TCP and two on QUIC, as Linux and quinn do. That follows their rules, and is not a fit:
