@@ -243,7 +243,9 @@ impl Node {
                     (net.is_lossless(from, self.id), wire.first_window());
                 let queued = process.links.queued(from, now);
                 let allowance = process.links.allowance(&wire, from).filter(|_| !lacks_quic);
-                let is_distant = net.is_far(from, self.id);
+                let is_distant = net.is_far(from, self.id)
+                    && Duration::from_nanos(2 * net.latency(from, self.id))
+                        >= selvedge_net::transport::DISTANT;
                 let quality = Quality {
                     is_distant,
                     lacks_quic,

@@ -57,6 +57,7 @@ impl Paths {
             Endpoint::Relayed { client, via } if Some(via) == self.me => {
                 self.distant_clients.contains(&client)
             }
+            _ if matches!(self.own, Endpoint::Client(_)) && !self.has_distant_link => false,
             _ => {
                 let member = self.view.as_ref().and_then(|view| member_at(view, to));
                 member.map(|(_, site)| site) != self.trunks.home

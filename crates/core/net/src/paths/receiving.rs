@@ -30,6 +30,7 @@ impl Paths {
     pub fn heard(&mut self, cx: &mut Cx, link: Endpoint, sender: Sender, quality: Quality) {
         (self.is_last_a_datagram, self.is_last_link_lossless) = (false, false);
         self.detours.last_heard = Some(link);
+        self.has_distant_link |= quality.is_distant;
         let Some(view) = &self.view else { return };
         let named = sender.peer.filter(|&peer| view.endpoint(peer) == Some(link));
         let Some(peer) = named.or_else(|| view.peer_at(link)) else {
