@@ -43,7 +43,7 @@ Live, a peer capped at 20 Mbit/s, with twelve HTTP readers and three writers, se
 |---|---|
 | Crowd and blackout, seeds 1 to 10 | Nothing fails, and no running peer is marked down. Chunk reads' p99 is 370 to 920 ms, and the longest gap 2.2 s |
 | The same live, at a third of their size: the crowd thrice, the blackout twice | Nothing fails and nobody is marked down. Chunk reads' p99 is 190 to 460 ms. One run of each moved some role once more than it may, probably as findings changed on the busy machine |
-| The crowd live at full size, on three cores of a busy machine | It fails before and after, for want of processors. After, twice, it had not recovered by the read-back, where before it had. Not run since late hosts stopped measuring |
+| The crowd live at full size, on three cores of a busy machine | It fails before and after, for want of processors. After, twice, it had not recovered by the read-back, where before it had. Once late hosts measured nothing it did recover, but roles had no owner for 56 s, where before none had lost one. The machine was busier and the relay had changed, so the cause is not known |
 | `homes-thousand.toml`, seed 1 | Nothing fails, nobody is marked down, every kind's p99 is under 1.3 s, and the longest gap is 3.1 s |
 | Control frames and handshakes of 25 of its homes, with 104 bytes a frame for headers and acknowledgements | At most 71 kbit/s calm, and 173 in the storm: 1.4% and 3.5% of the uplink |
 
