@@ -8,6 +8,7 @@ use super::layout::{self, Space};
 use super::messages::Sender;
 use super::overlay::{Direction, Span};
 use super::timers::Chore;
+use super::waiting;
 use crate::{Context, Result};
 use alloc::vec::Vec;
 use selvedge_types::operation::Invocation;
@@ -155,6 +156,7 @@ impl Context<'_> {
     fn remind(&mut self, mut round: Round) {
         let start = Space::Senders.key(&[], &round.next).into();
         let senders = self.store.scan(Span { start, ..Space::Senders.span() }, Direction::Up);
+        let senders = senders.take_while(|(key, _)| !waiting::is_note(key));
         let name = |key: &[u8]| Bytes::copy_from_slice(&key[Space::Senders.prefix().len()..]);
         let senders: Vec<_> =
             senders.take(BATCH + 1).map(|(key, it)| (name(key), it.clone())).collect();

@@ -6,6 +6,7 @@ use selvedge_role::{
     waiting_messages,
 };
 use selvedge_types::operation::Runaway;
+use selvedge_types::{Fence, Generation, request::CallId};
 use serde_json::value::to_raw_value;
 
 const PAGES: Map<u64, String> = Map::new("pages");
@@ -78,4 +79,41 @@ fn a_message_whose_method_is_set_aside_is_reported_and_can_be_discarded() {
     world.run(20_000);
     assert_eq!(outbox(&world.roles[&id("relay/a")].state, 0).count(), 0);
     assert_eq!(world.call(Relay::at("b").pages()), Ok(0));
+}
+
+#[test]
+fn a_discard_keeps_the_reply_to_the_message_before_it_in_the_batch() {
+    let mut world = World::new(Registry::default().with_role::<Relay>());
+    let batch = |world: &mut World| {
+        [(1, "?1:pages", "{}"), (2, "fill", r#"{"pages":7}"#)].map(|(seq, method, args)| {
+            let from = Fence { role: id("relay/a"), generation: Generation(1) };
+            let (id, args) = (&CallId::Message { from, seq, backlog: 0 }, &args.into());
+            let input = Input::Following { oldest: 1, id, method, args };
+            world.turn(&"relay/b".parse().unwrap(), input).reply.unwrap().ok().map(|it| it.1)
+        })
+    };
+    assert_eq!(batch(&mut world), [Some(Ok("0".into())), None]);
+    // That answer is lost, and its sender is away until the operator has acted.
+    discard(&mut world).unwrap();
+    let [first, second] = batch(&mut world);
+    assert_eq!(first, Some(Ok("0".into())));
+    assert!(matches!(second, Some(Err(Error::Rejected(_)))));
+}
+
+#[test]
+fn a_role_for_which_a_message_waits_can_be_deleted() {
+    let mut world = World::new(Registry::default().with_role::<Relay>());
+    let control = |world: &mut World, control: Control| {
+        let (call, method) = (world.fresh_id(), control.method());
+        world.turn(&id("relay/b"), Input::Call { id: &call, method, args: &"".into() });
+    };
+    pass(&mut world, "fill", 2).unwrap();
+    world.run(1000);
+    control(&mut world, Control::Suspend);
+    pass(&mut world, "fill", 1).unwrap();
+    world.run(1000);
+    assert_eq!(waiting_messages(&world.roles[&id("relay/b")].state).len(), 1);
+    control(&mut world, Control::Delete);
+    world.run(20_000);
+    assert_eq!(world.call(Relay::at("b").pages()), Ok(1));
 }
