@@ -221,7 +221,8 @@ impl LocalStore {
         while let Some(notice) = self.next_notice(cx) {
             match notice {
                 JournalNotice::Record(record) => {
-                    if self.replicas.awaits_shelving(cx, self.has_room_for_shelves()) {
+                    let awaited = self.recovery.awaited.as_ref();
+                    if self.replicas.awaits_shelving(cx, self.has_room_for_shelves(), awaited) {
                         return self.paused_at = Some(record);
                     }
                     match self.recovery.replay(&mut self.replicas, &record) {
@@ -231,6 +232,7 @@ impl LocalStore {
                     }
                 }
                 JournalNotice::Opened { damaged, .. } => {
+                    self.recovery.awaited = None;
                     self.roles_opened =
                         Some(if damaged { TrustLevel::Blank } else { TrustLevel::Trusted });
                     let ends = self.recovery.ends.iter().flatten().map(|end| end.segment());
@@ -270,6 +272,7 @@ impl LocalStore {
     pub fn shelve(&mut self, cx: &mut Cx, is_in_use: impl Fn(&RoleId) -> bool) {
         let is_refill =
             self.roles_opened.is_none() && self.replicas.shelves.are_smaller_than_found();
+        let is_in_use = |it: &RoleId| is_in_use(it) || self.recovery.awaited.as_ref() == Some(it);
         self.replicas.shelve(cx, self.has_room_for_shelves() || is_refill, is_in_use);
     }
 

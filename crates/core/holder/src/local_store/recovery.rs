@@ -27,6 +27,9 @@ pub struct Recovery {
     /// The slots for whose chunks that stop did not vouch.
     pub unvouched: Vec<SlotId>,
     pub coverage: Coverage,
+    /// The last role that a record has waited for. It stays in memory, or it might leave again
+    /// before that record is replayed.
+    pub awaited: Option<RoleId>,
 }
 
 impl Recovery {
@@ -43,6 +46,7 @@ impl Recovery {
     pub fn replay(&mut self, replicas: &mut Replicas, record: &[u8]) -> Result<bool, String> {
         let entry = Entry::decode(record)?;
         if !replicas.fetch_all(entry.role()) {
+            self.awaited = entry.role().cloned();
             return Ok(false);
         }
         self.closed = None;

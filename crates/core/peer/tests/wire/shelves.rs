@@ -8,10 +8,12 @@ use selvedge_role::Control;
 use selvedge_role::listing::{self, Selection};
 use selvedge_store::testing::Disk;
 use selvedge_testkit::Packet;
+use selvedge_types::disk::DiskOp;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Invocation, Operation, Outcome};
 use selvedge_types::{Duration, PeerId, RoleId};
 use std::cell::RefCell;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
 const ROLES: std::ops::Range<u32> = 100..220;
@@ -228,4 +230,26 @@ fn no_frame_makes_a_shelved_role_anew() {
             fabric.most_deliveries = 1_000_000;
         }
     }
+}
+
+#[test]
+fn a_start_replays_a_deleted_role_that_is_larger_than_their_whole_share() {
+    static READS: AtomicUsize = AtomicUsize::new(0);
+    let mut fabric = fabric(None);
+    (0..200).for_each(|key| drop(append(&mut fabric, ROLES.start, &format!("{key:0100}k"))));
+    reply(&mut fabric, Control::Delete.operation(role(ROLES.start)));
+    fabric.wait(1);
+    // Each repeat is a record that replay needs the role for.
+    (0..20).for_each(|_| drop(append(&mut fabric, ROLES.start, "first")));
+    fabric.tuning.data_plane.deleted_bytes = 4 << 10;
+    fabric.waits = |request| {
+        if matches!(&request.op, DiskOp::Read { file, .. } if file.starts_with("shelves-")) {
+            assert!(READS.fetch_add(1, Ordering::Relaxed) < 1000, "replay reads a shelf for ever");
+        }
+        false
+    };
+    restart(&mut fabric);
+    append(&mut fabric, ROLES.start, "first");
+    assert!(is_empty(&mut fabric, ROLES.start));
+    assert!((1..20).contains(&READS.load(Ordering::Relaxed)), "{READS:?} reads");
 }

@@ -35,12 +35,18 @@ impl Replicas {
     }
 
     /// Whether replay must wait for deleted roles to leave memory.
-    pub(in crate::local_store) fn awaits_shelving(&mut self, cx: &mut Cx, has_room: bool) -> bool {
+    pub(in crate::local_store) fn awaits_shelving(
+        &mut self,
+        cx: &mut Cx,
+        has_room: bool,
+        awaited: Option<&RoleId>,
+    ) -> bool {
         let is_over = |it: &Replicas| it.totals.deleted_memory > 2 * it.share();
         if is_over(self) {
             // Replay takes no time by the clock.
             self.shelves.look_at.take_if(|at| *at <= cx.now + STEP);
-            self.shelve(cx, has_room || self.shelves.are_smaller_than_found(), |_| false);
+            let has_room = has_room || self.shelves.are_smaller_than_found();
+            self.shelve(cx, has_room, |role| Some(role) == awaited);
         }
         is_over(self) && self.shelves.files.is_busy()
     }
