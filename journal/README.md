@@ -318,6 +318,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The engine's refusals were taken for a method's failure](refusals-taken-for-failures.md)
 - [Deleted roles go on shelves](deleted-roles-on-shelves.md)
 - [An unloaded role keeps its generation](unloaded-roles-keep-their-generation.md)
+- [Checking shelves, batches, reloads and floors](checking-shelves-and-batches.md)
 - [A role's messages go in batches](messages-go-in-batches.md)
 - [Copying many small roles](copying-many-small-roles.md)
 - [The fences of roles' chunks were never freed](fences-are-never-freed.md)

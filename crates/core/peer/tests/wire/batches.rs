@@ -2,7 +2,7 @@
 
 use crate::fabric::{Fabric, PEERS};
 use futures_util::future::join_all;
-use selvedge_role::{Call, Flow, Registry, Result, reject, role, stored};
+use selvedge_role::{Call, Control, Flow, Registry, Result, reject, role, stored};
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation, Topic};
 use selvedge_types::request::{CallId, Request, RequestKind};
@@ -35,15 +35,21 @@ fn owner(fabric: &Fabric, name: u32) -> PeerId {
     view.owner(&RoleId::new("list", name).unwrap()).unwrap()
 }
 
-/// Has the first role ask another, and returns how many requests that took, and the other's name.
-/// `fault` restarts the caller's or the other's owner, so many frames after the first request.
-fn ask(fault: Option<(bool, usize)>, bug: Option<&'static str>) -> (Fabric, usize, u32) {
+/// The hub has another owner than the first role.
+fn fabric_and_hub(bug: Option<&'static str>) -> (Fabric, u32) {
     let mut fabric = Fabric::even(5);
     (fabric.tuning, fabric.most_deliveries, fabric.bug) = (Default::default(), usize::MAX, bug);
     fabric.registry = Registry::default().with_role::<Counter>();
     (0..PEERS - 1).for_each(|node| fabric.start(node));
     fabric.wait(25);
     let hub = (100..).find(|&name| owner(&fabric, name) != owner(&fabric, 0)).unwrap();
+    (fabric, hub)
+}
+
+/// Has the first role ask another, and returns how many requests that took, and the other's name.
+/// `fault` restarts the caller's or the other's owner, so many frames after the first request.
+fn ask(fault: Option<(bool, usize)>, bug: Option<&'static str>) -> (Fabric, usize, u32) {
+    let (mut fabric, hub) = fabric_and_hub(bug);
     let fault = fault.map(|(is_caller, at)| (owner(&fabric, if is_caller { 0 } else { hub }), at));
     let invocation = Counter::at(0).ask(hub).into_invocation().unwrap();
     let (mut requests, mut frames, mut counts) = (0, 0, None);
@@ -108,4 +114,35 @@ fn no_restart_loses_or_repeats_part_of_a_batch() {
 #[should_panic(expected = "replies are wrong")]
 fn a_receiver_that_keeps_only_its_last_reply_is_caught() {
     restart_at_each_frame(Some("batch-forgets-replies"));
+}
+
+#[test]
+fn no_suspension_or_deletion_loses_or_repeats_part_of_a_batch() {
+    let mut cuts = Vec::new();
+    for (control, is_caller) in
+        [(Control::Suspend, true), (Control::Suspend, false), (Control::Delete, false)]
+    {
+        for steps in (1..40).step_by(3) {
+            let (mut fabric, hub) = fabric_and_hub(None);
+            let role = RoleId::new("list", if is_caller { 0 } else { hub }).unwrap();
+            let invocation = Counter::at(0).ask(hub).into_invocation().unwrap();
+            let ask = Operation::Call { invocation, key: Some("k".into()) };
+            fabric.submit(ask.clone());
+            (0..steps).for_each(|_| fabric.step(&mut |_, _| {}));
+            fabric.submit(control.operation(role.clone()));
+            fabric.wait(3);
+            fabric.submit(Control::Resume.operation(role));
+            fabric.wait(20);
+            let op = fabric.submit(ask);
+            fabric.wait(1);
+            let counts = Call::<Vec<u32>>::decode_outcome(fabric.outcome(op).unwrap().clone());
+            let counts = counts.unwrap();
+            // A deleted hub counts from 1 again.
+            let cut = counts.iter().rposition(|&it| it == 1).filter(|_| control == Control::Delete);
+            let cut = cut.unwrap_or(0) as u32;
+            assert_eq!(counts, Vec::from_iter((1..=cut).chain(1..=CALLS / 10 * 9 - cut)));
+            cuts.push(cut);
+        }
+    }
+    assert!(cuts.iter().any(|cut| (1..57).contains(cut)), "no batch was cut: {cuts:?}");
 }

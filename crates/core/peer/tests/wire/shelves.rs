@@ -11,8 +11,9 @@ use selvedge_testkit::Packet;
 use selvedge_types::disk::DiskOp;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Invocation, Operation, Outcome};
-use selvedge_types::{Duration, PeerId, RoleId};
+use selvedge_types::{Duration, PeerId, Rng, RoleId};
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
@@ -252,4 +253,43 @@ fn a_start_replays_a_deleted_role_that_is_larger_than_their_whole_share() {
     append(&mut fabric, ROLES.start, "first");
     assert!(is_empty(&mut fabric, ROLES.start));
     assert!((1..20).contains(&READS.load(Ordering::Relaxed)), "{READS:?} reads");
+}
+
+/// With room for a few shelves, several move in one step.
+#[test]
+fn roles_that_come_and_go_keep_their_keys_through_restarts_and_wipes() {
+    for seed in 0..3 {
+        let (mut fabric, mut rng) = (fabric(None), Rng::new(seed));
+        fabric.tuning.data_plane.deleted_bytes = 4 << (10 + seed % 3);
+        restart(&mut fabric);
+        let (mut keys, mut lengths) = (BTreeSet::new(), [1; ROLES.end as usize]);
+        for _ in 0..1500 {
+            let spread = rng.pick(&[2, ROLES.len() as u64]);
+            let number = ROLES.start + rng.below(spread) as u32;
+            let length = &mut lengths[number as usize];
+            match rng.below(200) {
+                0 => restart(&mut fabric),
+                1 => {
+                    let node = rng.below(FOUNDERS.end as u64) as usize;
+                    fabric.disks[node] = Disk::new(0);
+                    fabric.start(node);
+                    fabric.wait(20);
+                }
+                2 => fabric.start(rng.below(FOUNDERS.end as u64) as usize),
+                3..90 => {
+                    reply(&mut fabric, Control::Delete.operation(role(number)));
+                    *length = 0;
+                }
+                _ => {
+                    let key = rng.below(400 / spread);
+                    let answer = append(&mut fabric, number, &format!("{key:0100}k"));
+                    if keys.insert((number, key)) {
+                        assert_eq!(answer, format!(r#"{{"index":{length}}}"#), "seed {seed}");
+                        *length += 1;
+                    }
+                }
+            }
+            assert_eq!(is_empty(&mut fabric, number), *length == 0, "seed {seed}");
+        }
+    }
 }
