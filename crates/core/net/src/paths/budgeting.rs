@@ -32,6 +32,11 @@ impl Paths {
         let peers = self.trunks.home.map_or(&[][..], |home| view.site_members(home));
         self.is_gauger =
             self.me.is_some() && peers.iter().copied().find(|&it| view.is_up(it)) == self.me;
+        // A train needs two other sites. A line that stayed listed without them would be for ever.
+        let sites = (0..view.site_count()).map(|site| view.site_members(SiteId(site as u16)));
+        if self.uplink.line.is_some() && sites.filter(|it| !it.is_empty()).nth(2).is_none() {
+            self.gauge.finding = Some(None);
+        }
         self.may_have_news = true;
     }
 

@@ -182,7 +182,7 @@ impl Mesh {
         self.decide(Edit::Up { peer: PeerId(peer as u32), incarnation: Incarnation(1) });
     }
 
-    fn decide(&mut self, edit: Edit) {
+    pub fn decide(&mut self, edit: Edit) {
         self.view = Arc::new(self.view.prepare(vec![edit]).1);
         self.nodes().for_each(|node| self.at(node, |_, _| {}));
     }

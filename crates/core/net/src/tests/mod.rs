@@ -6,3 +6,4 @@ mod gates;
 mod guests;
 mod mesh;
 mod trunks;
+mod uplinks;

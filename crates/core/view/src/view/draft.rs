@@ -171,10 +171,10 @@ impl<'a> Draft<'a> {
     }
 
     /// Who is the proposer although the view prefers others, which may be dead and not yet down:
-    /// a stand-in, until it settles or restarts, or the roster changes.
+    /// a stand-in, until it settles or restarts, or its uplink or the roster changes.
     fn incumbent(&self) -> Option<PeerId> {
         let standing = |body: &Body, peer: PeerId| {
-            body.members.get(peer.0).map(|it| (it.since, it.settled, body.roster_len))
+            body.members.get(peer.0).map(|it| (it.since, it.settled, it.uplink, body.roster_len))
         };
         let is_unchanged = |&it: &PeerId| standing(&self.body, it) == standing(&self.base.body, it);
         self.presider.or(self

@@ -15,4 +15,5 @@ mod site_names;
 mod sites;
 mod sites_drawn;
 mod sizes;
+mod uplinks;
 mod versions;
