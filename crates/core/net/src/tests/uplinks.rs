@@ -38,7 +38,10 @@ fn extreme_trains_and_spendings_panic_nobody() {
                 UplinkMessage::Spent(Spending { small: a, bulk: b }),
             ] {
                 let sender = Sender { peer: Some(PeerId(3)), ..Sender::default() };
-                mesh.receive((3, 0), Frame::new(sender, &PathMessage::Uplink(message), Bytes::new()));
+                mesh.receive(
+                    (3, 0),
+                    Frame::new(sender, &PathMessage::Uplink(message), Bytes::new()),
+                );
             }
             mesh.run(1);
         }
