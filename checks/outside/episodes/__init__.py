@@ -26,6 +26,8 @@ from . import (
     interface,
     lookalikes,
     losses,
+    mirrors,
+    multitudes,
     operation,
     orders,
     overlap,
@@ -35,6 +37,7 @@ from . import (
     sites,
     storage,
     turns,
+    uplinks,
 )
 from .stage import Aimed, Episode
 
@@ -68,6 +71,9 @@ AIMED: dict[str, Aimed] = (
     | clocks.AIMED
     | formats.AIMED
     | datasets.AIMED
+    | mirrors.AIMED
+    | multitudes.AIMED
+    | uplinks.AIMED
 )
 
 

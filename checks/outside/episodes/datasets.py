@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import subprocess
 import tempfile
@@ -154,6 +155,14 @@ def _faults(on: Stage) -> None:
     on.probes.recover()
 
 
+def _empty_caches(on: Stage) -> None:
+    """A cache could hide what the holders lack."""
+    on.fabric.stop(*on.peers)
+    for file in [it for peer in on.peers for it in on.fabric.files(peer, "cache-*")]:
+        file.unlink()
+    on.fabric.start(*on.peers)
+
+
 def _datasets(on: Stage) -> None:
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
         users = _Users(on, Path(folder))
@@ -174,11 +183,7 @@ def _datasets(on: Stage) -> None:
                 users.publish(0, _RACED, on.rng, seconds=0.02 * 50 ** on.rng.random())
             users.free()
             on.probes.recover(at_least_s=3)
-            # A cache could hide that the holders have freed too much.
-            on.fabric.stop(*on.peers)
-            for file in [it for peer in on.peers for it in on.fabric.files(peer, "cache-*")]:
-                file.unlink()
-            on.fabric.start(*on.peers)
+            _empty_caches(on)
             on.probes.recover()
             users.compare(_RACED)
             users.compare(_ROLLING)
@@ -186,4 +191,64 @@ def _datasets(on: Stage) -> None:
         on.expect("retire" in users.done, "no version was ever retired")
 
 
-AIMED: dict[str, Aimed] = {"datasets": Aimed(_datasets, peers=5, slots=64)}
+def _publish_over_loss(on: Stage, name: str, folder: Path) -> None:
+    """Every copy of one chunk rots. `name` says what the operator does before the next version."""
+    tree = {path: on.rng.randbytes(700_000) for path in ("harmed", "sound")}
+
+    def run(*words: str) -> subprocess.CompletedProcess[bytes]:
+        ran = on.fabric.run(on.peers[0], *words)
+        on.fabric.note(f"{words}: {ran.returncode} {ran.stdout!r} {ran.stderr!r}")
+        return ran
+
+    def publish() -> subprocess.CompletedProcess[bytes]:
+        (folder / "id").write_bytes(mark := on.rng.randbytes(16))
+        tree["id"] = mark
+        return run("dataset", "publish", name, str(folder))
+
+    def read(version: int, path: str) -> int:
+        address = f"/d/{name}/{version}/{path}"
+        status, got = on.probes.client.ask(on.rng.choice(on.peers), "GET", address)
+        on.expect(status != 200 or got == tree[path], f"{address} has other bytes")
+        return status
+
+    def lost() -> list[str]:
+        on.expect(read(1, "harmed") != 404, f"a lost file of {name} is absent")
+        return re.findall("[0-9a-f]{64}", run("lost-chunks").stdout.decode())
+
+    _write(folder, tree)
+    on.expect(publish().returncode == 0, f"{name}@1 was not published")
+    # Rot in the last batch of a file would look like a torn write.
+    on.probes.store(on.peers, 100)
+    _empty_caches(on)
+    on.probes.recover(at_least_s=3, settled=True)
+    for peer in on.peers:
+        on.fabric.spoil(peer, tree["harmed"])
+    on.until("the chunk was named as lost", lambda: bool(lost()))
+    if name == "accepted":
+        on.expect(run("accept-loss", lost()[0]).returncode == 0, "the loss was not accepted")
+    elif name == "banned":
+        on.ask("PUT", f"/v1/takedowns/chunks/{lost()[0]}")
+    with on.away(on.rng.choice(on.peers[1:])):
+        second = publish()
+    on.probes.recover()
+    _empty_caches(on)
+    on.probes.recover()
+    if name == "banned":
+        is_refused = second.returncode == 2 and b"harmed" in second.stderr
+        on.expect(is_refused, f"a tree with a chunk that is taken down got {second}")
+        on.expect((read(1, "sound"), read(2, "sound")) == (200, 404), "the refusal changed it")
+    else:
+        statuses = [read(1, "harmed"), *(read(2, path) for path in tree)]
+        on.expect(not second.returncode and {*statuses} == {200}, f"{second} reads {statuses}")
+
+
+def _lost_base(on: Stage) -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        for name in ("ignored", "accepted", "banned"):
+            _publish_over_loss(on, name, Path(folder, name))
+
+
+AIMED: dict[str, Aimed] = {
+    "datasets": Aimed(_datasets, peers=5, slots=64),
+    "lost-base": Aimed(_lost_base, peers=5, slots=64, grace_s=600),
+}
