@@ -127,6 +127,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [4,000 processes on one machine](one-machine.md)
 - [Going from one machine to 1,000](many-machines.md)
 - [Full size on an ordinary internet](full-size-on-an-ordinary-internet.md)
+- [Fitting Lanternway to 1,000 machines](fitting-1000-machines.md)
 - [Headroom: 10,000 peers and a million roles](headroom.md)
 - [Requests per core](requests-per-core.md)
 - [What trunks and the cache cost in CPU](cost-of-forwarding.md)
