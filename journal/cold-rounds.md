@@ -77,6 +77,19 @@ a trunk's end whose own socket has under 1.6 MB reports a lower pace, down to th
 So the cap cost the median, and the p99 is still about a tenth over. Bursts of 4 ms of that pace saved 0.07 wake-ups a request, but the p99 was 196 and 167 ms against 159 and 161.
 At the higher pace a line sometimes overflows: 1,196 packets in one run of six.
 
+## Together
+
+`e5ccf81f` took turns with a build from before this work, on seeds 1 to 3, without link-time optimisation. No request failed. This compares whole builds, so it includes quiet beats and a cheaper imitated network.
+
+| For each request | Before | `e5ccf81f` |
+|---|---|---|
+| Peers, µs | 757, 742, 679 | 625, 613, 625 |
+| Clients, µs | 285, 260, 247 | 244, 225, 236 |
+| Wake-ups | 4.86, 4.68, 4.77 | 4.21, 4.21, 4.19 |
+| Packets | 14.5, 14.4, 13.6 | 13.4, 13.8, 13.2 |
+
+That is 1.19 times the requests by medians, where the goal needs 1.6.
+
 ## Not built
 
 | Option | Estimated gain | Why not |
