@@ -397,6 +397,10 @@ impl Listed {
     fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
         let dcx = &mut self.dcx;
         let Some(peer) = dcx.view.peer_at(to) else { return };
+        if event == LinkEvent::Refused {
+            self.confirmation.confirmer.on_refused(peer);
+            self.contact.confirmer.on_refused(peer);
+        }
         let minded = self.minds_group && group(&dcx.view, dcx.me).contains(&peer);
         if minded || self.observer.watches(peer) {
             self.observer.on_link(cx, dcx, peer, event);

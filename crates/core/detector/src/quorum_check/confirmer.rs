@@ -67,6 +67,13 @@ impl Confirmer {
         self.delegates.discount(now, span);
     }
 
+    /// A question to `peer` has been lost with its dial. No lender bridges a wait for its answer.
+    pub fn on_refused(&mut self, peer: PeerId) {
+        if self.delegates.give_up(peer) {
+            self.next_ask = self.next_ask.min(self.fresh_limit.next());
+        }
+    }
+
     /// True if a confirmation was waiting for this view.
     pub fn on_view(&mut self, dcx: &DetectorCx, old: &View, now: Time) -> bool {
         self.delegates.on_view(now, old, &dcx.view);

@@ -117,6 +117,12 @@ impl Delegates {
         }
     }
 
+    /// Takes `delegate` to be late beyond any timeout, if it owes an answer. True if that is news.
+    pub fn give_up(&mut self, delegate: PeerId) -> bool {
+        let owing = self.records.get_mut(&delegate).and_then(|record| record.owing.as_mut());
+        owing.is_some_and(|(_, since)| core::mem::take(since) > Time(0))
+    }
+
     /// Whether `delegate` was asked at `since` or later.
     pub fn was_asked(&self, delegate: PeerId, since: Time) -> bool {
         self.records.get(&delegate).is_some_and(|record| record.asked >= since)

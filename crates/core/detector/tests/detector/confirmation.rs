@@ -143,3 +143,13 @@ fn votes_for_another_roster_end_the_proofs_of_this_one_and_convict_nobody() {
         assert!(all.iter().all(|&peer| fabric.has_majority(peer)));
     }
 }
+
+#[test]
+fn a_delegate_that_refuses_the_dial_is_not_waited_for() {
+    for victim in 1..6 {
+        let mut fabric = Fabric::new(SHAPES[1], 1);
+        let site = fabric.site(0);
+        fabric.kill(site[victim]);
+        assert_eq!(confirmed(&mut fabric, &site[..1], 700), 1, "{victim}");
+    }
+}

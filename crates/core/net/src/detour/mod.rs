@@ -86,7 +86,11 @@ impl Detours {
 
     /// How many members have lately been sent frames through a forwarder.
     pub fn count(&self, now: Time) -> usize {
-        self.paths.values().filter(|path| path.via.is_some() && now - path.used < IDLE).count()
+        self.in_use(now).count()
+    }
+
+    fn in_use(&self, now: Time) -> impl Iterator<Item = &Path> {
+        self.paths.values().filter(move |path| path.via.is_some() && now - path.used < IDLE)
     }
 
     pub fn on_view(&mut self, cx: &Cx, view: &View) {
@@ -114,6 +118,8 @@ impl Detours {
         if let Some(peer) = view.peer_at(to).filter(|&peer| view.is_up(peer)) {
             let is_thrifty = self.is_thrifty(cx, view, peer);
             let waits = is_thrifty && !self.paths.contains_key(&address);
+            // One that refuses and runs shows a firewall, which has most likely refused this dial too.
+            let is_walled = self.in_use(cx.now).any(|path| path.is_refused);
             let path = self.path(cx.now, address, peer);
             // A crashed peer refuses every dial, and the view that says so is late too.
             let is_news = !(is_thrifty && event == LinkEvent::Refused);
@@ -126,7 +132,7 @@ impl Detours {
                 && !core::mem::replace(&mut path.is_refused, true)
                 && path.via.is_none()
             {
-                path.check_at = cx.now + CRASH_NEWS;
+                path.check_at = if is_walled { cx.now } else { cx.now + CRASH_NEWS };
                 self.searches.remove(&address);
             }
         }

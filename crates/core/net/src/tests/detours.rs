@@ -4,7 +4,7 @@ use super::mesh::{Mesh, endpoint};
 use crate::detour::MOST_SEARCHES;
 use crate::{Forward, Leg, PathMessage};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
-use selvedge_types::net::{Frame, Lane, Sender};
+use selvedge_types::net::{Frame, Lane, LinkEvent, Sender};
 use selvedge_types::{Bytes, Rng, Time};
 
 /// Peers 0 and 1 talk to each other, and have found a way round their cut link.
@@ -164,5 +164,18 @@ fn any_run_of_cuts_is_bridged_while_it_can_be_and_forgotten_once_it_heals() {
         mesh.net.heal();
         mesh.run(5000);
         assert!(is_calm(&mut mesh), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_refusal_passes_for_a_crash_only_until_a_firewall_is_known() {
+    let mut mesh = Mesh::new(9, 1);
+    for (other, is_prompt) in [(1, false), (2, true)] {
+        mesh.talking.push((0, other));
+        mesh.net.cut(0, other);
+        mesh.at(0, |paths, cx| paths.on_link(cx, endpoint(other), LinkEvent::Refused));
+        mesh.run(900);
+        assert_eq!(mesh.via((0, other)).is_some(), is_prompt);
+        mesh.run(1000);
     }
 }
