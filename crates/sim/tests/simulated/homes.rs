@@ -1,7 +1,8 @@
 //! Fabrics with many homes on thin uplinks.
 
-use crate::support::passing_runs;
+use crate::support::{each_seed, passing_runs};
 use selvedge_role::Registry;
+use selvedge_scenario::{Rate, SiteNetwork};
 use selvedge_sim::{Run, Scenario, Simulator};
 
 fn run(text: &str) -> Run {
@@ -68,4 +69,24 @@ fn an_ample_line_is_not_taken_for_thin_beside_thin_downlinks_or_on_slow_hosts() 
             assert!(run.marks["line-is-ample"] >= 4);
         }
     }
+}
+
+/// Sweeps draw no line that is thin enough to be listed.
+#[test]
+fn drawn_faults_break_no_promise_while_duties_follow_thin_lines() {
+    each_seed(900_000..900_030, |seed| {
+        let mut scenario = selvedge_sim::draw(seed);
+        let sites = scenario.fabric.sites;
+        if sites < 3 || scenario.fabric.peers > 20 {
+            return;
+        }
+        let thin = [(0, 4), (1, 20)].map(|(first, mbit)| SiteNetwork {
+            sites: (first..sites).step_by(3).collect(),
+            uplink: Some(Rate::mbit(mbit)),
+            ..SiteNetwork::default()
+        });
+        scenario.network.get_or_insert_default().sites.extend(thin);
+        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+        assert!(report.ok, "{report}");
+    });
 }
