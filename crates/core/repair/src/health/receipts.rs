@@ -11,7 +11,7 @@ use alloc::vec::Vec;
 use arrayvec::ArrayVec;
 use selvedge_chunks::Presence;
 use selvedge_holder::local_store::{LocalStore, Pinned, Pos};
-use selvedge_types::net::Lane;
+use selvedge_types::net::{Lane, Manner, Mannered};
 use selvedge_types::{Cx, PeerId, RoleId, SlotConfig, SlotId, Table, ViewVersion};
 use serde::{Deserialize, Serialize};
 
@@ -321,6 +321,7 @@ pub fn answer(cx: &mut Cx, store: &mut LocalStore, from: PeerId, mut writes: Vec
         }
     });
     if let Some(to) = store.view.endpoint(from).filter(|_| !writes.is_empty()) {
-        store.send_after(cx, lsn, to, &HealthMessage::Have(writes));
+        // A quiet datagram would not acknowledge the question, whose sender would then ping.
+        store.send_after(cx, lsn, to, &Mannered(HealthMessage::Have(writes), Manner::Tells));
     }
 }
