@@ -158,6 +158,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The upgrade, growth, takedowns and clients were checked](upgrades-and-edges-were-checked.md)
 - [Two stalls, and the tests that changed since ef8cb30d](two-stalls-and-changed-tests.md)
 - [Checking dozes and rebuffs](checking-dozes-and-rebuffs.md)
+- [Checking uplinks, quiet proofs and stand-ins](checking-uplinks-and-quiet-proofs.md)
 
 ## Bugs
 
