@@ -53,6 +53,10 @@ At 76% busy, neither those pauses nor stalls with a site's loss refuse anything.
 
 - **Chunks on full lines** take over 3 s on two seeds of twelve. Callers that stay just under 128 in flight are never refused, and their reads wait at a cache for up to 4.8 s.
   Warier growth of the others' limit left one seed of twelve, and served 2% less. Refusing reads that had waited a second in the caller's own queue changed nothing. Neither was kept.
+  A later build missed on six seeds of eighteen: five by the p99, at up to 4.5 s, and one only by requests unserved after the flood. In the two runs traced, the held callers shrank to 4 chunks each,
+  which left the others room to be served in full with about 100 in flight. A floor of what a held caller had moved served everything after the flood, but all six seeds then took over 3 s.
+  Some twenty mixes of floors, targets and readier holds were run on seeds 1 to 6, and none passed all. A target of 0.7 s with a readier hold passed seeds 1 to 3,
+  but failed four of seeds 7 to 18, where the present rule fails one. None was kept.
 - **1,000 peers on slow hosts that lose a fifth** broke the promise of 30 s on all six seeds that were run, with gaps of 23 to 56 s and up to 63 running peers marked down. An earlier build kept it on one seed, at five times that load; whether the load or the build differs is unknown.
   The site's monitors took 6 to 8 s, and by then its peers' neighbours sent 7,000 suspicions a second to ever more aggregators.
   The commit "Have late observers leave a silent site to its monitors" brought the view from 12 s to 2, and one seed's gap to 5.8 s. But three seeds of four then never settled, so it was taken back. That build had others' changes too.
