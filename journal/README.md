@@ -58,6 +58,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Python publishes a tar archive, and the gateway cuts it](datasets-from-python.md)
 - [Datasets, measured](datasets-measured.md)
 - [Datasets over S3](datasets-over-s3.md)
+- [A check of datasets' new doors, and of refills](datasets-doors-checked.md)
 
 ### Roles
 

@@ -66,10 +66,13 @@ fn add(
     let (modified, path) = (modified(entry).map_err(malformed)?, entry.path_bytes().into_owned());
     let names = path.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."));
     let mut names = Vec::from_iter(names);
+    // An old archive marks a folder in no other way.
+    let is_folder = path.ends_with(b"/") && entry.size() == 0;
     let path = names.join(&b'/');
     let refusal = |why| Error::Invalid(format!("{:?} {why}", String::from_utf8_lossy(&path)));
     let kind = match entry.header().entry_type() {
         EntryType::Directory => return tree.folder(&names, modified, sink),
+        EntryType::Regular if is_folder => return tree.folder(&names, modified, sink),
         EntryType::Symlink => {
             Kind::Link(entry.link_name_bytes().unwrap_or_default().into_owned().into())
         }
@@ -108,4 +111,18 @@ fn parse_time(text: &str) -> Option<Modified> {
     let nanos: i128 = format!("{whole}{fraction:0<9.9}").parse().ok()?;
     let seconds = nanos.div_euclid(1_000_000_000).try_into().ok()?;
     Some(Modified { seconds, nanos: nanos.rem_euclid(1_000_000_000) as u32 })
+}
+
+#[test]
+fn an_old_archive_marks_a_folder_only_by_its_slash() {
+    let root = |kind| {
+        let mut header = tar::Header::new_old();
+        header.set_entry_type(kind);
+        header.set_size(0);
+        header.set_mode(0o755);
+        let mut archive = tar::Builder::new(Vec::new());
+        archive.append_data(&mut header, "empty/", io::empty()).unwrap();
+        build(&archive.into_inner().unwrap()[..], &mut Vec::new()).unwrap()
+    };
+    assert_eq!(root(EntryType::Regular), root(EntryType::Directory));
 }

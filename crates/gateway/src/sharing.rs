@@ -34,17 +34,28 @@ impl Sharing {
 
 impl Reads {
     /// Gives a chunk, and calls `read` unless another reader has. Only a success is kept.
+    /// Any other outcome counts only from a read that began after this call.
     pub async fn get<Read>(&self, hash: Hash, read: impl FnOnce() -> Read) -> Outcome
     where
         Read: Future<Output = Outcome> + Send + 'static,
     {
         let all = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let shared = all().get_or_insert(hash, || read().boxed().shared()).clone();
-        let outcome = shared.await;
-        if !matches!(&outcome, Ok(Done::Chunk(bytes)) if bytes.len() <= LARGEST) {
-            all().pop(&hash);
+        let (mut read, mut is_second) = (Some(read), false);
+        loop {
+            let begin = || read.take().expect("its own read is its last")().boxed().shared();
+            let shared = all().get_or_insert(hash, begin).clone();
+            let outcome = shared.clone().await;
+            let mut all = all();
+            if !matches!(&outcome, Ok(Done::Chunk(bytes)) if bytes.len() <= LARGEST)
+                && all.peek(&hash).is_some_and(|it| it.ptr_eq(&shared))
+            {
+                all.pop(&hash);
+            }
+            if matches!(outcome, Ok(Done::Chunk(_))) || read.is_none() || is_second {
+                return outcome;
+            }
+            is_second = true;
         }
-        outcome
     }
 }
 
@@ -64,4 +75,20 @@ async fn a_chunk_is_read_once_while_it_has_readers_and_an_absence_is_not_kept() 
     assert_eq!((crowd, get(chunk()).await, count.get()), (vec![chunk(); 500], chunk(), 2));
     drop(reader);
     assert_eq!(get(Done::Absent).await, Done::Absent);
+}
+
+#[tokio::test]
+async fn an_absence_that_an_earlier_reader_left_behind_is_not_believed() {
+    let (reads, hash) = (Sharing::default().join(LARGEST), Hash::of(b"a"));
+    let count = std::cell::Cell::new(0);
+    let read = |done: Done| {
+        count.set(count.get() + 1);
+        tokio::task::yield_now().map(|()| Ok(done))
+    };
+    assert!(reads.get(hash, || read(Done::Absent)).now_or_never().is_none());
+    let chunk = || Done::Chunk("a".into());
+    let crowd = (0..500).map(|_| reads.get(hash, || read(chunk())));
+    let crowd = futures_util::future::try_join_all(crowd).await.unwrap();
+    assert!(crowd.iter().all(|it| *it == chunk()));
+    assert_eq!(count.get(), 2);
 }

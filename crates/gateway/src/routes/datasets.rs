@@ -2,7 +2,7 @@
 
 use super::conditions::{etag, unchanged, unchanged_since};
 use super::listing::{self, Row};
-use super::{Answer, files};
+use super::{Answer, chunks, files};
 use crate::auth::Granted;
 use crate::connections::Connection;
 use crate::error::Error;
@@ -43,11 +43,14 @@ pub struct Peer {
     /// The inner count is that of the requests.
     #[allow(clippy::redundant_allocation)]
     reads: Arc<Arc<Reads>>,
+    read: chunks::Read,
     is_crowded: bool,
 }
 
 impl Fabric for Peer {
     async fn execute(&self, operation: Operation) -> Outcome {
+        let operation =
+            if let Operation::Get(hash) = operation { (self.read)(hash) } else { operation };
         match operation {
             Operation::Get(hash) if self.lists_takedown(&hash) == Some(false) => {
                 self.reads.get(hash, || self.handle.execute(operation)).await
@@ -76,7 +79,7 @@ pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
     let budget = gateway.connections.reply_budget();
     let reads = gateway.sharing.join(budget / 4);
     let is_crowded = Arc::strong_count(&reads) * reply::STREAM_BYTES as usize > budget / 8;
-    Ok(Datasets(Peer { handle, view, reads: Arc::new(reads), is_crowded }))
+    Ok(Datasets(Peer { handle, view, reads: Arc::new(reads), read: Operation::Get, is_crowded }))
 }
 
 /// Lets any page read `reply`, and keeps a published one from doing harm.
@@ -105,7 +108,10 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Err(wrong) if head.headers.contains_key(header::AUTHORIZATION) => return Err(wrong),
         granted => granted.err(),
     };
-    let datasets = of(gateway).await?;
+    let mut datasets = of(gateway).await?;
+    if stranger.is_none() {
+        datasets.0.read = chunks::read_for(head);
+    }
     let mut parts = head.uri.path().splitn(5, '/').skip(2);
     let [name, version, path] = [(); 3].map(|()| parts.next().unwrap_or_default());
     let name = &*super::decode(name)?;

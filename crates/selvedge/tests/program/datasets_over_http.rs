@@ -86,3 +86,32 @@ fn strangers_read_a_dataset_only_while_it_is_public() {
     fabric.json(&["dataset", "set", "obs", "--private"]);
     assert_hidden();
 }
+
+#[test]
+fn no_cache_with_a_token_reads_past_what_other_readers_share() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
+    let bytes = noise(20_000);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/file"), &bytes).unwrap();
+    fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
+    let manifest = fs::read(fabric.path("fabric/fabric.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let token = format!("Authorization: Bearer {}", manifest["token"].as_str().unwrap());
+
+    // Reads are shared for as long as any request for a dataset is open.
+    let mut open = std::net::TcpStream::connect(fabric.peer(0)["http"].as_str().unwrap()).unwrap();
+    let headers = "Host: a\r\nExpect: 100-continue\r\nContent-Length: 1024";
+    write!(open, "POST /v1/datasets/other HTTP/1.1\r\n{token}\r\n{headers}\r\n\r\n").unwrap();
+    open.read_exact(&mut [0]).unwrap();
+    eventually("the file", || ask(&fabric, "/d/obs/1/file", &token).1 == bytes);
+    for peer in 0..3 {
+        let path = fabric.path(&format!("fabric/fabric/peer-{peer}/data/chunks-000000001.seg"));
+        let place = || fs::read(&path).ok()?.windows(bytes.len()).position(|it| it == bytes);
+        eventually("the copy", || place().is_some());
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &[0; 99], place().unwrap() as u64).unwrap();
+    }
+    assert!(ask(&fabric, "/d/obs/1/file", "Cache-Control: no-cache").1 == bytes);
+    let (head, _) = ask(&fabric, "/d/obs/1/file", &format!("{token}\r\nCache-Control: no-cache"));
+    assert!(head.contains("503 service"), "{head}");
+}

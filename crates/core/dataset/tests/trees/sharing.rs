@@ -17,8 +17,11 @@ fn a_few_bytes_inserted_or_a_folder_renamed_cost_little() {
         fabric.world().sent = 0;
         now(fabric.datasets().publish("obs", files(Cuts::STANDARD, tree), Options::default()))
             .unwrap();
+        let alone = Memory::default();
+        now(alone.datasets().publish("obs", files(Cuts::STANDARD, tree), Options::default()))
+            .unwrap();
         let world = fabric.world();
-        assert!(world.keeps <= world.chunks.len() as u64);
+        assert!(world.keeps <= alone.stored().len() as u64);
         (world.requests - world.keeps, world.sent)
     };
     assert!(cost(&tree).0 > 2000);
