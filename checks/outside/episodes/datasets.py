@@ -221,8 +221,11 @@ def _publish_over_loss(on: Stage, name: str, folder: Path) -> None:
     on.probes.store(on.peers, 100)
     _empty_caches(on)
     on.probes.recover(at_least_s=3, settled=True)
+    # Running holders could mend the first copies from the last.
+    on.fabric.pause(*on.peers)
     for peer in on.peers:
         on.fabric.spoil(peer, tree["harmed"])
+    on.fabric.resume(*on.peers)
     on.until("the chunk was named as lost", lambda: bool(lost()))
     if name == "accepted":
         on.expect(run("accept-loss", lost()[0]).returncode == 0, "the loss was not accepted")
