@@ -40,3 +40,14 @@ So about 70% of the packets were still TCP. The median peer had 249 links, each 
 Callers' own windows refused 86,000 requests, and peers 9,000. The run can't tell a first packet's delay from that of a full machine.
 
 We first suspected the second copy of each datagram, since no pair hears enough from the other to call its path lossless. In the simulator those are 1.6 of 22 packets a request.
+
+## The tenth on one machine
+
+Full size waited until `lanternway-tenth` fitted 32 cores. It first got worse: `b94f9a7e` refused 55,875, 33,935 and 15,580 requests on three seeds, mostly for a full line, with 4.4 to 5.4 frames a request.
+[The relay](a-cheaper-relay.md) then had eight threads, each 62 to 69% busy on average, and bodies' alarms had lost their allowance for a busy host.
+`961e0598` has a relay thread for every two cores, that allowance, and fewer wake-ups for writes. It failed no request on three seeds, with 3.0 frames each. We did not try those changes apart.
+
+## 3. Does the full size pass with ordinary packets?
+
+The simulator passes `lanternway-ordinary-hosts.toml` on `b94f9a7e` with a storm p99 of 157 ms, and hosts that are 20 to 29% busy. Three times that would still fit.
+Only 4,000 live peers can show the hottest role at 2,500 requests a second, a site of 300 returning, and what 1,500-byte packets cost in a tunnel. We use 255 machines of three cores, as before.
