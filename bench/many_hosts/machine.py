@@ -1,5 +1,6 @@
 """One machine's part in a run: its peers, its clients and its faults."""
 
+import os
 import random
 import subprocess
 import threading
@@ -40,16 +41,17 @@ class Machine:
         with (self.records / f"peers-{self.index}.log").open("a") as log:
             subprocess.Popen(command, stdout=log, stderr=log)
 
-    def start_load(self, more: list[str]) -> subprocess.Popen[bytes]:
+    def start_load(self, number: int, of: int, more: list[str]) -> subprocess.Popen[bytes]:
         """HTTP requests go to this machine's peers, or to some of its site's if it has none."""
         site = [host for host in self.hosts if host.site == self.me.site]
         gateways = self.addresses([self.me] if self.me.peers else site, plan.HTTP_PORT, 32)
+        name, part = f"{self.index}-{number}", f"{self.me.part * of + number}/{self.me.parts * of}"
         command = [self.selvedge, "load", str(self.scenario), f"--seed={self.seed}"]
         command += ["--credentials", str(self.fabric / "write.toml"), f"--start={self.start}"]
         command += ["--peer", self.addresses(site, plan.PORT, 5), "--gateway", gateways]
-        command += [f"--sites={self.me.site}", f"--part={self.me.part}/{self.me.parts}"]
-        command += ["--out", str(self.records / f"{self.index}.load"), *more]
-        with (self.records / f"load-{self.index}.log").open("w") as log:
+        command += [f"--sites={self.me.site}", f"--part={part}"]
+        command += ["--out", str(self.records / f"{name}.load"), *more]
+        with (self.records / f"load-{name}.log").open("w") as log:
             return subprocess.Popen(command, stdout=log, stderr=log)
 
     def run(self, lead: int, founding: int, watch: int, more: list[str]) -> int:
@@ -64,12 +66,14 @@ class Machine:
             faults.sleep_until(self.start - lead)
             self.start_peers()
         faults.sleep_until(self.start - lead + founding)
-        load = self.start_load(more) if self.me.parts else None
+        # A client has one thread, so a machine without peers runs one on each core.
+        clients = min(self.me.parts, 1) if self.me.peers else len(os.sched_getaffinity(0))
+        loads = [self.start_load(number, clients, more) for number in range(clients)]
         watched = self.records / f"{self.index}.usage", self.start, self.start + watch
         threading.Thread(target=usage.record, args=watched, daemon=True).start()
         faults.sleep_until(self.start - 1)
         faults.make(self.faults, self.start, self.me, self.hosts, self.folder)
-        return load.wait() if load else 0
+        return max((abs(load.wait()) for load in loads), default=0)
 
     def restore_power(self) -> None:
         faults.sleep_until(self.start + faults.return_of(self.faults, self.me))
