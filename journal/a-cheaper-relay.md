@@ -23,6 +23,8 @@ The price is that a thread can't borrow idle cores, so four cores' relay carries
 **The peers gain about 1% that is not theirs,** since they less often have to wake the relay. Take that off any comparison with a release that is timed on its own relay.
 Their CPU for each frame did not change measurably. They had fewer frames in two of three turns, which was not traced. An exact comparison builds the older release with this relay.
 
+That price was too high for [the tenth](fitting-1000-machines.md#the-tenth-on-one-machine), so the relay now has a thread for every two cores.
+
 ## Dropped
 
 - Pinning gained nothing: the clients' CPU, which it can't affect, fell as much in that run.

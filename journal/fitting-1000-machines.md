@@ -51,3 +51,37 @@ Full size waited until `lanternway-tenth` fitted 32 cores. It first got worse: `
 
 The simulator passes `lanternway-ordinary-hosts.toml` on `b94f9a7e` with a storm p99 of 157 ms, and hosts that are 20 to 29% busy. Three times that would still fit.
 Only 4,000 live peers can show the hottest role at 2,500 requests a second, a site of 300 returning, and what 1,500-byte packets cost in a tunnel. We use 255 machines of three cores, as before.
+
+**Answer: not yet.** These are single runs of `961e0598` from `cargo install`, each on a fresh fabric, with seed 1 and Cubic. Sites lay in eight regions, 10 to 120 ms apart, with 0.5% loss each way.
+Those of one region were about 2 ms apart, without loss, so they used TCP. Processors differed, and some lacked AVX-512. Most machines ran 16 peers and a client, whose HTTP went to those peers.
+Site 0 had 14 machines for its peers, and five for its 15 clients. No run lost a write or gave a wrong answer. Failures leave out the stranded.
+
+| | 150,000 a second | 90,000 a second |
+|---|---|---|
+| Failed | 359,888 of 8,861,819 | 15,548 of 5,289,035 |
+| p99, calm and storm | Over 1% failed in both | 398 and 1,509 ms |
+| Longest without an owner | 21.3 s | 3.5 s |
+| One view after the return | 32.6 s, a broken promise | 1.6 s |
+| Running peers marked down | 23 | 4 |
+| Median machine, as its host saw it | 94% | 71% |
+| Its peers; its client; idle, in percent of one core | 76; 15; 72 | 50; 12; 134 |
+| Its packets a second, in and out | 28,000 | 17,600 |
+| Its TCP dials a second | 60 | 37 |
+| A peer's links at the end, and those with QUIC | 423, 119 | 319, 90 |
+
+The machine's own counts are of seconds 10 to 15. In the second run the site came back at 31 s, a few seconds late. One more run was lost, since its command reached the machines after its start time.
+
+- **A few machines are far slower than the rest.** Their hosts took over 0.6 of a core from 15 of them, and up to 1.9. Their peers keep full shares of slots, cache and roles.
+  At 150,000, the hottest role had 39,000 of the 49,000 role requests among the slowest 2%.
+- **The site's return is the storm, not its loss.** At 90,000 the loss cost one second with a p99 of 1.4 s, and the return 20 s with p99s of seconds. Four fifths of the failures were site 0's own clients'.
+  One of their machines made 640 dials a second as the site came back. They had half of the slowest requests at 150,000 too, and may have had too few machines.
+- **Links still multiply,** though requests need none. We did not trace who opens them. Sites of one region, and each client's trunks, are the suspects.
+- **The simulator was wrong again,** at 20 to 29% against 94%. It has one client for each site, on a host of its own, and no gateways, stolen time or acknowledgements.
+
+A last run had 15,000 requests a second, and the other two faults. Every promise held.
+
+- From 10 to 35 s a fifth of the peers paused for 2 to 4 s, every 5 s. No view changed, and no request failed.
+- From 45 to 70 s twenty sites were cut off, and did not act. 19,135 of the whole run's 1,232,154 requests failed, and the longest wait for an owner was 6.5 s. One view came 2.2 s after the cut healed.
+- During its read-back, seven running peers were marked unreachable for a few seconds. That was not traced.
+
+We did not go on to 1,000 machines of one core, since 280 had been full and their main cost, TCP within a site and a region, is unchanged.
