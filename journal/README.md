@@ -140,6 +140,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Upkeep that wakes nobody](quiet-datagrams.md)
 - [A round waits for memory](cold-rounds.md)
 - [The main job on `5edfcb11`, against the last release](figures-of-5edfcb11.md)
+- [The main job on `42cdcdf4`, against the last release](figures-of-42cdcdf4.md)
 
 ## Checks and reviews
 
