@@ -149,6 +149,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The outside check of `c39260df`](outside-check-of-c39260df.md)
 - [The outside check of `e96d2df3`](outside-check-of-e96d2df3.md)
 - [The outside check of `a63ae0bb`](outside-check-of-a63ae0bb.md)
+- [The outside check of `42cdcdf4`](outside-check-of-42cdcdf4.md)
 - [A review of the checkers and fault tests since 020da4d](review-of-the-checkers.md)
 - [Mutating the rules of views](mutating-the-rules-of-views.md)
 - [Rules that no test guarded](rules-that-no-test-guarded.md)
