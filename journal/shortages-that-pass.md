@@ -69,3 +69,12 @@ At 76% busy, neither those pauses nor stalls with a site's loss refuse anything.
 On seeds 1 to 18, `c9545047` already missed the 3 s on four, though not on the test's three. `5d3118f6` misses on five, the test's among them. Refusals after the flood are new: none up to `b94f9a7e`, and 2 to 17 requests on three or four seeds since.
 Five more settings, in which a held caller gives way slowly, did no better. The queues stand at the holders' uplinks, where no caller's own limit is fair to the others, so a turn for each site there is the next thing to try.
 The test keeps its scenario, seeds and limits, and is expected to miss them. It still fails for real at 5 s, or above 20 requests unserved.
+
+That miss had hidden another. A caller behind a listed thin line had no patience at all, so on three seeds of the 18 its window refused calls beside the chunks. It now keeps its patience up to eight times its limit of requests.
+Four times still refused on one seed, eight on none, and sixteen left ten requests late after a flood on lines of 8 Mbit/s, on one seed of three.
+
+## A slow host that stays overloaded
+
+[The outside check](outside-check-of-42cdcdf4.md) found a simulated slow host still overloaded 70 s after its load. Its fellows ask it for receipts 400 times a second, since only a late asker backs off.
+Asking a late peer at every eighth look left 50, and mended three seeds of four. But `upkeep-feeds-an-overload` then failed, for a cause not traced, so that was not kept.
+In the fourth seed the host still got 190 second copies of datagrams a second, and 70 comparisons a second timed out.

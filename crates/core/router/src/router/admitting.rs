@@ -10,6 +10,9 @@ use selvedge_types::{Cx, Duration, OpId, PeerId};
 
 /// A caller that is refused is told to wait for a time between these.
 const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(240), Duration::from_millis(960)];
+/// Behind a thin line a caller may have this many times its limit waiting. That gives the limit on
+/// chunks time to shed their surplus, before calls are refused with them.
+const THIN_BACKLOG: usize = 8;
 
 impl Router {
     /// Begins operation `id`, or has it wait for the window.
@@ -17,7 +20,8 @@ impl Router {
         self.window.on_offered();
         self.offered += 1;
         // A thin line has no room to spare for a backlog, which would outlast the flood by many seconds.
-        if let Some((view, home)) = self.view.as_ref().zip(self.health.home)
+        if self.offered > self.tuning.max_queued.saturating_mul(THIN_BACKLOG)
+            && let Some((view, home)) = self.view.as_ref().zip(self.health.home)
             && view.uplink_of_site(home).line.is_some()
         {
             self.lobby.lose_patience(cx.now);
