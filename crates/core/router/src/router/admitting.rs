@@ -10,7 +10,7 @@ use selvedge_types::{Cx, Duration, OpId, PeerId};
 
 /// A caller that is refused is told to wait for a time between these.
 const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(240), Duration::from_millis(960)];
-/// Behind a thin line a caller may have this many times its limit waiting. That gives the limit on
+/// Behind a thin line a caller may have this many times its limit open. That gives the limit on
 /// chunks time to shed their surplus, before calls are refused with them.
 const THIN_BACKLOG: usize = 8;
 
