@@ -53,6 +53,8 @@ class Router:
     def __init__(self, count: int, cleanup: ExitStack) -> None:
         unshare(_CLONE_NEWNET, "network")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # Link-local addresses appear seconds later, and a browser then drops its open requests.
+        Path("/proc/sys/net/ipv6/conf/default/addr_gen_mode").write_text("1")
         # A packet that comes back from a relay arrives on another device than its sender's.
         for devices in ("all", "default"):
             Path(f"/proc/sys/net/ipv4/conf/{devices}/rp_filter").write_text("0")
