@@ -23,6 +23,7 @@ from . import (
     formats,
     fullness,
     handover,
+    insides,
     interface,
     lookalikes,
     losses,
@@ -36,8 +37,10 @@ from . import (
     simple,
     sites,
     storage,
+    tokens,
     turns,
     uplinks,
+    volunteers,
 )
 from .stage import Aimed, Episode
 
@@ -74,6 +77,10 @@ AIMED: dict[str, Aimed] = (
     | mirrors.AIMED
     | multitudes.AIMED
     | uplinks.AIMED
+    | tokens.AIMED
+    | volunteers.AIMED
+    | overlap.AIMED
+    | insides.AIMED
 )
 
 

@@ -28,6 +28,7 @@ pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;
 pub use socket::delivery;
 pub use trust::{
-    Authority, ClientCredentials, ClientKeyring, Credentials, ProcessKeyring, TokenDigests,
+    Authority, ClientCredentials, ClientKeyring, Credentials, HostTerms, ProcessKeyring, Terms,
+    TokenDigests, named,
 };
 pub use wire::KNOWN_RULES;

@@ -14,7 +14,9 @@ use bytes::Bytes;
 use smol_str::SmolStr;
 
 /// Which machine's files an operation concerns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum Area {
     /// Views, votes and the peer's identity.
     Views,
@@ -27,7 +29,9 @@ pub enum Area {
 }
 
 /// Comes back with an operation's result. No result outlives the process that asked for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub struct DiskTag {
     /// Who asked.
     pub area: Area,
@@ -76,7 +80,7 @@ pub struct DiskRequest {
 }
 
 /// What an operation gave.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum DiskReply {
     /// The change was made.
     Done,
@@ -90,7 +94,9 @@ pub enum DiskReply {
 }
 
 /// Why an operation failed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, serde::Serialize, serde::Deserialize,
+)]
 pub enum DiskError {
     /// No space is left.
     #[error("the disk is full")]
@@ -110,7 +116,7 @@ pub enum DiskError {
 }
 
 /// A finished operation.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct DiskDone {
     /// From the request.
     pub tag: DiskTag,

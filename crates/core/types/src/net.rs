@@ -44,6 +44,8 @@ pub enum Endpoint {
 /// What the other end proved when the link opened. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Access {
+    /// Has the secret of this named token, if there is one. That includes no level.
+    Named(crate::token::TokenId),
     /// May read chunks, roles and views.
     Read,
     /// May also store chunks and call roles.
@@ -74,7 +76,7 @@ impl Lane {
 }
 
 /// What became of a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LinkEvent {
     /// The host answered that nothing listens at the address.
     Refused,
@@ -92,7 +94,7 @@ pub enum KernelProbe {
 }
 
 /// What the other machine has done since the last [`KernelProbe::Send`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ack {
     /// It has acknowledged something, or owes nothing, as when its window is closed.
     #[allow(missing_docs)]
@@ -104,7 +106,7 @@ pub enum Ack {
 }
 
 /// One message on a link.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Frame {
     /// The envelope and the encoded message.
     pub head: Bytes,
@@ -124,7 +126,7 @@ pub struct Outgoing {
 }
 
 /// Sealed frames, which need no link.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Datagram {
     /// The receiver's address, for UDP.
     pub to: SocketAddr,

@@ -20,8 +20,10 @@ mod peers;
 mod pin;
 mod put;
 mod read_back;
+mod replay;
 mod report;
 mod restore;
+mod role;
 mod roles;
 mod rotate;
 mod run;
@@ -31,13 +33,14 @@ mod space;
 mod status;
 mod sweep;
 mod takedown;
+mod token;
 mod trace;
 mod up;
 
 use crate::Program;
 use lifecycle::{delete_role, resume, suspend};
 use losses::{accept_loss, lost_chunks};
-use orders::{declare, declare_lost, drain, remove};
+use orders::{declare, declare_lost, drain, remove, revoke};
 use std::process::ExitCode;
 
 /// A peer-to-peer runtime for fenced, replicated roles and content-addressed chunks.
@@ -73,6 +76,7 @@ commands! {
     Init => init,
     Issue => issue,
     Rotate => rotate,
+    Token => token,
     Restore => restore,
     Host => host,
     Peer => peer,
@@ -86,6 +90,8 @@ commands! {
     Status => status,
     Peers => peers,
     Roles => roles,
+    Role => role,
+    Replay => replay,
     Explain => explain,
     Declare => declare,
     Suspend => suspend,
@@ -93,6 +99,7 @@ commands! {
     DeleteRole => delete_role,
     Drain => drain,
     Remove => remove,
+    Revoke => revoke,
     DeclareLost => declare_lost,
     LostChunks => lost_chunks,
     AcceptLoss => accept_loss,

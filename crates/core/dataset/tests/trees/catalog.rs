@@ -210,3 +210,69 @@ fn a_new_version_does_not_inherit_what_its_base_has_lost() {
     fabric.publish("obs", &tree, None).unwrap();
     assert_eq!(fabric.read("obs@2").unwrap(), tree);
 }
+
+#[test]
+fn a_commit_that_is_made_by_hand_is_refused_whichever_chunk_is_missing() {
+    let (fabric, tree) = (Memory::default(), draw(1, 30));
+    fabric.publish("obs", &tree, None).unwrap();
+    let commit = |commit| now(fabric.call(Catalog::of("obs").commit(commit)));
+    for hash in fabric.stored() {
+        let chunk = fabric.world().chunks.remove(&hash).unwrap();
+        let error = commit(begin_again(&fabric, Some(1))).unwrap_err().to_string();
+        assert!(error.contains(&format!("{hash} is not stored")), "{error}");
+        fabric.world().lists_losses = true;
+        assert!(commit(begin_again(&fabric, Some(1))).unwrap_err().to_string().contains("lost"));
+        fabric.world().lists_losses = false;
+        fabric.world().chunks.insert(hash, chunk);
+    }
+    let mut odd = begin_again(&fabric, Some(1));
+    now(fabric.put(odd.draft.pin, "no page".into())).unwrap();
+    odd.root.hash = Hash::of(b"no page");
+    assert!(commit(odd).unwrap_err().to_string().contains("is no page"));
+    assert_eq!(commit(begin_again(&fabric, Some(1))).unwrap().number, 2);
+}
+
+#[test]
+fn a_tree_that_is_committed_from_under_another_pin_outlasts_that_pin() {
+    let (fabric, tree) = (Memory::default(), draw(1, 30));
+    fabric.publish("obs", &tree, None).unwrap();
+    let mut commit = begin_again(&fabric, None);
+    let old = commit.draft.pin;
+    commit.draft = now(fabric.call(Catalog::of("copy").begin("copy".into()))).unwrap();
+    assert_ne!(commit.draft.pin, old);
+    now(fabric.call(Catalog::of("copy").commit(commit))).unwrap();
+    fabric.world().drop_pin(old);
+    assert_eq!(fabric.read("copy").unwrap(), tree);
+}
+
+#[test]
+fn an_audit_outlasts_failures_and_one_that_hears_nobody_leaves_the_chunks_for_another_try() {
+    let (fabric, tree) = (Memory::default(), draw(1, 100));
+    fabric.world().failing_one_in = 1;
+    let error = fabric.publish("obs", &tree, None).unwrap_err();
+    assert!(matches!(error, Error::Fabric(_)) && error.to_string().contains("publish it again"));
+    fabric.world().pass(60);
+    fabric.world().failing_one_in = 3;
+    let sent = fabric.world().sent;
+    fabric.publish("obs", &tree, None).unwrap();
+    assert_eq!(fabric.world().sent, sent);
+    assert_eq!(fabric.read("obs@1").unwrap(), tree);
+}
+
+#[test]
+fn a_walk_goes_on_when_asked_wherever_its_calls_were_cancelled() {
+    let (old, new, mut cancelled) = (draw(1, 8), draw(2, 8), 0);
+    for (turns, is_newest) in (1..40).flat_map(|it| [(it, false), (it, true)]) {
+        let fabric = Memory::default();
+        let free = || now(fabric.datasets().0.call(Catalog::of("obs").free_now())).unwrap();
+        fabric.publish("obs", &old, None).unwrap();
+        fabric.publish("obs", &new, Some(1)).unwrap();
+        free();
+        cancelled += u32::from(fabric.world().cancel_after(turns, is_newest));
+        free();
+        fabric.world().ring();
+        fabric.world().pass(10);
+        assert_eq!(fabric.stored(), chunks_of(&[&new]), "{turns} {is_newest}");
+    }
+    assert!(cancelled > 40, "{cancelled}");
+}

@@ -50,6 +50,8 @@ pub struct Fabric {
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
+    /// What the client has proved.
+    pub access: Access,
     deadlines: [Time; PEERS + 1],
     /// How long each machine has stood still with all its clocks.
     frozen_for: [Duration; PEERS + 1],
@@ -129,6 +131,7 @@ impl Fabric {
             warnings: Vec::new(),
             net: Network::new(CLIENT + 1, Time(1)),
             client: None,
+            access: Access::Admin,
             disks: vec![Disk::new(seed); PEERS],
             boot_records: None,
             loading: None,
@@ -192,6 +195,9 @@ impl Fabric {
         } else {
             let (mut identity, registry) = (identity(node, self.sites), self.registry.clone());
             identity.versions = registry.versions();
+            identity
+                .kinds
+                .extend(registry.kinds().into_iter().filter(|it| it == "token-directory"));
             identity.sole.first_joiner = Some("p1".into());
             identity.sole.may_act_alone = node == 0;
             if self.renamed == Some(node) {
@@ -289,7 +295,7 @@ impl Fabric {
     }
 
     pub fn deliver(&mut self, Packet { from, to, frame }: Packet) {
-        let access = if from < PEERS { Access::Peer } else { Access::Admin };
+        let access = if from < PEERS { Access::Peer } else { self.access };
         self.receive(to, endpoint(from), access, frame);
     }
 

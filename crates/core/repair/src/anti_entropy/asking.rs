@@ -78,6 +78,7 @@ impl AntiEntropy {
             is_urgent,
             has_heard_all: false,
             copying_since: None,
+            unlearned: Default::default(),
         };
         self.rounds.insert(slot, Box::new(round));
         self.dispatch(cx, slot);

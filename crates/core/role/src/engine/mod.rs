@@ -2,9 +2,11 @@
 
 mod attempts;
 pub mod bodies;
-mod calls;
+pub(crate) mod calls;
+mod cancel;
 mod expiry;
 pub(crate) mod flows;
+pub(crate) mod growth;
 mod invariants;
 mod kept_replies;
 pub(crate) mod layout;
@@ -17,7 +19,7 @@ pub(crate) mod overlay;
 pub(crate) mod port;
 pub(crate) mod pressure;
 pub(crate) mod registry;
-mod replay;
+pub(crate) mod replay;
 pub(crate) mod room;
 mod sleeps;
 pub(crate) mod timers;

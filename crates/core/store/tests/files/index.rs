@@ -492,3 +492,115 @@ fn runs_that_go_bad_at_any_step_of_any_work_leave_its_names_known() {
         assert!((8..=60).chain(70..75).all(|it| rig.reads_back(it) == (it != 35)), "{fault}, {at}");
     });
 }
+
+/// Asks for every name for up to `span`, while so many of ten reads fail. Gives the number of reads.
+fn list_on_a_flaky_disk(rig: &mut Rig, failing: u64, span: Duration) -> usize {
+    let (end, mut rng, mut reads) = (rig.bench.now + span, Rng::new(1), 0);
+    while rig.bench.now < end && rig.store.pinned(Span::ALL).is_err() {
+        rig.store.flush(&mut rig.bench.cx());
+        for request in std::mem::take(&mut rig.bench.out.disk) {
+            rig.bench.disk.failing_reads = (rng.below(10) < failing).into();
+            let done = rig.bench.disk.run(request);
+            rig.store.on_disk(&mut rig.bench.cx(), done);
+            reads += 1;
+        }
+        rig.bench.now = rig.bench.now + Duration::from_millis(1);
+    }
+    reads
+}
+
+#[test]
+fn a_shard_of_many_pieces_is_read_from_a_flaky_disk_and_seldom_from_a_dead_one() {
+    let index = IndexTuning { table_names: 2, shard_names: 1000, tables_per_merge: 40, ..TINY };
+    let mut rig = Rig::new(1, Tuning { index, ..Tuning::default() });
+    assert!((1..2000).any(|it| rig.keep(it) && it > 300 && files(&rig, ".run").len() >= 30));
+    rig.wait(MINUTE / 6);
+    let reads = list_on_a_flaky_disk(&mut rig, 10, MINUTE / 12);
+    assert!((90..1500).contains(&reads), "{reads} reads of a dead disk");
+    let reads = list_on_a_flaky_disk(&mut rig, 0, MINUTE);
+    assert!(reads >= 20, "it has only {reads} pieces");
+    (0..3).for_each(|_| _ = rig.wait(MINUTE / 60));
+    let reads = list_on_a_flaky_disk(&mut rig, 7, MINUTE / 12);
+    assert!(rig.store.pinned(Span::ALL).is_ok() && (20..1000).contains(&reads), "{reads} reads");
+}
+
+/// Gives the scratch file of a mending that is writing to it.
+fn scratch_file(rig: &Rig) -> Option<SmolStr> {
+    let spills = rig.bench.out.events.contains(&selvedge_types::Event::Mark("index-spills"));
+    rig.bench.out.disk.iter().filter(|_| spills).find_map(|it| match &it.op {
+        DiskOp::Append { file, .. } if file.ends_with(".run") => Some(file.clone()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_mending_gives_the_same_index_whatever_befalls_its_scratch_file_at_any_step() {
+    let mut first = holding(120);
+    for number in 121..160 {
+        let ((name, body), pin) = (chunk(120 + number % 20), PinId(1 + number % 3));
+        first.ask(|store| store.known(&name));
+        let cx = &mut first.bench.cx();
+        let _refused = match number % 7 {
+            0 => first.store.want(cx, vec![(name, Pins::TakenDown)], 0),
+            1 | 2 => first.store.want(cx, vec![(name, pin.into())], 0),
+            _ => first.store.put(cx, name, pin, body, 0),
+        };
+        first.settle();
+    }
+    first.rot(22);
+    first.store.recheck(&mut first.bench.cx(), chunk(22).0);
+    assert!((200..220).all(|number| first.keep(number)));
+    first.wait(MINUTE / 6);
+    let expected = first.entries(Span::ALL).unwrap();
+    let cases = Vec::from_iter((0..12).flat_map(|case| (0..60).map(move |step| (case, 3 * step))));
+    let hits = cases.into_par_iter().filter(|&(case, at)| {
+        let mut rig = Rig::new(at, first.tuning.clone());
+        (rig.bench.disk, rig.bench.probe.marks) = (first.bench.disk.clone(), true);
+        if case < 6 {
+            delete(&mut rig, "index");
+            rig.restart();
+        } else {
+            rig.reopen();
+            let runs = delete(&mut rig, ".run");
+            rig.report_vanished(runs);
+        }
+        let (mut scratch, mut is_hit) = (None, false);
+        for step in 0..=at {
+            rig.step();
+            rig.bench.now = rig.bench.now + Duration::from_millis(1);
+            scratch = scratch.or_else(|| scratch_file(&rig));
+            let found = scratch.as_ref().filter(|_| step == at).map(|it| files(&rig, it));
+            let Some((name, bytes)) = found.and_then(|mut it| it.pop()) else { continue };
+            is_hit = true;
+            match case % 6 {
+                0 => rig.bench.disk.remove(&name),
+                1 => rig.bench.disk.flip(&name, bytes.len() - 1),
+                2 => rig.bench.disk.insert(&name, &[bytes.slice(..bytes.len() / 2)]),
+                3 => rig.bench.disk.failing_syncs = 1,
+                4 => rig.bench.disk.failing_reads = 4,
+                _ => {
+                    rig.bench.crash();
+                    rig.restart();
+                }
+            }
+        }
+        rig.wait(MINUTE / 2);
+        let entries = rig.entries(Span::ALL).unwrap();
+        // Rot may have to be found again.
+        let rotten = &(chunk(22).0, Presence::Held, Pins::Permanent);
+        let unlike = entries.iter().zip(&expected).find(|it| it.0 != it.1 && it.0 != rotten);
+        assert_eq!((entries.len(), unlike), (expected.len(), None), "{case}, {at}");
+        // Small ranges are read with their neighbours, and must follow what comes later.
+        for number in 300..310 {
+            let span = Span::at(&chunk(number).0);
+            assert_eq!(rig.ask(|store| store.pinned(span)), []);
+            assert!(rig.keep(number));
+        }
+        for (name, ..) in rig.entries(Span::ALL).unwrap() {
+            assert_eq!(rig.ask(|store| store.pinned(Span::at(&name))).len(), 1, "{case}, {at}");
+        }
+        is_hit
+    });
+    let hits = hits.count();
+    assert!(hits > 200, "only {hits} faults met a scratch file");
+}
