@@ -19,8 +19,6 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Small frames go direct, as authenticated datagrams](direct-datagrams.md)
 - [Native clients send datagrams, with passes](passes.md)
 - [Rotating credentials](rotating-credentials.md)
-- [Named tokens, quotas and the caller](named-tokens.md)
-- [Checking tokens, revocation and replay](checking-tokens-and-replay.md)
 - [Fabrics on machines that are far too slow](slow-fabrics.md)
 
 ### Placement and repair
@@ -52,8 +50,6 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Large stores](large-stores.md)
 - [The index goes on the disk, in sorted runs](index-on-disk.md)
 - [Checking the stored index, the disk's queue and removal](checking-the-stored-index.md)
-- [One loss counted twice](one-loss-counted-twice.md)
-- [Limiting and revoking a host](revoking-a-host.md)
 - [Background work gets a disk's spare time](disk-queue.md)
 - [Refills, upkeep and rebuilds on a real disk](a-real-disk.md)
 - [Datasets are trees of chunks, under a catalog's pin](datasets.md)
@@ -80,7 +76,6 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The outbox's work](outbox-work.md)
 - [Roles that flood each other](cycles-of-full-roles.md)
 - [Idle and deleted roles](idle-and-deleted-roles.md)
-- [Looking inside live roles](looking-inside-live-roles.md)
 - [A memory budget](memory-budget.md)
 - [Methods that run away](runaway-methods.md)
 
@@ -104,13 +99,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The gateway on thin lines, behind proxies and in small containers](gateway-on-real-lines.md)
 - [Four ways in which real hosts differed from the tests'](hosts-as-they-are.md)
 - [Bodies go direct while their trunk allows it](direct-bodies.md)
-- [Datagrams within a site and a region](near-datagrams.md)
 - [Homes on thin uplinks](homes.md)
-- [A site's return, and hosts that are short of CPU](returns-and-slow-hosts.md)
-- [A check of the rules for late hosts](check-of-late-hosts.md)
 - [One delay, and a window at the caller](one-delay-and-a-callers-window.md)
 - [Shortages that pass](shortages-that-pass.md)
-- [Where slow chunks waited](where-slow-chunks-waited.md)
 - [Control first, and background work last](control-first.md)
 
 ### Testing and tools
@@ -148,10 +139,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [What a wake-up costs, once frames go direct](cheaper-rounds.md)
 - [Upkeep that wakes nobody](quiet-datagrams.md)
 - [A round waits for memory](cold-rounds.md)
-- [A guided build, and huge pages while a peer is busy](guided-builds-and-huge-pages.md)
 - [The main job on `5edfcb11`, against the last release](figures-of-5edfcb11.md)
 - [The main job on `42cdcdf4`, against the last release](figures-of-42cdcdf4.md)
-- [The main job on `9fab0737`, against the last release](figures-of-9fab0737.md)
 
 ## Checks and reviews
 
@@ -161,13 +150,11 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The outside check of `e96d2df3`](outside-check-of-e96d2df3.md)
 - [The outside check of `a63ae0bb`](outside-check-of-a63ae0bb.md)
 - [The outside check of `42cdcdf4`](outside-check-of-42cdcdf4.md)
-- [The outside check of `3687dd8d`](outside-check-of-3687dd8d.md)
 - [A review of the checkers and fault tests since 020da4d](review-of-the-checkers.md)
 - [Mutating the rules of views](mutating-the-rules-of-views.md)
 - [Rules that no test guarded](rules-that-no-test-guarded.md)
 - [The sweeps of `cf93f655`](sweeps-of-cf93f655.md)
 - [16,000 fresh seeds on `fdccb5da`](sweep-of-fdccb5da.md)
-- [The sweeps of `3687dd8d`](sweeps-of-3687dd8d.md)
 - [What was late in the check of cefdae6a](late-in-the-check-of-cefdae6a.md)
 - [Stored types, origins, reads and versions were checked](stored-types-and-reads-were-checked.md)
 - [Breaking the handover and the list of lost chunks](breaking-handovers-and-losses.md)
@@ -442,6 +429,3 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two verdicts were too quick, and `run` had none for leavers](verdicts-that-were-too-quick.md)
 - [Untrue exit codes and counts](untrue-exit-codes-and-counts.md)
 - [Writes on a full line](writes-on-a-full-line.md)
-- [Disks that can't be read](disks-that-cannot-be-read.md)
-- [The catalog asks the holders](the-catalog-asks.md)
-- [A real disk, measured again](a-real-disk-measured-again.md)

@@ -1,7 +1,5 @@
 # A publisher asks the holders about every chunk
 
-The catalog [now asks for it](the-catalog-asks.md).
-
 ## The problem
 
 A publisher left out whatever the last version named. Once a chunk of that was lost or taken down, each later version was acknowledged with the same hole, though its publisher had the bytes. `--repair` mended it only for those who knew.

@@ -20,11 +20,11 @@ Memory keeps two bytes of each role's hash and 160 for each shelf, so a new name
   The asker takes no page as done until it has compared each role with its own. A handover lists its leftover in the same way.
 - A checkpoint writes the roles in memory, and then goes through the shelves in order, for every role that has ever been away. It keeps the shelf that it is writing in memory. Old journal files go only after that.
 - A list of roles leaves out those that are away. So it asks such peers again, by name, for each role that it is about to show.
-- A shelf that fails its checksum or is gone ended the process at first, and is now [made again](disks-that-cannot-be-read.md#bad-shelves). Eight failed reads in a row mark the disk as failing.
+- A shelf that fails its checksum or is gone ends the process, and the next start has everything from the journal. Eight failed reads in a row mark the disk as failing.
   At first one did. Under flaky reads the sweep then moved slots for ever, since each handover read more shelves.
 
 **Cost.** A deleted role is twice on the disk. Starts and checkpoints still take time for each. Holders that differ in one deleted role read all of that slot's.
-A running peer whose files are all deleted can't write its journal again from memory if it has shelves, and catches up from others.
+A running peer whose files are all deleted can't write its journal again from memory if it has shelves, and starts blank.
 
 **Tests.** `wire/shelves.rs` of `peer` has no memory for deleted roles, and plays checkpoints, restarts, an old disk, wipes, a drain, a stale list and deleted shelves. It catches the planted `checkpoint-skips-shelves`.
 Two thirds of the sweep's tunings have room for two deleted roles or none.

@@ -14,9 +14,3 @@ Apart from that, writes were told that the fabric was full while a shrunken peer
 Then one still was, in one run of three: measured between a segment's removal and the next survey, its disk seemed to have shrunk. A peer now waits for that survey.
 
 **Cost.** When peers join a full fabric, the full ones are put out up to 15 s later.
-
-## The same race cut rations
-
-Later, 56 of 300 slots [had two sites](outside-check-of-42cdcdf4.md#each-failure) 10 s after such a drop, though nobody was out. Once the first peers have reported room, the fabric could hold what the others give up. A site whose peers have yet to report then seems too small for its share, and gets firm rations at once. Those rise again only after 20 s. Whether it happens depends on the order of the reports, which is why one run in five passed.
-
-A ration now turns firm only once the fabric has had room for 15 s. The planner notes that itself, since peers can be past nine tenths without being full. It does not wait if the room came with another peer: then the small ones have nothing to free, and would be put out meanwhile. With the planner alone, the first drawn order moved 807 of 1,000 slots' copies. Now none of 20 moves any.

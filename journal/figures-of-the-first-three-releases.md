@@ -107,7 +107,7 @@ No run gave a wrong answer or lost an acknowledged write. Latencies are of the w
 | `lanternway.toml` | 4,000 | The largest site loses power | 144 ms | 155 ms | 0.75 s | 0 |
 | `lanternway-ordinary-hosts.toml` | 4,000 | The same on three-core hosts, with 0.5% loss and quarter chunks | 183 ms | 202 ms | 1.2 s | 0 |
 | `lanternway-shared-hosts.toml` | 4,000 | The same on one-core hosts, with full chunks and no loss | 918 ms, from cold | 243 ms | 1.3 s; [3.2 s with seed 2](starved-hosts.md#what-changed) | 0 |
-| `churn.toml` | 1,000 | Crashes and losses of power overlap | 142 ms | 143 ms | 1.1 s, and 25 s that [safety demands](../crates/core/SAFETY.md#a-disk-may-forget) | 276 of 4.5 million |
+| `churn.toml` | 1,000 | Crashes and losses of power overlap | 142 ms | 143 ms | 1.1 s, and 25 s that [safety demands](../docs/safety.md#a-disk-may-forget) | 276 of 4.5 million |
 | `crashes.toml` | 1,000 | Peers are killed in turn | 142 ms | 141 ms | 0.39 s | 0 |
 | `silent-owner.toml` | 1,000 | The busiest owner loses power | 143 ms | 193 ms | 0.87 s | 0 |
 | `rolling-restart.toml` | 24 | Every peer restarts in order | 125 ms | 139 ms | 0.28 s | 0 |

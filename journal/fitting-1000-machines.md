@@ -85,72 +85,3 @@ A last run had 15,000 requests a second, and the other two faults. Every promise
 - During its read-back, seven running peers were marked unreachable for a few seconds. That was not traced.
 
 We did not go on to 1,000 machines of one core, since 280 had been full and their main cost, TCP within a site and a region, is unchanged.
-
-## 4. Do one-core machines fit, now that a site uses datagrams?
-
-`933e0d10` sends requests and bodies as datagrams within a site and a region too, in pieces of the whole MTU. A returning site takes its duties by degrees, and a host that is short of CPU gives them up.
-The simulator and thirteen namespaces show no dials and no failure, but neither has a tunnel that costs more than our own code, or real stolen time. We repeat the run of question 2, on the same 280 machines.
-
-**Answer: at half the rate.** These are single runs, on fresh fabrics. Neither lost a write or gave a wrong answer.
-
-| | 42,000 a second | 21,000 a second |
-|---|---|---|
-| Failed | 300,980 of 2,464,458 | None of 1,240,859 |
-| p99, calm and storm | Over 1% failed in both | 383 and 315 ms |
-| Longest without an owner; one view | 55 s; 45 s, two broken promises | 1.6 s; 2.1 s |
-| Running peers marked down | 8 | 0 |
-| Median machine's peers; client; idle; stolen, in percent | 21; 6; 15; 14 | 8; 3; 64; 0 |
-| Its packets a second, in and out | 3,700 | 1,300 |
-| Its TCP dials a second | 16 | 1 |
-| A peer's links at the end | 289 | 72 |
-
-At half the rate the links and dials are gone, and the return costs two slow seconds. The full rate was worse than in question 2, on machines that lost more time to their hosts, and 99% busy as those saw them. It showed two loops.
-
-- **Lateness moved traffic to dearer paths.** Late datagrams counted as lost, and gates shut, so frames went back to trunks and dials.
-- **Hot roles were taken from working owners.** All three holders of such a role got even views 3 to 10 s late. We infer a queue in the tunnel, filled by the callers' datagrams, second copies and retries.
-  The new rule for hosts that are short of CPU then gave the role to a holder that was as late, and no activation ended until the load did.
-
-## 5. Does the full size pass now?
-
-Both loops have been cut: late hosts shut no gate, and no role leaves a crowded owner. Only the full size has the hottest role at 2,500 requests a second and a site of 300 returning, so we repeat question 3 on its 255 machines.
-If the full rate fails, we look for one that passes. The same machines then answer what happens at twice their capacity.
-
-**Answer: it fits, and misses only its storm p99 of 200 ms.** This is `9fab0737` from `cargo install`, with the method of question 3. No write was lost, and no answer was wrong.
-
-| 150,000 a second | `961e0598` | `9fab0737` |
-|---|---|---|
-| Failed | 359,888 | None of 8,863,995 |
-| p99, calm and storm | Over 1% failed | 190 and 240 ms |
-| Longest without an owner; one view | 21.3 s; 32.6 s | 1.55 s; 1.95 s |
-| Running peers marked down | 23 | 0 |
-| Median machine, as its host saw it | 94% | 60% |
-| Its peers; its client; idle, in percent of one core | 76; 15; 72 | 41; 11; 145 |
-| Its packets a second; its dials | 28,000; 60 | 20,700; 2 |
-| A peer's links at the end, and those with QUIC | 423, 119 | 115, 10 |
-
-This compares whole builds, on other machines. Site 0's own clients had 31% of the slowest requests: the first two seconds of its return had p99s of 2 to 3 s.
-After the loss, roles' p99 stayed near 200 ms where it had been 140. The second hottest role had 43% of the slow role requests, and 17 machines lost over 0.6 of a core to their hosts.
-
-**We then wasted three runs.** We left 11 s for the command to reach the machines, it took about 50, and we had queued all three without looking. So the peers started a few seconds before the load, and nothing was preloaded.
-They show only that a fabric which is founded under full load, with most reads for absent chunks, refuses most requests for that minute. No acknowledged write that was checked was lost.
-
-## 6. Does it fit 1,000 machines of one core?
-
-Question 5 left 40% of 765 cores free, with smaller chunks. One core must also carry a hot role's packets alone, and each machine talks to up to 999 others through tunnels that close when idle.
-No smaller cluster has either, and 280 machines have not run since the two loops were cut. If the full rate fails, we look for one that passes.
-
-**Not answered.** The provider offered no more than 500 machines.
-
-## 7. Does it pass twice, and through the other faults?
-
-The three wasted runs are still owed, so we take the 255 machines again. If there is time, 280 machines of one core then repeat question 4.
-
-**Answer: every promise held, but the goals were missed.** These are single runs of `9fab0737`, on a new set of machines, some without AVX-512. None lost a write or gave a wrong answer. None of the misses was traced.
-
-- **The site's loss again.** 8 of 8,864,067 requests failed. The p99 was 352 ms calm and 447 ms in the storm, the longest wait for an owner 2.01 s, and one view took 1.99 s. The return had six slow seconds.
-- **Pauses and a cut, at the full rate.** A fifth of the peers paused from 8 to 26 s, and over 1% of some kinds of request failed for six of those seconds. Twenty sites were cut off from 42 to 60 s, and did not act.
-  6.9% of the run's requests failed, and some still did 15 s after the cut. A role waited 27 s, one view took 28 s, and ten running peers were marked down.
-- **450,000 a second for 20 s.** The fabric served 370,000 a second, and 346,000 within a second, so this was only 1.2 times what it carries. Twelve running peers were marked down.
-  Over 1% failed for 12 s more, and roles' p99 was over a second for 23 s. In the 10 s before the flood, 0.4% had failed.
-
-There was no time for the machines of one core. This cluster also stood idle for about ten minutes, through a schedule that was refused and a late return.

@@ -1,7 +1,7 @@
 # Five rules in place of the special cases
 
 Six kinds of lost data had two sources. Chunks were given up by inference, and `declare-lost` was a lasting state.
-Each had been patched case by case, and each patch left a twin. [Why the slot protocol is safe](../crates/core/SAFETY.md) has the argument for what replaced them.
+Each had been patched case by case, and each patch left a twin. [Why the slot protocol is safe](../docs/safety.md) has the argument for what replaced them.
 
 | Rule | What it assumes | What broke that, and was mended |
 |---|---|---|

@@ -21,9 +21,6 @@ command five programs and SQLite, which were 125 s of the 15.6 minutes.
 Later both were built on one quiet 32-core machine, once each. A clean release build of the workspace took 13.9 CPU-minutes (103 s) at `c39260df`, and 47.2 (168 s) at `ef8cb30d`.
 That is 0.29 of the CPU. Against the first figure of 34.8, from another run, it would be 0.40.
 
-**`ec6184cf` misses the goal.** On such a machine it took 19.0 CPU-minutes (135 s), and `ef8cb30d` 42.7 (153 s), which is 0.45. Each was built once, while a `cargo install` ran beside it.
-`s3s` was not trimmed by features. Holding `idna_adapter` at 1.0 removed 20 of its crates, and the certificate parser's six are no longer optimised. Neither was timed alone. Two thirds of the time is in our own crates.
-
 **A wrong guess:** that one codegen unit made the build dear. It makes one crate slower on the clock, but with 16 units each has its own copy of
 every inlined function, and all are optimised twice. So `dist` now differs from `release` by LTO alone.
 

@@ -66,8 +66,6 @@ At 76% busy, neither those pauses nor stalls with a site's loss refuse anything.
 
 ## The test of full lines is now a known issue
 
-It has since been [mended](where-slow-chunks-waited.md).
-
 On seeds 1 to 18, `c9545047` already missed the 3 s on four, though not on the test's three. `5d3118f6` misses on five, the test's among them. Refusals after the flood are new: none up to `b94f9a7e`, and 2 to 17 requests on three or four seeds since.
 Five more settings, in which a held caller gives way slowly, did no better. The queues stand at the holders' uplinks, where no caller's own limit is fair to the others, so a turn for each site there is the next thing to try.
 The test keeps its scenario, seeds and limits, and is expected to miss them. It still fails for real at 5 s, or above 20 requests unserved.

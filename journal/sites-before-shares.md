@@ -61,7 +61,3 @@ The time for one target, for 4,000 peers in the test build on a busy machine, fo
 | Two sites | 245 to 281 ms | 339 to 416 ms | Yes |
 
 Sizes cost most, before and now, since every size is a weight of its own in the walk's heap.
-
-## Small sites that stay full
-
-Three small sites that were full for 15 s went out, and gave every copy to the one large host. Not putting them out was no option, since a slot with two full holders takes no write. So they go out as before, but the move that would take a slot's last copy off the other hosts does not start while that copy fits. Each small site then sheds half its slots, which usually ends its being full. If it does not, new chunks of such a slot get two copies on the large host, where they got three there, and health says that the slot is short. The same rule for sites was not built: there the third copy would be on a third host, and is worth more.

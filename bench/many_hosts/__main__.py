@@ -22,13 +22,13 @@ def parser() -> argparse.ArgumentParser:
         "--lead", type=int, default=60, help="seconds from the peers' start to the load"
     )
     run.add_argument("--founding", type=int, default=20, help="seconds from then to the preload")
+    run.add_argument("--watch", type=int, default=60, help="seconds of the load to count usage in")
     run.add_argument("--load", action="append", default=[], help="an option for `selvedge load`")
     back = commands.add_parser("return", help="start this machine's peers after its loss of power")
     for each in run, back:
         each.add_argument("scenario", type=Path)
         each.add_argument("--seed", type=int, default=1)
         each.add_argument("--start", type=int, required=True, help="of the load, in Unix time")
-        each.add_argument("--watch", type=int, default=60, help="seconds to count usage in")
         each.add_argument("--data", type=Path, required=True, help="a new folder for the peers")
     gathering = commands.add_parser(
         "gather", help="send the records to machine 0, which goes first"
@@ -69,7 +69,7 @@ def main() -> int:
             machine = Machine(**{name: vars(args)[name] for name in Machine.__dataclass_fields__})
             if command == "run":
                 return machine.run(args.lead, args.founding, args.watch, args.load)
-            machine.restore_power(args.watch)
+            machine.restore_power()
     return 0
 
 

@@ -75,8 +75,7 @@ class Machine:
         faults.make(self.faults, self.start, self.me, self.hosts, self.folder)
         return max((abs(load.wait()) for load in loads), default=0)
 
-    def restore_power(self, watch: int) -> None:
+    def restore_power(self) -> None:
         faults.sleep_until(self.start + faults.return_of(self.faults, self.me))
         faults.heal()
         self.start_peers()
-        usage.record(self.records / f"{self.index}.usage", self.start, self.start + watch)

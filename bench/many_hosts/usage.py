@@ -34,10 +34,8 @@ def counters() -> dict[str, int]:
 
 
 def record(path: Path, start: float, end: float) -> None:
-    """Goes on where an earlier record ends, so the periods that it missed show nothing."""
-    done = len(path.read_text().splitlines()) if path.exists() else 0
-    with path.open("a", buffering=1) as out:
-        for second in range((done - 1) * EVERY, int(end - start) + 1, EVERY):
+    with path.open("w", buffering=1) as out:
+        for second in range(-EVERY, int(end - start) + 1, EVERY):
             sleep_until(start + second)
             print(json.dumps(counters()), file=out)
 
@@ -50,8 +48,7 @@ def summarise(paths: list[Path]) -> None:
     for name in series[0][0]:
         scale, cells = EVERY * (1000 if name.endswith("bytes") else 1), []
         for n in periods:
-            pairs = [it[n : n + 2] for it in series if len(it) > n + 1]
-            rises = [max(after[name] - before[name], 0) / scale for before, after in pairs]
+            rises = [(it[n + 1][name] - it[n][name]) / scale for it in series if len(it) > n + 1]
             cells.append(f"{statistics.median(rises):.0f}/{max(rises):.0f}")
         if set(cells) != {"0/0"}:
             print(f"{name.replace('bytes', 'kB'):20}", *(f"{cell:>13}" for cell in cells))

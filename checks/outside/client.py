@@ -79,12 +79,6 @@ class Client:
         for link in self._links:
             link.close()
 
-    def come_from(self, address: str) -> None:
-        """Makes its next connections from this one of the checker's addresses."""
-        self._links = [
-            HTTPConnection(it.host, it.port, it.timeout, (address, 0)) for it in self._links
-        ]
-
     def put(self, peer: int, data: bytes, owed: str = "") -> Request:
         """Stores a chunk."""
         name = _name(data)

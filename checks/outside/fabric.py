@@ -193,12 +193,9 @@ class Fabric:
         site, joiners = self.spare(), []
         for n in range(count):
             self.options[self.spare()] = option
-            joiners.append(self.start_issued("machine", site, n))
+            identity = replace(self._identity("machine", self.spare(), n), site=site)
+            joiners.append(self._start_spare(identity))
         return joiners
-
-    def start_issued(self, host: str, site: int, number: int = 0) -> int:
-        """Starts one of the peers that were issued for a host, on the spare one."""
-        return self._start_spare(replace(self._identity(host, self.spare(), number), site=site))
 
     def start_twin(self, peer: int, *, empty: bool) -> int:
         """Starts a paused peer again on the spare host, with an empty folder or a copy."""
@@ -223,9 +220,7 @@ class Fabric:
         if code not in (None, 0, 1, _REMOVED):
             self._history.crashes.append(f"peer {peer} exited with {code}")
         self.peers = [other for other in self.peers if other != peer]
-        # A peer that refused its options has made no folder.
-        with suppress(FileNotFoundError):
-            shutil.rmtree(self._data(peer))
+        shutil.rmtree(self._data(peer))
 
     def kill(self, *peers: int) -> None:
         """Sends SIGKILL to them all, and then waits for them."""

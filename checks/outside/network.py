@@ -5,7 +5,7 @@ import random
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -124,18 +124,6 @@ class Router:
             command(*enter, "tc", "qdisc", "del", "dev", device, "root")
 
     @contextmanager
-    def narrowed_to_peers(self, n: int, rate: str) -> Iterator[None]:
-        """Limits what a host sends to other peers, and not to its HTTP clients."""
-        http = self.hosts[n].http
-        lines = f"""qdisc add dev eth0 root handle 1: htb default 1
-            class add dev eth0 parent 1: classid 1:1 htb rate {rate} quantum 1514
-            filter add dev eth0 parent 1: protocol ip u32 match ip sport {http} 0xffff flowid 1:0
-        """
-        command(*self.hosts[n].enter, "tc", "-batch", "-", stdin=lines.rstrip(" "))
-        yield
-        command(*self.hosts[n].enter, "tc", "qdisc", "del", "dev", "eth0", "root")
-
-    @contextmanager
     def behind_nat(self, *hosts: int) -> Iterator[None]:
         """Lets these hosts' peers dial out, and nobody dial them. HTTP still comes in."""
         table = """table ip nat_box {
@@ -169,24 +157,6 @@ class Router:
         yield
         command("nft", "delete", "table", "ip", "stall")
 
-    @contextmanager
-    def counting_udp(self, pairs: Iterable[Pair], verdict: str = "") -> Iterator[Callable[[], int]]:
-        """Counts these pairs' UDP packets, and gives them a verdict of nftables such as `drop`."""
-        table = f"""table ip datagrams {{
-            chain count {{
-                type filter hook forward priority 0
-                {_matching(pairs)} meta l4proto udp counter {verdict}
-            }}
-        }}\n"""
-
-        def count() -> int:
-            words = subprocess.check_output(["nft", "list", "table", "ip", "datagrams"]).split()
-            return int(words[words.index(b"packets") + 1])
-
-        command("nft", "-f", "-", stdin=table)
-        yield count
-        command("nft", "delete", "table", "ip", "datagrams")
-
     def cut(self, pairs: Iterable[Pair], *, reset: bool = False, percent: int = 100) -> None:
         """Atomically replaces the last cut by one that stops each (sender, receiver) pair.
 
@@ -195,7 +165,10 @@ class Router:
         """
         verdict = "meta l4proto tcp reject with tcp reset" if reset else "drop"
         share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-        rules = f"{_matching(cut)} {share} {verdict}" if (cut := list(pairs)) else ""
+        routes = ", ".join({f"198.18.{a}.0 . 198.18.{b}.0" for a, b in pairs})
+        # A relayed packet passes twice, and is judged as it leaves for its receiver.
+        subnets = 'oifname "peer*" ip saddr & 255.255.255.0 . ip daddr & 255.255.255.0'
+        rules = f"{subnets} {{ {routes} }} {share} {verdict}" if routes else ""
         table = f"""table ip outside
             delete table ip outside
             table ip outside {{
@@ -205,13 +178,6 @@ class Router:
                 }}
             }}\n"""
         command("nft", "-f", "-", stdin=table)
-
-
-def _matching(pairs: Iterable[Pair]) -> str:
-    """Returns the part of a rule that picks these pairs' packets."""
-    routes = ", ".join({f"198.18.{a}.0 . 198.18.{b}.0" for a, b in pairs})
-    # A relayed packet passes twice, and is judged as it leaves for its receiver.
-    return f'oifname "peer*" ip saddr & 255.255.255.0 . ip daddr & 255.255.255.0 {{ {routes} }}'
 
 
 def _settling(n: int, address: str) -> str:

@@ -23,7 +23,6 @@ from . import (
     formats,
     fullness,
     handover,
-    insides,
     interface,
     lookalikes,
     losses,
@@ -37,10 +36,8 @@ from . import (
     simple,
     sites,
     storage,
-    tokens,
     turns,
     uplinks,
-    volunteers,
 )
 from .stage import Aimed, Episode
 
@@ -77,10 +74,6 @@ AIMED: dict[str, Aimed] = (
     | mirrors.AIMED
     | multitudes.AIMED
     | uplinks.AIMED
-    | tokens.AIMED
-    | volunteers.AIMED
-    | overlap.AIMED
-    | insides.AIMED
 )
 
 

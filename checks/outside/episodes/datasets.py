@@ -191,25 +191,6 @@ def _datasets(on: Stage) -> None:
         on.expect("retire" in users.done, "no version was ever retired")
 
 
-def _commit_by_hand(on: Stage, name: str) -> tuple[int, bytes]:
-    """Asks the catalog itself for a new version with the first one's tree, and sends no chunk."""
-    catalogs = on.ask("GET", "/v1/stored-roles?kind=dataset-catalog")["roles"]
-    query = json.dumps({"name": name, "after": 0}).encode()
-    [(path, root)] = [
-        (path, version["root"])
-        for path in (f"/v1/roles/{it['role']}" for it in catalogs)
-        for version in on.ask("POST", f"{path}/versions", query)[:1]
-    ]
-    draft = on.ask("POST", f"{path}/begin", json.dumps({"name": name}).encode())
-    settings = {"is_public": None, "quota": None}
-    commit = {"draft": draft, "root": root, "added": 0, "keep": None, "settings": settings}
-    on.probes.client.close()
-    body = json.dumps({"commit": commit}).encode()
-    answer = on.probes.client.ask(on.peers[0], "POST", f"{path}/commit", body)
-    on.fabric.note(f"a commit by hand to {name}: {answer}")
-    return answer
-
-
 def _publish_over_loss(on: Stage, name: str, folder: Path) -> None:
     """Every copy of one chunk rots. `name` says what the operator does before the next version."""
     tree = {path: on.rng.randbytes(700_000) for path in ("harmed", "sound")}
@@ -250,7 +231,6 @@ def _publish_over_loss(on: Stage, name: str, folder: Path) -> None:
         on.expect(run("accept-loss", lost()[0]).returncode == 0, "the loss was not accepted")
     elif name == "banned":
         on.ask("PUT", f"/v1/takedowns/chunks/{lost()[0]}")
-    on.expect(_commit_by_hand(on, name)[0] != 200, f"{name} took a tree that lacks a chunk")
     with on.away(on.rng.choice(on.peers[1:])):
         second = publish()
     on.probes.recover()
@@ -263,7 +243,6 @@ def _publish_over_loss(on: Stage, name: str, folder: Path) -> None:
     else:
         statuses = [read(1, "harmed"), *(read(2, path) for path in tree)]
         on.expect(not second.returncode and {*statuses} == {200}, f"{second} reads {statuses}")
-        on.expect(_commit_by_hand(on, name)[0] == 200, f"{name} refused a whole tree")
 
 
 def _lost_base(on: Stage) -> None:

@@ -36,8 +36,8 @@ class _Mirror:
         self._trees: dict[bytes, dict[str, bytes]] = {}
         self._marks: dict[int, bytes] = {}
         self._newest = 0
-        # The peers that S3 readers ask. A step keeps those of its start, by which it is judged.
-        self.gateways, self._step = on.peers, threading.local()
+        # The peers that S3 readers ask.
+        self.gateways = on.peers
         self.done: list[str] = []
         self.failed: list[tuple[float, str]] = []
 
@@ -48,7 +48,7 @@ class _Mirror:
             self._on.expect(is_right, f"{path} of version {version} has other bytes")
 
     def _s3(self, rng: random.Random, path: str, *due: int, first: int = 0) -> bytes:
-        host = self._on.fabric.hosts[rng.choice(getattr(self._step, "gateways", self.gateways))]
+        host = self._on.fabric.hosts[rng.choice(self.gateways)]
         with closing(HTTPConnection(host.front, _S3_PORT, timeout=30)) as link:
             link.request("GET", path, headers={"Range": f"bytes={first}-"} if first else {})
             answer = link.getresponse()
@@ -108,7 +108,7 @@ class _Mirror:
         """Repeats a step, and notes when it fails."""
         rng = random.Random(seed)
         while not stop.wait(0.3):
-            start, self._step.gateways = time.monotonic(), self.gateways
+            start = time.monotonic()
             try:
                 step(rng)
                 self.done.append(step.__name__)

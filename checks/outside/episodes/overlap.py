@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 
 from ..network import Pair
-from .stage import UNTIL_MOVES_S, Aimed, Episode, Stage, between
+from .stage import UNTIL_MOVES_S, Episode, Stage, between
 
 _TURMOIL_S = 35
 _AT_ONCE = 4
@@ -130,22 +130,4 @@ def _old_turmoil(on: Stage) -> None:
     _turmoil(on, old_disk=True)
 
 
-def _large_turmoil(on: Stage) -> None:
-    """Past 32 members, a site's hosts exchange datagrams. Some of those are lost, and then all."""
-    assert on.router
-    near = [(a, b) for a in on.peers for b in on.fabric.site(a) if a != b]
-    with on.router.counting_udp(near) as count:
-        on.sleep(10, 10)
-        on.fabric.note(said := f"{count()} datagrams stayed within a site")
-        on.expect(count() > 0, said)
-    on.cut(near, percent=3)
-    on.rage(on.hot_holders(), cuts=False)
-    on.cut([])
-    on.probes.recover()
-    _turmoil(on, old_disk=True)
-    with on.router.counting_udp(near, "drop"):
-        on.probes.recover(at_least_s=15)
-
-
-AIMED = {"large-turmoil": Aimed(_large_turmoil, peers=35, slots=65536, wan=True)}
 EPISODES: dict[str, Episode] = {"turmoil": _turmoil, "old-turmoil": _old_turmoil}

@@ -1,4 +1,4 @@
-"""A peer's cap on what it sends, against its machine's own counters, and a thin line."""
+"""A peer's cap on what it sends, against its machine's own counters."""
 
 import json
 import time
@@ -48,32 +48,4 @@ def _max_upload(on: Stage) -> None:
     on.expect(_CAP_MBIT / 2 < max(rates) < _CAP_MBIT * _SLACK, said)
 
 
-def _thin_line(on: Stage) -> None:
-    """One site's line is narrowed with no setting, and the others then read all that they can."""
-    assert on.router
-    thin, reader = on.rng.sample(on.peers, 2)
-    names = [on.probes.client.put(reader, on.rng.randbytes(300_000)).target for _ in range(24)]
-
-    def noted() -> list[str]:
-        rows = on.fabric.run(reader, "peers").stdout.decode().splitlines()
-        return [row.split()[0] for row in rows if "uplink has" in row]
-
-    def download(name: str) -> None:
-        with closing(Client(on.fabric, on.history)) as client:
-            for peer in on.others(thin) * 3:
-                client.get(peer, name, owed="a thin line holds no reader up")
-
-    with on.router.narrowed(thin, "8mbit"):
-        on.fabric.stop(thin)
-        on.fabric.start(thin)
-        on.probes.recover()
-        on.expect_within(60, "the thin line was noted", lambda: on.fabric.name(thin) in noted())
-        with on.unsuspected("load on a thin line", on.peers), ThreadPoolExecutor(8) as pool:
-            list(pool.map(download, names))
-        on.expect((found := noted()) == [on.fabric.name(thin)], f"{found} are noted as thin")
-
-
-AIMED: dict[str, Aimed] = {
-    "max-upload": Aimed(_max_upload, peers=3, slots=64, grace_s=600),
-    "thin-line": Aimed(_thin_line, peers=5, slots=64, grace_s=600, wan=True),
-}
+AIMED: dict[str, Aimed] = {"max-upload": Aimed(_max_upload, peers=3, slots=64, grace_s=600)}

@@ -6,7 +6,7 @@ use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Bytes, Frame};
 use hyper::header::CONTENT_LENGTH;
 use hyper::{Method, StatusCode};
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -191,27 +191,8 @@ fn add_health(registry: &mut Registry, health: &Verdict) {
     registry.register("trouble_slots", "Slots that one cause on one peer concerns", troubles);
 }
 
-fn add_kinds(registry: &mut Registry, kinds: &serde_json::Map<String, Value>) {
-    let mut add = |name: &str, help, totals: &mut dyn Iterator<Item = (String, f64)>| {
-        let family = Family::<[(&str, String); 1], Counter<f64>>::default();
-        totals.for_each(|(kind, total)| _ = family.get_or_create(&[("kind", kind)]).inc_by(total));
-        registry.register(format!("kind_{name}"), help, family);
-    };
-    for (name, help) in [
-        ("turns", "Turns that roles of a kind have taken here"),
-        ("reads", "Read-only calls that they have answered here"),
-        ("errors", "Their turns and reads that gave an error or a warning"),
-    ] {
-        let total = |tally: &Value| tally[name].as_f64().unwrap_or_default();
-        add(name, help, &mut kinds.iter().map(|(kind, tally)| (kind.clone(), total(tally))));
-    }
-    let mut seconds = selvedge_live::role_seconds().map(|(kind, total)| (kind.to_string(), total));
-    add("seconds", "Time for which their code has kept the event loop", &mut seconds);
-}
-
 fn add_status(registry: &mut Registry, path: &str, value: &Value) {
     let number = match value {
-        Value::Object(kinds) if path == "kinds" => return add_kinds(registry, kinds),
         Value::Object(fields) => {
             for (name, field) in fields {
                 add_status(registry, format!("{path}.{name}").trim_start_matches('.'), field);

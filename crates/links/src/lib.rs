@@ -28,7 +28,6 @@ pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;
 pub use socket::delivery;
 pub use trust::{
-    Authority, ClientCredentials, ClientKeyring, Credentials, HostTerms, ProcessKeyring, Terms,
-    TokenDigests, named,
+    Authority, ClientCredentials, ClientKeyring, Credentials, ProcessKeyring, TokenDigests,
 };
 pub use wire::KNOWN_RULES;

@@ -11,7 +11,6 @@ mod durable;
 mod folder;
 mod host;
 mod memory;
-mod recording;
 mod records;
 mod restored;
 #[cfg(test)]
@@ -19,18 +18,15 @@ mod volumes;
 mod watchdog;
 
 pub use boot_record::erase_boot_record;
-pub use build::build;
 pub use folder::found_folder;
 pub use host::{Host, PeerHandle, Removed, Running, Settings, check_size, start};
-pub use memory::{available_memory, with_huge_pages};
-pub use recording::{Recording, Replayed, Sight};
+pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
 pub use restored::mark_restored;
 pub use selvedge_links::{
-    Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, HostTerms, Limits, PeerFaults,
-    Terms, TokenDigests, Traffic, delivery, listen, named,
+    Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
+    TokenDigests, Traffic, delivery, listen,
 };
-pub use watchdog::role_seconds;
 
 /// What a launcher of many peers adds to their environment. A peer turns huge pages off by
 /// itself, but by then the stock program's allocator has already taken a few.

@@ -3,7 +3,6 @@
 use crate::cli::Output;
 use crate::commands::Cli;
 use clap::{ArgMatches, Args, CommandFactory, FromArgMatches, Subcommand};
-use selvedge_access::Directory;
 use selvedge_dataset::Catalog;
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_sim::{Simulator, Workload};
@@ -25,12 +24,9 @@ pub struct Program {
 }
 
 impl Program {
-    /// The stock program, which has the role kinds `list`, `dataset-catalog` and `token-directory`.
+    /// The stock program, which has the role kinds `list` and `dataset-catalog`.
     pub fn new() -> Program {
-        let registry = Registry::stock()
-            .with_role::<Catalog>()
-            .with_role::<Directory>()
-            .with_guard(catch_panic);
+        let registry = Registry::stock().with_role::<Catalog>().with_guard(catch_panic);
         Program { simulator: Simulator::new(registry.clone()), registry }
     }
 
@@ -123,11 +119,9 @@ impl Default for Program {
 }
 
 /// The engine discards whatever the role had changed, so no broken state is seen afterwards.
-fn catch_panic(role: &RoleId, _method: &str, role_code: &mut dyn FnMut()) -> Result<(), String> {
-    selvedge_sim::with_role_log(role, || catch_unwind(AssertUnwindSafe(role_code))).map_err(
-        |panic| {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("it panicked").to_owned()
-        },
-    )
+fn catch_panic(_: &RoleId, _method: &str, role_code: &mut dyn FnMut()) -> Result<(), String> {
+    catch_unwind(AssertUnwindSafe(role_code)).map_err(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("it panicked").to_owned()
+    })
 }

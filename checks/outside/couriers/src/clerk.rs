@@ -48,13 +48,6 @@ impl Clerk {
         Ok(length)
     }
 
-    /// Says who has called, before and after a wait that a failover fits in.
-    pub async fn witness(cx: Flow<'_, Self>) -> Result<(String, String)> {
-        let first: String = cx.step("first", |_, cx| Ok(format!("{:?}", cx.caller())))?;
-        cx.sleep(Duration::from_secs(1)).await?;
-        Ok((first, cx.step("last", |_, cx| Ok(format!("{:?}", cx.caller())))?))
-    }
-
     /// Stores a chunk under the role's own pin.
     pub async fn publish(cx: Flow<'_, Self>, text: String) -> Result<Hash> {
         let pin = cx.create_pin("published").await?;

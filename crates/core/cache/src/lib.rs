@@ -47,7 +47,7 @@ pub struct Read {
     pub bytes: Option<Bytes>,
 }
 
-/// The cache's size, and what it has done since it was opened.
+/// The cache's size, and what it has done to the disk since it was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     /// The size of its files.
@@ -58,8 +58,6 @@ pub struct Usage {
     pub written: u64,
     /// The segments removed.
     pub removed: u64,
-    /// The names looked at in search of erased chunks.
-    pub searched: u64,
 }
 
 #[derive(Default)]
@@ -150,9 +148,7 @@ impl Cache {
     /// over all names, so give them together.
     pub fn erase(&mut self, mut hashes: BTreeSet<Hash>) {
         hashes.iter().for_each(|hash| self.remove(hash));
-        let mut is_tainted = |segment: &Segment| {
-            segment.names.iter().inspect(|_| self.usage.searched += 1).any(|it| hashes.contains(it))
-        };
+        let is_tainted = |segment: &Segment| segment.names.iter().any(|it| hashes.contains(it));
         let tainted = self.segments.iter().filter(|(_, segment)| is_tainted(segment));
         self.eviction.condemned.extend(tainted.map(|(id, _)| *id));
         if !self.is_open {

@@ -186,6 +186,7 @@ fn erased_bytes_are_not_copied_under_a_neighbours_name() {
     assert!(!home.has_on_disk(&body[..32]));
 }
 
+/// With a pass over the cache for each takedown, this would run for minutes.
 #[test]
 fn a_start_with_very_many_takedowns_takes_one_pass_over_the_cache() {
     let mut home = Home::new(1, 100_000);
@@ -193,10 +194,10 @@ fn a_start_with_very_many_takedowns_takes_one_pass_over_the_cache() {
     home.rest();
     home.bench.kill();
     home.reopen();
-    let others = (0..5_000_u64).map(|number| Hash::of(&number.to_le_bytes()));
+    let others = (0..500_000_u64).map(|number| Hash::of(&number.to_le_bytes()));
     home.cache.erase(others.chain([chunk(7).0]).collect());
+    let began = std::time::Instant::now();
     home.rest();
-    let searched = home.cache.usage().searched;
-    assert!((1..=20_000).contains(&searched), "it looked at {searched} names");
+    assert!(began.elapsed().as_secs() < 5, "it took {:?}", began.elapsed());
     assert!(!home.has_on_disk(&chunk(7).1[..32]) && home.read(8));
 }

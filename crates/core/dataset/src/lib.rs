@@ -8,7 +8,6 @@
 //! | `page` | The stored format of a tree |
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
 //! | `publish`, `survey` | Storing what a version adds, and counting it |
-//! | `audit` | Asking the holders about many chunks |
 //! | `read` | Looking up, listing and reading |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
@@ -17,7 +16,6 @@
 extern crate alloc;
 
 mod address;
-mod audit;
 mod build;
 pub mod catalog;
 mod cut;
@@ -34,7 +32,6 @@ mod survey;
 mod tree;
 
 pub use address::{Address, check_name};
-pub use audit::{Audit, Finding};
 pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
 pub use catalog::{Catalog, Dataset, Settings, Version};
 pub use cut::Cuts;

@@ -3,7 +3,7 @@
 use crate::Result;
 use selvedge_role::{Call, Flow, Kept, Role, Stored};
 use selvedge_types::file::persist;
-use selvedge_types::operation::{Failure, Operation, Outcome};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash, PinId};
 
 /// Chunks, calls and time. Every [`Fabric`] has them, and so has a role's [`Flow`].
@@ -12,12 +12,12 @@ pub trait Store: Clone {
     fn get(&self, hash: Hash) -> impl Future<Output = Result<Option<Bytes>>>;
     /// Stores a chunk.
     fn put(&self, pin: PinId, bytes: Bytes) -> impl Future<Output = Result>;
+    /// Adds a pin to a chunk, and says whether that could be done without its body.
+    fn keep(&self, pin: PinId, hash: Hash) -> impl Future<Output = Result<bool>>;
     /// Whether a name has been taken down.
     fn is_banned(&self, hash: Hash) -> impl Future<Output = Result<bool>>;
     /// Runs a role's method once.
     fn call<T: Stored>(&self, call: Call<T>) -> impl Future<Output = Result<T>>;
-    /// The same, where calls with one `key` count as one.
-    fn call_as<T: Stored>(&self, key: &str, call: Call<T>) -> impl Future<Output = Result<T>>;
     /// Lets time pass.
     fn wait(&self, span: Duration) -> impl Future<Output = Result>;
 }
@@ -49,6 +49,10 @@ impl<F: Fabric> Store for F {
         Ok(insist(self, Operation::put(bytes, pin)).await.map(drop)?)
     }
 
+    async fn keep(&self, pin: PinId, hash: Hash) -> Result<bool> {
+        Ok(insist(self, Operation::Keep { hash, pin, fence: None }).await? == Done::Stored(hash))
+    }
+
     async fn is_banned(&self, hash: Hash) -> Result<bool> {
         if let Some(is_listed) = self.lists_takedown(&hash) {
             return Ok(is_listed);
@@ -67,11 +71,6 @@ impl<F: Fabric> Store for F {
         Ok(Call::decode_outcome(outcome)?)
     }
 
-    async fn call_as<T: Stored>(&self, key: &str, call: Call<T>) -> Result<T> {
-        let call = Operation::Call { invocation: call.into_invocation()?, key: Some(key.into()) };
-        Ok(Call::decode_outcome(self.execute(call).await)?)
-    }
-
     async fn wait(&self, span: Duration) -> Result {
         self.sleep(span).await;
         Ok(())
@@ -87,17 +86,16 @@ impl<R: Role> Store for Flow<'_, R> {
         Ok(self.put_pinned(pin, bytes).await.map(drop)?)
     }
 
+    async fn keep(&self, pin: PinId, hash: Hash) -> Result<bool> {
+        Ok(Flow::keep(self, pin, hash).await? == Kept::Stored)
+    }
+
     async fn is_banned(&self, hash: Hash) -> Result<bool> {
         Ok(Flow::keep(self, PinId::PERMANENT, hash).await? == Kept::TakenDown)
     }
 
     async fn call<T: Stored>(&self, call: Call<T>) -> Result<T> {
         Ok(Flow::call(self, call).await?)
-    }
-
-    /// A role's call waits for its answer, and so is never repeated.
-    async fn call_as<T: Stored>(&self, _key: &str, call: Call<T>) -> Result<T> {
-        Store::call(self, call).await
     }
 
     async fn wait(&self, span: Duration) -> Result {

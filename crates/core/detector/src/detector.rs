@@ -302,7 +302,6 @@ impl Listed {
     /// Runs `input`, and then whatever it sent to this same peer.
     fn step(&mut self, cx: &mut Cx, input: impl FnOnce(&mut Listed, &mut Cx)) {
         let late = cx.now - self.deadline;
-        let unusual = late.saturating_sub(2 * self.dcx.local_health.lag());
         if self.is_waiting && self.deadline <= cx.now {
             self.dcx.local_health.on_timer(cx.now, late);
         }
@@ -315,8 +314,6 @@ impl Listed {
             self.prover.discount(cx.now, span);
             self.confirmation.discount(cx.now, span);
             self.contact.discount(cx.now, span);
-            // Their timeouts allow for the usual lag. If every turn put them off too, they would never end.
-            let span = unusual + unusual.min(STALL * 6);
             self.site_monitors.iter_mut().for_each(|site_monitor| site_monitor.discount(span));
         }
         input(self, cx);

@@ -11,3 +11,7 @@ mod tuning;
 pub mod upcalls;
 
 pub use tuning::DataPlaneTuning;
+
+/// Why a peer exits whose scratch files have been deleted, or have gone bad.
+pub const SHELVES_ARE_DAMAGED: &str =
+    "a shelves-* file was deleted or is damaged; start the peer again, which makes them anew";

@@ -88,16 +88,6 @@ impl Files {
         &self.prefix
     }
 
-    pub fn start(&self) -> Start {
-        self.start
-    }
-
-    /// The number, name and size of each file that a start would read.
-    pub fn logs(&self) -> impl Iterator<Item = (u64, SmolStr, u64)> {
-        let files = self.sizes.range(File::Log(self.start.file)..=File::Log(u64::MAX));
-        files.map(|(file, &size)| (file.number(), file.name(&self.prefix), size))
-    }
-
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

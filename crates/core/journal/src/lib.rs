@@ -7,11 +7,9 @@ mod files;
 mod format;
 mod opening;
 mod replay;
-mod rereading;
 mod scarcity;
 mod tuning;
 
-pub use rereading::Rereading;
 pub use tuning::Tuning;
 
 use alloc::{collections::VecDeque, format, vec::Vec};

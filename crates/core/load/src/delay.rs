@@ -13,7 +13,7 @@ const PERIOD: Duration = Duration::from_millis(100);
 const LONGEST_QUEUED: Duration = Duration::from_millis(400);
 
 /// What the adapter knows of the queues around a frame.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Pressure {
     /// When the frame reached this machine's kernel.
     pub arrived: Time,

@@ -10,6 +10,5 @@ pub mod ingress_pacer;
 pub mod lobby;
 pub mod patience;
 pub mod patrons;
-pub mod shortage;
 pub mod transfers;
 pub mod window;

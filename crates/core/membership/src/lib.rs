@@ -46,7 +46,7 @@ pub const PLANTED: &[&str] = &[
 ];
 
 /// Who a peer is, as its operator and its credentials say.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
     /// The fabric that it belongs to.
     pub fabric: FabricId,
@@ -70,7 +70,7 @@ pub struct Identity {
 
 /// What a peer's credentials let it decide while its view lists no other. Its folder may be a copy
 /// from before the fabric grew, and then only they can show that it is no majority.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SoleRights {
     /// Whether it may decide views that keep it alone.
     pub may_act_alone: bool,

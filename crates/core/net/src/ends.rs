@@ -16,7 +16,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const SLACK: Duration = Duration::from_millis(20);
 /// A late end may be quiet for so many times its delay. An exchange waits at both ends, and one wait
 /// can be twice the mean.
-pub const QUEUES_IN_AN_EXCHANGE: u32 = 4;
+const QUEUES_IN_AN_EXCHANGE: u32 = 4;
 /// The round trip assumed for an end until it is measured, unless a better guess is given.
 const UNMEASURED: Duration = Duration::from_millis(250);
 /// For how much longer a pong is awaited while the line, and not the end, may be at fault.
@@ -55,8 +55,6 @@ struct End {
     body_bytes: usize,
     pinged: Option<Time>,
     is_silent: bool,
-    /// Those that were told to answer through it since it was last heard.
-    answerers: BTreeSet<PeerId>,
     spared_until: Time,
     /// Since when its link has wanted a QUIC connection in vain, and when that was last so.
     lacks_quic: Option<(Time, Time)>,
@@ -103,7 +101,6 @@ impl Ends {
     pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender) {
         let Some(end) = self.ends.get_mut(&peer) else { return };
         (end.heard, end.body_bytes) = (Some(now), end.body_bytes / 2);
-        end.answerers.clear();
         if sender.is_overloaded() {
             end.spared_until = now + SPARED;
         }
@@ -150,11 +147,6 @@ impl Ends {
 
     pub fn is_silent(&self, peer: PeerId) -> bool {
         self.ends.get(&peer).is_some_and(|end| end.is_silent)
-    }
-
-    /// The one of `peers` that was heard last.
-    pub fn last_heard(&self, peers: &[PeerId]) -> Option<PeerId> {
-        peers.iter().rev().copied().max_by_key(|peer| self.ends.get(peer).and_then(|end| end.heard))
     }
 
     /// Whether `peer` answers, but has lately said that it is overloaded.
@@ -223,20 +215,6 @@ impl Ends {
         let wait = if cx.rare("trunk-end-seems-late") { Duration::ZERO } else { wait };
         self.set(peer, Watch::Pinged { is_excused: false }, cx.now + wait);
         cx.send(to, Lane::Control, &PathMessage::Ping { stamp: cx.now.0, trunk });
-    }
-
-    /// Those whose answers `peer` may have swallowed.
-    pub fn take_answerers(&mut self, peer: PeerId) -> BTreeSet<PeerId> {
-        self.ends.get_mut(&peer).map(|end| core::mem::take(&mut end.answerers)).unwrap_or_default()
-    }
-
-    /// Notes that `answerer` may answer through `peer`. Pings that, unless it was lately pinged or heard.
-    pub fn rely_on(&mut self, cx: &mut Cx, view: &View, peer: PeerId, answerer: PeerId) {
-        let end = self.ends.entry(peer).or_default();
-        end.answerers.insert(answerer);
-        if end.pinged.max(end.heard).is_none_or(|at| cx.now - at >= PING_INTERVAL) {
-            self.ping(cx, view, peer, None);
-        }
     }
 
     /// Takes a pong. Returns whether it is the first, which may have waited for a handshake.

@@ -83,10 +83,10 @@ impl DataPlane {
     }
 
     /// Apart from `tick`, since the model of the slot protocol has no use for it.
-    pub fn tick_health(&mut self, cx: &mut Cx, delays: &Delays) {
+    pub fn tick_health(&mut self, cx: &mut Cx) {
         let DataPlane { health, store, pulls, anti_entropy, handover, owners, upcalls, .. } = self;
-        let repairs = (&*pulls, &*anti_entropy, &*handover);
-        health.tick(cx, store, delays, repairs, || owners.refused_effects(), upcalls);
+        let repairs = (&*anti_entropy, &*handover);
+        health.tick(cx, store, pulls, repairs, || owners.refused_effects(), upcalls);
         for chunk in self.health.receipts.take_complete() {
             self.anti_entropy.on_receipts(&self.store, chunk);
         }
@@ -244,13 +244,12 @@ impl DataPlane {
                 (hash, serving.get(cx, store, *quorum_check, caller, hash, Response::StillAbsent))
             }
             RequestKind::GetCached { hash, homes, may_fetch } => {
-                let reader = Reader::new(cx, &store.view, caller, homes, may_fetch);
-                return home.get(cx, upcalls, reader, hash);
+                return home.get(cx, upcalls, Reader { caller, homes, may_fetch }, hash);
             }
             RequestKind::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
             RequestKind::TakeDown(hash) => (hash, serving.take_down(cx, store, caller, hash)),
-            RequestKind::Put { hash, pin, fence, has_body, trusts_index } => {
-                let put = Put { hash, pin, fence, body: has_body.then_some(body), trusts_index };
+            RequestKind::Put { hash, pin, fence, has_body } => {
+                let put = Put { hash, pin, fence, body: has_body.then_some(body) };
                 (hash, serving.put(cx, store, caller, put))
             }
             RequestKind::Rotten(hash) => {
@@ -414,9 +413,6 @@ impl DataPlane {
 
     /// Goes on with what waited for deleted roles to be read, and says whether any have been.
     pub fn on_fetched(&mut self, cx: &mut Cx) -> bool {
-        if let Some(slots) = self.store.on_lost_roles(cx) {
-            self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, &slots, true);
-        }
         let slots = self.store.replicas.take_fetched();
         let is_admitted = self.store.me().is_some();
         for &slot in slots.iter().filter(|_| is_admitted) {
@@ -442,9 +438,6 @@ impl DataPlane {
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
         if self.uploads.on_outcome(cx, op) {
             return;
-        } else if self.owners.is_of_audit(op) {
-            let (owners, mut ocx) = self.owners();
-            return owners.on_audited(cx, &mut ocx, op, outcome);
         }
         let result = match outcome {
             Ok(Done::Reply { result, .. }) => Some(result),
@@ -465,11 +458,7 @@ impl DataPlane {
                 return owners.on_fenced(cx, &mut ocx, op, least);
             }
             // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
-            Err(failure) => {
-                self.owners.note_error(op, &alloc::format!("{failure}"));
-                None
-            }
-            Ok(Done::Report(_)) => None,
+            Ok(Done::Report(_)) | Err(_) => None,
         };
         let (owners, mut ocx) = self.owners();
         owners.on_effect(cx, &mut ocx, op, result);
@@ -529,7 +518,6 @@ impl DataPlane {
                 anti_entropy.on_view(cx, store, &mut self.upcalls, &slots, true);
             }
             Notice::Learned { ticket, ok } => anti_entropy.on_learned(cx, store, ticket, ok),
-            Notice::Unlisted { ticket } => anti_entropy.on_unlisted(ticket),
             Notice::Orphaned(slot, epoch) => {
                 self.upcalls.member_requests.push(MemberRequest::Renew { slot, epoch })
             }

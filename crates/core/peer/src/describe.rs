@@ -31,7 +31,7 @@ pub fn describe(frame: &Frame) -> Result<String, WireError> {
             message => Ok(format!("{message:?}")),
         },
         Protocol::Health => text::<selvedge_repair::health::HealthMessage>(envelope),
-        Protocol::Follow => text::<selvedge_follow::FollowMessage>(envelope),
+        Protocol::Follow => text::<selvedge_view::FollowMessage>(envelope),
         Protocol::Membership => text::<selvedge_membership::MembershipMessage>(envelope),
         Protocol::Detector => text::<selvedge_detector::DetectorMessage>(envelope),
         Protocol::Replication => text::<ReplicationMessage>(envelope),

@@ -42,6 +42,7 @@ pub use inbox::Inbox;
 pub use peer::{Config, Input, Peer};
 pub use selvedge_chunks::{Presence, Span};
 pub use selvedge_holder::DataPlaneTuning;
+pub use selvedge_holder::SHELVES_ARE_DAMAGED;
 pub use selvedge_holder::local_store::{Pos, Record};
 pub use selvedge_holder::replication::{ReplicationMessage, Step};
 pub use selvedge_load::admission::AdmissionTuning;

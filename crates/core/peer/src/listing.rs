@@ -1,13 +1,11 @@
-//! The peer's part of a list of the fabric's roles, or of a capture of one.
+//! The peer's part of a list of the fabric's roles.
 
-use crate::data_plane::DataPlane;
 use core::ops::Bound;
-use selvedge_capture::Page;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::Lifecycle;
 use selvedge_role::listing::{Copies, Copy, Listed, is_gone};
-use selvedge_types::operation::{HistoryCursor, Topic};
-use selvedge_types::{Pos, RoleId, TrustLevel};
+use selvedge_types::operation::Topic;
+use selvedge_types::{RoleId, TrustLevel};
 
 /// A list does without a holder that is down, so the slot's others must be known to have kept what they had.
 pub fn may_answer(store: &LocalStore) -> bool {
@@ -49,19 +47,4 @@ pub fn copies<'a>(store: &LocalStore, roles: impl Iterator<Item = &'a RoleId>) -
     };
     let copies = roles.take(Topic::MAX_ROLES).filter_map(copy).collect();
     Copies { copies, omits_deleted: store.replicas.shelved() > 0 }
-}
-
-/// What `cursor` asks of a role's history.
-pub fn history(
-    DataPlane { store, owners, .. }: &DataPlane,
-    build: selvedge_types::SmolStr,
-    cursor: &HistoryCursor,
-) -> Page {
-    let found = store.replicas.history(&store.view, cursor);
-    let withheld = found.as_ref().err().cloned();
-    let (part, closed) = found.unwrap_or_default();
-    let committed =
-        owners.acting(&cursor.role).map(|(generation, index)| Pos { generation, index });
-    let (tuning, last) = (owners.registry().tuning(), store.replicas.last_of(&cursor.role));
-    Page { build, tuning, last, committed, withheld, closed, part }
 }

@@ -3,7 +3,7 @@
 use crate::Peer;
 use crate::data_plane::DataPlane;
 use crate::peer::PeerState;
-use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
+use alloc::{format, string::String, vec::Vec};
 use selvedge_chunks::{Known, Loading, Presence, Span};
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Pos, Slot};
@@ -165,8 +165,6 @@ pub struct Status {
     pub roles_acting: usize,
     /// The roles that it is activating.
     pub roles_activating: usize,
-    /// What each kind of role has done with this peer as its owner.
-    pub kinds: BTreeMap<SmolStr, selvedge_owner::Tally>,
     /// The roles that it has a replica of.
     pub role_replicas: usize,
     /// About the memory that they take.
@@ -326,14 +324,6 @@ impl PeerState {
                 };
                 serde_json::to_vec(&lent)
             }
-            Topic::History(cursor) => {
-                let Some(data_plane) =
-                    self.data_plane.as_ref().filter(|it| it.store.me().is_some())
-                else {
-                    return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
-                };
-                Ok(crate::listing::history(data_plane, self.build.clone(), cursor).encode())
-            }
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
                 let roles = roles.iter().take(Topic::MAX_ROLES).map(|role| self.explain_role(role));
@@ -376,7 +366,6 @@ impl PeerState {
         status.redundant = view.is_redundant();
         status.view_waits_for = names(view, membership.waiting_for(now));
         (status.roles_acting, status.roles_activating) = data_plane.owners.counts();
-        status.kinds = data_plane.owners.tallies().clone();
         (status.cache, status.counters.cache) =
             (data_plane.home.status(), data_plane.home.counters);
         (status.role_replicas, status.chunks) = (store.replicas.count(), store.chunks.stats());

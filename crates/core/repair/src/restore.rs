@@ -26,7 +26,7 @@ const LEAST_SKIP: u64 = 1 << 12;
 const BLIND_SKIP: u64 = 1 << 24;
 
 /// What is left of a restore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Restoring {
     /// The fabric has yet to skip the views since the backup.
     Skipping,

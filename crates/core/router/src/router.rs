@@ -11,14 +11,14 @@ use crate::op::{Contacts, Op, Run, Standing, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
+use selvedge_flow::Place;
 use selvedge_flow::throttle::RetryBudget;
-use selvedge_flow::{Place, Supplier};
 use selvedge_load::patience::Bench;
 use selvedge_load::patrons::{Lobbies, Patrons};
 use selvedge_load::transfers::Transfers;
 use selvedge_load::window::{Served, Window};
 use selvedge_net::{Paths, SlowStart};
-use selvedge_types::net::{Access, Endpoint, LinkEvent, Sender};
+use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, Response};
 use selvedge_types::{
@@ -42,9 +42,6 @@ const LINGERING_BYTES: usize = 64 << 20;
 const RESULT_BYTES: usize = 128 << 20;
 /// A result up to this size is not counted, so that large ones never keep it out.
 const SMALL_RESULT_BYTES: usize = 4 << 10;
-
-/// An operation's handle, and the client that a peer does it for.
-type Submitter = (OpId, Option<Access>);
 
 /// What a router has done since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,7 +74,6 @@ pub struct Router {
     lingering_bytes: usize,
     result_bytes: usize,
     moving: Vec<(OpId, Time)>,
-    turns: Vec<(OpId, Supplier)>,
     flows: Flows,
     window: Window,
     lobby: Lobbies,
@@ -94,8 +90,6 @@ pub struct Router {
     next_sweep: Time,
     wants_view_until: Time,
     majority: bool,
-    /// The caller's own operations wait until then.
-    opens_at: Time,
     /// The newest view that the answer to one of its orders has named. Its own may be older.
     ordered: ViewVersion,
     health: Health,
@@ -122,7 +116,6 @@ impl Router {
             lingering_bytes: 0,
             result_bytes: 0,
             moving: Vec::new(),
-            turns: Vec::new(),
             flows: Flows::new(tuning.unit),
             window: Window::default(),
             lobby: Lobbies::default(),
@@ -140,7 +133,6 @@ impl Router {
             health,
             retry_budget: RetryBudget::default(),
             homes: Homes::default(),
-            opens_at: Time(0),
             gatherer: Gatherer::default(),
             counters: Counters::default(),
             outcomes: VecDeque::new(),
@@ -155,9 +147,6 @@ impl Router {
         if self.health.home.is_some_and(|home| self.health.slow_start.covers(cx.now, home)) {
             // Its machines are busy starting, which passes and is no overload.
             self.flows.down.expect_backlog(cx.now);
-            if self.counters.requests == 0 && view.roster_len() > cx.probe.scale.patient {
-                self.window.start_cold(cx.now);
-            }
         }
         let before = self.view.as_ref().map_or(0, |old| old.up_count());
         if before.abs_diff(view.up_count()) * UPHEAVAL > before {
@@ -178,7 +167,6 @@ impl Router {
     /// Begins an operation. Its outcome comes from [`Router::poll`], under `op`.
     pub fn submit(&mut self, cx: &mut Cx, op: OpId, operation: Operation) {
         use Operation::{Call, Get, GetHeld, Keep, Put, PutPinned, Query};
-        let (behalf, operation) = operation.split();
         let is_load = matches!(
             operation,
             Get(_)
@@ -191,7 +179,7 @@ impl Router {
         );
         self.submit_as(
             cx,
-            (op, behalf),
+            op,
             operation,
             if is_load { Standing::Waiting } else { Standing::Exempt },
         );
@@ -199,14 +187,13 @@ impl Router {
 
     /// The same for an operation that a role or a cache needs. Its cause was admitted, so it is too.
     pub fn carry_on(&mut self, cx: &mut Cx, op: OpId, operation: Operation) {
-        let (behalf, operation) = operation.split();
-        self.submit_as(cx, (op, behalf), operation, Standing::Exempt);
+        self.submit_as(cx, op, operation, Standing::Exempt);
     }
 
-    fn submit_as(&mut self, cx: &mut Cx, op: Submitter, operation: Operation, standing: Standing) {
+    fn submit_as(&mut self, cx: &mut Cx, op: OpId, operation: Operation, standing: Standing) {
         let bytes = match weigh(&operation) {
             Ok(bytes) => bytes,
-            Err(failure) => return self.outcomes.push_back((op.0, Err(failure))),
+            Err(failure) => return self.outcomes.push_back((op, Err(failure))),
         };
         let (stamp, session) = (cx.wall_ms, self.session);
         self.begin(cx, op, bytes, standing, |cx, seq| {
@@ -218,7 +205,7 @@ impl Router {
     pub fn spread(
         &mut self,
         cx: &mut Cx,
-        op: Submitter,
+        op: OpId,
         chunk: Bytes,
         pin: PinId,
         writer: Option<PeerId>,
@@ -229,7 +216,7 @@ impl Router {
     fn begin(
         &mut self,
         cx: &mut Cx,
-        op: Submitter,
+        op: OpId,
         bytes: usize,
         standing: Standing,
         task: impl FnOnce(&mut Cx, u64) -> Task,
@@ -240,7 +227,7 @@ impl Router {
             cx.mark("router-full");
             let cause = "the caller has too many unfinished requests".into();
             let failure = Failure::Refused { cause, retry_after: Duration::from_millis(100) };
-            return self.outcomes.push_back((op.0, Err(failure)));
+            return self.outcomes.push_back((op, Err(failure)));
         }
         let id = self.next_id;
         self.next_id += 1;
@@ -252,14 +239,13 @@ impl Router {
         &mut self,
         cx: &mut Cx,
         id: u64,
-        (op, behalf): Submitter,
+        op: OpId,
         task: Task,
         bytes: usize,
         standing: Standing,
     ) {
         self.bytes += bytes;
         let mut contacts = Contacts::new(id, cx.now);
-        contacts.behalf = behalf;
         if OpId::request(id, 0).is_gathered() {
             // It answers many readers for the price of one.
             contacts.precedence.priority = u16::MAX;
@@ -291,11 +277,6 @@ impl Router {
         self.moving.drain(..)
     }
 
-    /// The fills that have turned to another supplier since this was last called.
-    pub fn turns(&mut self) -> impl Iterator<Item = (OpId, Supplier)> {
-        self.turns.drain(..)
-    }
-
     /// Takes another caller's request for a hot role, to pass it on with others.
     pub fn gather(&mut self, cx: &mut Cx, request: Consignment) {
         if let Some(view) = &self.view {
@@ -315,16 +296,9 @@ impl Router {
         };
         let departed = self.gatherer.depart(cx, Known { view, health: &self.health }, new_id);
         self.health.unanswered.extend(departed.unanswered);
-        for Read { id, invocation, behalf } in departed.reads {
+        for Read { id, invocation } in departed.reads {
             let bytes = invocation.args.len();
-            self.start(
-                cx,
-                id,
-                (OpId(id), behalf),
-                Task::query(invocation),
-                bytes,
-                Standing::Exempt,
-            );
+            self.start(cx, id, OpId(id), Task::query(invocation), bytes, Standing::Exempt);
         }
     }
 
@@ -471,8 +445,6 @@ impl Router {
     /// Trades what it has learnt of paths with the path table.
     pub fn advise(&mut self, cx: &mut Cx, paths: &mut Paths) {
         paths.take_distances().for_each(|(site, distance)| self.health.tell(site, distance));
-        self.health.own_delay = paths.delays().own(cx.now);
-        self.health.asks_direct = paths.asks_near_peers_direct(cx.now);
         self.health.path_delay = paths.delay(cx.now);
         self.health.take_lateness().into_iter().for_each(|it| paths.note_lateness(cx.now, it));
         paths.is_home_busy = self.health.home_overload(cx.now) > 0;
@@ -506,7 +478,7 @@ impl Router {
     /// When [`Router::tick`] is due.
     pub fn deadline(&self) -> Time {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
-        let window = if self.lobby.is_empty() { Time::NEVER } else { self.next_admission() };
+        let window = if self.lobby.is_empty() { Time::NEVER } else { self.window.deadline() };
         let upkeep = sweep
             .min(window)
             .min(self.lobby.deadline())
@@ -613,11 +585,6 @@ impl Router {
             }
             if op.contacts.moved > moved && op.task.is_on_behalf() {
                 self.moving.extend(op.caller.map(|caller| (caller, op.contacts.moved)));
-            }
-            if let Task::Get(get) = &mut op.task
-                && get.is_fill()
-            {
-                self.turns.extend(op.caller.zip(get.turned_to.take()));
             }
             if let Some(outcome) = settled.filter(|_| op.caller.is_some()) {
                 if self.lingering_bytes + op.bytes > LINGERING_BYTES {

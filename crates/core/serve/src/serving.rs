@@ -10,7 +10,7 @@ use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Gated, LocalStore, Pinned};
 use selvedge_holder::upcalls::QuorumCheck;
 use selvedge_load::admission::{Place, ReadQueue};
-use selvedge_types::request::{Answer, Hints, Refusal, RequestKind, Response};
+use selvedge_types::request::{Answer, Hints, Refusal, Response};
 use selvedge_types::{
     Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, PinId, SlotId, Table, Time, ViewVersion,
 };
@@ -42,8 +42,6 @@ pub struct Put {
     pub fence: Option<Fence>,
     /// `None` when the caller only asks the holder to acknowledge the chunk again.
     pub body: Option<Bytes>,
-    /// Whether a copy that is held need not be read.
-    pub trusts_index: bool,
 }
 
 /// A holder's side of chunk requests.
@@ -159,7 +157,7 @@ impl Serving {
         cx: &mut Cx,
         store: &mut LocalStore,
         caller: Caller,
-        Put { hash, pin, fence, body, trusts_index }: Put,
+        Put { hash, pin, fence, body }: Put,
     ) -> Result<(), Refusal> {
         let slot = slot_of(store, &hash);
         may_ack(cx, store, slot, fence.as_ref())?;
@@ -186,19 +184,6 @@ impl Serving {
             None => store.chunks.store().check_pin(cx, &hash, &pin.into())?,
             Some(_) => {}
         }
-        if let Some(payer) = store.payer(caller) {
-            let costs = store.cost_of_put(cx, &hash, pin, body.as_ref());
-            let kind =
-                RequestKind::Put { hash, pin, fence: None, has_body: body.is_some(), trusts_index };
-            // A catalog must be able to carry what a token has published.
-            if fence.is_some() {
-                store.meter.charge(cx.now, payer, costs);
-            } else if !store
-                .pay(cx, (caller, payer), costs, || (kind, body.clone().unwrap_or_default()))
-            {
-                return Ok(());
-            }
-        }
         fence.iter().for_each(|fence| store.replicas.raise_fence(slot, fence));
         let ticket = self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None })?;
         match body {
@@ -207,10 +192,6 @@ impl Serving {
                 self.is_out_of_room = store.is_short_of_space()
                     && (self.is_out_of_room || result == Err(Refusal::Disk));
                 result.inspect_err(|_| drop(self.tickets.remove(&ticket)))
-            }
-            None if trusts_index => {
-                store.chunks.vouch(cx, hash, pin, ticket);
-                Ok(())
             }
             None => {
                 store.chunks.ack(cx, hash, pin, ticket);

@@ -28,7 +28,6 @@ fn main() -> std::io::Result<()> {
         let bodies = numbers.map(|it| it.to_le_bytes().repeat(size.div_ceil(8)).into());
         let files =
             selvedge_store::segment_files(FIRST_SEGMENT + at as u32, &Vec::from_iter(bodies));
-        std::fs::write(dir.join(format!("expect-{}", FIRST_SEGMENT + at as u32)), [])?;
         files
             .iter()
             .try_for_each(|(name, parts)| std::fs::write(dir.join(name.as_str()), parts.concat()))

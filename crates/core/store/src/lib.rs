@@ -21,7 +21,7 @@ pub use segments::{
 };
 #[cfg(feature = "testing")]
 pub use selvedge_disk::testing;
-pub use selvedge_journal::{Journal, JournalEnd, JournalNotice, Lsn, Rereading};
+pub use selvedge_journal::{Journal, JournalEnd, JournalNotice, Lsn};
 pub use space::Space;
 pub use tuning::{IndexTuning, Tuning};
 

@@ -42,40 +42,6 @@ pub struct Outputs {
 }
 
 impl Outputs {
-    /// Adds what a later step has asked for.
-    pub fn append(&mut self, later: Outputs) {
-        macro_rules! extend {
-            ($($list:ident)*) => {
-                let Outputs { $($list,)* work } = later;
-                $(self.$list.extend($list);)*
-                self.work = work.or(self.work);
-            };
-        }
-        extend!(boot_record sends datagrams opened dials address_checks kernel_probes disk outcomes outside events);
-    }
-
-    /// Hashes every byte that a live peer would ask for, whether marks are on or off.
-    pub fn hash_without_marks(&self, hasher: &mut impl core::hash::Hasher) {
-        use core::hash::Hash;
-        let Outputs {
-            boot_record,
-            sends,
-            datagrams,
-            opened: _,
-            dials,
-            address_checks,
-            kernel_probes,
-            disk,
-            outcomes,
-            outside,
-            events,
-            work: _,
-        } = self;
-        (boot_record, sends, datagrams, dials, address_checks, kernel_probes).hash(hasher);
-        (disk, outcomes, outside).hash(hasher);
-        events.iter().filter(|event| !event.needs_marks()).for_each(|event| event.hash(hasher));
-    }
-
     /// Every frame that is to leave, on a link or in a datagram.
     pub fn frames(&self) -> impl Iterator<Item = &Outgoing> {
         self.sends.iter().chain(self.datagrams.iter().flat_map(|datagram| &datagram.frames))
@@ -83,7 +49,7 @@ impl Outputs {
 }
 
 /// Asks which peer answers a new connection to an address.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub struct AddressCheck {
     /// Where to connect.
     pub address: SocketAddr,

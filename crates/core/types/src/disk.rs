@@ -14,9 +14,7 @@ use bytes::Bytes;
 use smol_str::SmolStr;
 
 /// Which machine's files an operation concerns.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Area {
     /// Views, votes and the peer's identity.
     Views,
@@ -29,9 +27,7 @@ pub enum Area {
 }
 
 /// Comes back with an operation's result. No result outlives the process that asked for it.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DiskTag {
     /// Who asked.
     pub area: Area,
@@ -80,7 +76,7 @@ pub struct DiskRequest {
 }
 
 /// What an operation gave.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum DiskReply {
     /// The change was made.
     Done,
@@ -94,9 +90,7 @@ pub enum DiskReply {
 }
 
 /// Why an operation failed.
-#[derive(
-    Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum DiskError {
     /// No space is left.
     #[error("the disk is full")]
@@ -116,7 +110,7 @@ pub enum DiskError {
 }
 
 /// A finished operation.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct DiskDone {
     /// From the request.
     pub tag: DiskTag,

@@ -44,8 +44,6 @@ pub enum Endpoint {
 /// What the other end proved when the link opened. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Access {
-    /// Has the secret of this named token, if there is one. That includes no level.
-    Named(crate::token::TokenId),
     /// May read chunks, roles and views.
     Read,
     /// May also store chunks and call roles.
@@ -76,7 +74,7 @@ impl Lane {
 }
 
 /// What became of a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LinkEvent {
     /// The host answered that nothing listens at the address.
     Refused,
@@ -94,7 +92,7 @@ pub enum KernelProbe {
 }
 
 /// What the other machine has done since the last [`KernelProbe::Send`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Ack {
     /// It has acknowledged something, or owes nothing, as when its window is closed.
     #[allow(missing_docs)]
@@ -106,7 +104,7 @@ pub enum Ack {
 }
 
 /// One message on a link.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Frame {
     /// The envelope and the encoded message.
     pub head: Bytes,
@@ -126,7 +124,7 @@ pub struct Outgoing {
 }
 
 /// Sealed frames, which need no link.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram {
     /// The receiver's address, for UDP.
     pub to: SocketAddr,

@@ -1,8 +1,7 @@
 //! What a user asks of a fabric, and how it can end.
 
-use crate::net::Access;
 use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId, ViewVersion};
-use alloc::{boxed::Box, string::String, vec::Vec};
+use alloc::{string::String, vec::Vec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -93,30 +92,6 @@ pub enum Order {
         /// The view that the operator saw. What is listed later stays.
         seen: ViewVersion,
     },
-    /// Shut every peer of a host out for good, whether or not it has joined, and repair what it held.
-    Revoke {
-        /// The name that its credentials were issued for.
-        host: SmolStr,
-        /// How it is known that the host has no only copy. A caller gives the default.
-        assurance: Assurance,
-    },
-}
-
-/// What an [`Order::Revoke`] rests on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Assurance {
-    /// The holders must vouch for their copies after the order, which was given this long ago.
-    Wanted(core::time::Duration),
-    /// They have, in this view or later ones.
-    Given(ViewVersion),
-    /// The operator does without it.
-    Waived,
-}
-
-impl Default for Assurance {
-    fn default() -> Assurance {
-        Assurance::Wanted(Default::default())
-    }
 }
 
 impl Order {
@@ -143,7 +118,7 @@ impl Order {
 }
 
 /// One thing to do. The router retries it until it ends or its time is up.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs)]
 pub enum Operation {
     /// Reads a chunk, through the site's cache where that pays.
@@ -157,8 +132,8 @@ pub enum Operation {
     /// Stores a chunk until `pin` is dropped.
     PutPinned { bytes: Bytes, pin: PinId, fence: Option<Fence> },
     /// Adds `pin` to a stored chunk, and moves no body. `Absent` means only that too few holders
-    /// have the body for that. Each reads and checks its copy, unless the caller `trusts_index`.
-    Keep { hash: Hash, pin: PinId, fence: Option<Fence>, trusts_index: bool },
+    /// have the body for that.
+    Keep { hash: Hash, pin: PinId, fence: Option<Fence> },
     /// Runs a method once. Calls with the same `key` count as one.
     Call { invocation: Invocation, key: Option<SmolStr> },
     /// Runs a read-only method, linearizably.
@@ -182,21 +157,9 @@ pub enum Operation {
     SearchCaches(Hash),
     /// Ends once the caller has a view that was the newest at some moment of this operation.
     ConfirmView,
-    /// Has a peer check a named token that it was shown. The report is its grant.
-    Identify(crate::token::TokenId),
-    /// A peer does this for a client that has proved so much. Others judge it as that client's.
-    OnBehalf(Access, Box<Operation>),
 }
 
 impl Operation {
-    /// Whom it is done for, if not for its caller, and what is done.
-    pub fn split(self) -> (Option<Access>, Operation) {
-        match self {
-            Operation::OnBehalf(access, operation) => (Some(access), operation.split().1),
-            operation => (None, operation),
-        }
-    }
-
     /// A person's write of a chunk under `pin`, which may be the permanent one.
     pub fn put(bytes: Bytes, pin: PinId) -> Operation {
         match pin {
@@ -233,21 +196,6 @@ pub enum Topic {
     Lent(u64),
     /// Its copies of these roles, of which there are at most 256.
     Copies(Vec<RoleId>),
-    /// A page of a role's recent turns and state. It is not JSON, and needs the admin token.
-    History(alloc::boxed::Box<HistoryCursor>),
-}
-
-/// How far a reader of a role's history has come.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct HistoryCursor {
-    /// The role.
-    pub role: RoleId,
-    /// The end of an earlier stretch of turns, or else the one that leads up to the present.
-    pub closed: Option<crate::Pos>,
-    /// It has the turns up to this index.
-    pub known_to: u64,
-    /// It has the state up to this key.
-    pub after_key: Bytes,
 }
 
 impl Topic {
@@ -334,9 +282,6 @@ pub enum RoleError {
     /// The role is suspended, or the method is set aside.
     #[error("{0}")]
     Suspended(String),
-    /// The method does not let this caller do that.
-    #[error("{0}")]
-    Forbidden(String),
 }
 
 /// How an operation failed.

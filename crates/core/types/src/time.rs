@@ -42,7 +42,7 @@ pub const fn is_shorter(span: Duration, than: Duration) -> bool {
 }
 
 /// Both clocks at one moment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Now {
     /// The monotonic clock, for every timeout.
     pub time: Time,

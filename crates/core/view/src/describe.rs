@@ -90,7 +90,6 @@ fn why_down(cause: Cause) -> &'static str {
         Cause::SiteSilent => "most of its site fell silent together",
         Cause::Silent => "it was silent for longer than a pause",
         Cause::Unacknowledged => "its machine stopped acknowledging packets",
-        Cause::Revoked => "its host was revoked",
         Cause::Stopped => "it stopped in order",
     }
 }
@@ -111,7 +110,6 @@ fn oddities(view: &View, member: &Member) -> impl Iterator<Item = &'static str> 
         ),
         (member.draining && !member.leaving, "draining: it takes no roles or slots"),
         (member.leaving, "leaves once it holds nothing"),
-        (member.uplink.is_strained(), "its host is short of CPU, so others are asked first"),
         (member.lost, "declared lost"),
     ];
     flags.into_iter().filter_map(|(applies, note)| applies.then_some(note))

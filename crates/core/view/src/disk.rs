@@ -1,8 +1,8 @@
 //! What a view records about a member's disk.
 
+use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
 use crate::{Candidate, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_placement::{CAP_PERCENT_BY_SIZE, Shares};
 use selvedge_types::{Holders, PeerId};
 use serde::{Deserialize, Serialize};
 

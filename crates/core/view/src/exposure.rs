@@ -1,10 +1,10 @@
 //! What the loss of one site or one host would cost, and how much space keeping copies apart leaves unused.
 
+use crate::shares::Shares;
 use crate::{Candidate, Member, View};
 use alloc::collections::BTreeMap;
 use alloc::{format, string::String, vec::Vec};
 use core::cell::LazyCell;
-use selvedge_placement::Shares;
 use selvedge_types::{PeerId, SmolStr};
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! What a view records of how fast each peer can send, for its line and for its processor.
+//! What a view records of how fast each peer can send.
 
 use core::num::NonZeroU32;
 use selvedge_types::Duration;
@@ -43,29 +43,13 @@ impl Speed {
     }
 }
 
-/// What a peer leaves to others, because its host is short of CPU.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub enum Strain {
-    /// Nothing.
-    #[default]
-    None,
-    /// Reads, its share of the cache, and gathering.
-    Reads,
-    /// Its roles too, since the host is far behind and their other holders are not.
-    Roles,
-}
-
-/// The limits on what a peer sends. Most peers have none.
+/// The limits on what a peer sends. Most peers have neither.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Uplink {
     /// Its site's line to the others, if that has been measured and is thin.
     pub line: Option<Speed>,
     /// What its operator allows it, to anywhere.
     pub cap: Option<Speed>,
-    /// How short of CPU its host is.
-    pub strain: Strain,
 }
 
 /// News of one of those.
@@ -75,8 +59,6 @@ pub enum UplinkReport {
     Line(Option<Speed>),
     /// It holds for the reporter.
     Cap(Option<Speed>),
-    /// So does this.
-    Strain(Strain),
 }
 
 impl Uplink {
@@ -90,11 +72,6 @@ impl Uplink {
         self.cap.unwrap_or(Speed::AMPLE).min(Speed::AMPLE)
     }
 
-    /// Whether its host is short of CPU.
-    pub fn is_strained(self) -> bool {
-        self.strain != Strain::None
-    }
-
     /// How long a small frame may queue on its line, behind one link's first window.
     pub fn slack(self) -> Duration {
         self.line.map_or(Duration::ZERO, |line| line.time_for(48 << 10))
@@ -104,7 +81,6 @@ impl Uplink {
         match report {
             UplinkReport::Line(line) => Uplink { line, ..self },
             UplinkReport::Cap(cap) => Uplink { cap, ..self },
-            UplinkReport::Strain(strain) => Uplink { strain, ..self },
         }
     }
 }
@@ -115,9 +91,8 @@ mod tests {
 
     #[test]
     fn like_lines_are_no_step_apart_at_any_speed() {
-        let line = |kbit: u64| {
-            Uplink { line: Some(Speed::of_bits(1000 * kbit)), ..Uplink::default() }.speed()
-        };
+        let line =
+            |kbit: u64| Uplink { line: Some(Speed::of_bits(1000 * kbit)), cap: None }.speed();
         let ample = Some(Uplink::default().speed());
         for kbit in (500..45_000).step_by(500) {
             assert_eq!(line(kbit).steps_below(Some(line(2 * kbit))), 0);

@@ -16,7 +16,6 @@ use selvedge_dataset::{
     Address, Dataset, Datasets, Entry, Fabric, File, Kind, Modified, Node, escape,
 };
 use selvedge_live::PeerHandle;
-use selvedge_types::net::Access;
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, Hash, PinId};
 use selvedge_view::View;
@@ -40,7 +39,6 @@ const LAST_SECOND: i64 = 253_402_300_799;
 #[derive(Clone)]
 pub struct Peer {
     handle: PeerHandle,
-    access: Access,
     view: Arc<View>,
     /// The inner count is that of the requests.
     #[allow(clippy::redundant_allocation)]
@@ -53,13 +51,6 @@ impl Fabric for Peer {
     async fn execute(&self, operation: Operation) -> Outcome {
         let operation =
             if let Operation::Get(hash) = operation { (self.read)(hash) } else { operation };
-        if !matches!(operation, Operation::Get(_) | Operation::GetHeld(_)) {
-            return self.handle.clone().on_behalf(self.access).execute(operation).await;
-        }
-        // Readers share reads, so a download's token is checked here, and not by the holders.
-        if let Access::Named(token) = self.access {
-            self.handle.execute(Operation::Identify(token)).await?;
-        }
         match operation {
             Operation::Get(hash) if self.lists_takedown(&hash) == Some(false) => {
                 self.reads.get(hash, || self.handle.execute(operation)).await
@@ -83,19 +74,12 @@ pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
     reply
 }
 
-pub async fn of(gateway: &Gateway, access: Access) -> Result<Datasets<Peer>, Error> {
+pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
     let (handle, view) = (gateway.caller(), gateway.view().await?);
     let budget = gateway.connections.reply_budget();
     let reads = gateway.sharing.join(budget / 4);
     let is_crowded = Arc::strong_count(&reads) * reply::STREAM_BYTES as usize > budget / 8;
-    Ok(Datasets(Peer {
-        handle,
-        access,
-        view,
-        reads: Arc::new(reads),
-        read: Operation::Get,
-        is_crowded,
-    }))
+    Ok(Datasets(Peer { handle, view, reads: Arc::new(reads), read: Operation::Get, is_crowded }))
 }
 
 /// Lets any page read `reply`, and keeps a published one from doing harm.
@@ -120,12 +104,11 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Method::OPTIONS => return Ok(public::preflight()),
         _ => return Err(Error::wrong_method("GET")),
     }
-    let (access, stranger) = match Granted::to(head, gateway).await {
+    let stranger = match Granted::to(head, &gateway.tokens.borrow()) {
         Err(wrong) if head.headers.contains_key(header::AUTHORIZATION) => return Err(wrong),
-        Err(none) => (Access::Read, Some(none)),
-        Ok(granted) => (granted.access(), None),
+        granted => granted.err(),
     };
-    let mut datasets = of(gateway, access).await?;
+    let mut datasets = of(gateway).await?;
     if stranger.is_none() {
         datasets.0.read = chunks::read_for(head);
     }

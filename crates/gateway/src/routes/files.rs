@@ -16,9 +16,8 @@ use hyper::body::Frame;
 use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, IF_RANGE, RANGE};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
-use selvedge_access::Need;
-use selvedge_live::PeerHandle;
 use selvedge_types::file::{self, ChunkList, PART_BYTES};
+use selvedge_types::net::Access;
 use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, Duration, Hash, PinId};
 use std::ops::Range;
@@ -30,21 +29,22 @@ const WINDOW: usize = 8;
 const FLUSH: Duration = Duration::from_millis(100);
 
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
-    granted.allow(Need::to_store(pin, None))?;
+    granted.require(Access::Write)?;
     let store = |part| {
-        let stored = granted.caller(gateway).execute(Operation::put(part, pin));
+        let stored = gateway.caller().execute(Operation::put(part, pin));
         async move { Ok(stored.await?.into_hash()?) }
     };
     let parts = body.parts(PART_BYTES, (WINDOW + 2) * PART_BYTES);
     Ok(created(file::write(parts, WINDOW, store, tokio::time::sleep, drop).await?.hash))
 }
 
-pub async fn get(peer: PeerHandle, head: &Parts, hash: Hash, read: Read) -> Answer {
-    let root = ChunkList::decode(&fetch(&peer, hash, read).await?)?;
+pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
+    let root = ChunkList::decode(&fetch(&gateway.caller(), hash, read).await?)?;
     if let Some(reply) = unchanged(head, hash)? {
         return Ok(immutable(reply, hash));
     }
     let (reply, range) = begin(head, hash, root.bytes())?;
+    let peer = gateway.caller();
     let parts = file::read(&root, range, WINDOW, move |hash| {
         let peer = peer.clone();
         found(hash, file::persist(read(hash), move |it| peer.execute(it), tokio::time::sleep))

@@ -26,10 +26,8 @@ use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use percent_encoding::percent_decode_str;
-use selvedge_access::Need;
 use selvedge_live::Host;
 use selvedge_role::Control;
-use selvedge_types::net::Access;
 use selvedge_types::operation::Operation;
 use selvedge_types::{Duration, Hash, RoleId};
 use selvedge_view::View;
@@ -85,13 +83,13 @@ async fn route_anonymous(
         [_, "chunks", hash] => {
             *label = "chunk_get";
             gateway.begin_transfer(on)?;
-            chunks::get(gateway.caller(), head, parse_hash(hash)?, Operation::Get).await
+            chunks::get(gateway, head, parse_hash(hash)?, Operation::Get).await
         }
         _ => {
             *label = "file_get";
             gateway.begin_transfer(on)?;
             let hash = parse_hash(segments[2])?;
-            files::get(gateway.caller(), head, hash, Operation::Get).await
+            files::get(gateway, head, hash, Operation::Get).await
         }
     }
 }
@@ -121,14 +119,7 @@ async fn route(
         }
         _ => {}
     }
-    let granted = Granted::to(head, gateway).await?;
-    match *segments {
-        // These handlers ask for the right that they need. No other path is open to a named token.
-        ["v1", "chunks" | "files"] | ["v1", "roles", _, _, _] | ["v1", "datasets", ..] => {}
-        ["v1", "chunks" | "files", ..] if gateway.has_public_reads => {}
-        ["v1", "chunks" | "files", ..] => granted.allow(Need::ByHash)?,
-        _ => granted.require(Access::Read)?,
-    }
+    let granted = Granted::to(head, &gateway.tokens.borrow())?;
     crate::upload::check_codings(&head.headers)?;
     conditions::check_write(head)?;
     match *segments {
@@ -140,8 +131,7 @@ async fn route(
         ["v1", "chunks", hash] => {
             is("chunk_get", "GET")?;
             gateway.begin_transfer(on)?;
-            chunks::get(granted.caller(gateway), head, parse_hash(hash)?, chunks::read_for(head))
-                .await
+            chunks::get(gateway, head, parse_hash(hash)?, chunks::read_for(head)).await
         }
         ["v1", "files"] => {
             is("file_put", "POST")?;
@@ -151,8 +141,7 @@ async fn route(
         ["v1", "files", hash] | ["v1", "files", hash, _] => {
             is("file_get", "GET")?;
             gateway.begin_transfer(on)?;
-            files::get(granted.caller(gateway), head, parse_hash(hash)?, chunks::read_for(head))
-                .await
+            files::get(gateway, head, parse_hash(hash)?, chunks::read_for(head)).await
         }
         ["v1", "roles", kind, name, method] => {
             is("role_call", "POST")?;

@@ -7,9 +7,8 @@ use crate::upload::Upload;
 use crate::{Gateway, archive, reply};
 use futures_util::{Stream, TryStreamExt, stream};
 use hyper::{StatusCode, http::request::Parts};
-use selvedge_access::Need;
 use selvedge_dataset::{Built, Chunk, Described, Options, Settings, Sink, Source};
-use selvedge_types::{Bytes, Duration, token::Right};
+use selvedge_types::{Bytes, Duration, net::Access};
 use serde::Deserialize;
 use serde_json::json;
 use std::{io, pin::pin};
@@ -60,7 +59,7 @@ impl Sink for Cut {
 struct Archive(mpsc::Receiver<Given>);
 
 impl Source for Archive {
-    const ASKED_BYTES: usize = 2 << 20;
+    const ASKED: usize = 16;
     const SENT: usize = 32;
 
     fn build(mut self) -> impl Stream<Item = Given> {
@@ -75,8 +74,8 @@ pub async fn publish(
     name: &str,
     mut body: Upload,
 ) -> Answer {
-    granted.allow(Need::Right(Right::Write, name))?;
-    let (options, datasets) = (options(head)?, datasets::of(gateway, granted.access()).await?);
+    granted.require(Access::Write)?;
+    let (options, datasets) = (options(head)?, datasets::of(gateway).await?);
     let ((feed, blocks), (cut, chunks)) = (mpsc::channel(2), mpsc::channel(8));
     let alarm = cut.clone();
     // It waits for its client, so it must not take a thread of a pool.
@@ -116,18 +115,18 @@ pub async fn publish(
 }
 
 pub async fn set(gateway: &Gateway, granted: Granted, head: &Parts, name: &str) -> Answer {
-    granted.allow(Need::Right(Right::Write, name))?;
+    granted.require(Access::Write)?;
     let Options { keep: None, settings } = options(head)? else {
         return Err(Error::invalid("only a publication takes keep"));
     };
-    let datasets = datasets::of(gateway, granted.access()).await?;
+    let datasets = datasets::of(gateway).await?;
     datasets.set(name, settings).await?;
     Ok(reply::json(&json!({ "name": name })))
 }
 
 pub async fn retire(gateway: &Gateway, granted: Granted, name: &str, version: &str) -> Answer {
-    granted.allow(Need::Right(Right::Write, name))?;
+    granted.require(Access::Write)?;
     let number: u64 = version.parse().map_err(|_| Error::invalid("give the version's number"))?;
-    datasets::of(gateway, granted.access()).await?.retire(name, number).await?;
+    datasets::of(gateway).await?.retire(name, number).await?;
     Ok(reply::json(&json!({ "name": name, "retired": number })))
 }

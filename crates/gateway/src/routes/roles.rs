@@ -7,9 +7,9 @@ use crate::upload::Upload;
 use crate::{Gateway, reply};
 use hyper::header::HeaderName;
 use hyper::http::request::Parts;
-use selvedge_access::Need;
+use selvedge_role::Control;
+use selvedge_types::net::Access;
 use selvedge_types::operation::{Invocation, Operation};
-use selvedge_types::token::Right;
 use selvedge_types::{MAX_MESSAGE_BYTES, RoleId, SmolStr};
 
 const GENERATION: HeaderName = HeaderName::from_static("selvedge-generation");
@@ -22,17 +22,22 @@ pub async fn call(
     method: &str,
     mut body: Upload,
 ) -> Answer {
+    if Control::named(method).is_some() {
+        granted.require(Access::Admin)?;
+    }
     // During an upgrade the owner may know a method that this peer does not. It refuses a query
     // that would write, so a reader may safely try, and no call of a read creates a role.
-    let may_write = granted.allow(Need::to_call(Right::Write, &role, method));
+    let may_write = granted.require(Access::Write);
     let is_query = gateway.registry.is_query(role.kind(), method).unwrap_or(may_write.is_err());
-    if is_query { granted.allow(Need::to_call(Right::Read, &role, method)) } else { may_write }?;
+    if !is_query {
+        may_write?;
+    }
     let key = idempotency_key(head)?;
     let args = body.read("an argument", MAX_MESSAGE_BYTES).await?;
     let invocation = Invocation { role, method: method.into(), args };
     let operation =
         if is_query { Operation::Query(invocation) } else { Operation::Call { invocation, key } };
-    let (generation, result) = granted.caller(gateway).execute(operation).await?.into_reply()?;
+    let (generation, result) = gateway.caller().execute(operation).await?.into_reply()?;
     let result = result.map_err(|error| Error::from(error).with(GENERATION, generation.0))?;
     let mut reply = reply::bytes(reply::JSON, result);
     reply.headers_mut().insert(GENERATION, generation.0.into());

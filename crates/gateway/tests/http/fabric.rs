@@ -64,7 +64,6 @@ impl Fabric {
             registry: registry.clone(),
             limits: Limits::default(),
             record: None,
-            record_inputs: None,
             site_repair_bytes_per_s: None,
             max_upload: None,
             fault_switch: None,

@@ -44,14 +44,10 @@ pub enum Arrival {
     Link { to: Endpoint, event: LinkEvent },
     /// One end of a dial would not accept the other, for people. A `Link` event comes too.
     Rejected { to: SocketAddr, cause: String },
-    /// A client has proved what may be a named token. The core is to check it.
-    Shown(selvedge_types::token::TokenId),
     /// A member turned this peer away as removed from the fabric, for the core.
     Removed,
     /// A member turned this peer away because another has its address, for the core.
     AddressTaken(String),
-    /// A member turned this peer away because its credentials lay unused for too long.
-    Expired(String),
 }
 
 /// The bounds on a pool.
@@ -180,8 +176,6 @@ pub struct Links {
     failed: Table<Endpoint, Failed>,
     /// Where peers have answered in the other family than that of the address they advertise.
     twins: Table<SocketAddr, SocketAddr>,
-    /// The other hosts of this site, by the view and by clients' links. Their datagrams cross no line.
-    home_hosts: std::collections::BTreeSet<std::net::IpAddr>,
     quirks: Quirks,
     /// The sum over clients' links.
     unfinished_bytes: usize,
@@ -284,7 +278,6 @@ impl Links {
             routes: Table::default(),
             failed: Table::default(),
             twins: Table::default(),
-            home_hosts: Default::default(),
             quirks: Quirks::default(),
             unfinished_bytes: 0,
             deadlines: BTreeSet::new(),
@@ -490,8 +483,6 @@ impl Links {
 fn endpoint_of(hello: &Hello) -> Endpoint {
     match hello.who {
         Who::Peer { address, .. } => Endpoint::Peer(address),
-        Who::Client { .. } | Who::ProvenClient(_) | Who::NamedClient(_) => {
-            Endpoint::Client(ClientId(hello.instance))
-        }
+        Who::Client { .. } | Who::ProvenClient(_) => Endpoint::Client(ClientId(hello.instance)),
     }
 }

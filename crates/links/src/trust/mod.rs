@@ -4,12 +4,9 @@ mod authority;
 mod credentials;
 mod file;
 mod keyring;
-pub mod named;
 pub mod proof;
-pub(crate) mod terms;
 pub(crate) mod tls;
 
 pub use authority::Authority;
 pub use credentials::{ClientCredentials, Credentials, TokenDigests};
 pub use keyring::{ClientKeyring, ProcessKeyring};
-pub use terms::{HostTerms, Terms};

@@ -1,7 +1,7 @@
 //! TLS 1.3 under a fabric's authority.
 
 use super::{ClientCredentials, Credentials};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
@@ -46,10 +46,6 @@ pub fn client(credentials: &ClientCredentials) -> Result<Arc<ClientConfig>> {
 pub fn peer(credentials: &Credentials) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>)> {
     let chain =
         certificates(&credentials.certificate).context("the peer's certificate is damaged")?;
-    ensure!(
-        credentials.terms.are_those_of(&chain[0]),
-        "the site, size or date in the credentials is not the one that they were issued with"
-    );
     let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
         .context("the peer's key is damaged")?;
     let dial =

@@ -199,15 +199,3 @@ fn a_pass_ends_with_its_token_and_is_useless_to_a_host_that_missed_the_rotation(
     assert!(!takes(&host, &old) && takes(&host, &new));
     assert_eq!(host.access(&old.pass().token), None);
 }
-
-#[test]
-fn a_named_tokens_pass_needs_its_secret_and_is_none_of_the_fabrics_own() {
-    let authority = Authority::generate().unwrap();
-    let (host, mut credentials) = (start(&authority), authority.client(Access::Read));
-    credentials.token = selvedge_links::named::draw();
-    let [own, seen] = [(); 2].map(|()| ClientKeyring::draw(&credentials, ClientId(1)).unwrap());
-    assert_eq!(host.access(&own.pass().token), None);
-    assert!(admit(&host, &seal(&mut visit(&own, *own.pass(), &host))).is_some());
-    let forged = Pass { key: own.pass().key, ..*seen.pass() };
-    assert!(admit(&host, &seal(&mut visit(&own, forged, &host))).is_none());
-}

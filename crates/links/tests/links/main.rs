@@ -369,13 +369,3 @@ async fn a_sole_peers_key_ends_as_its_fabric_grows_and_its_tokens_once_that_is_f
     assert!(!last.may_act_alone && last.first_joiner.is_none());
     assert_eq!(last.tokens.access(first.token.as_bytes()), None);
 }
-
-#[tokio::test]
-async fn a_peer_that_claims_another_site_than_its_certificate_is_refused() {
-    let (authority, mut member, _) = pair();
-    let terms = selvedge_links::Terms { site: Some("cork".into()), ..Default::default() };
-    let mut liar = End::at(&authority.issue_on("c", terms).unwrap(), any_port(), Limits::default());
-    liar.send(member.address, 0, 0);
-    until(&mut member, &mut liar, |_, liar| liar.saw(LinkEvent::Broken)).await;
-    assert!(liar.rejection().unwrap().contains("another site") && member.numbers().is_empty());
-}

@@ -10,7 +10,6 @@ use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 const MOST_OPEN: u64 = 2048;
@@ -18,14 +17,9 @@ const MOST_OPEN: u64 = 2048;
 /// They take at most one in this many of the process's handles, since links need the rest.
 const LIMIT_SHARE: u64 = 8;
 
-/// Once all are taken, a new file is the next to go unless it is read again, but for one in so many.
-/// So a large store's many segments don't push out the few files that every read needs.
-const KEPT_ONE_IN: u32 = 8;
-
 pub struct Handles {
     pub folder: PathBuf,
     open: Mutex<LruCache<SmolStr, Arc<File>>>,
-    displaced: AtomicU32,
 }
 
 impl Handles {
@@ -33,7 +27,7 @@ impl Handles {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let most = NonZero::new(MOST_OPEN.min(limit / LIMIT_SHARE) as usize);
         let open = Mutex::new(LruCache::new(most.unwrap_or(NonZero::<usize>::MIN)));
-        Handles { folder: folder.into(), open, displaced: 0.into() }
+        Handles { folder: folder.into(), open }
     }
 
     /// The file, if it is open already. This never waits for the disk.
@@ -51,22 +45,12 @@ impl Handles {
         let file = Arc::new(open_waiting(&self.folder.join(name.as_str()), OFlags::empty())?);
         // Neighbours in a segment have nothing to do with each other, so reading ahead is waste.
         _ = fadvise(&file, 0, None, Advice::Random);
-        let _displaced = self.add(name, file.clone());
+        let _displaced = self.lock().push(name.clone(), file.clone());
         // If it was removed meanwhile, the handle would keep its space taken.
         if self.find(name).is_none() {
             self.close(name);
         }
         Ok(file)
-    }
-
-    /// Gives the file that has made room for it.
-    fn add(&self, name: &SmolStr, file: Arc<File>) -> Option<(SmolStr, Arc<File>)> {
-        let mut open = self.lock();
-        let displaced = open.push(name.clone(), file)?;
-        if !self.displaced.fetch_add(1, Relaxed).is_multiple_of(KEPT_ONE_IN) {
-            open.demote(name);
-        }
-        Some(displaced)
     }
 
     pub fn close(&self, name: &SmolStr) {

@@ -4,12 +4,12 @@ use super::reading::is_shortage;
 use crate::folder::DataFolder;
 use selvedge_types::SmolStr;
 use selvedge_types::disk::{Area, DiskOp, DiskReply};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A second change within this time may leave a folder's time stamp as it is.
 const CLOCK_STEP: Duration = Duration::from_millis(20);
@@ -24,8 +24,7 @@ type Stamp = (u64, u64, SystemTime);
 /// and one for each watched file once it has changed. The others are left to a [`Listing`].
 #[derive(Default)]
 pub struct Inventory {
-    /// By a hash of each name, so that writes wait only briefly while a listing is compared.
-    known: BTreeMap<u64, SmolStr>,
+    known: BTreeSet<SmolStr>,
     /// The watched files: those of journals, and the newest others.
     journals: BTreeSet<SmolStr>,
     newest: VecDeque<SmolStr>,
@@ -41,7 +40,7 @@ pub struct Inventory {
 impl Inventory {
     /// Call it before the file is removed.
     pub fn forget(&mut self, file: &SmolStr) {
-        self.known.remove(&key(file));
+        self.known.remove(file);
         self.journals.remove(file);
         self.newest.retain(|it| it != file);
     }
@@ -50,7 +49,7 @@ impl Inventory {
     pub fn note(&mut self, area: Area, op: &DiskOp, reply: &DiskReply) {
         let is_journal = matches!(area, Area::Views | Area::Roles);
         match (op, reply) {
-            (DiskOp::Append { file, .. }, _) if !self.known.contains_key(&key(file)) => {
+            (DiskOp::Append { file, .. }, _) if !self.known.contains(file) => {
                 self.add(file, is_journal);
             }
             (DiskOp::List { prefix }, DiskReply::Files(files)) => {
@@ -62,7 +61,7 @@ impl Inventory {
     }
 
     fn add(&mut self, file: &SmolStr, is_journal: bool) {
-        let is_new = self.known.insert(key(file), file.clone()).is_none();
+        let is_new = self.known.insert(file.clone());
         if is_journal {
             self.newest.retain(|it| it != file);
             self.journals.insert(file.clone());
@@ -107,7 +106,7 @@ impl Inventory {
         let watched = self.journals.iter().chain(&self.newest).chain(suspects);
         let is_gone = |file: &SmolStr| path.join(file.as_str()).symlink_metadata().is_err();
         let mut gone = Vec::new();
-        if watched.filter(|file| self.known.contains_key(&key(file))).any(is_gone) {
+        if watched.filter(|file| self.known.contains(*file)).any(is_gone) {
             gone = match Listing::of(path) {
                 // The open files can still be written, and a sync checks its own.
                 Err(error) if is_shortage(&error) => return Ok(Vec::new()),
@@ -118,10 +117,6 @@ impl Inventory {
         self.stamp = stamp.filter(|&stamp| is_settled(stamp, began));
         Ok(gone)
     }
-}
-
-fn key(file: &str) -> u64 {
-    xxh3_64(file.as_bytes())
 }
 
 fn stamp_of(folder: &Path) -> Option<Stamp> {
@@ -135,8 +130,7 @@ fn is_settled((.., changed): Stamp, now: SystemTime) -> bool {
 
 /// All that is in a folder. That takes long for a large one, so no write waits for it.
 pub struct Listing {
-    /// In order.
-    keys: Vec<u64>,
+    names: HashSet<OsString>,
     stamp: Option<Stamp>,
 }
 
@@ -144,20 +138,12 @@ impl Listing {
     pub fn of(folder: &Path) -> std::io::Result<Listing> {
         let began = SystemTime::now();
         let stamp = stamp_of(folder).filter(|&stamp| is_settled(stamp, began));
-        let mut keys = Vec::new();
-        for entry in fs::read_dir(folder)? {
-            keys.extend(entry?.file_name().to_str().map(key));
-        }
-        keys.sort_unstable();
-        Ok(Listing { keys, stamp })
+        let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name()));
+        Ok(Listing { names: names.collect::<std::io::Result<_>>()?, stamp })
     }
 
-    fn lacks(&self, files: &BTreeMap<u64, SmolStr>) -> Vec<SmolStr> {
-        let mut keys = self.keys.iter().peekable();
-        let lacking = files.iter().filter(|(key, _)| {
-            while keys.next_if(|it| it < key).is_some() {}
-            keys.peek() != Some(key)
-        });
-        BTreeSet::from_iter(lacking.map(|(_, file)| file.clone())).into_iter().collect()
+    fn lacks(&self, files: &BTreeSet<SmolStr>) -> Vec<SmolStr> {
+        let lacks = |file: &&SmolStr| !self.names.contains(std::ffi::OsStr::new(file.as_str()));
+        files.iter().filter(lacks).cloned().collect()
     }
 }

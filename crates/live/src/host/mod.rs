@@ -8,7 +8,6 @@ mod switch;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
-use crate::recording::{Core, Start};
 use crate::restored::Mark;
 use crate::watchdog;
 use anyhow::{Context, Result, ensure};
@@ -18,11 +17,11 @@ use selvedge_links::{
     Clock, Credentials, Handle, Limits, Links, Mailbox, ProbeLinks, ProcessKeyring, Traffic, drive,
     random,
 };
-use selvedge_peer::{Identity, Input, Peer, SoleRights};
+use selvedge_peer::{Config, Identity, Input, Peer, SoleRights, Tuning};
 use selvedge_role::Registry;
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Now, Outputs, SmolStr};
-use selvedge_view::Applicant;
+use selvedge_types::{Now, Outputs, Probe, SmolStr};
+use selvedge_view::{Applicant, Unshared};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,8 +72,6 @@ pub struct Settings {
     pub max_upload: Option<u64>,
     /// A file to append [`Record`](crate::Record)s to.
     pub record: Option<PathBuf>,
-    /// A folder in which to make a [`Recording`](crate::Recording).
-    pub record_inputs: Option<PathBuf>,
     /// The file of [`Faults`](crate::Faults) to make. A production peer has none.
     pub fault_switch: Option<PathBuf>,
     /// Whether the disk is made as slow as a spinning one.
@@ -94,7 +91,7 @@ pub struct Running {
 
 /// A running peer, as a visitor sees it.
 pub struct Host {
-    peer: Core,
+    peer: Peer,
     out: Outputs,
     /// Whether the core has had an input since it was last flushed.
     unflushed: bool,
@@ -140,12 +137,17 @@ pub fn start(settings: Settings) -> Result<Running> {
         disk.spin();
     }
     let logbook = Logbook::open(settings.record.as_deref())?;
+    let mut tuning = Tuning::default();
+    tuning.data_plane.cache_bytes = settings.cache_bytes.unwrap_or(tuning.data_plane.cache_bytes);
+    tuning.membership.view.parting = Duration::from_secs(2);
+    tuning.max_upload = settings.max_upload.map(selvedge_view::Speed::of_bits);
+    tuning.data_plane.size = settings.size;
+    tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
+    tuning.data_plane.total_memory_bytes = settings.memory_bytes;
+    tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
     let Credentials { may_act_alone, first_joiner, .. } = credentials;
     let sole = SoleRights { may_act_alone, first_joiner };
-    let (clock, mut out) = (Clock::default(), Outputs::default());
-    let start = Start {
-        build: crate::build::build(),
-        now: clock.now(),
+    let config = Config {
         identity: Identity {
             fabric,
             name,
@@ -157,16 +159,17 @@ pub fn start(settings: Settings) -> Result<Running> {
             seeds: settings.seeds,
             sole,
         },
-        cache_bytes: settings.cache_bytes,
-        max_upload: settings.max_upload,
-        size: settings.size,
-        site_repair_bytes_per_s: settings.site_repair_bytes_per_s,
-        memory_bytes: settings.memory_bytes,
+        registry: registry.clone(),
+        views: Arc::new(Unshared),
+        tuning,
+        probe: Probe::default(),
         seed: random(),
         boot_record: recorded,
     };
-    let recordings = settings.record_inputs.as_deref();
-    let peer = Core::boot(start, registry.clone(), keyring.clone(), recordings, &mut out)?;
+    let (clock, mut out) = (Clock::default(), Outputs::default());
+    let peer = Peer::boot(clock.now(), config, &mut out)
+        .with_build(crate::build::build())
+        .with_keyring(keyring.clone());
     let fault_switch = settings.fault_switch;
     let mut host = Host {
         peer,

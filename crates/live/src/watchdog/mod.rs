@@ -25,10 +25,8 @@ use selvedge_role::{Guard, Registry};
 use selvedge_types::operation::Runaway;
 use selvedge_types::{RoleId, SmolStr};
 use selvedge_view::View;
-use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::mem::{replace, take};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -72,14 +70,6 @@ static WATCHED: Mutex<Watched> = Mutex::new(Watched {
     sleeper: None,
 });
 static INNER: OnceLock<Guard> = OnceLock::new();
-/// For each kind of role, how long its code has kept the event loop.
-static NANOSECONDS: OnceLock<BTreeMap<SmolStr, AtomicU64>> = OnceLock::new();
-
-/// For each kind of role, the seconds for which its code has kept this process's event loop.
-pub fn role_seconds() -> impl Iterator<Item = (&'static SmolStr, f64)> {
-    let kinds = NANOSECONDS.get().into_iter().flatten();
-    kinds.map(|(kind, total)| (kind, total.load(Ordering::Relaxed) as f64 / 1e9))
-}
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -88,8 +78,6 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// Watches the methods that this thread runs through the registry that it gives.
 pub fn start(settings: &Settings, limit: Duration) -> Result<Registry> {
     ensure!(INNER.set(settings.registry.guard()).is_ok(), "a process has only one watchdog");
-    let kinds = settings.registry.kinds().into_iter();
-    NANOSECONDS.get_or_init(|| kinds.map(|kind| (kind, AtomicU64::new(0))).collect());
     let spawn = || {
         let mut watchdog = Watchdog {
             meter: Meter::of_this_thread()?,
@@ -140,11 +128,7 @@ fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), Stri
         (watched.runs, watched.running) = (watched.runs + 1, running);
         watched.wake();
     }
-    let began = std::time::Instant::now();
     let result = crash::within(crash::Place::EventLoop, || inner(role, method, code));
-    if let Some(total) = NANOSECONDS.get().and_then(|kinds| kinds.get(role.kind())) {
-        total.fetch_add(began.elapsed().as_nanos() as u64, Ordering::Relaxed);
-    }
     let _ended = lock(&WATCHED).running.take();
     result
 }

@@ -40,8 +40,6 @@ pub struct Fleet {
     pub folder: Folder,
     /// The emulated network on which the peers run, if they are not on loopback.
     pub network: Option<Emulator>,
-    /// The folder in which they record their inputs, if they do.
-    pub recordings: Option<PathBuf>,
     fault_switch: Option<PathBuf>,
     peers: Vec<Peer>,
     /// For each declared role, its newest generation and whether that still acts.
@@ -57,7 +55,6 @@ impl Fleet {
             peers: (0..peers).map(|_| Peer::default()).collect(),
             guard: Guard::of_group()?,
             network: None,
-            recordings: None,
             fault_switch,
             folder,
         })
@@ -99,9 +96,6 @@ impl Fleet {
         command.args(&words[1..]).arg("--record").arg(records);
         if let Some(path) = &self.fault_switch {
             command.arg("--fault-switch").arg(path);
-        }
-        if let Some(path) = &self.recordings {
-            command.arg("--record-inputs").arg(path);
         }
         command.envs(selvedge_live::PEER_ENVIRONMENT);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

@@ -51,8 +51,6 @@ pub struct RunOptions {
     pub seed: u64,
     /// A new folder in which to leave the peers' data and logs. Without it they are removed.
     pub keep: Option<PathBuf>,
-    /// A new folder for a recording of each peer's process.
-    pub record: Option<PathBuf>,
     /// The kinds of role that this program runs.
     pub kinds: Vec<SmolStr>,
 }
@@ -81,9 +79,6 @@ pub fn run(options: &RunOptions, workloads: Vec<Script>) -> Result<Report> {
         }
     };
     capacity::check(scenario, &path)?;
-    if let Some(path) = &options.record {
-        std::fs::create_dir(path).with_context(|| format!("can't create {}", path.display()))?;
-    }
 
     eprintln!("founding {} peers", scenario.fabric.peers);
     let folder = Folder::open(&path, &options.kinds, |_| Ok(scenario.clone()))?;
@@ -97,7 +92,7 @@ pub fn run(options: &RunOptions, workloads: Vec<Script>) -> Result<Report> {
     // As far as seeds go, the clients are one more peer.
     let seeds = folder.seeds(scenario.fabric.peers);
     let observer = Options::new(folder.authority.client(Access::Admin), seeds.clone());
-    let stage = Stage::start(folder, network, &workload, options.record.clone())?;
+    let stage = Stage::start(folder, network, &workload)?;
     let setup = Setup {
         scenario: scenario.to_toml(),
         seed: options.seed,

@@ -67,12 +67,7 @@ pub struct Stage {
 
 impl Stage {
     /// Starts the founders. Delay, cuts and loss are the `network`'s to make, or else the peers' own.
-    pub fn start(
-        folder: Folder,
-        network: Option<Emulator>,
-        workload: &Workload,
-        recordings: Option<PathBuf>,
-    ) -> Result<Stage> {
+    pub fn start(folder: Folder, network: Option<Emulator>, workload: &Workload) -> Result<Stage> {
         let (topology, peers) = (workload.topology(), workload.scenario().most_peers());
         let sites = 0..if network.is_some() { 0 } else { topology.sites() };
         let switch = folder.file("faults");
@@ -84,7 +79,7 @@ impl Stage {
         };
         faults.save(&switch)?;
         let mut fleet = Fleet::new(folder, peers, Some(switch.clone()))?;
-        (fleet.network, fleet.recordings) = (network, recordings);
+        fleet.network = network;
         fleet.start_founders()?;
         Ok(Stage {
             fleet,
@@ -176,11 +171,7 @@ impl Stage {
             Action::Corrupt { peer, amount } => {
                 disks::corrupt(&self.fleet.folder.data(peer), amount, &mut self.rng)?;
             }
-            Action::DeclareLost(_)
-            | Action::Drain(_)
-            | Action::Undrain(_)
-            | Action::Remove(_)
-            | Action::Revoke(_) => {
+            Action::DeclareLost(_) | Action::Drain(_) | Action::Undrain(_) | Action::Remove(_) => {
                 unreachable!("orders go through a client")
             }
         }

@@ -42,9 +42,7 @@ impl Case<'_> {
         let is_listed = |peer| self.evidence.placements.roster.iter().any(|(it, _)| *it == peer);
         let is_handing_over = |peer: usize| {
             self.conditions.peers[peer].process == Process::Leaving
-                && (!is_listed(peer)
-                    || self.conditions.is_leaving_in_reach(peer)
-                        && !self.conditions.peers[peer].revoked)
+                && (!is_listed(peer) || self.conditions.is_leaving_in_reach(peer))
         };
         let is_lost = |&peer: &usize| {
             self.conditions.peers.get(peer).is_some_and(|machine| {

@@ -95,26 +95,7 @@ impl Fabric {
         Ok(ExitCode::from(if is_mistake(&error) { 2 } else { 1 }))
     }
 
-    /// The same for a command that asks peers about themselves. It would take their refusals of a
-    /// named token for silence.
-    pub(crate) fn survey(
-        self,
-        command: impl AsyncFnOnce(&Session) -> Result<()>,
-    ) -> Result<ExitCode> {
-        let credentials = self.client.as_ref().and_then(|it| ClientCredentials::load(it).ok());
-        let is_named =
-            credentials.is_some_and(|it| selvedge_live::named::id_of(&it.token).is_some());
-        self.run(async |session| {
-            let view = session.view();
-            let mut peers = (0..view.id_limit() as u32).map(PeerId);
-            if is_named && let Some(peer) = peers.find(|&it| view.is_up(it)) {
-                session.client.execute(Operation::Inspect { peer, topic: Topic::Clock }).await?;
-            }
-            command(session).await
-        })
-    }
-
-    pub(crate) fn options(&self) -> Result<Options> {
+    fn options(&self) -> Result<Options> {
         let (credentials, found) = match &self.client {
             Some(file) => (ClientCredentials::load(file)?, Vec::new()),
             None => read_local(&self.dir.join("fabric.json"))?,

@@ -20,10 +20,8 @@ mod peers;
 mod pin;
 mod put;
 mod read_back;
-mod replay;
 mod report;
 mod restore;
-mod role;
 mod roles;
 mod rotate;
 mod run;
@@ -33,14 +31,13 @@ mod space;
 mod status;
 mod sweep;
 mod takedown;
-mod token;
 mod trace;
 mod up;
 
 use crate::Program;
 use lifecycle::{delete_role, resume, suspend};
 use losses::{accept_loss, lost_chunks};
-use orders::{declare, declare_lost, drain, remove, revoke};
+use orders::{declare, declare_lost, drain, remove};
 use std::process::ExitCode;
 
 /// A peer-to-peer runtime for fenced, replicated roles and content-addressed chunks.
@@ -76,7 +73,6 @@ commands! {
     Init => init,
     Issue => issue,
     Rotate => rotate,
-    Token => token,
     Restore => restore,
     Host => host,
     Peer => peer,
@@ -90,8 +86,6 @@ commands! {
     Status => status,
     Peers => peers,
     Roles => roles,
-    Role => role,
-    Replay => replay,
     Explain => explain,
     Declare => declare,
     Suspend => suspend,
@@ -99,7 +93,6 @@ commands! {
     DeleteRole => delete_role,
     Drain => drain,
     Remove => remove,
-    Revoke => revoke,
     DeclareLost => declare_lost,
     LostChunks => lost_chunks,
     AcceptLoss => accept_loss,

@@ -24,18 +24,13 @@ pub struct Args {
     /// Run in this new folder, and leave the peers' logs and data there
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
-    /// Keep all that each peer is given in this new folder, for `replay`
-    // Lets a live failure be run again. Off, since the files grow with all that a peer receives and
-    // reads. Turn it on to hunt one bug. See journal/looking-inside-live-roles.md.
-    #[arg(long, value_name = "DIR")]
-    record: Option<PathBuf>,
 }
 
 pub fn run(
-    Args { scenario, seed, json, keep, record }: Args,
+    Args { scenario, seed, json, keep }: Args,
     program: &Program,
 ) -> anyhow::Result<ExitCode> {
     let (scenario, kinds) = (scenario_file::read(&scenario)?, program.registry().kinds());
-    let options = RunOptions { scenario, seed, keep, record, kinds };
+    let options = RunOptions { scenario, seed, keep, kinds };
     scenario_file::print(&selvedge_local::run(&options, program.simulator().scripts())?, json)
 }

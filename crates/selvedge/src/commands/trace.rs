@@ -1,6 +1,5 @@
 //! `selvedge trace`: replays a trace, and shows what happened in it.
 
-use super::replay::peers;
 use super::sim::{simulator, threads_for, verdict};
 use crate::Program;
 use anyhow::{Context, Result, ensure};
@@ -15,10 +14,10 @@ use std::time::Duration;
 /// How much of a chunk's hash the log shows.
 const HASH_DIGITS: usize = 12;
 
-/// Replay a trace, and show what happened in it.
+/// Replay a simulator's trace, and show what happened in it.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file written by `sim --trace` or `replay --trace`, or the recordings themselves.
+    /// A file written by `sim --trace`.
     file: PathBuf,
     /// Write a timeline for a browser to this file, and don't replay.
     #[arg(long, value_name = "FILE", conflicts_with = "LogArgs")]
@@ -92,13 +91,10 @@ impl LogArgs {
 }
 
 pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
-    let context = || format!("can't replay {}", args.file.display());
-    if let Some(files) = peers::recordings(&args.file).with_context(context)? {
-        return show_recordings(&files, &args, program).with_context(context);
-    }
     if let Some(page) = &args.html {
         return draw(&args.file, page);
     }
+    let context = || format!("can't replay {}", args.file.display());
     let mut trace = BufReader::new(File::open(&args.file).with_context(context)?);
     let header = Header::read(&mut trace).with_context(context)?;
     trace.rewind().with_context(context)?;
@@ -122,20 +118,6 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
             Ok(verdict(report.ok))
         }
     }
-}
-
-fn show_recordings(files: &[PathBuf], args: &Args, program: &Program) -> Result<ExitCode> {
-    ensure!(args.html.is_none(), "--html is only for a simulator's trace");
-    let (processes, log) =
-        peers::run(files, program, Some(args.log.filter()?.unwrap_or_default()))?;
-    match log.map(|log| log.write(&mut BufWriter::new(stdout()))) {
-        Some(Err(error)) if error.kind() != ErrorKind::BrokenPipe => return Err(error.into()),
-        _ => {}
-    }
-    let differing =
-        String::from_iter(processes.iter().filter(|it| !it.is_same()).map(|it| it.text()));
-    eprint!("{}", crate::cli::output::printable(&differing));
-    Ok(verdict(differing.is_empty()))
 }
 
 fn draw(file: &Path, page: &Path) -> Result<ExitCode> {

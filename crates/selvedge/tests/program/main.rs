@@ -12,11 +12,9 @@ mod internet;
 mod live;
 mod logging;
 mod own_roles;
-mod recordings;
 mod stops;
 #[path = "../support/mod.rs"]
 mod support;
-mod tokens;
 mod uploads;
 mod verdicts;
 mod workloads;

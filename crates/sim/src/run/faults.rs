@@ -37,8 +37,6 @@ pub struct Aftermath {
     /// Peers whose small disks have had room so far.
     roomy: BTreeSet<NodeId>,
     pub leaving: BTreeSet<NodeId>,
-    /// The peers that are to be revoked, each with when the order is next given.
-    pub revoking: BTreeMap<NodeId, Nanos>,
     pub orders: u64,
     /// Peers whose machines have gone to sleep since they last resumed.
     pub sleepers: BTreeSet<NodeId>,
@@ -64,11 +62,6 @@ impl Runner<'_> {
             Action::Leave(peer) => {
                 self.aftermath.leaving.insert(peer as NodeId);
                 self.give(peer as NodeId, 0, Input::Leave);
-            }
-            Action::Revoke(peer) => {
-                self.aftermath.leaving.insert(peer as NodeId);
-                self.aftermath.revoking.insert(peer as NodeId, 0);
-                self.revoke();
             }
             Action::Pause(peer) => self.pause(peer as NodeId, true),
             Action::Resume(peer) => {
@@ -188,7 +181,7 @@ impl Runner<'_> {
         }
         self.aftermath.restarted.insert(id);
         self.start(id);
-        if self.aftermath.leaving.contains(&id) && !self.aftermath.revoking.contains_key(&id) {
+        if self.aftermath.leaving.contains(&id) {
             self.give(id, 0, Input::Leave);
         }
     }

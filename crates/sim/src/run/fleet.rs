@@ -4,9 +4,8 @@ use super::addresses::seeds;
 use super::racks::Racks;
 use crate::trace::{Names, Recorder};
 use crate::world::{
-    Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Mailer, Node, NodeId,
-    REGIONAL_LATENCY, Shards, Shared, SharedViews, Site, StandInBearer, StandInKeyring, Wan, World,
-    address, nanos,
+    Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Mailer, Node, NodeId, Shards,
+    Shared, SharedViews, Site, StandInBearer, StandInKeyring, Wan, World, address, nanos,
 };
 use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, SoleRights, Tuning, founding_files};
@@ -74,11 +73,8 @@ pub fn lay_out(
             loss: 0,
         }
     };
-    let region = |site| site % settings.regions.map_or(count, |it| it.get().into());
-    let latency = |pair| match (pair / count, pair % count) {
-        (a, b) if a != b && region(a) == region(b) => REGIONAL_LATENCY,
-        (a, b) => (nanos(topology.round_trip(region(a), region(b))) / 2).max(LOCAL_LATENCY),
-    };
+    let latency =
+        |pair| (nanos(topology.round_trip(pair / count, pair % count)) / 2).max(LOCAL_LATENCY);
     let net = Conditions {
         cuts_refuse: settings.cuts_refuse,
         hosts: (0..).zip(places).map(&mut place).collect(),
@@ -89,7 +85,7 @@ pub fn lay_out(
         latencies: (0..count * count).map(latency).collect(),
     };
     let clients = (0..count).map(|site| format!("client-{site}").into());
-    let names = Names((0..peers).map(peer_name).chain(clients).collect(), None);
+    let names = Names((0..peers).map(peer_name).chain(clients).collect());
     let shared = Shared { net, settings, names, ..Shared::default() };
     World::new(sites, split.into_iter().map(Shards::new).collect(), shared, threads)
 }

@@ -4,43 +4,32 @@ use super::Detail;
 use crate::world::{NodeId, node_at};
 use selvedge_net::{Forward, PathMessage};
 use selvedge_peer::Input;
-use selvedge_role::inspect;
 use selvedge_types::disk::{DiskOp, DiskReply, DiskRequest};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::request::{Answer, Request, RequestKind};
-use selvedge_types::{Bytes, Event, Hash, OpId, RoleId, SmolStr};
-use std::borrow::Cow;
+use selvedge_types::{Event, Hash, OpId, SmolStr};
 
 const LONGEST_LINE: usize = 900;
 
-/// The name of each node, and the endpoints of live ones. A simulated node's shows its number.
+/// The name of each node.
 #[derive(Default)]
-pub struct Names(pub Vec<SmolStr>, pub Option<selvedge_types::Table<Endpoint, NodeId>>);
+pub struct Names(pub Vec<SmolStr>);
 
 impl Names {
     pub fn of(&self, node: NodeId) -> &str {
-        let other = if self.1.is_some() && node != NodeId::MAX { "a client" } else { "nobody" };
-        self.0.get(node as usize).map_or(other, SmolStr::as_str)
+        self.0.get(node as usize).map_or("nobody", SmolStr::as_str)
     }
 
     pub fn node(&self, endpoint: Endpoint) -> NodeId {
         match endpoint {
-            Endpoint::Peer(_) if let Some(live) = &self.1 => {
-                live.get(&endpoint).copied().unwrap_or(NodeId::MAX)
-            }
             Endpoint::Peer(address) => node_at(address).unwrap_or(NodeId::MAX),
             Endpoint::Client(id) | Endpoint::Relayed { client: id, .. } => id.0 as NodeId,
         }
     }
 
-    fn at(&self, endpoint: Endpoint) -> Cow<'_, str> {
-        match (self.node(endpoint), endpoint) {
-            (NodeId::MAX, Endpoint::Peer(address)) if self.1.is_some() => {
-                address.to_string().into()
-            }
-            (node, _) => self.of(node).into(),
-        }
+    fn at(&self, endpoint: Endpoint) -> &str {
+        self.of(self.node(endpoint))
     }
 }
 
@@ -87,13 +76,13 @@ fn frame(arrow: &str, other: &str, from: NodeId, to: NodeId, frame: &Frame) -> T
 }
 
 pub fn send(names: &Names, me: NodeId, send: &Outgoing) -> Text {
-    frame("->", &names.at(send.to), me, names.node(send.to), &send.frame)
+    frame("->", names.at(send.to), me, names.node(send.to), &send.frame)
 }
 
 pub fn input(names: &Names, me: NodeId, input: &Input) -> Text {
     match input {
         Input::Frame { from, frame: received, .. } => {
-            return frame("<-", &names.at(*from), names.node(*from), me, received);
+            return frame("<-", names.at(*from), names.node(*from), me, received);
         }
         Input::Disk(done) => match &done.result {
             Ok(DiskReply::Data(bytes)) => format!("disk {:?}: {} bytes", done.tag, bytes.len()),
@@ -177,13 +166,6 @@ pub fn event(event: &Event) -> String {
         Event::Note(severity, text) => format!("{severity:?}: {text}"),
         other => format!("{other:?}"),
     }
-}
-
-/// A turn, with its changes as JSON.
-pub fn turn(role: &RoleId, method: &str, writes: &Bytes) -> String {
-    let own = selvedge_role::decode_writes(writes).filter(|(key, _)| !inspect::is_bookkeeping(key));
-    let changes = inspect::changes(own.map(|(key, new)| (key, new.map(|it| writes.slice_ref(it)))));
-    changes.iter().fold(format!("ran {role} {method:?}"), |line, change| line + " " + change.get())
 }
 
 pub fn disk(DiskRequest { tag, op }: &DiskRequest) -> String {

@@ -9,20 +9,16 @@
 mod compare;
 mod describe;
 mod handoff;
-mod live;
 mod log;
 mod recorder;
-mod role_log;
 mod timeline;
 
 pub(crate) use compare::Comparison;
 pub(crate) use describe::Names;
 pub(crate) use handoff::handoff;
-pub use live::LiveLog;
 pub use log::{Detail, Filter};
 pub(crate) use log::{Log, seconds};
 pub(crate) use recorder::Recorder;
-pub use role_log::with_role_log;
 pub use timeline::timeline;
 
 use crate::Error;

@@ -1,7 +1,7 @@
 //! One machine, and the simulated adapter that feeds its process.
 
 use super::clock::{Clock, MICROSECOND, NEVER, Nanos};
-use super::conditions::{LOCAL_LATENCY, NodeId};
+use super::conditions::NodeId;
 use super::disk::Disk;
 use super::hardware::Hardware;
 use super::intake::Loss;
@@ -309,7 +309,6 @@ impl Node {
             }
             Happening::Timer | Happening::Turn | Happening::Load => {}
             Happening::Taken { .. } | Happening::Resent { .. } => {}
-            Happening::Outcome(outcome) => local.outcomes.push(*outcome),
             Happening::Wake => process.waking = false,
             Happening::Input(input) => process.inbox.push(*input),
         }
@@ -526,16 +525,7 @@ impl Node {
             let detail = "called an acknowledged chunk absent after it had slept".into();
             local.see(id, Seen::Broken(Promise::Durability, detail));
         }
-        for outcome in out.outcomes.drain(..) {
-            let net = &shared.net;
-            if id >= net.peers {
-                local.outcomes.push(outcome);
-            } else if outcome.0.patron().is_some() {
-                let (client, answer) =
-                    (net.peers + net.host(id).site, Happening::Outcome(Box::new(outcome)));
-                local.mailer.send(net, at + LOCAL_LATENCY, client, net.host(client).boot, answer);
-            }
-        }
+        local.outcomes.extend(out.outcomes.drain(..).filter(|_| id >= shared.net.peers));
         local.out = out;
 
         match local.exit.take() {

@@ -1,12 +1,10 @@
 //! Datasets in whole fabrics: published by a role, and freed when the disks are full.
 
 use crate::support::each_seed;
-use futures_util::future::try_join_all;
-use selvedge_dataset::catalog::Commit;
-use selvedge_dataset::{Catalog, Chunk, Cuts, Datasets, Files, Options, Sink, Store};
+use selvedge_dataset::{Catalog, Cuts, Datasets, Files, Options};
 use selvedge_role::{Flow, Registry, Result, role, stored};
 use selvedge_sim::{Scenario, Simulator, User, Verdict, Workload};
-use selvedge_types::{Bytes, Duration, Rng};
+use selvedge_types::{Duration, Rng};
 
 fn noise(seed: u64, bytes: usize) -> Vec<u8> {
     let mut noise = vec![0; bytes];
@@ -118,54 +116,4 @@ fn a_full_fabric_frees_a_retired_version() {
         duration = '1s'
         fabric = { peers = 3, sites = 3, roles = 1, slots = 8, sizes = ['24MiB'] }";
     assert_passes(Filling, scenario);
-}
-
-/// Commits by hand a tree of over a thousand chunks, first without one of them.
-struct ByHand;
-
-impl Workload for ByHand {
-    type Record = ();
-
-    async fn run(&self, user: User) -> Verdict {
-        let (store, name) = (user.datasets().0, format!("by-hand-{}", user.site()));
-        let (catalog, bytes) = (Catalog::of(&name), noise(user.site() as u64, 1 << 20));
-        let draft = Store::call(&store, catalog.begin(name.clone())).await?;
-        let mut chunks = Gathered::default();
-        let root = one_file(Cuts::TINY, bytes.clone()).write_to(&mut chunks)?;
-        assert!(root.totals.chunks > 1000);
-        for some in chunks.0[1..].chunks(64) {
-            try_join_all(some.iter().map(|it| Store::put(&store, draft.pin, it.clone()))).await?;
-        }
-        let (pin, settings) = (draft.pin, Default::default());
-        let commit = Commit { draft, root, added: 0, keep: None, settings };
-        let refusal = Store::call(&store, catalog.commit(commit.clone())).await.unwrap_err();
-        assert!(refusal.to_string().contains("is not stored"), "{refusal}");
-        Store::put(&store, pin, chunks.0[0].clone()).await?;
-        assert_eq!(Store::call(&store, catalog.commit(commit)).await?.number, 1);
-        assert!(user.datasets().read_all(&format!("{name}/data").parse()?).await? == bytes);
-        Ok(())
-    }
-
-    async fn check(&self, user: User, sites: Vec<()>) -> Verdict {
-        assert_eq!(user.datasets().list().await?.len(), sites.len());
-        Ok(())
-    }
-}
-
-#[derive(Default)]
-struct Gathered(Vec<Bytes>);
-
-impl Sink for Gathered {
-    fn chunk(&mut self, chunk: Chunk) -> selvedge_dataset::Result {
-        self.0.push(chunk.bytes.to_vec().into());
-        Ok(())
-    }
-}
-
-#[test]
-fn the_catalog_finds_the_one_chunk_that_a_commit_lacks() {
-    let scenario = "name = 'by-hand'
-        duration = '10s'
-        fabric = { peers = 4, sites = 1, roles = 1, slots = 8 }";
-    assert_passes(ByHand, scenario);
 }

@@ -55,17 +55,3 @@ fn anti_entropy_on_many_slots_sends_no_more_than_the_lines_carry() {
     let report = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap().report;
     assert!(report.ok && report.wan_bytes < 3 * 60 * 125_000, "{report}");
 }
-
-/// Each reader awaits under 400 KB, which is far from what clogs a link.
-#[test]
-fn the_wait_for_a_slow_card_is_not_taken_for_megabytes_on_a_link() {
-    let scenario = "name = 'slow-card'
-        duration = '10s'
-        fabric = { peers = 3, sites = 3, roles = 1, slots = 4 }
-        load = { rate = 10, preload_chunks = 1000, mix = { role_read = 1 }, chunk_sizes = { 8000B = 1 } }
-        fault = [{ at = '2s', kind = 'wipe', who = 'peer:0', lasts = '100ms' }]
-        sim = { host = { card_mbit_s = 1 } }";
-    for run in crate::support::passing_runs(scenario) {
-        assert_eq!(run.marks.get("admission-refuses"), None);
-    }
-}

@@ -5,13 +5,8 @@
 use super::Catalog;
 use super::records::{BY_PIN, Batch, DRAFTS, OPENED, TO_CARRY, VERSIONS};
 use crate::page::{self, Child};
-use alloc::{
-    collections::{BTreeMap, BTreeSet},
-    format,
-    vec::Vec,
-};
+use alloc::{collections::BTreeSet, format, vec::Vec};
 use selvedge_role::{Context, Error, Flow, Kept, Result, stored};
-use selvedge_types::token::TokenId;
 use selvedge_types::{Duration, Hash, PinId};
 
 /// The most pages and pieces in one batch. Pages pass through the role's log, and pieces don't.
@@ -23,12 +18,6 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// but at least so long that several retirements share it, and at most a day.
 const SOONEST: Duration = Duration::from_secs(1);
 const LATEST: Duration = Duration::from_secs(24 * 3600);
-
-/// How long a publisher with a quota waits for a walk, and how often.
-const LOOK: Duration = Duration::from_millis(250);
-const LOOKS: u32 = 16;
-/// About the longest that it takes until the holders have a view with a drop.
-const DROP_MS: u64 = 1000;
 
 /// The wait after a step that failed.
 const RETRY: Duration = Duration::from_secs(1);
@@ -63,26 +52,6 @@ pub(super) async fn make_pin(flow: Flow<'_, Catalog>, had: u64) -> Result {
     })
 }
 
-/// A quota counts retired versions until a walk has freed them. So a publisher with one waits a
-/// little for a walk that is near, and for the drop of the old pin that follows.
-pub(super) async fn await_room(flow: Flow<'_, Catalog>) -> Result {
-    let is_near = |me: &Catalog, cx: &Context| {
-        let soon = cx.now_ms() + (LOOK * LOOKS / 2).as_millis() as u64;
-        me.is_freeing()
-            || cx.now_ms().abs_diff(me.dropped_ms) < DROP_MS
-            || cx.timer("free").is_some_and(|due| due <= soon)
-    };
-    let mut waits =
-        flow.step("near", |me, cx| Ok(super::rights::payer(cx).is_some() && is_near(me, cx)))?;
-    for _ in 0..LOOKS {
-        if waits {
-            flow.sleep(LOOK).await?;
-            waits = flow.step("look", |me, cx| Ok(is_near(me, cx)))?;
-        }
-    }
-    Ok(())
-}
-
 /// Takes one step of the walk. It holds no chunk itself, so a full role can't fail its last turn.
 pub(super) async fn step(flow: Flow<'_, Catalog>) -> Result {
     let done = match flow.step("plan", Catalog::plan)? {
@@ -102,7 +71,7 @@ pub(super) async fn step(flow: Flow<'_, Catalog>) -> Result {
 /// Pins the batch at `place` on the stack, and replaces it with what its pages name.
 pub(super) async fn carry(flow: Flow<'_, Catalog>, pin: PinId, place: u64, batch: Batch) -> Result {
     let chunks = batch.pages.iter().chain(&batch.pieces);
-    let keeps: Vec<_> = chunks.map(|&hash| (hash, flow.keep_for(batch.payer, pin, hash))).collect();
+    let keeps: Vec<_> = chunks.map(|&hash| (hash, flow.keep(pin, hash))).collect();
     let reads: Vec<_> = batch.pages.iter().map(|&hash| flow.get(hash)).collect();
     let (mut is_whole, mut children) = (true, Vec::new());
     for (hash, kept) in keeps {
@@ -128,19 +97,16 @@ pub(super) async fn carry(flow: Flow<'_, Catalog>, pin: PinId, place: u64, batch
         children.extend(named.unwrap_or_default());
     }
     flow.step("carried", |me, cx| {
-        // If its step was cancelled, the walk may have gone on without it.
-        if me.pin != Some(pin) || TO_CARRY.get(cx, &place)?.as_ref() != Some(&batch) {
-            return Ok(());
-        }
+        assert_eq!(me.pin, Some(pin), "the pin changes only between steps");
         me.met_hole |= !is_whole;
         TO_CARRY.remove(cx, &place);
         batch.pages.iter().for_each(|page| OPENED.insert(cx, &slot_of(page), &(pin, *page)));
-        push(cx, pin, &children, batch.payer)
+        push(cx, pin, &children)
     })
 }
 
 /// Puts chunks on the stack, but for pages whose children have been on it.
-fn push(cx: &mut Context, pin: PinId, chunks: &[Child], payer: Option<TokenId>) -> Result {
+fn push(cx: &mut Context, pin: PinId, chunks: &[Child]) -> Result {
     let (mut pages, mut pieces) = (BTreeSet::new(), BTreeSet::new());
     for &Child { hash, is_piece } in chunks {
         if is_piece {
@@ -152,10 +118,7 @@ fn push(cx: &mut Context, pin: PinId, chunks: &[Child], payer: Option<TokenId>) 
     let take =
         |from: &mut BTreeSet<Hash>, most| (0..most).map_while(|_| from.pop_first()).collect();
     while !pages.is_empty() || !pieces.is_empty() {
-        stack(
-            cx,
-            &Batch { pages: take(&mut pages, PAGES), pieces: take(&mut pieces, PIECES), payer },
-        )?;
+        stack(cx, &Batch { pages: take(&mut pages, PAGES), pieces: take(&mut pieces, PIECES) })?;
     }
     Ok(())
 }
@@ -171,7 +134,7 @@ fn make_room(cx: &mut Context) -> Result {
     if let Some((place, mut batch)) = TO_CARRY.last(cx)?.filter(|(_, it)| it.pages.len() > 1) {
         let pages = batch.pages.split_off(batch.pages.len() / 2);
         TO_CARRY.insert(cx, &place, &batch);
-        stack(cx, &Batch { pages, pieces: Vec::new(), payer: batch.payer })?;
+        stack(cx, &Batch { pages, pieces: Vec::new() })?;
     }
     forget_opened(cx).map(drop)
 }
@@ -197,19 +160,15 @@ impl Catalog {
     pub(super) fn ask_for_walk(&mut self, cx: &mut Context) {
         if self.old.is_empty() {
             self.wants_pin = self.pin.is_some();
+            self.go_on(cx, Duration::ZERO);
         } else {
             // To begin again would keep a busy catalog from ever dropping a pin.
             cx.set_timer("free", SOONEST, Catalog::at(cx.name()).free_now());
         }
-        if self.old.is_empty() || self.is_stepping {
-            self.go_on(cx, Duration::ZERO);
-        }
     }
 
     /// Has the walk take its next step, if one is under way.
-    pub(super) fn go_on(&mut self, cx: &mut Context, wait: Duration) {
-        // An operator may have cancelled it.
-        self.is_stepping = self.is_stepping && cx.is_under_way("step");
+    pub(super) fn go_on(&self, cx: &mut Context, wait: Duration) {
         if self.is_freeing() && !self.is_stepping {
             cx.set_timer("step", wait, Catalog::at(cx.name()).step());
         }
@@ -258,21 +217,17 @@ impl Catalog {
                 BY_PIN.insert(cx, &(pin.0, key), &());
             }
         }
-        let mut roots = BTreeMap::<_, Vec<_>>::new();
+        let mut roots = Vec::new();
         for entry in self.old.iter().flat_map(|old| BY_PIN.under(cx, &old.0)).take(4 * PAGES) {
             let ((_, key), ()) = entry?;
             let held = VERSIONS.get(cx, &key)?.expect("only kept versions are listed by pin");
-            roots
-                .entry(held.payer)
-                .or_default()
-                .push(Child { hash: held.version.root.hash, is_piece: false });
+            roots.push(Child { hash: held.version.root.hash, is_piece: false });
             self.moving.push(key);
         }
-        roots.into_iter().try_for_each(|(payer, roots)| push(cx, pin, &roots, payer))
+        push(cx, pin, &roots)
     }
 
     fn drop_old_pins(&mut self, cx: &mut Context) {
-        self.dropped_ms = cx.now_ms();
         for old in self.old.drain(..) {
             assert!(BY_PIN.under(cx, &old.0).next().is_none(), "no version needs a dropped pin");
             cx.drop_pin(old);

@@ -1,24 +1,18 @@
 //! The role that has datasets' versions, and the pin that keeps their chunks.
 //!
 //! **Every chunk of a kept version has a pin that the catalog has not dropped.** A version records
-//! the pin that all its chunks have, as their holders say at its commit. A commit is refused
+//! the pin that all its chunks have, those that were not sent included. A commit is refused
 //! once that pin is dropped, and no pin is dropped while a version records it.
 
-mod asking;
 mod freeing;
 mod records;
-mod rights;
 mod versions;
 
-pub use asking::MOST_ASKED;
-pub(crate) use asking::TRY_AGAIN;
 pub use records::{Base, Commit, Dataset, Draft, Settings, Version};
 
-use crate::Finding;
 use alloc::{format, string::String, vec::Vec};
 use records::{Batch, CUT_SHORT, DATASETS, DRAFTS, VERSIONS};
 use selvedge_role::{Context, Flow, Result, ensure, reject, role, stored};
-use selvedge_types::token::{Right, TokenId};
 use selvedge_types::{Duration, Hash, PinId};
 
 /// How many catalogs share a fabric's datasets. Stored data depends on it.
@@ -55,9 +49,6 @@ pub struct Catalog {
     /// Whether a page that the walk has opened may have a hole under it.
     #[serde(default)]
     met_hole: bool,
-    /// When it last had pins dropped.
-    #[serde(default)]
-    dropped_ms: u64,
 }
 
 pub(crate) fn check_quota(name: &str, used: u64, quota: u64) -> Result {
@@ -86,39 +77,15 @@ impl Catalog {
         let pin = self.pin.ok_or(reject("the catalog has no pin"))?;
         self.drafts += 1;
         let draft = Draft { name: name.clone(), id: self.drafts, pin, base, is_resumed, quota };
-        self.extend(cx, draft.clone())?;
+        self.renew(cx, draft.clone())?;
         Ok(draft)
-    }
-
-    fn extend(&mut self, cx: &mut Context, draft: Draft) -> Result {
-        self.check_draft(cx, &draft)?;
-        if versions::made_from(cx, &draft)?.is_none() {
-            let Draft { name, id, pin, .. } = draft;
-            DRAFTS.insert(cx, &(name.clone(), id), &pin);
-            // With the name in it, no other dataset's publisher can touch the timer.
-            let timer = format!("draft-{id}-{name}");
-            cx.set_timer(&timer, LEASE, Catalog::at(cx.name()).abandon(name, id, 0));
-        }
-        Ok(())
     }
 
     /// Says whether it was open.
     fn close_draft(&mut self, cx: &mut Context, name: &str, id: u64) -> bool {
-        cx.cancel_timer(&format!("draft-{id}-{name}"));
+        cx.cancel_timer(&format!("draft-{id}"));
         self.go_on(cx, Duration::ZERO);
         DRAFTS.remove(cx, &(name.into(), id))
-    }
-
-    fn end_draft(
-        &mut self,
-        cx: &mut Context,
-        commit: Commit,
-        payer: Option<TokenId>,
-    ) -> Result<Version> {
-        self.check_draft(cx, &commit.draft)?;
-        self.close_draft(cx, &commit.draft.name, commit.draft.id);
-        CUT_SHORT.remove(cx, &commit.draft.name);
-        self.add_version(cx, commit, payer)
     }
 
     fn check_draft(&self, cx: &Context, draft: &Draft) -> Result {
@@ -150,47 +117,46 @@ fn check_home(cx: &Context, name: &str) -> Result {
 impl Catalog {
     /// Begins a publication.
     pub async fn begin(flow: Flow<'_, Self>, name: String) -> Result<Draft> {
-        let lacks_pin = flow.step("check", |me, cx| {
-            rights::require(cx, Right::Write, &name)?;
-            check_home(cx, &name).map(|()| me.pin.is_none())
-        })?;
-        if lacks_pin {
+        if flow.step("check", |me, cx| check_home(cx, &name).map(|()| me.pin.is_none()))? {
             freeing::make_pin(flow, 0).await?;
         }
-        freeing::await_room(flow).await?;
         flow.step("open", |me, cx| me.open_draft(cx, &name))
     }
 
     /// Keeps a draft's pins for another [`LEASE`].
     pub fn renew(&mut self, cx: &mut Context, draft: Draft) -> Result {
-        rights::require(cx, Right::Write, &draft.name)?;
-        self.extend(cx, draft)
-    }
-
-    /// Ends a draft with no version. Its chunks wait for another try, but for `unwanted` bytes.
-    pub fn abandon(&mut self, cx: &mut Context, name: String, id: u64, unwanted: u64) -> Result {
-        rights::require(cx, Right::Write, &name)?;
-        if self.close_draft(cx, &name, id) {
-            CUT_SHORT.insert(cx, &name, &());
-            self.note_dead(cx, unwanted);
+        self.check_draft(cx, &draft)?;
+        if versions::made_from(cx, &draft)?.is_none() {
+            DRAFTS.insert(cx, &(draft.name.clone(), draft.id), &draft.pin);
+            let lapse = Catalog::at(cx.name()).abandon(draft.name, draft.id, 0);
+            cx.set_timer(&format!("draft-{}", draft.id), LEASE, lapse);
         }
         Ok(())
     }
 
-    /// Adds the draft's pin to those of the `chunks` that are stored, and says which are not.
-    pub async fn keep(flow: Flow<'_, Self>, draft: Draft, chunks: Vec<Hash>) -> Result<Finding> {
-        asking::keep(flow, draft, chunks).await
+    /// Ends a draft with no version. Its chunks wait for another try, but for `unwanted` bytes.
+    pub fn abandon(&mut self, cx: &mut Context, name: String, id: u64, unwanted: u64) {
+        if self.close_draft(cx, &name, id) {
+            CUT_SHORT.insert(cx, &name, &());
+            self.note_dead(cx, unwanted);
+        }
     }
 
-    /// Makes a draft the next version, once the holders have each of its chunks under the draft's pin.
-    /// A repeat gives the same version while that is kept, and is refused after that.
-    pub async fn commit(flow: Flow<'_, Self>, commit: Commit) -> Result<Version> {
-        asking::commit(flow, commit).await
+    /// Makes a draft the next version. A repeat gives the same version while that is kept, and is
+    /// refused after that.
+    pub fn commit(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
+        if let Some(version) = versions::made_from(cx, &commit.draft)? {
+            ensure!(version.root == commit.root, "that publication has ended with another tree");
+            return Ok(version);
+        }
+        self.check_draft(cx, &commit.draft)?;
+        self.close_draft(cx, &commit.draft.name, commit.draft.id);
+        CUT_SHORT.remove(cx, &commit.draft.name);
+        self.add_version(cx, commit)
     }
 
     /// Ends a version. One that has been retired already is left so.
     pub fn retire(&mut self, cx: &mut Context, name: String, version: u64) -> Result {
-        rights::require(cx, Right::Write, &name)?;
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
         ensure!((1..=record.last).contains(&version), "{name}@{version} was never published");
         self.remove_version(cx, &name, &mut record, version)?;
@@ -200,7 +166,6 @@ impl Catalog {
 
     /// Changes a dataset's settings.
     pub fn set(&mut self, cx: &mut Context, name: String, settings: Settings) -> Result {
-        rights::require(cx, Right::Write, &name)?;
         let record = DATASETS.get(cx, &name)?.filter(|it| it.versions > 0);
         let mut record = record.ok_or(reject("there is no such dataset"))?;
         record.apply(settings);
@@ -215,7 +180,6 @@ impl Catalog {
         name: String,
         version: Option<u64>,
     ) -> Result<Option<Dataset>> {
-        rights::require(cx, Right::Read, &name)?;
         let held = match version {
             Some(number) => VERSIONS.get(cx, &(name.clone(), number))?,
             None => versions::latest(cx, &name)?,
@@ -230,16 +194,13 @@ impl Catalog {
             && let Some(next) = VERSIONS.range(cx, (after, u64::MAX)..).next()
         {
             after = next?.0.0;
-            if rights::require(cx, Right::Read, &after).is_ok() {
-                found.extend(self.resolve(cx, after.clone(), None)?);
-            }
+            found.extend(self.resolve(cx, after.clone(), None)?);
         }
         Ok(found)
     }
 
     /// A dataset's first 1,000 versions after a number.
     pub fn versions(&self, cx: &Context, name: String, after: u64) -> Result<Vec<Version>> {
-        rights::require(cx, Right::Read, &name)?;
         let range = (name.clone(), after.saturating_add(1))..=(name, u64::MAX);
         VERSIONS.range(cx, range).take(PAGE).map(|entry| Ok(entry?.1.version)).collect()
     }

@@ -3,7 +3,6 @@
 use crate::{Entry, Kind, Modified, Node};
 use alloc::{string::String, vec::Vec};
 use selvedge_role::{Map, stored};
-use selvedge_types::token::TokenId;
 use selvedge_types::{Bytes, Hash, PinId};
 
 /// A dataset's record outlasts its versions, so that no number is used twice.
@@ -98,7 +97,7 @@ pub struct Base {
     pub root: Hash,
 }
 
-/// A tree whose chunks are all stored, to be the draft's version.
+/// A publisher's word that the holders have each chunk of `root`'s tree under the draft's pin.
 #[stored(closed, crate = selvedge_role)]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
@@ -150,17 +149,12 @@ pub(super) struct Held {
     pub draft: u64,
     /// The last draft that had begun when it was committed.
     pub drafts: u64,
-    /// The token against whose quota its chunks count.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub payer: Option<TokenId>,
 }
 
 /// What one step of the walk carries.
 #[stored(closed, crate = selvedge_role)]
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct Batch {
     pub(super) pages: Vec<Hash>,
     pub(super) pieces: Vec<Hash>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) payer: Option<TokenId>,
 }

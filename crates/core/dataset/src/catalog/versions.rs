@@ -4,7 +4,6 @@ use super::records::{BY_PIN, DATASETS, Held, Record, VERSIONS};
 use super::{Catalog, Commit, Draft, Version, check_quota};
 use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
-use selvedge_types::token::TokenId;
 
 /// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
 const MOST_RETIRED: u64 = 4096;
@@ -41,12 +40,7 @@ pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Version>> 
 }
 
 impl Catalog {
-    pub(super) fn add_version(
-        &mut self,
-        cx: &mut Context,
-        commit: Commit,
-        payer: Option<TokenId>,
-    ) -> Result<Version> {
+    pub(super) fn add_version(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
         let Commit { draft, root, added, keep, settings } = commit;
         ensure!(keep != Some(0), "keep at least 1 version");
         let name = &draft.name;
@@ -61,8 +55,7 @@ impl Catalog {
         let version = Version { number: record.last, root, published_ms: cx.now_ms(), added };
         let pin = draft.pin;
         let key = (name.clone(), version.number);
-        let held =
-            Held { version, pin, draft: draft.id, drafts: self.drafts, payer, rest: Rest::NONE };
+        let held = Held { version, pin, draft: draft.id, drafts: self.drafts, rest: Rest::NONE };
         VERSIONS.insert(cx, &key, &held);
         BY_PIN.insert(cx, &(pin.0, key), &());
 

@@ -1,13 +1,11 @@
 //! Chunks and pins in memory, and catalogs on the real engine.
 
 use futures_util::FutureExt;
-use selvedge_dataset::{
-    Audit, Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Version,
-};
+use selvedge_dataset::{Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Version};
 use selvedge_role::{Effect, Env, Input, Registry, State, Turn, outbox, reject};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{CallId, Refusal};
-use selvedge_types::{Bytes, Duration, Generation, Hash, OpId, PinId, Probe, Rng, RoleId};
+use selvedge_types::{Bytes, Duration, Generation, Hash, PinId, Probe, Rng, RoleId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -26,11 +24,8 @@ pub struct World {
     pub sent: u64,
     /// Writes fail once so many bytes have been sent.
     pub cut_at: Option<u64>,
-    /// How many requests the catalogs' audits have made, and one in how many of those fails.
-    pub audited: u64,
-    pub failing_one_in: u64,
-    /// Lets any tree be committed, as an earlier build did.
-    pub skips_tree_audits: bool,
+    /// How many of the requests only asked to keep a chunk.
+    pub keeps: u64,
     /// Whether what is absent reads as lost, as it does until the loss is accepted.
     pub lists_losses: bool,
     pub taken_down: BTreeSet<Hash>,
@@ -82,7 +77,6 @@ pub fn draw(seed: u64, count: u64) -> Contents {
 impl World {
     fn env<'a>(&self, role: &'a RoleId, probe: &'a Probe) -> Env<'a> {
         Env {
-            client: None,
             role,
             generation: self.generation,
             wall_ms: self.now_ms,
@@ -96,7 +90,7 @@ impl World {
         let probe = Probe::default();
         let (env, state) = (self.env(role, &probe), self.roles.entry(role.clone()).or_default());
         let turn = Registry::default().with_role::<Catalog>().turn(state, &env, input);
-        assert_eq!(turn.warning.as_ref().filter(|it| !it.ends_with("cancelled the call")), None);
+        assert_eq!(turn.warning, None);
         for (key, value) in turn.writes.clone() {
             match value {
                 Some(value) => state.insert(key[..].into(), value),
@@ -141,44 +135,12 @@ impl World {
         self.chunks.retain(|_, (_, pins)| !pins.is_disjoint(&self.pins));
     }
 
-    fn audit(&mut self, mut audit: Audit) -> Bytes {
-        loop {
-            let mut asked = Vec::new();
-            let is_running = audit.advance(|operation| {
-                asked.push(operation);
-                OpId(asked.len() as u64)
-            });
-            if let Some(result) = audit.result().filter(|_| !is_running) {
-                return result;
-            }
-            for (op, operation) in (1..).zip(asked) {
-                self.audited += 1;
-                let outcome = match operation {
-                    _ if self.audited.is_multiple_of(self.failing_one_in) => {
-                        Err(Failure::Unknown("no holder has answered".into()))
-                    }
-                    Operation::Keep { hash, pin, .. } => self.keep(pin, hash),
-                    Operation::GetHeld(hash) => self.get(hash),
-                    other => panic!("nothing here lacks a copy: {other:?}"),
-                };
-                audit.on_outcome(OpId(op), outcome);
-            }
-        }
-    }
-
     /// Does a role's first effect, and says whether it had one.
     fn perform(&mut self, role: &RoleId) -> bool {
         let Some((number, effect)) = outbox(&self.roles[role], 0).next() else { return false };
         self.serial += 1;
         let outcome = match effect {
-            Effect::Keep(pin, hash) | Effect::KeepFor(pin, hash, _) => self.keep(pin, hash),
-            Effect::Audit { what: selvedge_role::Audited::Tree(_), .. }
-                if self.skips_tree_audits =>
-            {
-                let whole = selvedge_dataset::Finding::Lacks(Vec::new());
-                Ok(Done::Chunk(postcard::to_allocvec(&whole).unwrap().into()))
-            }
-            Effect::Audit { pin, what, .. } => Ok(Done::Chunk(self.audit(Audit::new(pin, &what)))),
+            Effect::Keep(pin, hash) => self.keep(pin, hash),
             Effect::PutPinned(pin, bytes) => self.put(pin, bytes),
             Effect::Get(hash) => self.get(hash),
             Effect::CreatePin(_) => {
@@ -211,27 +173,6 @@ impl World {
         true
     }
 
-    /// Has the only catalog take so many turns, and cancels its oldest or newest call, if it has one.
-    pub fn cancel_after(&mut self, turns: u64, is_newest: bool) -> bool {
-        let role = &self.roles.keys().next().unwrap().clone();
-        for _ in 0..turns {
-            if !self.perform(role) {
-                self.turn(role, Input::Timer);
-            }
-        }
-        (0..100).map(|n| if is_newest { 100 - n } else { n }).any(|call| {
-            let id = &CallId::Session { stamp: self.now_ms + 1, session: 2, seq: call };
-            let args = &format!(r#"{{"call":{call}}}"#).into();
-            let turn = self.turn(role, Input::Call { id, method: "$cancel", args });
-            turn.reply.unwrap().unwrap().1.is_ok()
-        })
-    }
-
-    /// Fires the only catalog's timer ahead of its effects.
-    pub fn ring(&mut self) {
-        self.turn(&self.roles.keys().next().unwrap().clone(), Input::Timer);
-    }
-
     /// Lets time pass, and gives each catalog a new owner after every effect and timer.
     pub fn pass(&mut self, seconds: u64) {
         let (start, end) = (self.now_ms, self.now_ms + 1000 * seconds);
@@ -253,8 +194,10 @@ impl World {
 
     fn execute(&mut self, operation: Operation) -> Outcome {
         (self.requests, self.serial) = (self.requests + 1, self.serial + 1);
+        self.keeps += u64::from(matches!(operation, Operation::Keep { .. }));
         match operation {
             Operation::Get(hash) => self.get(hash),
+            Operation::Keep { hash, pin, .. } => self.keep(pin, hash),
             Operation::PutPinned { .. } if self.cut_at.is_some_and(|most| self.sent >= most) => {
                 Err(Failure::Unknown("the line is cut".into()))
             }

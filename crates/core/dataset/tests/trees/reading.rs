@@ -87,13 +87,9 @@ fn a_malformed_page_is_an_error_for_readers_and_does_not_stop_freeing() {
     let page = fabric.world().chunks[&root].0.to_vec();
     let at = page.windows(2).position(|it| it == b"AA").unwrap();
     for name in [&b".."[..], b"/a", b"A\0", b"ZZ", b"zz", b"AAA"] {
-        let forged = || Raw([&page[..at], name, &page[at + 2..]].concat());
+        let forged = Raw([&page[..at], name, &page[at + 2..]].concat());
         let options = Options { keep: Some(1), ..Options::default() };
-        for skips_audits in [false, true] {
-            fabric.world().skips_tree_audits = skips_audits;
-            let published = now(fabric.datasets().publish("obs", forged(), options));
-            assert_eq!(published.is_ok(), skips_audits);
-        }
+        now(fabric.datasets().publish("obs", forged, options)).unwrap();
         assert!(matches!(fabric.read("obs"), Err(Error::Broken(_))));
         fabric.world().pass(5);
         assert_eq!(fabric.stored().len(), 1);

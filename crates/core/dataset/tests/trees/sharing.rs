@@ -13,13 +13,16 @@ fn a_few_bytes_inserted_or_a_folder_renamed_cost_little() {
     let fabric = Memory::default();
     let cost = |tree: &Contents| {
         fabric.world().requests = 0;
-        fabric.world().audited = 0;
+        fabric.world().keeps = 0;
         fabric.world().sent = 0;
-        let (datasets, files) = (fabric.datasets(), files(Cuts::STANDARD, tree));
-        let version = now(datasets.publish("obs", files, Options::default())).unwrap();
+        now(fabric.datasets().publish("obs", files(Cuts::STANDARD, tree), Options::default()))
+            .unwrap();
+        let alone = Memory::default();
+        now(alone.datasets().publish("obs", files(Cuts::STANDARD, tree), Options::default()))
+            .unwrap();
         let world = fabric.world();
-        assert!(world.audited < 3 * version.root.totals.chunks);
-        (world.requests, world.sent)
+        assert!(world.keeps <= alone.stored().len() as u64);
+        (world.requests - world.keeps, world.sent)
     };
     assert!(cost(&tree).0 > 2000);
     tree.get_mut(&b"large"[..]).unwrap().splice(1000..1000, *b"eighteen new bytes");

@@ -39,18 +39,13 @@ impl Sum {
         self.total.add(replica, term(role, replica).wrapping_neg());
         self.changed.push(role.clone());
     }
-
-    /// Deleted roles with this sum of terms are gone.
-    pub(super) fn lose_deleted(&mut self, terms: u64) {
-        self.total.deleted = self.total.deleted.wrapping_sub(terms);
-    }
 }
 
 fn hash(words: [u64; 4]) -> u64 {
     xxh3_64(words.map(u64::to_le_bytes).as_flattened())
 }
 
-pub(super) fn term(role: &RoleId, Replica { seal, log, .. }: &Replica) -> u64 {
+fn term(role: &RoleId, Replica { seal, log, .. }: &Replica) -> u64 {
     match *seal {
         Generation(0) => 0,
         seal => hash([role.point(), seal.0, log.last().generation.0, log.last().index]),

@@ -143,29 +143,11 @@ impl LocalStore {
         }
         self.closed = None;
         self.replicas.bereft.extend(self.me.iter().flat_map(|&me| self.view.slots_needing(me)));
-        self.replicas.bereft_slots().for_each(|slot| self.chunks.mark_bereft(slot));
+        self.replicas.bereft.iter().for_each(|&slot| self.chunks.mark_bereft(slot));
         self.replicas.forget_caught_up(false);
         self.blank_at = Some(self.replicas.journal.last());
         self.trust.on_lost_names();
         self.slots.doubt_all_chunks()
-    }
-
-    /// If roles have gone with their shelves and the journal, does what a start does in an empty
-    /// folder, and returns the slots that must catch up. Call it before anything is answered.
-    pub fn on_lost_roles(&mut self, cx: &mut Cx) -> Option<Vec<SlotId>> {
-        // An admission sees to it otherwise.
-        let is_past_start = self.me.is_some() || self.closing && self.is_open();
-        if !is_past_start || !core::mem::take(&mut self.replicas.shelves.has_lost_roles) {
-            return None;
-        }
-        cx.mark("slots-lose-roles");
-        cx.warn("the role journal is gone or bad, and so are its shelves; catching up".into());
-        self.closed = None;
-        self.chunks.void_claims();
-        self.replicas.forget_caught_up(true);
-        self.slots.blank_all();
-        self.trust.on_view(&self.slots);
-        Some(self.slots.doubt_all_chunks())
     }
 
     /// Takes the result of an operation on the chunk files.

@@ -14,9 +14,7 @@ mod entry;
 mod fences;
 mod gated;
 mod gauge;
-mod history;
 mod log;
-mod losers;
 mod memory;
 mod partial;
 mod pinned;
@@ -27,7 +25,6 @@ mod recovery;
 mod replicas;
 mod shelves;
 mod slots;
-mod tokens;
 mod trust;
 
 use crate::DataPlaneTuning;
@@ -40,7 +37,6 @@ pub use entry::Heeded;
 pub use gated::Gated;
 use gauge::Gauge;
 pub use log::{Log, LogSummary};
-pub use losers::Losers;
 pub use memory::RoleMemory;
 pub use partial::{Added, Cursor, Page, Partial};
 pub use pinned::Pinned;
@@ -57,7 +53,6 @@ use selvedge_types::{
 };
 use selvedge_view::{Holdings, Taken, View};
 pub use slots::{Slot, Slots};
-pub use tokens::Unpaid;
 use trust::Trust;
 pub use trust::{Contents, Ends, Remembered};
 
@@ -98,10 +93,6 @@ pub struct LocalStore {
     pub chunks: Chunks,
     /// Whether an operator has put the folder back from a backup, and some of it is still in doubt.
     pub is_restored: bool,
-    /// The named tokens that the peer has been shown.
-    pub leases: selvedge_access::Leases,
-    /// Its credit on their quotas.
-    pub meter: selvedge_access::Meter<Unpaid>,
     gauge: Gauge,
     pulse: pulse::Pulse,
     quiet: quiet::Quiet,
@@ -154,8 +145,6 @@ impl LocalStore {
             chunks,
             view,
             is_restored: false,
-            leases: Default::default(),
-            meter: Default::default(),
             gauge: Gauge::default(),
             pulse: Default::default(),
             quiet: Default::default(),
@@ -289,9 +278,6 @@ impl LocalStore {
 
     /// Takes up the peer's slots, once the disk is open.
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) -> Vec<SlotId> {
-        if core::mem::take(&mut self.replicas.shelves.has_lost_roles) {
-            self.roles_opened = Some(TrustLevel::Blank);
-        }
         let disk = self.roles_opened.min(self.chunks_opened).unwrap_or(TrustLevel::Blank);
         let first = admitted.is_first();
         let mut trust_level =
@@ -321,7 +307,7 @@ impl LocalStore {
         if is_cut || lacks_listed || lacks_recorded && !self.is_restored {
             self.replicas.bereft.extend(self.view.slots_needing(me));
         }
-        self.replicas.bereft_slots().for_each(|slot| self.chunks.mark_bereft(slot));
+        self.replicas.bereft.iter().for_each(|&slot| self.chunks.mark_bereft(slot));
         if lacks_listed {
             cx.mark("slots-lack-segments");
             cx.warn(

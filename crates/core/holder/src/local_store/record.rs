@@ -49,7 +49,12 @@ impl Record {
     }
 
     pub(crate) fn borrowed_writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        selvedge_role::decode_writes(&self.writes)
+        let mut rest = &self.writes[..];
+        core::iter::from_fn(move || {
+            let (write, after) = postcard::take_from_bytes(rest).ok()?;
+            rest = after;
+            Some(write)
+        })
     }
 
     /// Roughly the memory that it takes in a log.

@@ -3,9 +3,8 @@
 use super::copying::Copying;
 use super::coverage::Coverage;
 use super::entry::Entry;
-use super::log::{Log, Rewind, extend};
+use super::log::{Log, extend};
 use super::partial::{Added, Partial};
-use super::record::{Pos, Record};
 use super::replicas::Replicas;
 use alloc::collections::BTreeSet;
 use alloc::{string::String, vec::Vec};
@@ -13,71 +12,12 @@ use selvedge_role::State;
 use selvedge_store::{Extent, Lsn};
 use selvedge_types::{Incarnation, RoleId, SlotId};
 
-/// What an entry does to a role's log.
-pub enum Change {
-    Patch(Option<Rewind>, Vec<Record>),
-    Replace(Pos, State),
-}
-
-impl Change {
-    /// The log keeps a tail of at `least` so many bytes.
-    pub fn apply(self, log: &mut Log, least: u64) {
-        match self {
-            Change::Patch(rewind, records) => {
-                rewind.into_iter().for_each(|rewind| log.replay_rewind(rewind));
-                records.into_iter().for_each(|record| log.push(record));
-                log.trim(least, u64::MAX);
-            }
-            Change::Replace(pos, state) => *log = Log::from_snapshot(pos, state),
-        }
-    }
-}
-
-/// The states that take several entries, as far as they have been read.
 #[derive(Default)]
-pub struct Parts {
+pub struct Recovery {
     /// The pages of the snapshot being read. A snapshot's pages are always next to each other.
     snapshot: Option<State>,
     /// The role that a checkpoint is copying. Other entries come between its parts.
     copy: Option<(RoleId, Partial)>,
-}
-
-impl Parts {
-    /// Takes an entry for a log that ends at `end`.
-    pub fn follow(&mut self, entry: Entry, end: Pos) -> Option<(RoleId, Change)> {
-        let earlier_pages = self.snapshot.take();
-        match entry {
-            Entry::Patch { role, from, rewind, records } if from == end => {
-                return Some((role, Change::Patch(rewind, records.into_owned())));
-            }
-            Entry::Page { role, pos, first, last, pairs } => {
-                let mut snapshot = first.then(State::new).or(earlier_pages)?;
-                extend(&mut snapshot, pairs.into_owned());
-                if last {
-                    return (pos > end).then_some((role, Change::Replace(pos, snapshot)));
-                }
-                self.snapshot = Some(snapshot);
-            }
-            // While the older files are there, they give the same state.
-            Entry::Copy { page, .. } if page.pos <= end => self.copy = None,
-            Entry::Copy { role, page } => {
-                let earlier = self.copy.take().filter(|(copied, _)| *copied == role);
-                let (pos, mut partial) = (page.pos, earlier.map(|it| it.1).unwrap_or_default());
-                match partial.add(page) {
-                    Added::All(state) => return Some((role, Change::Replace(pos, state))),
-                    Added::More => self.copy = Some((role, partial)),
-                    Added::Nothing => {}
-                }
-            }
-            _ => {}
-        }
-        None
-    }
-}
-
-#[derive(Default)]
-pub struct Recovery {
-    parts: Parts,
     /// A `Closed` entry, while that is the last one read.
     closed: Option<(Incarnation, BTreeSet<SlotId>)>,
     /// The segments at the last orderly stop, if nothing was written after it.
@@ -111,7 +51,7 @@ impl Recovery {
         }
         self.closed = None;
         let (segments, ends) = (core::mem::take(&mut self.segments), self.ends.take());
-        let earlier_pages = self.parts.snapshot.take();
+        let earlier_pages = self.snapshot.take();
         replicas.carried.note_replayed(&entry);
         self.coverage.note(&entry, replicas, earlier_pages.is_some());
         replicas.copying = Copying::follow(replicas.copying.take(), &entry, replicas.slot_count);
@@ -120,21 +60,48 @@ impl Recovery {
                 let replica = replicas.replica(&role);
                 replica.seal = replica.seal.max(generation);
             }
-            Entry::Patch { ref role, .. }
-            | Entry::Page { ref role, .. }
-            | Entry::Copy { ref role, .. } => {
-                let (last, least) = (replicas.last_of(role), replicas.tuning.tail_bytes);
-                self.parts.snapshot = earlier_pages;
-                if let Some((role, change)) = self.parts.follow(entry, last) {
-                    replicas.edit(&role, Lsn::default(), |log| change.apply(log, least));
+            Entry::Patch { role, from, rewind, records } if replicas.last_of(&role) == from => {
+                let least = replicas.tuning.tail_bytes;
+                replicas.edit(&role, Lsn::default(), |log| {
+                    if let Some(rewind) = rewind {
+                        log.replay_rewind(rewind);
+                    }
+                    records.into_owned().into_iter().for_each(|record| log.push(record));
+                    log.trim(least, u64::MAX);
+                });
+            }
+            Entry::Patch { .. } => {}
+            Entry::Page { role, pos, first, last, pairs } => {
+                let Some(mut snapshot) = first.then(State::new).or(earlier_pages) else {
+                    return Ok(true);
+                };
+                extend(&mut snapshot, pairs.into_owned());
+                if !last {
+                    self.snapshot = Some(snapshot);
+                } else if pos > replicas.last_of(&role) {
+                    replicas.edit(&role, Lsn::default(), |log| {
+                        *log = Log::from_snapshot(pos, snapshot)
+                    });
+                }
+            }
+            // While the older files are there, they give the same state.
+            Entry::Copy { role, page } if page.pos <= replicas.last_of(&role) => self.copy = None,
+            Entry::Copy { role, page } => {
+                let earlier = self.copy.take().filter(|(copied, _)| *copied == role);
+                let (pos, mut partial) = (page.pos, earlier.map(|it| it.1).unwrap_or_default());
+                match partial.add(page) {
+                    Added::All(state) => {
+                        replicas.edit(&role, Lsn::default(), |log| {
+                            *log = Log::from_snapshot(pos, state)
+                        });
+                    }
+                    Added::More => self.copy = Some((role, partial)),
+                    Added::Nothing => {}
                 }
             }
             Entry::Fence { slot, fence } => _ = replicas.set_fence(slot, &fence),
             Entry::Floor { slot, generation } => _ = replicas.set_floor(slot, generation),
-            Entry::Bereft(slot) => match Entry::tail(record) {
-                Some(losers) => _ = replicas.inherited.insert(slot, losers),
-                None => _ = replicas.bereft.insert(slot),
-            },
+            Entry::Bereft(slot) => _ = replicas.bereft.insert(slot),
             Entry::Dropped(slot) => {
                 replicas.forget(slot);
             }
@@ -142,9 +109,7 @@ impl Recovery {
                 _ = replicas.set_caught_up(slot, epoch, chunks)
             }
             Entry::Marks { blank, caught_up_in, chunks } => {
-                let own_only = || (Entry::tail(record).unwrap_or_default(), Default::default());
-                (replicas.bereft, replicas.inherited) =
-                    Entry::tail(record).unwrap_or_else(own_only);
+                replicas.bereft = Entry::tail(record).unwrap_or_default();
                 replicas.set_marks(blank, caught_up_in, chunks)
             }
             Entry::Closed { by, trusted } => {

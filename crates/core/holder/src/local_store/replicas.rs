@@ -2,7 +2,6 @@
 //!
 //! A change shows in memory at once. Whoever acknowledges it first waits for its [`Lsn`].
 
-use super::Losers;
 use super::by_point::ByPoint;
 use super::carried::Carried;
 use super::copying::Copying;
@@ -18,7 +17,6 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use alloc::{borrow::Cow, boxed::Box};
 use core::ops::Bound;
-use selvedge_capture::Histories;
 use selvedge_role::State;
 use selvedge_store::{Extent, Journal, Lsn};
 use selvedge_types::{Cx, Generation, PeerId, RoleId, SlotId, Table, ViewVersion};
@@ -76,15 +74,12 @@ pub struct Replicas {
     pub(super) blank: bool,
     /// The slots that needed it when a start missed segments, until each is recorded as caught up.
     pub(super) bereft: BTreeSet<SlotId>,
-    /// The losses of the holders whose places it has taken, for as long.
-    pub(super) inherited: BTreeMap<SlotId, Losers>,
     /// The last view that admitted this peer with a blank disk, which no crash can erase.
     pub(super) wiped: ViewVersion,
     /// What was durable of the open segment when a slot's catching up was last recorded.
     pub(super) caught_up_chunks: Extent,
     pub(super) takedowns: Heeded,
     pub(super) carried: Carried,
-    pub(super) histories: Histories,
     pub(super) copying: Option<Copying>,
     pub(super) totals: Totals,
     /// The size of every slot's fences, and whose turn it is to give some up.
@@ -115,12 +110,10 @@ impl Replicas {
             slots,
             blank: false,
             bereft: BTreeSet::new(),
-            inherited: BTreeMap::new(),
             wiped: ViewVersion(0),
             caught_up_chunks: Extent::default(),
             takedowns: Heeded::default(),
             carried: Carried::default(),
-            histories: Histories::new(tuning.total_memory_bytes),
             copying: None,
             totals: Totals::default(),
             fence_bytes: 0,
@@ -188,24 +181,12 @@ impl Replicas {
 
     /// Whether segments went missing that may have had the slot's chunks, names and all.
     pub fn is_bereft(&self, slot: SlotId) -> bool {
-        self.bereft.contains(&slot) || self.inherited.contains_key(&slot)
-    }
-
-    pub(super) fn bereft_slots(&self) -> impl Iterator<Item = SlotId> {
-        self.bereft.iter().chain(self.inherited.keys()).copied()
-    }
-
-    /// Whose segments those were, if this peer is `me`.
-    pub fn losers(&self, slot: SlotId, me: PeerId) -> Losers {
-        let own = if self.bereft.contains(&slot) { Losers::One(me) } else { Losers::Nobody };
-        own.and(self.inherited.get(&slot).copied().unwrap_or_default())
+        self.bereft.contains(&slot)
     }
 
     /// Records that this holds of the holder whose place the peer takes.
-    pub fn inherit_bereft(&mut self, slot: SlotId, losers: Losers) {
-        let known = self.inherited.get(&slot).copied().unwrap_or_default();
-        if known.and(losers) != known {
-            self.inherited.insert(slot, known.and(losers));
+    pub fn inherit_bereft(&mut self, slot: SlotId) {
+        if self.bereft.insert(slot) {
             self.write(&Entry::Bereft(slot));
         }
     }
@@ -249,7 +230,6 @@ impl Replicas {
             contents.roles.remove(role);
         }
         self.names.remove(role);
-        self.histories.forget(role);
         self.working.remove(role);
         self.deleted.remove(role);
         self.totals.replace(Totals::of(&replica), Totals::default());
@@ -285,10 +265,7 @@ impl Replicas {
         self.carried.note(entry);
         self.copying = Copying::follow(self.copying.take(), entry, self.slot_count);
         self.journal.append(match entry {
-            Entry::Marks { .. } if self.bereft_slots().next().is_some() => {
-                entry.encode_with((&self.bereft, &self.inherited))
-            }
-            Entry::Bereft(slot) => entry.encode_with(self.inherited[slot]),
+            Entry::Marks { .. } if !self.bereft.is_empty() => entry.encode_with(&self.bereft),
             _ => entry.encode(),
         })
     }
@@ -315,19 +292,6 @@ impl Replicas {
         let from = log.last();
         let Some((joint, known)) = log.join(after, &records) else { return false };
         records.drain(..known);
-        self.end_history(role, joint, &records);
-        self.extend(role, (from, joint), records, keep_after);
-        true
-    }
-
-    /// Takes a log that ends at `from` back to `joint`, and adds `records`.
-    pub(super) fn extend(
-        &mut self,
-        role: &RoleId,
-        (from, joint): (Pos, Pos),
-        records: Vec<Record>,
-        keep_after: u64,
-    ) {
         let mut rewind = None;
         if joint != from {
             self.edit(role, Lsn::default(), |log| rewind = Some(log.rewind(joint)));
@@ -345,6 +309,7 @@ impl Replicas {
             }
             assert!(log.last() > from, "a patch took the log of {role} back from {from:?}");
         });
+        true
     }
 
     /// Sets [`Replica::unloaded_in`].
@@ -383,8 +348,6 @@ impl Replicas {
         // No log gets this long, and a garbled index must leave room for the records that follow.
         let is_newer = pos > self.last_of(role) && pos.index < u64::MAX / 2;
         if is_newer {
-            // The role may have been deleted in the turns that the snapshot skips.
-            self.histories.forget(role);
             let lsn = self.write_snapshot(role, pos, &state);
             self.edit(role, lsn, |log| *log = Log::from_snapshot(pos, state));
         }
@@ -437,7 +400,6 @@ impl Replicas {
         self.slots.entry(slot).or_default().caught_up_in = epoch;
         self.caught_up_chunks = chunks;
         self.bereft.remove(&slot);
-        self.inherited.remove(&slot);
         Entry::CaughtUp { slot, epoch, chunks }
     }
 

@@ -156,11 +156,6 @@ impl Slots {
         self.get_mut(slot).is_some_and(|held| core::mem::replace(&mut held.may_lack_chunks, doubts))
     }
 
-    /// No copy can be believed any more.
-    pub(super) fn blank_all(&mut self) {
-        self.held.iter_mut().for_each(|held| held.trust_level = TrustLevel::Blank);
-    }
-
     /// Makes every copy catch up again before it vouches for its chunks, and returns them all.
     pub fn doubt_all_chunks(&mut self) -> Vec<SlotId> {
         for held in &mut self.held {

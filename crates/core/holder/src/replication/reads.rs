@@ -61,7 +61,7 @@ pub fn on_inquiry(
     }
     let result = query
         .filter(|_| is_firm && store.has_room_for_result())
-        .and_then(|query| run(cx, store, registry, caller, query));
+        .and_then(|query| run(cx, store, registry, query));
     let lsn = match store.replicas.get(role) {
         Some(replica) if !cx.bug("replica-reads-before-sync") => replica.lsn,
         _ => Lsn::default(),
@@ -75,14 +75,11 @@ fn run(
     cx: &mut Cx,
     store: &LocalStore,
     registry: &Registry,
-    caller: Caller,
     Invocation { role, method, args }: &Invocation,
 ) -> Option<Result<Bytes, RoleError>> {
     let log = store.replicas.get(role).map(|replica| &replica.log);
-    let client = store.principal(caller);
     let env = Env {
         role,
-        client: Some(&client),
         generation: store.replicas.last_of(role).generation,
         wall_ms: cx.wall_ms,
         seed: cx.rng.u64(),

@@ -34,9 +34,6 @@ const BUSY: Duration = Duration::from_millis(15);
 /// It slackens when it has not been full for this long.
 const SLACKENS_AFTER: Duration = Duration::from_secs(1);
 
-/// A cold start limits it for at most this long.
-const COLD_FOR: Duration = Duration::from_secs(10);
-
 const LEAST_SLACK: f64 = 64.0;
 const LEAST_TIGHT: f64 = 2.0;
 const SLACK: f64 = 1.5;
@@ -68,8 +65,6 @@ pub struct Served {
 pub struct Window {
     size: f64,
     is_tight: bool,
-    /// After a cold start, the most that it may be, and until when.
-    cold: Option<(f64, Time)>,
     full_at: Time,
     served_at: Time,
     /// The operations that have lately begun, by ticket, and whether each still counts.
@@ -94,16 +89,6 @@ pub struct Ticket {
 }
 
 impl Window {
-    /// Opens from the least size, by one for each timely answer. A process's first operations cost
-    /// handshakes, and its host's other processes may be starting too.
-    pub fn start_cold(&mut self, now: Time) {
-        self.cold = Some((LEAST_TIGHT, now + COLD_FOR));
-    }
-
-    pub(crate) fn is_cold(&self) -> bool {
-        self.cold.is_some()
-    }
-
     /// Counts an operation that the caller wants to begin.
     pub fn on_offered(&mut self) {
         self.period.offered = self.period.offered.saturating_add(1);
@@ -115,13 +100,8 @@ impl Window {
     }
 
     /// Whether the hosts have lately had queues that matter.
-    fn have_hosts_queues(&self) -> bool {
-        self.delay > BUSY
-    }
-
-    /// Whether chunks wait in those too. A cache behind a full uplink has one, yet answers at once.
     pub fn are_hosts_busy(&self) -> bool {
-        self.have_hosts_queues() && self.lag.0 > BUSY
+        self.delay > BUSY
     }
 
     /// When an operation was last served.
@@ -152,10 +132,7 @@ impl Window {
                 self.size = self.size() + 1.0;
             }
         }
-        self.cold.take_if(|&mut (most, until)| most >= LEAST_SLACK || now >= until);
-        if self.cold.is_some_and(|(most, _)| self.in_flight as f64 >= most) {
-            return None;
-        } else if self.in_flight as f64 >= self.size() {
+        if self.in_flight as f64 >= self.size() {
             self.full_at = now;
             return None;
         }
@@ -203,13 +180,6 @@ impl Window {
             lateness = lateness.min(WRITE_HOPS * served.delay.max(self.lag.0 * is_fresh.into()));
         }
         let is_late = lateness > self.distance.get() + LATE_ANSWER;
-        if let Some((most, _)) = &mut self.cold {
-            *most = if is_late || served.delay > BUSY {
-                LEAST_TIGHT.max(*most - 1.0)
-            } else {
-                *most + 1.0
-            };
-        }
         if !self.is_tight && !is_late && self.full_at >= ticket.entered {
             self.size = self.size() + 1.0;
         }
@@ -236,7 +206,7 @@ impl Window {
             (self.is_tight || is_short) && (LATE_ANSWER..MOST_FROM_ONE).contains(&queue);
         let most = if self.is_tight || is_short { self.distance.get() } else { Duration::MAX };
         self.distance
-            .follow(lateness * (!self.have_hosts_queues()).into(), most * (!is_behind).into());
+            .follow(lateness * (!self.are_hosts_busy()).into(), most * (!is_behind).into());
         let (target, usual) = (self.distance.get() + TARGET, self.usual);
         let wanted = period.round_trip() + target;
         let fits = period.rate(now) * wanted.as_secs_f64();
@@ -258,7 +228,7 @@ impl Window {
         } else if common > target {
             self.size = (size + with_margin(fits)) / 2.0;
             let size = self.size() - LEAST_TIGHT;
-            if !self.have_hosts_queues() {
+            if !self.are_hosts_busy() {
                 self.is_tight = !self.distance.is_futile(now, size, lateness, usual);
                 return;
             }

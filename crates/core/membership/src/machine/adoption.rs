@@ -7,10 +7,9 @@ use crate::tree::Delegate;
 use crate::view_log::Recovered;
 use crate::voter::Voter;
 use alloc::{format, string::String, sync::Arc};
-use selvedge_follow::Followed;
 use selvedge_types::net::Sender;
 use selvedge_types::{Bytes, Cx, Event, Time};
-use selvedge_view::{Planner, View};
+use selvedge_view::{Followed, Planner, View};
 
 impl Membership {
     pub(super) fn on_recovered(&mut self, cx: &mut Cx, recovered: Recovered) {

@@ -30,7 +30,6 @@ use forgetting::Forgetting;
 use greeting::Greetings;
 use own_address::OwnAddress;
 use selvedge_detector::Detector;
-use selvedge_follow::Follower;
 use selvedge_types::dating::{OrderId, Stamp};
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Ack, Endpoint, LinkEvent, Sender, SocketAddr};
@@ -38,7 +37,7 @@ use selvedge_types::operation::Order;
 use selvedge_types::{
     Cx, Duration, Event, Incarnation, PeerId, SmolStr, Time, TrustLevel, ViewVersion,
 };
-use selvedge_view::{Clocks, MemberRequest, Planner, View, Views};
+use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
 use waking::Waking;
 
 /// One peer's part in keeping the chain of views.

@@ -50,13 +50,7 @@ fn only_delivery(mesh: &mut Mesh, at: usize) -> Delivery {
 }
 
 fn put() -> RequestKind {
-    RequestKind::Put {
-        hash: Hash::of(b""),
-        pin: Default::default(),
-        fence: None,
-        has_body: true,
-        trusts_index: false,
-    }
+    RequestKind::Put { hash: Hash::of(b""), pin: Default::default(), fence: None, has_body: true }
 }
 
 #[test]

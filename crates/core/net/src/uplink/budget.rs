@@ -106,7 +106,7 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn set(&mut self, Uplink { line, cap, .. }: Uplink) {
+    pub fn set(&mut self, Uplink { line, cap }: Uplink) {
         self.line.speed = line.map(|line| Speed::of_bits(line.bits() * LINE_PERCENT / 100));
         self.cap.speed = cap.map(|cap| Speed::of_bits(cap.bits() * CAP_PERCENT / 100));
     }

@@ -1,7 +1,6 @@
 //! The roles that the peer owns: activating them, running their turns and gating their outputs.
 
 mod activation;
-mod audits;
 mod batches;
 mod gate;
 mod intake;
@@ -10,12 +9,11 @@ mod outgrown;
 mod refusals;
 mod residency;
 mod runaways;
-mod tallies;
 mod turns;
 
 use activation::Activation;
 use alloc::boxed::Box;
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{string::String, vec::Vec};
 use intake::Intake;
 use outbox::Target;
@@ -34,8 +32,6 @@ use selvedge_types::request::Refusal;
 use selvedge_types::{
     Bytes, Cx, Duration, Generation, OpId, PeerId, RoleId, SlotId, Table, Time, ViewVersion,
 };
-use tallies::Tallies;
-pub use tallies::Tally;
 pub use turns::Work;
 
 /// How often records are sent in the interval that callers leave between their packets.
@@ -93,10 +89,6 @@ struct Shared {
     effects: Table<OpId, (RoleId, Generation, Target)>,
     runaways: Runaways,
     intake: Intake,
-    refusals: Refusals,
-    tallies: Tallies,
-    /// The input of the turn that was computed last.
-    given: Vec<u8>,
 }
 
 /// The roles that this peer owns and has activated.
@@ -112,6 +104,7 @@ pub struct Owners {
     /// No records are sent before this.
     next_batch: Time,
     wakeups: Wakeups,
+    refusals: Refusals,
     shared: Shared,
 }
 
@@ -119,22 +112,11 @@ impl Owners {
     /// With no role active.
     pub fn new(registry: Registry) -> Owners {
         let (unsent, syncing, unproven, round_trips, effects, runaways) = Default::default();
-        let (intake, refusals, given) = Default::default();
-        let shared = Shared {
-            tallies: Tallies::new(&registry),
-            registry,
-            unsent,
-            syncing,
-            unproven,
-            round_trips,
-            effects,
-            runaways,
-            intake,
-            refusals,
-            given,
-        };
-        let (active, unborn, timers, wakeups) = Default::default();
-        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, shared }
+        let intake = Intake::default();
+        let shared =
+            Shared { registry, unsent, syncing, unproven, round_trips, effects, runaways, intake };
+        let (active, unborn, timers, wakeups, refusals) = Default::default();
+        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, refusals, shared }
     }
 
     /// The role types of this build.
@@ -230,8 +212,6 @@ impl Owners {
                     return turns::query_unused(cx, store, registry, caller, &work);
                 } else if let Some(refusal) = turns::refuse_to_create(store, registry, &work) {
                     return caller.refuse(cx, epoch, refusal);
-                } else if !turns::pay_to_create(cx, ocx.store, caller, &work) {
-                    return;
                 }
             }
             if !self.consider(cx, ocx, &role) {
@@ -328,26 +308,14 @@ impl Owners {
         {
             let sent = outbox::lift(ocx.store, role, resource).generation(*generation);
             let (key, cause) = ((role.clone(), resource.clone()), answer.as_ref().err());
-            self.shared.refusals.note(cx.now, key, (*generation, sent), cause.map(String::as_str));
-        }
-        if let Err(cause) = &answer {
-            self.note_error(op, cause);
+            self.refusals.note(cx.now, key, (*generation, sent), cause.map(String::as_str));
         }
         self.on_effect(cx, ocx, op, answer.ok().map(Ok));
     }
 
-    /// Notes why an effect has failed, for an operator who looks at its role.
-    pub fn note_error(&mut self, op: OpId, cause: &str) {
-        if let Some((role, generation, target)) = self.shared.effects.get(&op)
-            && let Some(it) = self.active.get_mut(role).filter(|it| it.generation == *generation)
-        {
-            it.outbox.note_error(target, cause);
-        }
-    }
-
     /// The first few effects that their resources go on refusing, and how many more there are.
     pub fn refused_effects(&mut self) -> (Vec<RefusedEffect>, u32) {
-        self.shared.refusals.list(|role, generation| is_running(&self.active, role, generation))
+        self.refusals.list(|role, generation| is_running(&self.active, role, generation))
     }
 
     /// Whether `op` is an effect on chunks or pins, which every peer judges alike.
@@ -410,11 +378,6 @@ impl Owners {
     pub fn counts(&self) -> (usize, usize) {
         debug_assert_eq!(self.acting, self.active.values().map(|it| acts(it)).sum::<usize>());
         (self.acting, self.active.len() - self.acting)
-    }
-
-    /// What each kind of role has done here.
-    pub fn tallies(&self) -> &BTreeMap<selvedge_types::SmolStr, Tally> {
-        &self.shared.tallies.0
     }
 
     /// Whether a declared role is still being activated. Others start all day, as calls name them.

@@ -6,12 +6,10 @@
 use super::activation::Activation;
 use super::{OwnerCx, Shared, batches};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::{boxed::Box, format, string::String, vec::Vec};
+use alloc::format;
 use core::ops::ControlFlow;
-use selvedge_dataset::Audit;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::{Effect, Input, Lift, State};
-use selvedge_types::net::Access;
 use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, OpId, RoleId, SmolStr, Time};
 
@@ -33,8 +31,6 @@ pub enum Target {
     Resource(SmolStr),
     Chunks(u64),
     Pins,
-    /// Each has a queue of its own, since it may take long.
-    Audit(u64),
 }
 
 #[derive(Default)]
@@ -50,8 +46,6 @@ struct Queue {
     sent: Option<Time>,
     /// How many went then, if they went as a batch.
     batch: Option<usize>,
-    /// How far the first effect has come, if it is an audit.
-    audit: Option<Box<Audit>>,
 }
 
 /// Each queue is under way, or in one of the three lists. So no input visits a queue that it does
@@ -74,8 +68,6 @@ pub struct Outbox {
     burst_ends: Option<Time>,
     /// How many effects the queues hold.
     backlog: u64,
-    /// The last error of each of them that has failed, by its number.
-    pub errors: BTreeMap<u64, String>,
     has_warned: bool,
 }
 
@@ -98,17 +90,12 @@ impl Outbox {
                 | Effect::OutsideWithoutOrigin { resource, .. } => {
                     Target::Resource(resource.clone())
                 }
-                Effect::Put(_)
-                | Effect::PutPinned(..)
-                | Effect::Get(_)
-                | Effect::Keep(..)
-                | Effect::KeepFor(..) => {
+                Effect::Put(_) | Effect::PutPinned(..) | Effect::Get(_) | Effect::Keep(..) => {
                     let mut all = (0..CHUNK_QUEUES).map(Target::Chunks);
                     let idle = all.find(|it| !self.queues.contains_key(it));
                     idle.unwrap_or(Target::Chunks(number % CHUNK_QUEUES))
                 }
                 Effect::CreatePin(_) | Effect::DropPin(_) => Target::Pins,
-                Effect::Audit { .. } => Target::Audit(number),
             };
             if !skip {
                 self.backlog += 1;
@@ -118,23 +105,6 @@ impl Outbox {
                 self.queues.entry(target).or_default().effects.push_back((index, number, effect));
             }
         }
-    }
-
-    /// Notes why the effect that is under way to `target` has failed.
-    pub fn note_error(&mut self, target: &Target, cause: &str) {
-        self.errors.insert(self.queues[target].effects[0].1, format!("{cause:.400}"));
-    }
-
-    /// Counts an effect that has left its queue.
-    fn forget(&mut self, effect: u64) {
-        self.backlog -= 1;
-        self.errors.remove(&effect);
-    }
-
-    /// The target's first effect, and its audit.
-    pub fn audit(&mut self, target: &Target) -> (&Effect, &mut Option<Box<Audit>>) {
-        let queue = self.queues.get_mut(target).expect("a queue outlives its effects");
-        (&queue.effects[0].2, &mut queue.audit)
     }
 
     /// When it next has something to send without any input.
@@ -233,9 +203,9 @@ fn send_outside(cx: &mut Cx, ocx: &mut OwnerCx, mut effect: OutsideEffect) -> Op
 
 impl Activation {
     pub fn send_effects(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
-        let (commit, resend) = (self.gate.commit, ocx.store.tuning.resend);
-        let mut moved = self.outbox.wake(cx.now, commit);
-        while let Some((target, effect)) = self.outbox.next(cx.now, commit, resend) {
+        let (outbox, commit) = (&mut self.outbox, self.gate.commit);
+        let mut moved = outbox.wake(cx.now, commit);
+        while let Some((target, effect)) = outbox.next(cx.now, commit, ocx.store.tuning.resend) {
             moved += 1;
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect {
@@ -243,15 +213,8 @@ impl Activation {
                     if !ocx.store.view.runs_kind(invocation.role.kind()) {
                         cx.mark("outbox-awaits-kind");
                     }
-                    let backlog = self.outbox.backlog;
+                    let backlog = outbox.backlog;
                     ocx.upcalls.submit(Operation::Deliver { invocation, from: fence, seq, backlog })
-                }
-                Effect::Audit { .. } => {
-                    assert!(
-                        self.advance_audit(ocx, shared, &target),
-                        "it has a chunk to ask about"
-                    );
-                    continue;
                 }
                 Effect::Put(bytes) => {
                     ocx.upcalls.submit(Operation::Put { bytes, fence: Some(fence) })
@@ -259,16 +222,8 @@ impl Activation {
                 Effect::PutPinned(pin, bytes) => {
                     ocx.upcalls.submit(Operation::PutPinned { bytes, pin, fence: Some(fence) })
                 }
-                Effect::Keep(pin, hash) => ocx.upcalls.submit(Operation::Keep {
-                    hash,
-                    pin,
-                    fence: Some(fence),
-                    trusts_index: false,
-                }),
-                Effect::KeepFor(pin, hash, payer) => {
-                    let keep =
-                        Operation::Keep { hash, pin, fence: Some(fence), trusts_index: false };
-                    ocx.upcalls.submit(Operation::OnBehalf(Access::Named(payer), keep.into()))
+                Effect::Keep(pin, hash) => {
+                    ocx.upcalls.submit(Operation::Keep { hash, pin, fence: Some(fence) })
                 }
                 Effect::CreatePin(name) => ocx
                     .upcalls
@@ -292,7 +247,6 @@ impl Activation {
             };
             shared.effects.insert(op, (self.role.clone(), self.generation, target));
         }
-        let outbox = &self.outbox;
         let waiting = outbox.committing.len() + outbox.resting.len() + outbox.ready.len();
         assert_eq!(outbox.queues.len(), waiting + outbox.under_way, "each queue is in one place");
         let mut visited = moved;
@@ -300,36 +254,6 @@ impl Activation {
             outbox.queues.values().for_each(|_| visited += 1);
         }
         cx.count_work("the outbox", visited, moved);
-    }
-
-    /// Drops the effects that the record at `index` has taken out of the outbox. Those behind them
-    /// wait for its commit, since until then another owner may have to send them all, in order.
-    pub fn withdraw(&mut self, shared: &mut Shared, effects: &[u64], index: u64) {
-        let (outbox, mut stopped) = (&mut self.outbox, Vec::new());
-        let is_withdrawn = |it: &(u64, u64, Effect)| effects.binary_search(&it.1).is_ok();
-        for (target, queue) in &mut outbox.queues {
-            let Some(first) = queue.effects.iter().position(is_withdrawn) else { continue };
-            queue.effects.range_mut(first..).for_each(|(awaited, ..)| *awaited = index);
-            let before = queue.effects.len();
-            queue.effects.retain(|it| !is_withdrawn(it));
-            outbox.backlog -= (before - queue.effects.len()) as u64;
-            stopped.extend((first == 0).then(|| target.clone()));
-        }
-        outbox.errors.retain(|effect, _| effects.binary_search(effect).is_err());
-        for target in stopped {
-            if outbox.queues[&target].sent.is_some() {
-                outbox.end(&target);
-                shared.effects.retain(|_, (role, _, to)| *role != self.role || *to != target);
-            }
-            outbox.committing.retain(|(_, it)| *it != target);
-            outbox.resting.retain(|(_, it)| *it != target);
-            outbox.ready.retain(|it| *it != target);
-            outbox.queues.get_mut(&target).expect("a turn drops no queue").failures = 0;
-            outbox.hold(&target, index);
-            if let Target::Resource(resource) = target {
-                shared.refusals.forget(&(self.role.clone(), resource));
-            }
-        }
     }
 
     /// Ends the rest of a queue whose chunk now has room.
@@ -368,7 +292,7 @@ impl Activation {
             }
             replies.next();
             self.outbox.queues.get_mut(target).expect("a turn drops no queue").effects.pop_front();
-            self.outbox.forget(effect);
+            self.outbox.backlog -= 1;
             self.apply(cx, ocx.store, shared, turn, false);
             let queue = self.outbox.queues.get_mut(target).expect("a turn drops no queue");
             queue.after = ocx.store.replicas.last_of(&self.role).index;
@@ -397,7 +321,6 @@ impl Activation {
             (Effect::Get(_), Some(Ok(chunk))) => Some(chunk.len() as u64),
             _ => None,
         };
-        let payer = if let Effect::Audit { payer, .. } = queue.effects[0].2 { payer } else { None };
         let is_answered = result.is_some();
         // Where a holder has no room at all, the role is told, since its own call may hold that.
         let lacks_credit = chunk_bytes
@@ -405,9 +328,6 @@ impl Activation {
             && !shared.intake.is_crowded(cx.now, ocx.store, &self.role);
         let turn = (result.filter(|_| may_write && !lacks_credit))
             .map(|result| self.compute(cx, ocx.store, shared, Input::Finished { effect, result }));
-        if let Some((payer, turn)) = payer.zip(turn.as_ref().filter(|it| !it.is_put_off)) {
-            self.settle_audit(cx, ocx.store, payer, turn);
-        }
         let queue = self.outbox.queues.get_mut(target).expect("a turn drops no queue");
         let is_put_off = lacks_credit || turn.as_ref().is_some_and(|turn| turn.is_put_off);
         if let Some(bytes) = chunk_bytes {
@@ -431,11 +351,10 @@ impl Activation {
         }
         if let Some(why) = turn.as_ref().and_then(|it| it.warning.as_ref().filter(|_| is_put_off)) {
             cx.warn(format!("role {}: {why}", self.role));
-            self.outbox.errors.insert(effect, format!("{why:.400}"));
         }
         if let Some(turn) = turn.filter(|_| !is_put_off) {
             queue.effects.pop_front();
-            self.outbox.forget(effect);
+            self.outbox.backlog -= 1;
             self.apply(cx, ocx.store, shared, turn, false);
             self.outbox.hold(target, ocx.store.replicas.last_of(&self.role).index);
         } else {

@@ -42,11 +42,6 @@ impl Refusals {
         self.0.insert(key, Refusal { generation, sent, since, has_lasted, cause });
     }
 
-    /// The role has withdrawn its effect on the resource.
-    pub fn forget(&mut self, key: &(RoleId, SmolStr)) {
-        self.0.remove(key);
-    }
-
     /// The first few that have lasted, and how many more there are. It forgets those of
     /// generations that have ended.
     pub fn list(

@@ -4,18 +4,13 @@ use super::activation::{Activation, Phase, config};
 use super::batches::{self, Taking};
 use super::{OwnerCx, Resource, Shared};
 use alloc::{borrow::Cow, format, sync::Arc, vec};
-use selvedge_access::Account;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{LocalStore, Pos, Record, Replica};
 use selvedge_holder::replication::DirectReply;
-use selvedge_role::inspect::show;
-use selvedge_role::{
-    Control, Env, Growth, Input, Lifecycle, Machine, Registry, Reply, State, Turn,
-};
+use selvedge_role::{Control, Env, Input, Lifecycle, Machine, Registry, Reply, State, Turn};
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::{CallId, Refusal, RequestKind, Response, RoundTrips};
-use selvedge_types::token::Principal;
-use selvedge_types::{Bytes, Cx, Duration, Generation, PeerId, Time};
+use selvedge_types::request::{CallId, Refusal, Response, RoundTrips};
+use selvedge_types::{Cx, Duration, Generation, PeerId, Time};
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
 const TIMER_RECHECK: Duration = Duration::from_secs(10);
@@ -56,13 +51,11 @@ pub fn query_unused(
         Some(held) if !held.config.missing.is_empty() => Response::Refused(Refusal::Incomplete),
         Some(_) => {
             let (wall_ms, seed, probe) = (cx.wall_ms, cx.rng.u64(), cx.probe);
-            let client = Some(&store.principal(caller));
-            let env = Env { role, generation, wall_ms, seed, state_bytes: 0, probe, client };
-            let result = match Control::named(method) {
-                Some(Control::Show) => show(role, &State::new(), args, &Default::default()),
-                _ => registry.query(&State::new(), &env, method, args),
-            };
-            Response::Reading { generation, result }
+            let env = Env { role, generation, wall_ms, seed, state_bytes: 0, probe };
+            Response::Reading {
+                generation,
+                result: registry.query(&State::new(), &env, method, args),
+            }
         }
     };
     caller.answer(cx, store.epoch(slot), response);
@@ -82,21 +75,8 @@ pub fn refuse_to_create(store: &LocalStore, registry: &Registry, work: &Work) ->
     if !is_message && registry.is_query(role.kind(), method) == Some(true) {
         return Some(if is_trusted { Refusal::AskAsQuery } else { Refusal::CatchingUp });
     }
-    if !is_message && is_trusted && Control::named(method) == Some(Control::Cancel) {
-        return Some(Refusal::Invalid(format!(
-            "{role} has no state, since no call has created it"
-        )));
-    }
     let is_new = is_trusted && Control::named(method).is_none();
     store.me().filter(|_| is_new && !store.has_memory_for(role)).map(|me| no_memory(store, me))
-}
-
-/// Says whether a call may go on to create its role, which counts against a quota.
-pub fn pay_to_create(cx: &mut Cx, store: &mut LocalStore, caller: Caller, work: &Work) -> bool {
-    let Some((payer, id)) = store.payer(caller).zip(work.id.clone()) else { return true };
-    let (invocation, round_trips) = (work.invocation.clone(), work.round_trips.clone());
-    let again = || (RequestKind::Call { invocation, id, round_trips }, Bytes::new());
-    store.pay(cx, (caller, payer), Account::of_new(&work.invocation.role), again)
 }
 
 fn no_memory(store: &LocalStore, holder: PeerId) -> Refusal {
@@ -146,15 +126,9 @@ impl Activation {
             return self.queued.push_back((cx.now + store.tuning.timeout, caller, work));
         }
         let Work { invocation: Invocation { mut method, mut args, .. }, id, round_trips } = work;
-        let client = store.principal(caller);
         let Some(id) = id else {
-            let (state, env) = self.prepare(cx, store, Some(&client));
-            let result = match Control::named(&method) {
-                Some(Control::Show) => show(&self.role, &state, &args, &self.outbox.errors),
-                _ => shared.registry.query(&state, &env, &method, &args),
-            };
-            shared.tallies.count_read(&self.role, result.is_err());
-            let reply = (self.generation, result);
+            let (state, env) = self.prepare(cx, store);
+            let reply = (self.generation, shared.registry.query(&state, &env, &method, &args));
             let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
             let (generation, result) = reply;
             return self.gate.answer(
@@ -165,8 +139,8 @@ impl Activation {
             );
         };
         let batch = batches::unpack(&id, &mut method, &mut args);
-        let input = Input::Call { id: &id, method: &method, args: &args };
-        let turn = self.compute_for(cx, store, shared, Some(&client), input);
+        let turn =
+            self.compute(cx, store, shared, Input::Call { id: &id, method: &method, args: &args });
         if self.is_declared && Control::named(&method) == Some(Control::Delete) && !turn.is_repeat {
             let why = format!("{} is declared; lower its kind's count first", self.role);
             return caller.refuse(cx, self.gate.epoch, Refusal::Invalid(why));
@@ -175,27 +149,6 @@ impl Activation {
             && let Some(refusal) = self.refuse_growth(cx.now, store, &turn)
         {
             return caller.refuse(cx, self.gate.epoch, refusal);
-        }
-        if let Some(payer) = store.payer(caller)
-            && let Some(replica) = store.replicas.get(&self.role)
-        {
-            let growth = Growth::of(&replica.log.state(), &turn.writes);
-            let costs = Account::of_turn(&self.role, growth, cx.wall_ms);
-            let again = || {
-                let (role, method, args) = (self.role.clone(), method.clone(), args.clone());
-                let invocation = Invocation { role, method, args };
-                (
-                    RequestKind::Call {
-                        invocation,
-                        id: id.clone(),
-                        round_trips: round_trips.clone(),
-                    },
-                    Bytes::new(),
-                )
-            };
-            if !store.pay(cx, (caller, payer), costs, again) {
-                return;
-            }
         }
         match self.apply(cx, store, shared, turn, false) {
             Some(Ok((_, first))) if let Some(rest) = batch => {
@@ -267,7 +220,6 @@ impl Activation {
         &'a self,
         cx: &mut Cx<'c>,
         store: &'a LocalStore,
-        client: Option<&'a Principal>,
     ) -> (Cow<'a, Arc<State>>, Env<'a>) {
         assert!(self.phase == Phase::Running, "{} runs before it is activated", self.role);
         let Replica { seal, log, .. } =
@@ -280,7 +232,6 @@ impl Activation {
             seed: cx.rng.u64(),
             state_bytes: log.state_bytes(),
             probe: cx.probe,
-            client,
         };
         (log.state(), env)
     }
@@ -296,18 +247,7 @@ impl Activation {
         &mut self,
         cx: &mut Cx,
         store: &LocalStore,
-        shared: &mut Shared,
-        input: Input,
-    ) -> Turn {
-        self.compute_for(cx, store, shared, None, input)
-    }
-
-    fn compute_for(
-        &mut self,
-        cx: &mut Cx,
-        store: &LocalStore,
-        shared: &mut Shared,
-        client: Option<&Principal>,
+        shared: &Shared,
         input: Input,
     ) -> Turn {
         let is_crowded = matches!(input, Input::Finished { .. })
@@ -320,12 +260,11 @@ impl Activation {
         }
         let steady_ms = (cx.now - Time(0)).as_millis() as u64;
         let machine = Machine { steady_ms, has_memory, process: self.process };
-        let (state, env) = self.prepare(cx, store, client);
-        selvedge_capture::note_input(&mut shared.given, machine, &env, &input);
+        let (state, env) = self.prepare(cx, store);
         shared.registry.turn_on(machine, &state, &env, input)
     }
 
-    /// Logs the writes of the turn that was computed last. Returns the reply to a call that ends in it.
+    /// Logs a turn's writes. Returns the reply to a call that ends in it.
     pub fn apply(
         &mut self,
         cx: &mut Cx,
@@ -335,7 +274,7 @@ impl Activation {
         first: bool,
     ) -> Option<Result<Reply, Refusal>> {
         turn.mark.inspect(|mark| cx.mark(mark));
-        if let Some(warning) = &turn.warning {
+        if let Some(warning) = turn.warning {
             cx.warn(format!("role {}: {warning}", self.role));
         }
         // An answer always gets a record, since its commit is what shows the answer to be current.
@@ -347,23 +286,20 @@ impl Activation {
             }
             let pos = Pos { generation: self.generation, index: last.index + 1 };
             let record = Record::new(pos, &turn.writes);
-            shared.tallies.count_turn(&self.role, &turn);
             if let Some(method) = turn.method {
                 let (role, writes) = (self.role.clone(), record.encoded().clone());
                 cx.emit(selvedge_types::Event::Ran { role, method, writes });
             }
             self.gate.add_record(cx.now, pos.index, record.size());
             let keep_after = self.gate.commit.min(self.gate.sent);
-            store.replicas.log_turn(&store.view, &self.role, record, keep_after, &shared.given);
+            let is_logged = store.replicas.patch(&self.role, last, vec![record], keep_after);
+            assert!(is_logged, "{pos:?} of {} does not follow {last:?}", self.role);
             last = pos;
         }
         for (id, generation, result) in turn.resolved {
             if let Some(caller) = self.unfinished.remove(&id) {
                 self.gate.answer(cx, last.index, caller, Response::Reply { generation, result });
             }
-        }
-        if !turn.withdrawn.is_empty() {
-            self.withdraw(shared, &turn.withdrawn, last.index);
         }
         if (turn.has_effects || first)
             && let Some(replica) = store.replicas.get(&self.role)

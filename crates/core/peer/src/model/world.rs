@@ -212,8 +212,6 @@ impl World {
             }
         }
         world.drain();
-        let is_starting = |it: &Node| matches!(it.machine, Machine::Peer(_, Some(_)));
-        assert!(!world.nodes.iter().any(is_starting), "scripts begin with every peer serving");
         world.deliveries = 0;
         world
     }
@@ -511,15 +509,12 @@ impl World {
         match &mut it.machine {
             Machine::Peer(data_plane, admitted) => {
                 data_plane.pump(cx);
-                loop {
-                    if let Some(admitted) = admitted.take_if(|_| data_plane.store.is_open()) {
-                        data_plane.admit(cx, self.ids[node], admitted);
-                    }
+                if let Some(admitted) = admitted.take_if(|_| data_plane.store.is_open()) {
+                    data_plane.admit(cx, self.ids[node], admitted);
+                }
+                data_plane.flush(cx, &Default::default());
+                while data_plane.pump(cx) {
                     data_plane.flush(cx, &Default::default());
-                    // It is a flush that opens the store.
-                    if !(data_plane.pump(cx) || admitted.is_some() && data_plane.store.is_open()) {
-                        break;
-                    }
                 }
                 member_requests = core::mem::take(&mut data_plane.upcalls.member_requests);
             }

@@ -40,11 +40,9 @@ impl PeerState {
             RequestKind::Call { id: CallId::Message { .. }, .. } => false,
             // These are denied with no turn, whose commit would show that the owner is current.
             RequestKind::Call { invocation: Invocation { role, method, .. }, .. } => {
-                let control = Control::named(method);
-                let creates_none = control == Some(Control::Cancel)
-                    || owners.registry().check_method(role, method).is_err();
-                control == Some(Control::Delete) && store.view.is_declared(role)
-                    || creates_none && store.replicas.get(role).is_none()
+                Control::named(method) == Some(Control::Delete) && store.view.is_declared(role)
+                    || owners.registry().check_method(role, method).is_err()
+                        && store.replicas.get(role).is_none()
             }
             RequestKind::ConfirmView => true,
             _ => false,

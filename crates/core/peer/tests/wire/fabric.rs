@@ -50,8 +50,6 @@ pub struct Fabric {
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
-    /// What the client has proved.
-    pub access: Access,
     deadlines: [Time; PEERS + 1],
     /// How long each machine has stood still with all its clocks.
     frozen_for: [Duration; PEERS + 1],
@@ -131,7 +129,6 @@ impl Fabric {
             warnings: Vec::new(),
             net: Network::new(CLIENT + 1, Time(1)),
             client: None,
-            access: Access::Admin,
             disks: vec![Disk::new(seed); PEERS],
             boot_records: None,
             loading: None,
@@ -195,9 +192,6 @@ impl Fabric {
         } else {
             let (mut identity, registry) = (identity(node, self.sites), self.registry.clone());
             identity.versions = registry.versions();
-            identity
-                .kinds
-                .extend(registry.kinds().into_iter().filter(|it| it == "token-directory"));
             identity.sole.first_joiner = Some("p1".into());
             identity.sole.may_act_alone = node == 0;
             if self.renamed == Some(node) {
@@ -295,7 +289,7 @@ impl Fabric {
     }
 
     pub fn deliver(&mut self, Packet { from, to, frame }: Packet) {
-        let access = if from < PEERS { Access::Peer } else { self.access };
+        let access = if from < PEERS { Access::Peer } else { Access::Admin };
         self.receive(to, endpoint(from), access, frame);
     }
 

@@ -1,15 +1,14 @@
 //! Every peer names the one that lacks a copy, and the cause, until that has been mended.
 
-use super::fabric::{Fabric, PEERS, endpoint, list};
+use super::fabric::{Fabric, PEERS, list};
 use selvedge_chunks::RepairMessage;
-use selvedge_peer::{AntiEntropyMessage, Cause, Condition, Input, Pressure, Status, Verdict};
-use selvedge_repair::health::HealthMessage;
+use selvedge_peer::{AntiEntropyMessage, Cause, Condition, Status, Verdict};
 use selvedge_store::testing::Disk;
 use selvedge_testkit::Packet;
 use selvedge_types::disk::Area;
-use selvedge_types::net::{Access, Protocol};
+use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Operation, Order, Topic};
-use selvedge_types::{Bytes, Hash, PeerId, SlotId, Time};
+use selvedge_types::{Bytes, Hash, PeerId, SlotId};
 use std::{cell::RefCell, rc::Rc};
 
 const BODY: Bytes = Bytes::from_static(&[7; 200]);
@@ -102,37 +101,6 @@ fn a_third_copy_that_missed_its_write_is_fetched_once_its_receipt_is_asked_for()
         fabric.wait(4);
         assert_healthy(&fabric);
     }
-}
-
-#[test]
-fn a_late_holder_is_seldom_asked_again_for_a_receipt_and_stays_named() {
-    let mut fabric = healthy_fabric();
-    fabric.most_deliveries = usize::MAX;
-    let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
-    let lost = [Protocol::Request, Protocol::AntiEntropy, Protocol::Repair];
-    fabric.net.loses = Box::new(move |it| is_for(it, node, &lost));
-    fabric.submit(Operation::Put { bytes: BODY, fence: None });
-    let (mut checks, mut last) = (0, None);
-    for _ in 0..26 * 50 {
-        fabric.step(&mut |_, packet| {
-            if is_for(packet, node, &[Protocol::Health]) {
-                let message = packet.frame.open().unwrap().message();
-                checks += usize::from(matches!(message, Ok(HealthMessage::Check(_))));
-            } else if packet.to == node && packet.from < PEERS {
-                last = Some(packet.clone());
-            }
-        });
-        // Most of its frames seem to have waited for 200 ms.
-        for Packet { from, frame, .. } in last.iter().cycle().take(4).cloned() {
-            let arrived = Time(fabric.now().time.0 - 200_000_000);
-            let pressure = Pressure { arrived, unsent: 0, quality: Default::default() };
-            let (from, access) = (endpoint(from), Access::Peer);
-            fabric.give(node, Input::Frame { from, access, frame, pressure });
-        }
-    }
-    assert!((3..=5).contains(&checks), "it was asked {checks} times");
-    assert_names(&fabric, node, Cause::Undelivered);
-    mend(&mut fabric);
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn answer(fabric: &mut Fabric, area: Area, kind: RequestKind, order: Option<Orde
     fabric.stalled = Some((holder, area));
     let body = if kind.writes() { BYTES } else { Bytes::new() };
     let (epoch, portion) = (config.epoch, Portion::Whole);
-    let request = Request { op: OP, epoch, priority: 0, takedowns: 0, kind, portion, behalf: None };
+    let request = Request { op: OP, epoch, priority: 0, takedowns: 0, kind, portion };
     let sender = Sender { peer: Some(asker), view: view.version(), ..Sender::default() };
     let frame = Frame::new(sender, &request, body);
     fabric.receive(holder, endpoint(asker.0 as usize), Access::Peer, frame);
@@ -61,13 +61,7 @@ fn a_write_is_not_acknowledged_if_its_chunk_was_deleted_while_it_waited() {
     for (area, fence) in [(Area::Roles, Some(fence)), (Area::Chunks, None)] {
         let after = |order: &dyn Fn(PinId) -> Option<Order>| {
             let (mut fabric, pin) = with_a_pin();
-            let kind = RequestKind::Put {
-                hash,
-                pin,
-                fence: fence.clone(),
-                has_body: true,
-                trusts_index: false,
-            };
+            let kind = RequestKind::Put { hash, pin, fence: fence.clone(), has_body: true };
             answer(&mut fabric, area, kind, order(pin))
         };
         assert_eq!(after(&|_| None), Response::Stored);

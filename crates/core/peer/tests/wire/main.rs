@@ -1,7 +1,6 @@
 //! Seeded fuzzing of running peers and clients, with frames of every protocol.
 
 mod batches;
-mod captures;
 mod disks;
 mod fabric;
 mod forgotten_effects;
@@ -9,7 +8,6 @@ mod freezes;
 mod full_slots;
 mod healing;
 mod health;
-mod inspection;
 mod late_answers;
 mod leftovers;
 mod limits;
@@ -19,7 +17,6 @@ mod mutate;
 mod orders;
 mod refusals;
 mod restores;
-mod revoking;
 mod roles;
 mod rot;
 mod shelves;
@@ -28,7 +25,6 @@ mod starts;
 mod stops;
 mod stuck_effects;
 mod takedowns;
-mod tokens;
 mod transfers;
 mod vanished;
 mod versions;
@@ -131,19 +127,12 @@ fn temptations() -> impl Iterator<Item = Frame> {
     let gather = |id| RequestKind::Gather { invocation: invocation.clone(), id: Some(id) };
     let packet = CallId::Message { from: from.clone(), seq: 1, backlog: Default::default() };
     let kinds = [
-        RequestKind::Put {
-            hash,
-            pin: Default::default(),
-            fence: None,
-            has_body: true,
-            trusts_index: false,
-        },
+        RequestKind::Put { hash, pin: Default::default(), fence: None, has_body: true },
         RequestKind::Put {
             hash,
             pin: Default::default(),
             fence: Some(from.clone()),
             has_body: true,
-            trusts_index: false,
         },
         call(CallId::Key("key".into())),
         call(packet.clone()),
@@ -200,7 +189,7 @@ fn assert_inert(frame: &Frame, out: &Outputs) {
         let envelope = frame.open().unwrap();
         let response = envelope.message().map(|answer: Answer| answer.response);
         envelope.protocol == Protocol::Follow
-            || matches!(response, Ok(Response::Refused(Refusal::Forbidden(_))))
+            || response == Ok(Response::Refused(Refusal::Forbidden))
     };
     let is_inert = out.sends.iter().all(|send| send.to == STRANGER && is_harmless(&send.frame))
         && out.disk.is_empty()

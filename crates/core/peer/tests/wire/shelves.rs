@@ -3,12 +3,12 @@
 use crate::fabric::{Fabric, PEERS};
 use crate::mutate::mutate;
 use futures_util::FutureExt;
-use selvedge_peer::{Condition, Input};
+use selvedge_peer::SHELVES_ARE_DAMAGED;
 use selvedge_role::Control;
 use selvedge_role::listing::{self, Selection};
 use selvedge_store::testing::Disk;
 use selvedge_testkit::Packet;
-use selvedge_types::disk::{DiskDone, DiskOp};
+use selvedge_types::disk::DiskOp;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Invocation, Operation, Outcome};
 use selvedge_types::{Duration, PeerId, Rng, RoleId};
@@ -165,93 +165,16 @@ fn a_list_shows_no_role_that_a_holder_has_yet_to_hear_is_deleted() {
     assert_eq!(listed, [role(0), role(1)]);
 }
 
-#[track_caller]
-fn assert_all_run_and_are_healthy(fabric: &mut Fabric) {
-    fabric.wait(30);
-    assert_eq!(fabric.fatal, [""; 0]);
-    let health = fabric.peers[0].as_ref().unwrap().health(fabric.now());
-    assert_eq!(health.condition, Condition::Healthy, "{health:?}");
-}
-
 #[test]
-fn running_peers_make_shelves_again_that_are_deleted_rotten_or_unreadable() {
-    for (fault, share) in [(0, 0), (0, 8 << 10), (1, 0), (2, 0)] {
-        let mut fabric = fabric(None);
-        delete_all(&mut fabric);
-        fabric.tuning.data_plane.deleted_bytes = share;
-        restart(&mut fabric);
-        let before = copies(&fabric);
-        for disk in &mut fabric.disks {
-            let shelves = disk.files().filter(|(name, _)| name.starts_with("shelves-"));
-            for (name, len) in Vec::from_iter(shelves.map(|it| (it.0.clone(), it.1.len()))) {
-                match fault {
-                    0 => disk.remove(&name),
-                    1 => disk.flip(&name, len / 2),
-                    _ => disk.bad_sector = Some((name, len / 2)),
-                }
-            }
-        }
-        ROLES.for_each(|number| _ = fabric.submit(Control::Resume.operation(role(number))));
-        assert_all_run_and_are_healthy(&mut fabric);
-        assert_stay_deleted(&mut fabric);
-        assert_eq!(copies(&fabric), before);
-        restart(&mut fabric);
-        assert_stay_deleted(&mut fabric);
-    }
-}
-
-fn delete_folder(fabric: &mut Fabric, node: usize) {
-    let names = Vec::from_iter(fabric.disks[node].files().map(|(name, _)| name.clone()));
-    fabric.disks[node].remove_all("");
-    DiskDone::vanished(names).for_each(|it| drop(fabric.give(node, Input::Disk(it))));
-}
-
-#[test]
-fn running_peers_that_lose_their_shelves_and_journals_in_turn_refill_from_the_others() {
+fn a_peer_whose_shelves_are_deleted_exits_and_loses_nothing() {
     let mut fabric = fabric(None);
     delete_all(&mut fabric);
-    let before = copies(&fabric);
-    for node in FOUNDERS {
-        delete_folder(&mut fabric, node);
-        assert_all_run_and_are_healthy(&mut fabric);
-        assert_eq!(copies(&fabric), before);
-    }
-    assert_stay_deleted(&mut fabric);
+    fabric.disks.iter_mut().for_each(|disk| disk.remove_all("shelves-"));
+    fabric.submit(Control::Resume.operation(role(ROLES.start)));
+    fabric.wait(2);
+    assert_eq!(fabric.fatal[0], SHELVES_ARE_DAMAGED);
     restart(&mut fabric);
     assert_stay_deleted(&mut fabric);
-}
-
-/// Only the peer that is down still knows of the deletions.
-#[test]
-fn such_a_peer_does_not_outvote_a_holder_that_is_down() {
-    for restarts in [false, true] {
-        let mut fabric = fabric(None);
-        let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
-        let holders = view.slot(role(ROLES.start).slot(view.slot_count())).holders;
-        let [stale, down, emptied] = [0, 1, 2].map(|place| holders[place].0 as usize);
-        fabric.boot_records = Some(Default::default());
-        restart(&mut fabric);
-        fabric.peers[stale] = None;
-        fabric.wait(3);
-        reply(&mut fabric, Control::Delete.operation(role(ROLES.start)));
-        while fabric.peers[emptied].as_ref().unwrap().role_digest(&role(ROLES.start)).is_some() {
-            fabric.step(&mut |_, _| {});
-        }
-        fabric.peers[down] = None;
-        delete_folder(&mut fabric, emptied);
-        fabric.start(stale);
-        fabric.wait(2);
-        restarts.then(|| fabric.start(emptied));
-        for _ in 0..2 {
-            let (role, args) = (role(ROLES.start), "{}".into());
-            let read = Operation::Query(Invocation { role, method: "read".into(), args });
-            let outcome = run(&mut fabric, read);
-            assert!(outcome.is_err(), "{outcome:?}");
-        }
-        fabric.start(down);
-        assert_all_run_and_are_healthy(&mut fabric);
-        assert!(is_empty(&mut fabric, ROLES.start));
-    }
 }
 
 #[test]

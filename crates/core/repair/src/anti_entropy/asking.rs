@@ -78,7 +78,6 @@ impl AntiEntropy {
             is_urgent,
             has_heard_all: false,
             copying_since: None,
-            unlearned: Default::default(),
         };
         self.rounds.insert(slot, Box::new(round));
         self.dispatch(cx, slot);

@@ -24,7 +24,7 @@ use alloc::{boxed::Box, vec::Vec};
 use answering::Unanswered;
 use arrayvec::ArrayVec;
 pub use enough::CopyState;
-use enough::{inherited, is_enough, is_quorum_bereft};
+use enough::{is_enough, is_quorum_bereft, replaces_bereft};
 use flow::{BatchNumber, Flow};
 use initial_rounds::InitialRounds;
 use logs::Unread;
@@ -83,8 +83,6 @@ struct Round {
     has_heard_all: bool,
     /// Since when it has been copying role logs, if it had to.
     copying_since: Option<Time>,
-    /// The sources that have said that they can't read their names.
-    unlearned: BTreeSet<PeerId>,
 }
 
 /// Compares each slot with its other holders' copies, and fetches what is lacking.
@@ -390,19 +388,12 @@ impl AntiEntropy {
         }
     }
 
-    /// Notes that a source can't read the names that it was asked for.
-    pub fn on_unlisted(&mut self, asked: u64) {
-        let Some(round) = self.rounds.get_mut(&SlotId(asked as u32)) else { return };
-        let is_asked =
-            |it: &Progress| matches!(it, Progress::Taking { ticket, .. } if *ticket == Some(asked));
-        round.unlearned.extend(round.sources.iter().filter(|it| is_asked(&it.1)).map(|it| it.0));
-    }
-
     /// Notes that the names of a slot's chunks have been learned, or could not be.
     pub fn on_learned(&mut self, cx: &mut Cx, store: &mut LocalStore, learned: u64, ok: bool) {
         let slot = SlotId(learned as u32);
-        let Some(round) = self.rounds.get_mut(&slot) else { return };
-        for (_, progress) in &mut round.sources {
+        for (_, progress) in
+            self.rounds.get_mut(&slot).into_iter().flat_map(|round| &mut round.sources)
+        {
             match progress {
                 Progress::Taking { ticket, .. } if *ticket == Some(learned) && ok => *ticket = None,
                 Progress::Taking { ticket, .. } if *ticket == Some(learned) => {
@@ -442,11 +433,6 @@ impl AntiEntropy {
         }
         let heard_all = copies.len() == round.sources.len();
         round.has_heard_all |= heard_all;
-        // An order gives up what a failing disk can't tell, just as if its peer were down.
-        let heard_rest = round.sources.iter().all(|(peer, progress)| {
-            matches!(progress, Progress::Taken(_))
-                || round.unlearned.contains(peer) && store.view.is_given_up(*peer)
-        });
         self.compared.extend(heard_all.then_some(slot));
         let is_fresh = round.copying_since.is_none_or(|since| cx.now - since <= BRIEF_COPY);
         if turns_page {
@@ -469,11 +455,13 @@ impl AntiEntropy {
         let is_vouched = store.is_restored && crate::restore::is_vouched_for(&held.config, &copies);
         // A fellow that has caught up vouches only for earlier epochs.
         let has_enough = !held.is_caught_up()
-            && (heard_rest || held.lost_names_in < held.config.epoch)
-            && (is_enough(cx, &store.view, held, &copies, heard_rest) || is_vouched || hasty);
-        let has_merged = heard_rest && !held.config.missing.is_empty() && !held.has_gathered();
+            && (heard_all || held.lost_names_in < held.config.epoch)
+            && (is_enough(cx, &store.view, held, &copies, heard_all) || is_vouched || hasty);
+        let has_merged = heard_all && !held.config.missing.is_empty() && !held.has_gathered();
         let is_filled = store.chunks.is_filled(slot);
-        store.replicas.inherit_bereft(slot, inherited(&held.config, me, &copies));
+        if replaces_bereft(&held.config, me, &copies) {
+            store.replicas.inherit_bereft(slot);
+        }
         if (has_enough || has_merged)
             && self.census.holds_up(&store.view, (slot, &held.config), &copies, is_filled)
             && !cx.bug("level-ignores-leftovers")

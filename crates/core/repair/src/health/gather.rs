@@ -132,8 +132,7 @@ impl Gather {
         let parent = self.place.parent?;
         store.send(cx, parent, Lane::Control, &Mannered(message, manner));
         self.unanswered = self.unanswered.saturating_add(1);
-        // While the root is late no collector has an answer, and a probe from every peer helps none.
-        self.unanswered.is_multiple_of(UNANSWERED + 1).then_some(parent)
+        (self.unanswered > UNANSWERED).then_some(parent)
     }
 
     fn collect(&self, cx: &Cx, view: &View, made: Reading) -> Summary {

@@ -31,7 +31,6 @@ use gather::Gather;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
-use selvedge_net::Delays;
 
 use receipts::Receipts;
 use receipts::Write;
@@ -147,8 +146,8 @@ impl Health {
         &mut self,
         cx: &mut Cx,
         store: &LocalStore,
-        delays: &Delays,
-        (pulls, anti_entropy, handover): (&Pulls, &AntiEntropy, &Handover),
+        pulls: &Pulls,
+        (anti_entropy, handover): (&AntiEntropy, &Handover),
         refused_effects: impl FnOnce() -> (Vec<RefusedEffect>, u32),
         upcalls: &mut Upcalls,
     ) {
@@ -185,8 +184,7 @@ impl Health {
         let uncompared = anti_entropy.uncompared(store).find(|&slot| !self.backlog.has(slot));
         let uncompared =
             uncompared.map(|_| Finding { peer: me, cause: Cause::Uncompared, slots: 0 });
-        let findings =
-            own.chain(uncompared).chain(self.receipts.look(cx, store, delays, me, missed));
+        let findings = own.chain(uncompared).chain(self.receipts.look(cx, store, me, missed));
         let made = self.clock.read(cx.now);
         let (effects, unlisted_effects) = refused_effects();
         let own = Summary {
@@ -256,18 +254,6 @@ impl Health {
     pub fn copies(&self, now: Time, store: &LocalStore) -> CopyReports {
         let heard = self.gather.news(&store.view, self.clock.read(now));
         heard.map(|(summary, _)| summary.copies()).unwrap_or_default()
-    }
-
-    /// The same, if each of them has spoken within this time.
-    pub fn copies_within(
-        &self,
-        now: Time,
-        store: &LocalStore,
-        time: Duration,
-    ) -> Option<CopyReports> {
-        let now = self.clock.read(now);
-        let (summary, _) = self.gather.news(&store.view, now)?;
-        (now.saturating_sub(summary.oldest?.0) <= time).then(|| summary.copies())
     }
 
     /// The fabric's health, as far as this peer has heard.

@@ -11,7 +11,6 @@ use alloc::vec::Vec;
 use arrayvec::ArrayVec;
 use selvedge_chunks::Presence;
 use selvedge_holder::local_store::{LocalStore, Pinned, Pos};
-use selvedge_net::Delays;
 use selvedge_types::net::{Lane, Manner, Mannered};
 use selvedge_types::{Cx, PeerId, RoleId, SlotConfig, SlotId, Table, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -19,7 +18,7 @@ use serde::{Deserialize, Serialize};
 /// A receipt is asked for after this many looks, and its peer is named after that many.
 const ASK_AFTER: u32 = 3;
 const NAME_AFTER: u32 = 4;
-/// A late peer asks again, and is asked again, only once in so many looks, and then for all that is owed.
+/// A late peer asks again only once in so many looks, and then for all that it lacks.
 const LATE_LOOKS: u32 = 8;
 
 /// The most chunks that begin to be followed at one look. A faster stream is sampled.
@@ -99,8 +98,6 @@ struct Late {
     least: u32,
     asks_again: bool,
     checks: BTreeMap<PeerId, Vec<Write>>,
-    /// Who is asked for some receipt for the first time.
-    first_asked: BTreeSet<PeerId>,
     slots: BTreeMap<(PeerId, Cause), BTreeSet<SlotId>>,
 }
 
@@ -119,7 +116,6 @@ impl Late {
             };
             self.slots.entry((peer, cause)).or_default().insert(slot);
         }
-        self.first_asked.extend((looks == ASK_AFTER).then_some(peer));
         if looks == ASK_AFTER || looks > ASK_AFTER && self.asks_again {
             let checks = self.checks.entry(peer).or_default();
             checks.extend((checks.len() < CHECKS_PER_LOOK).then_some(write));
@@ -195,7 +191,6 @@ impl Receipts {
         &mut self,
         cx: &mut Cx,
         store: &LocalStore,
-        delays: &Delays,
         me: PeerId,
         missed: u32,
     ) -> impl Iterator<Item = Finding> + use<> {
@@ -206,12 +201,6 @@ impl Receipts {
         let mut late = Late { missed, least, asks_again, ..Late::default() };
         self.look_at_chunks(cx, store, &mut late);
         self.look_at_roles(store, me, &mut late);
-        // A question from every fellow at every look is enough to keep a slow host behind for good.
-        let is_turn =
-            if cx.sender.is_late() { asks_again } else { self.looks == me.0 % LATE_LOOKS };
-        late.checks.retain(|peer, _| {
-            is_turn || late.first_asked.contains(peer) || !delays.covers(cx.now, &store.view, *peer)
-        });
         for (peer, writes) in late.checks {
             cx.mark("health-asks-for-receipt");
             store.send(cx, peer, Lane::Data, &HealthMessage::Check(writes));

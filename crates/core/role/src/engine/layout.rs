@@ -53,13 +53,6 @@ impl Space {
         core::slice::from_ref(&b"abcdefghijklmnyz"[self as usize])
     }
 
-    pub(crate) fn of(key: &[u8]) -> Option<Space> {
-        use Space::*;
-        let calls = [Sessions, Keys, KeyOrder, Senders, Receivers, Outbox, Waiters, Flows];
-        let others = [Timers, TimerNames, Value, Maps, Limits, Attempts, Lifecycle, Ledger];
-        calls.into_iter().chain(others).find(|space| key.starts_with(space.prefix()))
-    }
-
     pub(crate) fn span(self) -> Span {
         Span::of_prefix(self.prefix().into())
     }

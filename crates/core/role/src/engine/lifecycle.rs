@@ -30,10 +30,6 @@ pub enum Control {
     Delete,
     /// Drops the message that it has put off from the sender that the argument's `from` names.
     Discard,
-    /// Ends the async `call`, or drops the outside `effect`, that the argument names.
-    Cancel,
-    /// Only reads: gives what [`show`](crate::inspect::show) does.
-    Show,
 }
 
 impl Control {
@@ -44,16 +40,13 @@ impl Control {
             Control::Resume => "$resume",
             Control::Delete => "$delete",
             Control::Discard => "$discard",
-            Control::Cancel => "$cancel",
-            Control::Show => "$show",
         }
     }
 
     /// What calling `method` would do, if it is built in.
     pub fn named(method: &str) -> Option<Control> {
         method.starts_with('$').then_some(())?;
-        use Control::*;
-        [Suspend, Resume, Delete, Discard, Cancel, Show]
+        [Control::Suspend, Control::Resume, Control::Delete, Control::Discard]
             .into_iter()
             .find(|control| control.method() == method)
     }
@@ -172,8 +165,6 @@ impl Runner<'_> {
             Control::Resume => resumed,
             Control::Delete => Lifecycle { deletion: Some(Deletion::Sweeping(stamp)), ..resumed },
             Control::Discard => return self.cx.discard(args),
-            Control::Cancel => return self.cancel(args),
-            Control::Show => return Err(crate::reject(Refusal::AskAsQuery)),
         };
         self.cx.save_lifecycle();
         // It may have got an owner, or a new build, meanwhile.

@@ -2,11 +2,9 @@
 
 mod attempts;
 pub mod bodies;
-pub(crate) mod calls;
-mod cancel;
+mod calls;
 mod expiry;
 pub(crate) mod flows;
-pub(crate) mod growth;
 mod invariants;
 mod kept_replies;
 pub(crate) mod layout;
@@ -19,7 +17,7 @@ pub(crate) mod overlay;
 pub(crate) mod port;
 pub(crate) mod pressure;
 pub(crate) mod registry;
-pub(crate) mod replay;
+mod replay;
 pub(crate) mod room;
 mod sleeps;
 pub(crate) mod timers;

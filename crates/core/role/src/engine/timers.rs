@@ -1,6 +1,6 @@
 //! Durable timers, ordered by when they are due and found by name.
 
-use super::flows::ReplyTo;
+use super::flows::Caller;
 use super::layout::{self, Space};
 use super::messages::Subject;
 use super::overlay::{Direction, Span};
@@ -215,7 +215,7 @@ impl Runner<'_> {
     /// Makes a timer's call, and says why if it took no effect.
     fn ring(&mut self, name: &[u8], call: &Invocation) -> Result<(), Stop> {
         let result = if call.role == *self.cx.env.role {
-            self.invoke_for_role(&call.method, &call.args, ReplyTo::Nobody).map(drop)
+            self.invoke_for_role(&call.method, &call.args, Caller::Nobody).map(drop)
         } else {
             self.cx.atomically(|cx| Ok(cx.post_message(call.clone(), Subject::OneWay))).map(drop)
         };

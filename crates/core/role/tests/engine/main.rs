@@ -5,7 +5,6 @@ extern crate selvedge_role as selvedge;
 mod answers;
 mod attributes;
 mod between_builds;
-mod callers;
 mod calls;
 mod club;
 mod compile_errors;

@@ -4,7 +4,6 @@ use selvedge_role::{
     Call, Effect, Env, Input, Machine, Registry, Reply, Result, State, Turn, outbox,
 };
 use selvedge_types::request::{CallId, Refusal};
-use selvedge_types::token::Principal;
 use selvedge_types::{Bytes, Fence, Generation, Hash, Probe, Rng, RoleId};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,8 +27,6 @@ pub struct World {
     /// How far the wall clock is ahead of `now`.
     pub clock_error: i64,
     pub has_memory: bool,
-    /// Who makes the calls.
-    pub client: Option<Principal>,
     pub rng: Rng,
     pub warnings: Vec<String>,
     resolved: Vec<(CallId, Result<Bytes>)>,
@@ -53,7 +50,6 @@ impl World {
         World {
             registry,
             builds: BTreeMap::new(),
-            client: Some(Principal::Writer),
             roles,
             now,
             clock_error,
@@ -72,10 +68,7 @@ impl World {
             self.fail_over(role);
         }
         let owned = self.roles.get_mut(role).unwrap();
-        let is_clients =
-            matches!(input, Input::Call { id: CallId::Session { .. } | CallId::Key(_), .. });
         let env = Env {
-            client: self.client.as_ref().filter(|_| is_clients),
             role,
             generation: owned.generation,
             wall_ms: self.now.saturating_add_signed(self.clock_error),
@@ -197,11 +190,9 @@ impl World {
                     Err(refusal) => panic!("a message was refused: {refusal}"),
                 }
             }
-            Effect::Audit { .. }
-            | Effect::CreatePin(_)
-            | Effect::DropPin(_)
-            | Effect::Keep(..)
-            | Effect::KeepFor(..) => Err(selvedge_role::reject("no views here")),
+            Effect::CreatePin(_) | Effect::DropPin(_) | Effect::Keep(..) => {
+                Err(selvedge_role::reject("no views here"))
+            }
             Effect::Put(bytes) | Effect::PutPinned(_, bytes) => {
                 let hash = Hash::of(&bytes);
                 self.chunks.insert(hash, bytes);

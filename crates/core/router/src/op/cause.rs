@@ -23,7 +23,6 @@ impl Op {
     pub fn give_up(&self, now: Time, view: Option<&View>, health: &Health) -> Failure {
         let cause = match view {
             Some(_) if matches!(self.standing, Standing::Waiting) => OVERLOADED.into(),
-            Some(view) if let Some(cause) = self.slowness(now, view, health) => cause,
             Some(view) => self.cause(now, view, health),
             None => "no peer of the fabric could be reached".into(),
         };
@@ -32,24 +31,6 @@ impl Op {
         } else {
             Failure::Unknown(cause)
         }
-    }
-
-    /// Says so if this is a call that its owner has, and nothing else is known to hold up.
-    fn slowness(&self, now: Time, view: &View, health: &Health) -> Option<String> {
-        let Task::Call(call) = &self.task else { return None };
-        let (role, slot) = (&call.invocation.role, self.task.slot(view)?);
-        let owner = view.owner(role).filter(|&owner| health.answers(now, owner))?;
-        // An earlier view may have had no owner for it.
-        let has_passed =
-            |it: &Obstacle| matches!(it.refusal, Refusal::NoQuorum | Refusal::Misdirected);
-        let is_slow = self.contacts.unanswered().any(|peer| peer == owner)
-            && slot.is_quorum(|peer| view.is_up(peer))
-            && self.contacts.obstacle.as_ref().is_none_or(has_passed);
-        let name = &view.member(owner).filter(|_| is_slow)?.name;
-        Some(format!(
-            "the call is slow: its owner {name} answers, but has no reply yet; `role show {role}` \
-             says what an async call awaits"
-        ))
     }
 
     fn cause(&self, now: Time, view: &View, health: &Health) -> String {

@@ -6,7 +6,6 @@
 
 use super::Run;
 use super::visit::Visit;
-use selvedge_flow::Supplier;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::{Refusal, Request, RequestKind, Response, Sharing};
@@ -34,21 +33,11 @@ pub(crate) struct Get {
     /// Whether a holder that lacks it has said that it was stored.
     pub is_lost: bool,
     referrals: u8,
-    /// Whom it has turned to since the router last looked.
-    pub turned_to: Option<Supplier>,
 }
 
 impl Get {
     pub fn new(hash: Hash, purpose: Purpose) -> Get {
-        Get {
-            hash,
-            purpose,
-            visit: None,
-            lacked: None,
-            is_lost: false,
-            referrals: 0,
-            turned_to: None,
-        }
+        Get { hash, purpose, visit: None, lacked: None, is_lost: false, referrals: 0 }
     }
 
     pub fn choose_home(&mut self, run: &mut Run) {
@@ -73,7 +62,6 @@ impl Get {
         if follows && run.view.is_up(cache) && run.contacts.heard(cache).is_none() {
             run.cx.mark("router-follows-referral");
             run.contacts.forget(holder);
-            self.turned_to = Some(Supplier::Cache(cache));
             self.visit = Some(Visit::referred(run, cache, self.hash));
         }
     }
@@ -157,7 +145,6 @@ impl Get {
                 let kind =
                     if self.lacked.is_some() { RequestKind::Confirm } else { RequestKind::Get };
                 run.ask(peer, config.epoch, kind(self.hash), Bytes::new());
-                self.turned_to.get_or_insert(Supplier::Holder);
                 if self.lacked.is_none() && run.spares_line(peer) && !down && !silent {
                     self.visit = Some(Visit::to(run, peer, 1));
                 }

@@ -3,7 +3,7 @@
 use super::Run;
 use alloc::{collections::BTreeMap, vec};
 use selvedge_types::dating::{self, Dating, OrderId, Stamp};
-use selvedge_types::operation::{Assurance, Order, Outcome};
+use selvedge_types::operation::{Order, Outcome};
 use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Cx, Duration, Now, OpId, PeerId, ViewVersion};
 
@@ -17,11 +17,7 @@ const TURN: Duration = Duration::from_secs(2);
 
 pub(super) fn drive(order: &Order, run: &mut Run) -> Option<Outcome> {
     let (draw, newest) = (run.id / SHARING, run.view.version().max(*run.ordered));
-    let mut order = order.clone();
-    if let Order::Revoke { assurance: Assurance::Wanted(age), .. } = &mut order {
-        *age = run.cx.now - run.contacts.moved;
-    }
-    ask_anyone(run, None, draw, newest, RequestKind::Order(order), Bytes::new());
+    ask_anyone(run, None, draw, newest, RequestKind::Order(order.clone()), Bytes::new());
     None
 }
 

@@ -57,7 +57,6 @@ pub(crate) struct Put {
     refusers: Holders,
     /// Whether a quorum has it, and only the last copy is still being sent.
     is_stored: bool,
-    trusts_index: bool,
 }
 
 impl Put {
@@ -73,12 +72,11 @@ impl Put {
             needy,
             refusers: Holders::new(),
             is_stored: false,
-            trusts_index: false,
         }
     }
 
-    pub fn keep(hash: Hash, pin: PinId, fence: Option<Fence>, trusts_index: bool) -> Put {
-        Put { hash, plan: Plan::Keeping, trusts_index, ..Put::new(Bytes::new(), pin, fence) }
+    pub fn keep(hash: Hash, pin: PinId, fence: Option<Fence>) -> Put {
+        Put { hash, plan: Plan::Keeping, ..Put::new(Bytes::new(), pin, fence) }
     }
 
     pub fn on_lack(&mut self, run: &mut Run, peer: PeerId) {
@@ -288,7 +286,6 @@ impl Put {
                 pin: self.pin,
                 fence: self.fence.clone(),
                 has_body,
-                trusts_index: self.trusts_index,
             };
             let spread = self.plan == Plan::Through(peer);
             if !(self.is_stored && heard.is_some()) && run.may_ask(peer, config.epoch) {

@@ -6,40 +6,19 @@ use selvedge_load::window::{Served, Ticket};
 use selvedge_types::file::PART_BYTES;
 use selvedge_types::net::Sender;
 use selvedge_types::operation::Failure;
-use selvedge_types::{Cx, Duration, OpId, PeerId, Time};
+use selvedge_types::{Cx, Duration, OpId, PeerId};
 
 /// A caller that is refused is told to wait for a time between these.
 const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(240), Duration::from_millis(960)];
 /// Behind a thin line a caller may have this many times its limit open. That gives the limit on
 /// chunks time to shed their surplus, before calls are refused with them.
 const THIN_BACKLOG: usize = 8;
-/// A peer that no view has listed this long after its start serves its clients as well as it can.
-const LISTED_WITHIN: Duration = Duration::from_secs(4);
 
 impl Router {
-    /// Keeps the caller's own operations back for a while, or until [`Router::open`]. A process that
-    /// no view lists has neither trunks nor datagrams, so each would open links of its own.
-    pub fn await_listing(&mut self, now: Time) {
-        self.opens_at = now + LISTED_WITHIN;
-    }
-
-    /// Lets them begin.
-    pub fn open(&mut self, now: Time) {
-        self.opens_at = self.opens_at.min(now);
-    }
-
-    /// When an operation that waits may next begin, unless one ends sooner.
-    pub(super) fn next_admission(&self) -> Time {
-        if self.opens_at > Time(0) { self.opens_at } else { self.window.deadline() }
-    }
-
     /// Begins operation `id`, or has it wait for the window.
     pub(super) fn offer(&mut self, cx: &mut Cx, id: u64) {
         self.window.on_offered();
         self.offered += 1;
-        if self.offered > self.tuning.max_queued {
-            self.transfers.on_past_limit();
-        }
         // A thin line has no room to spare for a backlog, which would outlast the flood by many seconds.
         if self.offered > self.tuning.max_queued.saturating_mul(THIN_BACKLOG)
             && let Some((view, home)) = self.view.as_ref().zip(self.health.home)
@@ -80,20 +59,14 @@ impl Router {
         let is_counted = is_file.map(begin);
         op.transfer_began = (is_counted == Some(true)).then_some(cx.now);
         // Chunks that wait for busy hosts keep their places in the window, which limits them.
-        match is_counted {
-            Some(_) if self.window.are_hosts_busy() => self.transfers.on_busy_hosts(),
-            _ => op.contacts.precedence.is_surplus = is_counted == Some(false),
-        }
+        op.contacts.precedence.is_surplus =
+            is_counted == Some(false) && !self.window.are_hosts_busy();
         (op.standing, op.contacts.precedence.admitted) = (Standing::Admitted(ticket), cx.now);
         self.step(cx, id, Task::drive);
     }
 
     /// Begins the operations that there is room for, and refuses those that have waited too long.
     pub(super) fn admit(&mut self, cx: &mut Cx) {
-        if cx.now < self.opens_at {
-            return;
-        }
-        self.opens_at = Time(0);
         while let Some((id, ticket)) = self.lobby.admit(cx.now, &mut self.window) {
             self.seat(cx, id, ticket);
         }

@@ -1,11 +1,10 @@
 use crate::caller::Caller;
-use selvedge_follow::Follower;
 use selvedge_net::PathMessage;
 use selvedge_router::{Client, ClientConfig, ClientInput, Pressure, Tuning};
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Outgoing, Protocol, Sender, SocketAddr};
 use selvedge_types::operation::{Failure, Invocation, Operation};
 use selvedge_types::*;
-use selvedge_view::{Applicant, Cause, Edit, RULES, Unshared};
+use selvedge_view::{Applicant, Cause, Edit, Follower, RULES, Unshared};
 use std::sync::Arc;
 
 /// A client, and one follower that stands for every peer.

@@ -23,8 +23,7 @@ fn gathered(is_hot: bool) -> Response {
 /// Gives the router a client's request, as a peer does.
 fn consign(gatherer: &mut Caller, op: u64, args: &'static str, id: Option<&str>) {
     let (from, id) = (Endpoint::Client(ClientId(op)), id.map(|key| CallId::Key(key.into())));
-    let request =
-        Consignment { from, op: OpId(op), invocation: invocation(args), id, behalf: None };
+    let request = Consignment { from, op: OpId(op), invocation: invocation(args), id };
     gatherer.act(|router, cx| router.gather(cx, request));
 }
 

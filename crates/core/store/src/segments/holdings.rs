@@ -168,7 +168,7 @@ impl Holdings {
         from.take_while(move |(other, _)| *other == name).map(|&(_, place)| place)
     }
 
-    pub fn stop_salvaging(&mut self, name: Hash, is_needless: impl Fn(&Place) -> bool) {
+    fn stop_salvaging(&mut self, name: Hash, is_needless: impl Fn(&Place) -> bool) {
         for place in self.salvaged(name).filter(is_needless).collect::<Vec<_>>() {
             self.salvage.remove(&(name, place));
         }

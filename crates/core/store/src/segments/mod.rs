@@ -164,8 +164,8 @@ enum Job<T> {
     Run(u32, Vec<Read<T>>),
     /// A read for a start, and how often it has been tried.
     Opening(Box<(opening::Part, DiskOp, u8)>),
-    /// One part of a gathering.
-    Blocks(u64, usize, Option<Need>),
+    /// The same for one part of a gathering.
+    Blocks(u64, usize, u8, Option<Need>),
     Storing,
     /// A write to a mending's scratch file, or a read of these parts of it.
     Spill(u32, Option<core::ops::Range<usize>>),
@@ -559,11 +559,6 @@ impl<T> Segments<T> {
         }
     }
 
-    /// The same for a name that is loaded, with no reading of its body.
-    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: T) {
-        self.confirm(cx, name, Waiter { pins: pin.into(), ticket });
-    }
-
     /// Reads a body, without checking it.
     pub fn read(&mut self, cx: &mut Cx, name: Hash, ticket: T) {
         self.jobs.queue.expect_requests(cx.now + self.tuning.busy_for);
@@ -672,7 +667,9 @@ impl<T> Segments<T> {
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
-            (Job::Blocks(number, part, _), result) => self.on_blocks(cx, (number, part), result),
+            (Job::Blocks(number, part, tries, _), result) => {
+                self.on_blocks(cx, (number, part, tries), result);
+            }
             (Job::Spill(run, parts), result) => self.on_spill(cx, run, parts, result),
             (Job::Storing, result) => self.on_stored(cx, result.err()),
             (Job::Begin, Ok(_)) => {
@@ -720,6 +717,7 @@ impl<T> Segments<T> {
                 }
             }
         }
+        self.recover(cx);
     }
 
     /// The store opens after one pass of salvage, whether or not the disk takes the copies.

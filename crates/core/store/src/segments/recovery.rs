@@ -206,7 +206,7 @@ enum Step {
 }
 
 impl<T> Segments<T> {
-    /// Takes a step, if one is due. Only a flush may, since a turn can have any number of other inputs.
+    /// Takes a step, if one is due.
     pub(super) fn recover(&mut self, cx: &mut Cx) {
         let is_due = |it: &mut Recovery| it.step_at.is_none_or(|due| cx.now >= due);
         let Some(mut recovery) = self.recovery.take_if(|it| is_due(it)) else { return };

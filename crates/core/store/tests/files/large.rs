@@ -344,22 +344,3 @@ fn many_small_ranges_in_order_take_few_reads() {
     }
     assert!((1..50).contains(&reads), "{reads}");
 }
-
-#[test]
-fn a_start_replays_one_step_in_a_turn_however_many_reads_end_in_it() {
-    let index = IndexTuning { table_names: 30_000, ..IndexTuning::default() };
-    let mut rig = holding_with(55_000, Tuning { index, segment_names: 1000, ..Tuning::default() });
-    rig.restart();
-    let mut steps = Vec::new();
-    while !rig.store.is_open() {
-        let before = rig.store.index_memory();
-        while let Some(done) = rig.bench.step() {
-            rig.bench.now = rig.bench.now + Duration::from_millis(1);
-            rig.store.on_disk(&mut rig.bench.cx(), done);
-        }
-        rig.bench.now = rig.bench.now + Duration::from_millis(1);
-        rig.store.flush(&mut rig.bench.cx());
-        steps.push(rig.store.index_memory().saturating_sub(before) / 72);
-    }
-    assert!(steps.iter().sum::<u64>() > 20_000 && steps.iter().all(|&it| it < 4000), "{steps:?}");
-}

@@ -5,7 +5,7 @@ use super::rations::Rations;
 use super::room::Room;
 use super::steps::{
     down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_outdated,
-    is_repair, lacks_memory, last_elsewhere, refill, stays, step, waits_for_memory, without_memory,
+    is_repair, lacks_memory, refill, stays, step, waits_for_memory, without_memory,
 };
 use super::{Roster, Round};
 use crate::view::Row;
@@ -258,7 +258,6 @@ impl Moves {
         }
         let (mut repairs, mut others) = (Vec::new(), Vec::new());
         let (mut balanced, mut room) = (true, Room::new(view));
-        let (slot_bytes, mut kept) = (view.told_slot_bytes(), BTreeMap::<PeerId, u64>::new());
         overdrawn.iter().for_each(|&peer| room.close(peer));
         for ((slot, row), goal) in view.rows().zip(target.iter()) {
             let complete = row.missing().is_empty();
@@ -283,14 +282,6 @@ impl Moves {
                     round.edits.push(Edit::Refill { slot, holders });
                 }
             } else if let Some(next) = step(view, &room, slot, row, holders, goal) {
-                if let Some((peer, fit)) = last_elsewhere(view, holders, &next, slot_bytes)
-                    && let kept = kept.entry(peer).or_default()
-                    && complete
-                    && *kept < fit
-                {
-                    *kept += 1;
-                    continue;
-                }
                 let repair = is_repair(view, holders) || !complete || is_short;
                 let is_early = self.unrest.is_some() && holders.iter().all(|&p| stays(view, p));
                 if !repair && (is_early || !overdrawn.is_empty()) {

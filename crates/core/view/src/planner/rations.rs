@@ -4,11 +4,11 @@
 //! only once that would add an eighth, and has for a while. So data that hovers moves no slot.
 
 use super::Round;
+use crate::shares::Shares;
 use crate::{Condition, Edit, Member, Ration, View};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{vec, vec::Vec};
 use core::cell::LazyCell;
-use selvedge_placement::Shares;
 use selvedge_types::{Backoff, Cx, Duration, Holders, PeerId, Time};
 
 /// A ration leaves one part in this many free, and rises by as much at least.
@@ -26,8 +26,6 @@ pub(super) struct Rations {
     wishes: BTreeMap<PeerId, (bool, Time)>,
     /// The peers whose disks have been full since their last cut.
     still_full: BTreeSet<PeerId>,
-    /// How many peers took slots when the fabric last had no room, and when that ended.
-    relieved: Option<(usize, Time)>,
 }
 
 impl Rations {
@@ -39,7 +37,6 @@ impl Rations {
         target: Option<&[Holders]>,
     ) -> Vec<PeerId> {
         let (view, wishes) = (round.view, core::mem::take(&mut self.wishes));
-        self.relieved = self.relieved.map(|(takers, at)| (takers, at.min(round.now)));
         if view.members().all(|(_, it)| it.disk.space.is_none() && it.ration.slots.is_none()) {
             return Vec::new();
         }
@@ -51,19 +48,12 @@ impl Rations {
         });
         let needed = LazyCell::new(|| needed(view, &dues, slot_bytes));
         for (peer, member) in view.members().filter(|(_, it)| is_too_small(view, it)) {
-            if let Some(&slots) =
-                needed.as_ref().and_then(|it| it.get(&peer)).filter(|&&slots| slots > 0)
-            {
+            if let Some(&slots) = needed.get(&peer).filter(|&&slots| slots > 0) {
                 let (slots, has_risen) = (Some(slots as u32), false);
                 let ration = Ration { slots, is_firm: true, has_risen, ..member.ration };
                 round.edits.push(Edit::Ration { peer, ration });
             }
         }
-        // If the same peers have room again, data was deleted. Those that have yet to free their part
-        // only seem too small for their shares.
-        let takers = view.takers().count();
-        let relieved = self.relieved.filter(|it| it.0 == takers);
-        let freed_by = relieved.map_or(Time(0), |it| it.1 + round.tuning.disk_grace);
         let mut firsts = Vec::new();
         for (index, (peer, member)) in view.takers().enumerate() {
             let held = view.slots_of(peer).len() as u64;
@@ -79,13 +69,7 @@ impl Rations {
             let most = if has_filled { load.min(held) * 9 / 10 } else { u64::MAX };
             let fit = slots_that_fit(member, held, slot_bytes).min(most);
             let next = with_margin(view, fit);
-            if fit < given && needed.is_none() {
-                self.relieved = Some((takers, Time::NEVER));
-            }
-            let turns_firm = !past.is_firm
-                && fit < given
-                && needed.as_ref().is_some_and(|it| it.contains_key(&peer))
-                && round.reached(freed_by);
+            let turns_firm = !past.is_firm && fit < given && needed.contains_key(&peer);
             let is_rise = !is_full
                 && !turns_firm
                 && (next > ration + ration / MARGIN || next == all && ration < all);
@@ -140,8 +124,8 @@ fn is_too_small(view: &View, member: &Member) -> bool {
 /// The peers that are too small for their shares, but that copies need to be apart, each with its
 /// ration. A weight says nothing of a disk, so small sites with no sizes would all fill and go out.
 ///
-/// `None` if the fabric could not hold what they give up.
-fn needed(view: &View, dues: &[u64], slot_bytes: Option<u64>) -> Option<BTreeMap<PeerId, u64>> {
+/// There are none if the fabric could not hold what they give up.
+fn needed(view: &View, dues: &[u64], slot_bytes: Option<u64>) -> BTreeMap<PeerId, u64> {
     let all = u64::from(view.slot_count());
     let (mut small, mut total) = (BTreeMap::new(), 0);
     // What the other peers have room for, in each site and on each host.
@@ -171,9 +155,9 @@ fn needed(view: &View, dues: &[u64], slot_bytes: Option<u64>) -> Option<BTreeMap
     small.retain(|&peer, _| {
         let has_gap =
             |level: usize| room[level].get(&domains(peer)[level]).is_none_or(|&it| it < all);
-        (0..2).any(|level| are_short[level] && has_gap(level))
+        total >= 3 * all && (0..2).any(|level| are_short[level] && has_gap(level))
     });
-    (total >= 3 * all).then_some(small)
+    small
 }
 
 /// By the peer's own word, or else by its size and the others' word on what a slot takes.

@@ -161,7 +161,7 @@ impl<'a> Room<'a> {
 
 /// All of `peers`, from a place that differs between slots.
 fn in_turn(peers: &[PeerId], slot: SlotId) -> impl Iterator<Item = PeerId> {
-    let start = selvedge_placement::mix(slot.0.into()).checked_rem(peers.len() as u64).unwrap_or(0);
+    let start = crate::target::mix(slot.0.into()).checked_rem(peers.len() as u64).unwrap_or(0);
     let (before, after) = peers.split_at(start as usize);
     after.iter().chain(before).copied()
 }

@@ -135,11 +135,6 @@ impl View {
         self.body.deletions.pins.iter().map(|(id, pin)| (*id, pin))
     }
 
-    /// The pin with this id, if it is live.
-    pub fn pin(&self, id: PinId) -> Option<&Pin> {
-        self.body.deletions.pins.get(&id)
-    }
-
     /// The live pin with this name, among those of `role` or of people.
     pub fn find_pin(&self, role: Option<&RoleId>, name: &str) -> Option<PinId> {
         self.body.deletions.find(role, name)

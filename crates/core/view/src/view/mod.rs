@@ -14,7 +14,6 @@ mod lost_chunks;
 mod member_requests;
 mod owner;
 mod recall;
-mod revoked;
 mod roster_edits;
 mod row;
 mod slot_edits;
@@ -83,8 +82,6 @@ struct Body {
     lone_starts: Arc<Vec<selvedge_types::Incarnation>>,
     deletions: Arc<Deletions>,
     lost_chunks: Arc<lost_chunks::LostChunks>,
-    /// The hosts that are shut out.
-    revoked: Arc<BTreeSet<SmolStr>>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,

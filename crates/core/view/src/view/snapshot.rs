@@ -53,7 +53,7 @@ type Cards = Vec<(PeerId, Arc<Card>)>;
 /// Follows those.
 type Debts = Vec<(PeerId, ViewVersion)>;
 
-/// Follows those. The revoked hosts follow it in turn, if there are any.
+/// Follows those.
 type Uplinks = Vec<(PeerId, Uplink)>;
 
 impl View {
@@ -93,9 +93,6 @@ impl View {
                 let all = (0..).map(PeerId).zip(members.iter().map(|it| it.uplink));
                 let uplinks = all.filter(|it| it.1 != Uplink::default());
                 bytes = encode(&uplinks.collect::<Uplinks>(), bytes);
-                if !self.body.revoked.is_empty() {
-                    bytes = encode(&self.body.revoked, bytes);
-                }
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -150,12 +147,7 @@ impl View {
         let (listed, rest) = take_addition::<Listed>(rest, &header).map_err(damaged)?;
         let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
-        let (uplinks, rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
-        let revoked = match rest {
-            [] => Arc::default(),
-            _ => postcard::from_bytes(rest).map_err(damaged)?,
-        };
-        for (peer, uplink) in uplinks {
+        for (peer, uplink) in take_addition::<Uplinks>(rest, &header).map_err(damaged)?.0 {
             if members.get(peer.0).is_none() {
                 return Err(DecodeError::Damaged("it lists the uplink of no member".into()));
             }
@@ -188,7 +180,6 @@ impl View {
             lone_starts,
             deletions: deletions.into(),
             lost_chunks,
-            revoked,
             ..body.map_err(DecodeError::Damaged)?
         };
         let view = body.seal(None);
@@ -311,7 +302,6 @@ impl Body {
             declared: Arc::new(declared),
             deletions: Arc::default(),
             lost_chunks: Arc::default(),
-            revoked: Arc::default(),
             lone_starts: Arc::default(),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
@@ -332,9 +322,6 @@ impl Body {
         covered.extend(self.deletions.digest(self.header.rules).iter().flat_map(|digest| digest.0));
         covered.extend(self.lost_chunks.digest().iter().flat_map(|digest| digest.0));
         covered.extend(self.lone_starts.iter().flat_map(|start| start.0.to_le_bytes()));
-        if !self.revoked.is_empty() {
-            covered = encode(&("revoked", &self.revoked), covered);
-        }
         View {
             digest: Hash::of(&covered),
             body: self,

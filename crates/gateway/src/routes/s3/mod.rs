@@ -47,8 +47,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
         Method::OPTIONS => return Ok(public::preflight()),
         _ => Err(s3_error!(AccessDenied, "S3 is read-only; use `selvedge dataset publish`"))?,
     }
-    let datasets =
-        datasets::of(gateway, selvedge_types::net::Access::Read).await.map_err(failed)?;
+    let datasets = datasets::of(gateway).await.map_err(failed)?;
     let matters = |pair: &&str| {
         let pair = pair.to_ascii_lowercase();
         !pair.is_empty() && !IGNORED.iter().any(|start| pair.starts_with(start))

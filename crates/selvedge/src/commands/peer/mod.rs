@@ -2,9 +2,7 @@
 
 mod addresses;
 mod growth;
-mod heap;
 mod options;
-mod terms;
 mod volume;
 
 use crate::Program;
@@ -38,7 +36,7 @@ const LOG_LINES: usize = 1024;
 ///
 /// SIGTERM or SIGINT stops it in order, once its HTTP requests have ended. A second one cuts those
 /// off. SIGUSR2 makes it leave the fabric for good, and SIGHUP makes it read its HTTPS certificate
-/// again. It exits with 3 if the fabric has removed it, or revoked its host.
+/// again. It exits with 3 if the fabric has removed it.
 #[derive(clap::Args)]
 pub struct Args {
     /// A TOML file with any of the options below. Flags and the environment override it.
@@ -54,11 +52,6 @@ pub struct Args {
     // in test runs. The gain is not measured, and has no journal entry.
     #[arg(long, value_name = "FILE", help_heading = "Testing")]
     record: Option<PathBuf>,
-    /// Keeps all that the peer is given, in a new file in this folder, for `replay`.
-    // Lets a live failure be run again. Off, since the files grow with all that a peer receives and
-    // reads. Turn it on to hunt one bug. See journal/looking-inside-live-roles.md.
-    #[arg(long, env = "SELVEDGE_PEER_RECORD_INPUTS", value_name = "DIR", help_heading = "Testing")]
-    record_inputs: Option<PathBuf>,
     /// Makes the faults in this file, which is read again on SIGUSR1. They destroy data.
     // Gains cuts and delays on one machine, without root. Off, since its faults destroy data. Turn
     // it on only in a fabric made for a test. The gain is not measured. See journal/links.md.
@@ -123,17 +116,15 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         "--max-upload must be at least {LEAST_UPLOAD}, since heartbeats and votes can't wait"
     );
     let limits = Limits::default();
-    let credentials = Credentials::load(credentials)?;
-    let (size, weight) = terms::share(options, &credentials.terms);
     Ok(Settings {
+        credentials: Credentials::load(credentials)?,
         dir: options.dir.clone().context("give the data folder with --dir")?,
-        site: terms::site(options, &credentials.terms)?,
-        credentials,
+        site: options.site.as_ref().context("give the peer's site with --site")?.into(),
         listen: addresses.listen,
         advertise: addresses.advertise,
         seeds: addresses.seeds.clone(),
-        size,
-        weight,
+        size: options.size.map(|size| size.0),
+        weight: options.weight.unwrap_or(1),
         cache_bytes: options.cache_mib.map(|mib| u64::from(mib) << 20),
         memory_bytes: (options.memory_mib).map_or_else(
             || selvedge_live::available_memory() / args.one_of,
@@ -148,7 +139,6 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         site_repair_bytes_per_s: options.site_repair_bytes_per_s(),
         max_upload: options.max_upload.map(|rate| rate.0),
         record: args.record.clone(),
-        record_inputs: args.record_inputs.clone(),
         fault_switch: args.fault_switch.clone(),
         spinning_disk: args.spinning_disk,
     })
@@ -193,7 +183,6 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
-    heap::tend(memory_bytes)?;
     tokio::spawn(addresses.follow(handle.clone(), selvedge_live::Alarm::new()?));
     let (tokens, accepted) = tokio::sync::watch::channel(credentials.tokens.clone());
     if let Some(file) = options.credentials.clone() {

@@ -9,7 +9,6 @@ use super::record::{Pos, Record};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::{borrow::Cow, sync::Arc, vec::Vec};
 use bytes::BytesMut;
-use selvedge_capture::Logged;
 use selvedge_role::{State, StateKey, Write, is_of_a_call};
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
@@ -300,15 +299,6 @@ impl Log {
     /// The records after `index`, which the log knows.
     pub fn since(&self, index: u64) -> impl Iterator<Item = &Record> {
         self.tail_after(index).map(|applied| &applied.record)
-    }
-
-    /// The records in the tail with what they replaced, newest first.
-    pub(super) fn recent(&self) -> impl Iterator<Item = Logged<'_>> {
-        self.tail.iter().rev().map(|Applied { record, replaced, .. }| Logged {
-            pos: record.pos,
-            writes: record.encoded(),
-            replaced,
-        })
     }
 
     fn tail_after(&self, index: u64) -> impl Iterator<Item = &Applied> {

@@ -18,7 +18,7 @@ const FAILURES_TO_REPORT: u32 = 8;
 /// Where a shelf is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Place {
-    pub file: u32,
+    file: u32,
     offset: u32,
     len: u32,
     checksum: u64,
@@ -29,7 +29,6 @@ enum Job {
     Remove(SmolStr),
     Write(Vec<Place>),
     Read(Key, Place),
-    Reread,
 }
 
 /// How an operation ended.
@@ -38,9 +37,7 @@ pub enum Ended {
     Write(Vec<Place>),
     /// There are no bytes if they are gone or have changed.
     Read(Key, Place, Option<Bytes>),
-    FailedRead(Key, Place),
-    /// A file of the journal, which is empty if it is gone.
-    Reread(Bytes),
+    FailedRead(Key),
 }
 
 #[derive(Default)]
@@ -94,14 +91,6 @@ impl Files {
         !self.jobs.is_empty()
     }
 
-    pub fn is_rereading(&self) -> bool {
-        self.jobs.values().any(|job| matches!(job, Job::Reread))
-    }
-
-    pub fn reread(&mut self, cx: &mut Cx, read: DiskOp) {
-        self.start(cx, Job::Reread, read);
-    }
-
     pub fn reads(&self) -> impl Iterator<Item = Key> {
         self.jobs
             .values()
@@ -113,7 +102,7 @@ impl Files {
         self.is_listed
             && self.unwanted.is_empty()
             && now >= self.rest_until
-            && self.jobs.values().all(|job| matches!(job, Job::Read(..) | Job::Reread))
+            && self.jobs.values().all(|job| matches!(job, Job::Read(..)))
     }
 
     /// Removes the files that nothing is needed of. A peer without deleted roles looks for no old ones.
@@ -177,7 +166,7 @@ impl Files {
 
     pub fn on_disk(&mut self, now: Time, done: DiskDone) -> Option<Ended> {
         let job = self.jobs.remove(&done.tag.id)?;
-        if done.result.as_ref().is_err_and(|it| *it != DiskError::NotFound) {
+        if done.result.is_err() {
             self.rest_until = now + REST;
         }
         match (job, done.result) {
@@ -185,8 +174,8 @@ impl Files {
                 (self.is_listed, self.found_bytes) = (true, found.iter().map(|it| it.1).sum());
                 self.unwanted.extend(found.into_iter().map(|(name, _)| name));
             }
-            (Job::List, _) => self.rest_until = now + REST,
-            (Job::Remove(_), Ok(_) | Err(DiskError::NotFound)) => self.traffic.1 += 1,
+            (Job::List, _) => {}
+            (Job::Remove(_), Ok(_)) => self.traffic.1 += 1,
             (Job::Remove(file), Err(_)) => self.unwanted.push(file),
             (Job::Write(places), Ok(_)) => {
                 self.traffic.0 += places.iter().map(|it| u64::from(it.len)).sum::<u64>();
@@ -194,35 +183,22 @@ impl Files {
             }
             (Job::Write(places), Err(_)) => {
                 // The file's length is not known any more.
-                (self.open, self.rest_until) = (self.open + 1, now + REST);
+                self.open += 1;
                 places.into_iter().for_each(|place| self.release(place));
                 return Some(Ended::Write(Vec::new()));
             }
-            (Job::Read(key, place), result) => {
-                let Some(bytes) = self.count_read(result) else {
-                    return Some(Ended::FailedRead(key, place));
-                };
+            (Job::Read(key, place), Ok(DiskReply::Data(bytes))) => {
+                (self.failed_reads, self.failure) = (0, None);
                 let is_whole = xxh3_64(&bytes) == place.checksum;
-                // The file may not be as long as it should.
-                self.open += u32::from(!is_whole && place.file == self.open);
                 return Some(Ended::Read(key, place, is_whole.then_some(bytes)));
             }
-            (Job::Reread, result) => return self.count_read(result).map(Ended::Reread),
-        }
-        None
-    }
-
-    /// What the file has, unless another try may give more.
-    fn count_read(&mut self, result: Result<DiskReply, DiskError>) -> Option<Bytes> {
-        match result {
-            Ok(DiskReply::Data(bytes)) => {
-                (self.failed_reads, self.failure) = (0, None);
-                return Some(bytes);
+            (Job::Read(key, place), Ok(_) | Err(DiskError::NotFound)) => {
+                return Some(Ended::Read(key, place, None));
             }
-            Ok(_) | Err(DiskError::NotFound) => return Some(Bytes::new()),
-            Err(error) => {
+            (Job::Read(key, _), Err(error)) => {
                 self.failed_reads = self.failed_reads.saturating_add(1);
                 self.failure = Some(error).filter(|_| self.failed_reads >= FAILURES_TO_REPORT);
+                return Some(Ended::FailedRead(key));
             }
         }
         None

@@ -9,7 +9,6 @@
 
 mod files;
 mod paging;
-mod remaking;
 
 use super::Replicas;
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -33,16 +32,6 @@ struct Label {
     /// The size of their states, and the memory that they would take.
     state_bytes: u64,
     memory: u64,
-    /// Their part of the slot's digest.
-    digest: u64,
-}
-
-/// Why a shelf is made again from the journal.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Fault {
-    /// It is still tried meanwhile.
-    Unreadable,
-    Bad,
 }
 
 #[derive(Default)]
@@ -59,10 +48,6 @@ struct Shelf {
 pub struct Shelves {
     all: BTreeMap<Key, Shelf>,
     files: Files,
-    faults: BTreeMap<Key, Fault>,
-    remaking: Option<remaking::Remaking>,
-    /// Whether some roles have gone with their shelf and the journal, and no slot is blank for that yet.
-    pub(super) has_lost_roles: bool,
     /// Those that a request waits for, and those that upkeep does.
     urgent: BTreeSet<Key>,
     wanted: BTreeSet<Key>,
@@ -89,17 +74,6 @@ impl Shelves {
         self.all.range((slot, 0)..=(slot, point)).next_back().map(|(key, shelf)| (*key, shelf))
     }
 
-    fn stored_away(&self, key: Key) -> Option<&(Place, Label)> {
-        self.all.get(&key).filter(|shelf| shelf.is_away)?.stored.as_ref()
-    }
-
-    /// Gives up the place of a shelf that is in memory.
-    fn unstore(&mut self, key: Key) {
-        if let Some((place, _)) = self.all.entry(key).or_default().stored.take() {
-            self.files.release(place);
-        }
-    }
-
     /// The last point of a shelf.
     pub(super) fn end_of(&self, (slot, first): Key) -> u64 {
         let mut later = self.all.range((Bound::Excluded((slot, first)), Bound::Unbounded));
@@ -120,7 +94,6 @@ impl Shelves {
     }
 
     pub(super) fn forget(&mut self, slot: SlotId) {
-        self.faults.retain(|key, _| key.0 != slot);
         for (_, shelf) in self.all.extract_if((slot, 0)..=(slot, u64::MAX), |_, _| true) {
             let Some((place, label)) = shelf.stored else { continue };
             self.files.release(place);

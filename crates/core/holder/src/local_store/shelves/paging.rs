@@ -3,15 +3,14 @@
 //! A shelf is written first, and leaves memory only if none of its roles has changed since. So a
 //! write that fails loses nothing, and a shelf that was only read leaves again with no write.
 
-use super::files::Ended;
-use super::{Fault, Key, Label};
-use crate::local_store::digest::term;
+use super::files::{Ended, Place};
+use super::{Key, Label};
 use crate::local_store::log::{self, Log, Pair};
 use crate::local_store::{Pos, Replica, Replicas};
 use alloc::vec::Vec;
 use selvedge_role::State;
 use selvedge_types::disk::DiskDone;
-use selvedge_types::{Bytes, Cx, Duration, Generation, RoleId, Time};
+use selvedge_types::{Bytes, Cx, Duration, Event, Generation, RoleId, Time};
 
 /// Deleted roles may take this part of the roles' budget.
 const PART: u64 = 8;
@@ -76,8 +75,7 @@ impl Replicas {
         self.start_reads(cx);
         let shelves = &self.shelves;
         let waits = [&shelves.urgent, &shelves.wanted, &shelves.due];
-        let is_awaited = waits.iter().any(|it| !it.is_empty()) || !shelves.faults.is_empty();
-        if self.totals.deleted_memory > self.share() || is_awaited {
+        if self.totals.deleted_memory > self.share() || waits.iter().any(|it| !it.is_empty()) {
             self.shelves.look_at.get_or_insert(cx.now + wait);
         }
     }
@@ -156,7 +154,9 @@ impl Replicas {
 
     /// Encodes the `roles` of a shelf that is in memory, and splits it if they are too many.
     fn pack_shelves(&mut self, key: Key, roles: Vec<RoleId>) -> Vec<(Key, Bytes)> {
-        self.shelves.unstore(key);
+        if let Some((place, _)) = self.shelves.all.entry(key).or_default().stored.take() {
+            self.shelves.files.release(place);
+        }
         for role in Vec::from_iter(self.roles_of(key).cloned()) {
             self.roles.get_mut(&role).expect("it has just been listed").is_on_shelf = false;
         }
@@ -171,7 +171,6 @@ impl Replicas {
                 break;
             }
             let (mut remains, mut state_bytes, mut memory) = (Vec::<Remains>::new(), 0, 0);
-            let mut digest = 0_u64;
             while let Some(role) = roles.next_if(|next| {
                 memory < each || remains.last().is_some_and(|it| it.0.point() == next.point())
             }) {
@@ -179,15 +178,12 @@ impl Replicas {
                 replica.is_on_shelf = true;
                 state_bytes += replica.log.state_bytes();
                 memory += replica.memory();
-                digest = digest.wrapping_add(term(&role, replica));
                 let pairs = log::page_of(&mut replica.log.state().iter(), u64::MAX);
                 remains.push((role, replica.seal, replica.log.last(), pairs));
             }
             let mut marks = Vec::from_iter(remains.iter().map(|it| it.0.point() as u16));
             marks.sort_unstable();
-            self.shelves
-                .writing
-                .push((key, Label { marks: marks.into(), state_bytes, memory, digest }));
+            self.shelves.writing.push((key, Label { marks: marks.into(), state_bytes, memory }));
             packed.push((key, postcard::to_allocvec(&remains).expect("it is only bytes").into()));
         }
         packed
@@ -207,20 +203,20 @@ impl Replicas {
 
     fn start_reads(&mut self, cx: &mut Cx) {
         let mut room = (2 * self.share()).saturating_sub(self.totals.deleted_memory);
-        if cx.now < self.shelves.files.rest_until {
+        let shelves = &mut self.shelves;
+        if cx.now < shelves.files.rest_until {
             return;
         }
-        self.remake(cx, room);
-        let shelves = &mut self.shelves;
         let mut reading = Vec::from_iter(shelves.files.reads());
         let mut present = Vec::new();
         let first = shelves.urgent.iter().chain(&shelves.due).map(|key| (*key, false));
         for (key, is_upkeep) in first.chain(shelves.wanted.iter().map(|key| (*key, true))) {
-            let Some(&(place, Label { memory, .. })) = shelves.stored_away(key) else {
+            let shelf = shelves.all.get(&key).filter(|shelf| shelf.is_away);
+            let Some((place, label)) = shelf.and_then(|shelf| shelf.stored.as_ref()) else {
                 present.push(key);
                 continue;
             };
-            if !reading.contains(&key) && shelves.faults.get(&key) != Some(&Fault::Bad) {
+            if !reading.contains(&key) {
                 // What fills the memory may be unable to leave, so upkeep only slows down.
                 if reading.len() >= AT_ONCE
                     || is_upkeep && room == 0 && shelves.trickle_at.is_some()
@@ -230,10 +226,10 @@ impl Replicas {
                 if is_upkeep {
                     shelves.trickle_at = Some(cx.now + self.tuning.resend / AT_ONCE as u32);
                 }
-                shelves.files.read(cx, key, place);
+                shelves.files.read(cx, key, *place);
                 reading.push(key);
             }
-            room = room.saturating_sub(memory);
+            room = room.saturating_sub(label.memory);
         }
         for key in present {
             shelves.urgent.remove(&key);
@@ -262,59 +258,44 @@ impl Replicas {
                     shelves.due.insert(key);
                 }
             }
-            Some(Ended::Read(key, place, _) | Ended::FailedRead(key, place))
-                if shelves.stored_away(key).is_none_or(|it| it.0 != place) => {}
-            Some(Ended::Read(key, _, Some(bytes))) => {
-                let remains: Vec<Remains> =
-                    postcard::from_bytes(&bytes).expect("this process wrote it");
-                self.bring_back(cx, key, remains.into_iter().map(unpack), cx.now + hold);
+            Some(Ended::Read(key, place, bytes)) => {
+                self.bring_back(cx, key, place, bytes, cx.now + hold)
             }
-            Some(Ended::Read(key, _, None)) => {
-                if shelves.faults.is_empty() {
-                    cx.warn("a shelves-* file is gone or bad; reading the journal instead".into());
-                }
-                shelves.faults.insert(key, Fault::Bad);
-            }
-            Some(Ended::FailedRead(key, _)) => {
-                // Only a read that succeeds shows that the disk works again.
-                shelves.urgent.insert(key);
-                shelves.faults.insert(key, Fault::Unreadable);
-            }
-            Some(Ended::Reread(bytes)) => self.on_reread(cx, bytes, cx.now + hold),
+            // Only a read that succeeds shows that the disk works again.
+            Some(Ended::FailedRead(key)) => _ = shelves.urgent.insert(key),
             None => {}
         }
     }
 
-    /// Puts the roles of a shelf that is away in memory.
-    pub(super) fn bring_back(
+    fn bring_back(
         &mut self,
         cx: &mut Cx,
         key: Key,
-        roles: impl Iterator<Item = (RoleId, Replica)>,
+        place: Place,
+        bytes: Option<Bytes>,
         until: Time,
     ) {
-        cx.mark("shelf-returns");
         let shelves = &mut self.shelves;
-        let shelf = shelves.all.get_mut(&key).filter(|shelf| shelf.is_away).expect("it is away");
-        let (_, label) = shelf.stored.as_ref().expect("it has been written");
+        let Some(shelf) = shelves.all.get_mut(&key).filter(|shelf| shelf.is_away) else { return };
+        let Some((_, label)) = shelf.stored.as_ref().filter(|it| it.0 == place) else { return };
+        let Some(bytes) = bytes else {
+            return cx.emit(Event::Fatal(crate::SHELVES_ARE_DAMAGED.into()));
+        };
+        cx.mark("shelf-returns");
         shelf.is_away = false;
-        shelves.faults.remove(&key);
         if shelves.urgent.remove(&key) | shelves.wanted.remove(&key) {
             shelf.held_until = until;
             shelves.returned.push(key.0);
         }
         shelves.roles -= label.marks.len() as u64;
         shelves.state_bytes -= label.state_bytes;
-        for (role, mut replica) in roles {
-            (replica.is_deleted, replica.was_away) = (true, true);
+        let remains: Vec<Remains> = postcard::from_bytes(&bytes).expect("this process wrote it");
+        for (role, seal, pos, pairs) in remains {
+            let (mut replica, mut state) = (Replica::default(), State::new());
+            log::extend(&mut state, pairs);
+            (replica.seal, replica.log) = (seal, Log::from_snapshot(pos, state));
+            (replica.is_deleted, replica.is_on_shelf, replica.was_away) = (true, true, true);
             self.insert(role, replica);
         }
     }
-}
-
-fn unpack((role, seal, pos, pairs): Remains) -> (RoleId, Replica) {
-    let (mut replica, mut state) = (Replica::default(), State::new());
-    log::extend(&mut state, pairs);
-    (replica.seal, replica.log, replica.is_on_shelf) = (seal, Log::from_snapshot(pos, state), true);
-    (role, replica)
 }

@@ -1,17 +1,13 @@
 //! Where each slot belongs: a pure function of the roster, in integers only.
 //!
 //! Keeping a slot's copies apart comes before the peers' shares, and yields only to their rations.
-#![no_std]
 
-extern crate alloc;
-
-mod shares;
 mod table;
 mod walker;
 
-pub use shares::{CAP_PERCENT_BY_SIZE, Shares};
-pub use walker::mix;
+pub(crate) use walker::mix;
 
+use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
 use alloc::vec::Vec;
 use selvedge_types::{Holders, PeerId, SiteId};
 use table::{Spread, Table};

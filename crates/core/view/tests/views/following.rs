@@ -1,28 +1,9 @@
-//! Followers that pass views among them.
-
-use selvedge_follow::*;
-use selvedge_types::net::{Endpoint, Sender, SocketAddr};
+use crate::fabric::{applicant, founded, with_cx};
+use selvedge_types::net::Endpoint;
 use selvedge_types::operation::Order;
 use selvedge_types::*;
 use selvedge_view::*;
 use std::sync::Arc;
-
-fn address(number: u32) -> SocketAddr {
-    SocketAddr::from((number.to_be_bytes(), 7000))
-}
-
-fn founded() -> View {
-    let applicant = |number| Applicant {
-        name: format!("p{number}").into(),
-        site: format!("s{number}").into(),
-        address: address(number),
-        weight: 1,
-        kinds: vec!["list".into()],
-    };
-    let (members, declared) = ((0..3).map(applicant).collect(), vec![("list".into(), 100)]);
-    let (fabric, grace) = (FabricId(7), Grace::default());
-    View::found(Founding { fabric, slots: 8, members, declared, grace }).unwrap()
-}
 
 /// Follower 0 decides views, and follower 1 follows them.
 struct Pair {
@@ -38,7 +19,7 @@ struct Pair {
 }
 
 fn endpoint(index: usize) -> Endpoint {
-    Endpoint::Peer(address(index as u32))
+    Endpoint::Peer(applicant(index as u32, 0).address)
 }
 
 impl Pair {
@@ -46,7 +27,7 @@ impl Pair {
         let tuning = Tuning { history: 4, ..Tuning::default() };
         let mut ends =
             [None, fabric].map(|fabric| Follower::new(Arc::new(Unshared), fabric, tuning));
-        ends[0].start_from(Arc::new(founded()));
+        ends[0].start_from(Arc::new(founded(3, 3, 8)));
         let (now, out, source) = (Time(0), Outputs::default(), endpoint(0));
         let mut pair = Pair { ends, now, out, carried: 0, lost_after: None, source };
         pair.act(1, |follower, cx| follower.ask(cx, endpoint(0)));
@@ -54,9 +35,7 @@ impl Pair {
     }
 
     fn act(&mut self, index: usize, act: impl FnOnce(&mut Follower, &mut Cx)) {
-        let (now, out) = (self.now, &mut self.out);
-        let (rng, probe, sender) = (&mut Rng::new(now.0), &Probe::default(), Sender::default());
-        act(&mut self.ends[index], &mut Cx { now, wall_ms: 0, sender, rng, probe, out });
+        with_cx(self.now, &mut self.out, |cx| act(&mut self.ends[index], cx));
     }
 
     fn decide(&mut self, count: usize) {

@@ -7,14 +7,13 @@ use alloc::vec::Vec;
 const LARGEST_SIZE: u64 = 1 << 48;
 
 /// The most that a peer gets of its share, where peers have sizes and their sites allow it.
-pub const CAP_PERCENT_BY_SIZE: u64 = 102;
+pub(crate) const CAP_PERCENT_BY_SIZE: u64 = 102;
 
 /// The bytes that a unit of weight stands for, going by the peers that have a size.
 #[derive(Clone, Copy)]
-pub struct Shares(Option<u64>);
+pub(crate) struct Shares(Option<u64>);
 
 impl Shares {
-    /// The shares of `candidates`.
     pub fn among(candidates: &[Candidate]) -> Shares {
         let (mut bytes, mut weights) = (0u128, 0u128);
         for candidate in candidates {
@@ -26,7 +25,6 @@ impl Shares {
         Shares(bytes.checked_div(weights).map(|unit| unit as u64))
     }
 
-    /// Whether any peer has a size.
     pub fn are_by_size(self) -> bool {
         self.0.is_some()
     }

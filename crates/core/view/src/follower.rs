@@ -1,18 +1,13 @@
 //! Passing decided views between processes: changes in order, or a snapshot for those far behind.
-#![no_std]
-
-extern crate alloc;
-
-mod snapshot_parts;
 
 use crate::snapshot_parts::{Download, Offer, Place, WHOLE_BYTES};
+use crate::{DecodeError, Tuning, View, Views};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{format, string::String, sync::Arc};
 use selvedge_types::net::{
     Endpoint, Envelope, Lane, LinkEvent, Message, Protocol, Sender, WireError,
 };
 use selvedge_types::{Backoff, Bytes, Cx, FabricId, Time, ViewVersion};
-use selvedge_view::{DecodeError, Tuning, View, Views};
 use serde::{Deserialize, Serialize};
 
 /// The most processes that may wait here for the next view.
@@ -200,7 +195,7 @@ impl Follower {
         }
     }
 
-    /// Takes a decided change, as [`selvedge_view::Change::encode`] gives it. One that is not the next is ignored.
+    /// Takes a decided change, as [`crate::Change::encode`] gives it. One that is not the next is ignored.
     pub fn adopt(&mut self, cx: &mut Cx, encoded: Bytes) {
         let Some(base) = self.view.as_ref() else { return };
         let next = ViewVersion(base.version().0 + 1);
