@@ -4,7 +4,7 @@ use crate::Notice;
 use crate::shared::{Shared, Ticket};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_store::Presence;
-use selvedge_types::{Cx, Duration, Hash, PinId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, Hash, PinId, Pins, Time, ViewVersion};
 use selvedge_view::{Sighting, View};
 
 /// How often the listed chunks are looked for here.
@@ -56,7 +56,8 @@ impl Shared {
         (losses.has_asked, losses.look_at) = (false, None);
         let Some((view, me)) = seat else { return losses.untold.clear() };
         losses.untold.retain(|_, sighting| view.needs_sighting(*me, sighting));
-        losses.look_at = view.lost_chunks().next().map(|_| cx.now);
+        store.set_listed(listed_in(view));
+        losses.look_at = (!store.listed().is_empty()).then_some(cx.now);
         // A restart would find the bad bytes of an accepted loss again. Until now they were kept, in
         // case only the reading had gone wrong.
         let Some(before) = before else { return };
@@ -69,8 +70,8 @@ impl Shared {
 
     pub fn flush_losses(&mut self, cx: &mut Cx) {
         if self.losses.look_at.is_some_and(|at| cx.now >= at) {
-            self.losses.look_at = Some(cx.now + LOOK);
             self.look_for_lost(cx);
+            self.losses.look_at = (!self.store.listed().is_empty()).then(|| cx.now + LOOK);
         }
         while self.losses.checking < CHECKS
             && let Some(name) = self.losses.unchecked.pop()
@@ -89,23 +90,26 @@ impl Shared {
         }
     }
 
-    /// A chunk that is stored again gets back the pins that it had, and is then checked.
+    /// A chunk that came back before this peer knew of its loss gets its pins, and each is checked.
     fn look_for_lost(&mut self, cx: &mut Cx) {
         let is_idle = self.losses.unchecked.is_empty() && self.losses.checking == 0;
         let Some((view, me)) = self.seat.clone().filter(|_| is_idle && self.store.is_open()) else {
             return;
         };
-        let here = view.lost_chunks().filter(|(name, lost)| {
+        self.store.set_listed(listed_in(&view));
+        let whole = view.lost_chunks().filter(|(name, lost)| {
             self.store.lookup(name) == Presence::Held
+                && self.store.covers(name, &lost.pins) == Ok(true)
                 && !lost.held_by.contains(&me)
                 && self.losses.untold.get(name).is_none_or(|it| !it.is_held)
                 && view.slot(name.slot(self.slots)).holders.contains(&me)
         });
-        let (whole, bare): (Vec<_>, Vec<_>) =
-            here.partition(|(name, lost)| self.store.covers(name, &lost.pins) == Ok(true));
-        self.losses.unchecked = whole.into_iter().map(|(name, _)| *name).collect();
-        let bare = batch(bare.into_iter(), |(_, lost)| lost.pins.listed().len());
-        let bare: Vec<_> = bare.map(|(name, lost)| (*name, lost.pins.clone())).collect();
+        self.losses.unchecked = whole.map(|(name, _)| *name).collect();
+        let bare = self.store.listed().iter().filter(|(name, pins)| {
+            self.store.lookup(name) == Presence::Held && self.store.covers(name, pins) == Ok(false)
+        });
+        let bare = batch(bare, |(_, pins)| pins.listed().len());
+        let bare: Vec<_> = bare.map(|(name, pins)| (*name, pins.clone())).collect();
         for names in bare.chunk_by(|a, b| a.0.slot(self.slots) == b.0.slot(self.slots)) {
             let ticket = Ticket::Unawaited(names[0].0.slot(self.slots));
             let _refused = self.store.want(cx, names.into(), ticket);
@@ -118,6 +122,10 @@ impl Shared {
             self.tell(name, epoch, true);
         }
     }
+}
+
+fn listed_in(view: &View) -> impl Iterator<Item = (Hash, Pins)> {
+    view.lost_chunks().map(|(name, lost)| (*name, lost.pins.clone()))
 }
 
 /// The first few of `items`, each of which has so many `pins`.

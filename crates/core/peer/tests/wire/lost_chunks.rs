@@ -162,6 +162,21 @@ fn a_chunk_that_is_stored_again_gets_its_pins_back() {
 }
 
 #[test]
+fn a_chunk_that_is_stored_again_has_its_pins_when_that_is_acknowledged() {
+    for accepts in [false, true] {
+        let (mut fabric, _) = lost();
+        let seen = peer(&fabric, 0).view().unwrap().version();
+        run(&mut fabric, Operation::put(CHUNK, PinId(2))).unwrap();
+        if accepts {
+            order(&mut fabric, Order::AcceptLoss { chunk: None, seen });
+        }
+        order(&mut fabric, Order::DropPin { pin: PinId(2), fence: None });
+        assert_healthy(&mut fabric);
+        assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+    }
+}
+
+#[test]
 fn a_drop_or_a_takedown_ends_the_loss() {
     for deletion in [Order::DropPin { pin: PIN, fence: None }, Order::TakeDown(Hash::of(&CHUNK))] {
         let (mut fabric, _) = lost();

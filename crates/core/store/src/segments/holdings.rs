@@ -8,7 +8,7 @@
 use super::counts::{Counts, Fingerprint, fingerprint};
 use super::format::Place;
 use super::index::{Entry, Finding, Index, Known, Label, Loading, Recorded, combine};
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{vec, vec::Vec};
 use selvedge_types::pin::Dropped;
 use selvedge_types::{Hash, Pins};
@@ -28,6 +28,8 @@ pub(super) struct Holdings {
     /// The segments that were deleted, until no entry is left that does not show it.
     pub gone: BTreeSet<u32>,
     pub dropped: Dropped,
+    /// The pins that lost chunks had. They count as the names' own, with or without a record here.
+    pub listed: BTreeMap<Hash, Pins>,
     /// The takedowns whose dead bytes have yet to be looked for.
     pub erasing: BTreeSet<Fingerprint>,
 }
@@ -144,6 +146,11 @@ impl Holdings {
 
     pub fn pins(&self, name: &Hash) -> Option<&Pins> {
         self.index.find(name).map(|(_, label)| &label.pins)
+    }
+
+    /// `pins`, and those that the name had if it was lost.
+    pub fn with_listed(&self, name: &Hash, pins: Pins) -> Pins {
+        self.listed.get(name).map(|listed| pins.join(listed)).unwrap_or(pins)
     }
 
     /// Whether the name has those of `pins` that are live.

@@ -326,7 +326,8 @@ impl<T> Segments<T> {
     }
 
     /// Ends a wait for a body that has just been written or checked, once its pins are durable too.
-    pub(super) fn confirm(&mut self, cx: &mut Cx, name: Hash, waiter: Waiter<T>) {
+    pub(super) fn confirm(&mut self, cx: &mut Cx, name: Hash, mut waiter: Waiter<T>) {
+        waiter.pins = self.holdings.with_listed(&name, waiter.pins);
         let mut ok = self.lookup(&name) == Presence::Held;
         if ok && !self.holdings.has_recorded(&name, &waiter.pins) && !cx.bug("pin-not-recorded") {
             // Many pins may have been let in at once, each of which would have fitted alone.

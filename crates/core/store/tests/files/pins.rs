@@ -385,3 +385,19 @@ fn no_pin_comes_to_rest_on_a_record_that_only_an_index_has() {
             .all(|&number| rig.store.covers(&chunk(number).0, &PinId(2).into()) == Ok(true))
     );
 }
+
+#[test]
+fn a_chunk_that_came_before_its_loss_was_known_is_kept_by_its_listed_pins() {
+    let (mut rig, name) = (Rig::new(1, Tuning::default()), chunk(1).0);
+    (rig.dropped.last, rig.dropped.live) = (PinId(2), [1, 2].map(PinId).into());
+    store(&mut rig, 1, 2);
+    rig.store.set_listed([(name, PinId(1).into())]);
+    rig.store.set_listed([]);
+    rig.drop_pin(2);
+    rig.wait(MINUTE);
+    assert_eq!(rig.store.owed(&name), Ok(Some(PinId(1).into())));
+    assert!(rig.reads_back(1));
+    rig.drop_pin(1);
+    rig.wait(MINUTE);
+    assert_eq!(rig.lookup(1), Presence::Absent);
+}
