@@ -18,7 +18,7 @@ mod volumes;
 mod watchdog;
 
 pub use boot_record::erase_boot_record;
-pub use folder::found_folder;
+pub use folder::{Replaced, found_folder};
 pub use host::{Host, PeerHandle, Removed, Running, Settings, check_size, start};
 pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
@@ -27,6 +27,7 @@ pub use selvedge_links::{
     Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
     TokenDigests, Traffic, delivery, listen,
 };
+pub use watchdog::start_again;
 
 /// What a launcher of many peers adds to their environment. A peer turns huge pages off by
 /// itself, but by then the stock program's allocator has already taken a few.

@@ -4,6 +4,7 @@ use super::append::{Appender, Bypass};
 use super::ballast::{self, Ballast};
 use super::handles::Handles;
 use super::reading::{self, open_waiting};
+use crate::folder::Replaced;
 use lru::LruCache;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -43,6 +44,8 @@ pub struct Files {
     unsynced: BTreeMap<SmolStr, u64>,
     /// After a failed sync the kernel may drop the pages and report success the next time.
     poisoned: BTreeSet<SmolStr>,
+    /// Whether another file has taken the path of one that is open.
+    pub is_replaced: bool,
     bypass: Bypass,
     /// The file that probes read.
     probed: Option<PathBuf>,
@@ -59,6 +62,7 @@ impl Files {
             open: LruCache::new(OPEN_FOR_APPEND),
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
+            is_replaced: false,
             bypass: Bypass::new(Instant::now()),
             probed: None,
             switch,
@@ -79,6 +83,8 @@ impl Files {
             DiskOp::Survey => self.survey(),
             DiskOp::Probe => super::probe::run(&self.path, &mut self.probed).map(done),
         });
+        let cause = result.as_ref().err().and_then(io::Error::get_ref);
+        self.is_replaced |= cause.is_some_and(|it| it.is::<Replaced>());
         result.map_err(disk_error)
     }
 
@@ -158,7 +164,7 @@ impl Files {
         }
         let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
         // A write past the end of a file that was cut short would hide the cut behind zeros.
-        check_untouched(appender, name)?;
+        appender.check()?;
         let start = appender.length;
         self.unsynced.entry(name.clone()).or_insert(start);
         let mut result = appender.append(parts, self.bypass.stage(Instant::now(), bytes, sync));
@@ -182,11 +188,11 @@ impl Files {
             return Err(Errno::IO.into());
         }
         open.appender.file.sync_data()?;
-        check_untouched(&open.appender, name)?;
         if !open.named {
             open_waiting(&self.path, OFlags::empty())?.sync_all()?;
             open.named = true;
         }
+        open.appender.check()?;
         self.poisoned.remove(name);
         self.unsynced.remove(name);
         Ok(())
@@ -202,11 +208,6 @@ impl Files {
         self.poisoned.remove(name);
         open_waiting(&self.path, OFlags::empty())?.sync_all()
     }
-}
-
-fn check_untouched(appender: &Appender, name: &str) -> io::Result<()> {
-    let changed = || io::Error::other(format!("another program has deleted or changed {name}"));
-    appender.is_untouched()?.then_some(()).ok_or_else(changed)
 }
 
 fn is_full(error: &io::Error) -> bool {

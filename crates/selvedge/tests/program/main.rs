@@ -15,6 +15,7 @@ mod own_roles;
 mod stops;
 #[path = "../support/mod.rs"]
 mod support;
+mod swaps;
 mod uploads;
 mod verdicts;
 mod workloads;
