@@ -518,6 +518,7 @@ impl DataPlane {
                 anti_entropy.on_view(cx, store, &mut self.upcalls, &slots, true);
             }
             Notice::Learned { ticket, ok } => anti_entropy.on_learned(cx, store, ticket, ok),
+            Notice::Unlisted { ticket } => anti_entropy.on_unlisted(ticket),
             Notice::Orphaned(slot, epoch) => {
                 self.upcalls.member_requests.push(MemberRequest::Renew { slot, epoch })
             }

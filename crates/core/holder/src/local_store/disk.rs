@@ -143,7 +143,7 @@ impl LocalStore {
         }
         self.closed = None;
         self.replicas.bereft.extend(self.me.iter().flat_map(|&me| self.view.slots_needing(me)));
-        self.replicas.bereft.iter().for_each(|&slot| self.chunks.mark_bereft(slot));
+        self.replicas.bereft_slots().for_each(|slot| self.chunks.mark_bereft(slot));
         self.replicas.forget_caught_up(false);
         self.blank_at = Some(self.replicas.journal.last());
         self.trust.on_lost_names();

@@ -15,6 +15,7 @@ mod fences;
 mod gated;
 mod gauge;
 mod log;
+mod losers;
 mod memory;
 mod partial;
 mod pinned;
@@ -37,6 +38,7 @@ pub use entry::Heeded;
 pub use gated::Gated;
 use gauge::Gauge;
 pub use log::{Log, LogSummary};
+pub use losers::Losers;
 pub use memory::RoleMemory;
 pub use partial::{Added, Cursor, Page, Partial};
 pub use pinned::Pinned;
@@ -307,7 +309,7 @@ impl LocalStore {
         if is_cut || lacks_listed || lacks_recorded && !self.is_restored {
             self.replicas.bereft.extend(self.view.slots_needing(me));
         }
-        self.replicas.bereft.iter().for_each(|&slot| self.chunks.mark_bereft(slot));
+        self.replicas.bereft_slots().for_each(|slot| self.chunks.mark_bereft(slot));
         if lacks_listed {
             cx.mark("slots-lack-segments");
             cx.warn(

@@ -172,7 +172,7 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
     let copy = CopyState {
         trust_level: TrustLevel::Blank,
         caught_up_in: ViewVersion(0),
-        is_bereft: false,
+        losers: Default::default(),
         name_losses: 0,
     };
     let report = |Question { slot, epoch, first, .. }| {

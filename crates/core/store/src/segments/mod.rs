@@ -115,7 +115,7 @@ pub enum SegmentNotice<T> {
     /// A lost part of the index has been made again. Forgotten names may be back, and bodies may
     /// have become wanted with no notice. If segments were lost too, so may names be, and then no
     /// space is reclaimed until [`Segments::accept_damage`].
-    Mended { has_lost_names: bool },
+    Mended { has_lost_names: bool, has_lost_bodies: bool },
 }
 
 /// The first `size` bytes of a segment, and all earlier segments.
@@ -164,8 +164,8 @@ enum Job<T> {
     Run(u32, Vec<Read<T>>),
     /// A read for a start, and how often it has been tried.
     Opening(Box<(opening::Part, DiskOp, u8)>),
-    /// The same for one part of a gathering.
-    Blocks(u64, usize, u8, Option<Need>),
+    /// One part of a gathering.
+    Blocks(u64, usize, Option<Need>),
     Storing,
     /// A write to a mending's scratch file, or a read of these parts of it.
     Spill(u32, Option<core::ops::Range<usize>>),
@@ -667,9 +667,7 @@ impl<T> Segments<T> {
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
-            (Job::Blocks(number, part, tries, _), result) => {
-                self.on_blocks(cx, (number, part, tries), result);
-            }
+            (Job::Blocks(number, part, _), result) => self.on_blocks(cx, (number, part), result),
             (Job::Spill(run, parts), result) => self.on_spill(cx, run, parts, result),
             (Job::Storing, result) => self.on_stored(cx, result.err()),
             (Job::Begin, Ok(_)) => {
