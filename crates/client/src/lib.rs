@@ -16,6 +16,7 @@ mod datasets;
 mod deletion;
 mod event_loop;
 mod files;
+mod recency;
 
 pub use datasets::{Fetched, Leftovers};
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
@@ -31,7 +32,8 @@ use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, R
 use selvedge_types::{Bytes, Duration, Generation, Hash, RoleId, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use serde::de::DeserializeOwned;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 use tokio::sync::watch;
 
 /// How to reach a fabric.
@@ -93,6 +95,7 @@ pub struct Client {
     handle: Handle<State>,
     connecting: watch::Receiver<Connecting>,
     read: fn(Hash) -> Operation,
+    recency: Arc<Mutex<recency::Recency>>,
 }
 
 impl Client {
@@ -117,7 +120,7 @@ impl Client {
     /// Starts the client without waiting. Operations wait for a view, within their time.
     pub fn start(options: Options) -> Result<Client> {
         let (handle, connecting) = event_loop::spawn(options)?;
-        Ok(Client { handle, connecting, read: Operation::Get })
+        Ok(Client { handle, connecting, read: Operation::Get, recency: Arc::default() })
     }
 
     /// Replaces the seeds. A client asks them when no peer of its view answers, so it needs new
@@ -191,7 +194,9 @@ impl Client {
 
     /// A view that has every order which was acknowledged before this call. It needs a majority.
     pub async fn current_view(&self) -> Result<Arc<View>, Failure> {
+        let begun = SystemTime::now();
         self.execute(Operation::ConfirmView).await?;
+        self.recency.lock().unwrap().confirm(begun);
         Ok(self.view().expect("a view has been confirmed"))
     }
 

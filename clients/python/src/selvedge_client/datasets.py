@@ -114,7 +114,10 @@ class Datasets:
             deque(_ahead(lambda it: self._write(*it), self._unfold(source, draft, times), 16), 0)
             for path, nanos in times:
                 os.utime(path, ns=(nanos, nanos), follow_symlinks=False)
+            written = [draft, *(path for path, _ in times if not path.is_symlink())]
+            deque(_ahead(_sync, written, 16), 0)
             draft.rename(folder)
+        _sync(Path(folder).parent)
         return int(source.version)
 
     def _fixed(self, address: str) -> _Address:
@@ -181,6 +184,14 @@ class Datasets:
         flags, mode = os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o777 if is_executable else 0o666
         with open(os.open(path, flags, mode), "wb") as file:
             file.writelines(self._read(source, 0, 1 << 62))
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def _ahead(work: Callable[[T], R], items: Iterable[T], most: int) -> Iterator[R]:

@@ -37,7 +37,9 @@ impl Fabric for Client {
     }
 
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
-        Some(self.view()?.check_not_deleted(hash, PinId::PERMANENT).is_err())
+        let is_recent = self.has_recent_view();
+        let is_listed = self.view()?.check_not_deleted(hash, PinId::PERMANENT).is_err();
+        (is_listed || is_recent).then_some(is_listed)
     }
 }
 

@@ -54,6 +54,8 @@ impl Sink for Pass {
 }
 
 impl Reader for Pass {
+    const READS_TWICE: bool = true;
+
     fn advance(&mut self, bytes: u64) -> Result {
         self.done += bytes;
         (self.progress)(self.done);

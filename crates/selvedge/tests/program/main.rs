@@ -7,6 +7,7 @@ mod dataset_folders;
 mod datasets;
 mod datasets_over_http;
 mod deploy;
+mod fetches_drawn;
 mod formats;
 mod internet;
 mod live;
