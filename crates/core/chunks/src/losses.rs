@@ -1,7 +1,7 @@
 //! Tells the view of the chunks that have no good copy, and of those that have one again.
 
-use crate::Notice;
 use crate::shared::{Shared, Ticket};
+use crate::{Chunks, Notice};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_store::Presence;
 use selvedge_types::{Cx, Duration, Hash, PinId, Pins, Time, ViewVersion};
@@ -33,6 +33,19 @@ impl Losses {
     }
 }
 
+impl Chunks {
+    /// Asks that the view add `pin` to a chunk that it lists as lost, so that the loss outlasts
+    /// the drop of its other pins.
+    pub fn pin_if_lost(&mut self, name: Hash, pin: PinId) {
+        let Shared { seat: Some((view, _)), losses, slots, .. } = &mut self.shared else { return };
+        let (pins, epoch) = (pin.into(), view.slot(name.slot(*slots)).epoch);
+        if view.lost_chunk(&name).is_some_and(|lost| !lost.pins.covers(&pins)) {
+            let sighting = Sighting { name, pins, epoch, is_held: false };
+            losses.untold.entry(name).or_insert(sighting);
+        }
+    }
+}
+
 impl Shared {
     /// Says whether the view has what this peer has found of `name` in `epoch`, and asks if not.
     pub fn tell(&mut self, name: Hash, epoch: ViewVersion, is_held: bool) -> bool {
@@ -56,6 +69,10 @@ impl Shared {
         (losses.has_asked, losses.look_at) = (false, None);
         let Some((view, me)) = seat else { return losses.untold.clear() };
         losses.untold.retain(|_, sighting| view.needs_sighting(*me, sighting));
+        // A pin that was to be added to an entry must not make another.
+        losses.untold.retain(|name, _| {
+            view.lost_chunk(name).is_some() || matches!(store.pins(name), Ok(Some(_)))
+        });
         store.set_listed(listed_in(view));
         losses.look_at = (!store.listed().is_empty()).then_some(cx.now);
         // A restart would find the bad bytes of an accepted loss again. Until now they were kept, in

@@ -11,16 +11,19 @@
 //! | `read` | Looking up, listing and reading |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
+//! | `audit`, `distinct` | Pinning and counting all of a tree, for that role |
 #![no_std]
 
 extern crate alloc;
 
 mod address;
+mod audit;
 mod build;
 pub mod catalog;
 mod cut;
 mod datasets;
 mod described;
+mod distinct;
 mod error;
 mod files;
 mod keys;
@@ -32,6 +35,7 @@ mod survey;
 mod tree;
 
 pub use address::{Address, check_name};
+pub use audit::Audit;
 pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
 pub use catalog::{Catalog, Dataset, Settings, Version};
 pub use cut::Cuts;

@@ -3,7 +3,7 @@
 //! **No commit is sent until the holders of each of the tree's chunks have said, during this
 //! publication, that they have it under the draft's pin.**
 
-use crate::catalog::{Commit, Draft, LEASE};
+use crate::catalog::{Commit, Draft, LEASE, TRY_AGAIN};
 use crate::page::{Page, join};
 use crate::survey::Survey;
 use crate::{Catalog, Chunk, Datasets, Error, Node, Result, Settings, Store, Version};
@@ -13,7 +13,7 @@ use core::pin::pin;
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::{Stream, TryStreamExt};
 use selvedge_types::file::overlap;
-use selvedge_types::operation::Failure;
+use selvedge_types::operation::{Failure, RoleError};
 use selvedge_types::{Bytes, Duration, Hash};
 
 /// How many chunks are remembered, so that a repeated one is sent once.
@@ -21,6 +21,9 @@ const RECENT: usize = 1 << 18;
 
 /// How often a commit whose outcome is unknown is sent.
 const COMMITS: usize = 6;
+
+/// How often it asks whether the commit of a large tree has ended.
+const LOOK: Duration = Duration::from_millis(500);
 
 /// A tree to publish.
 pub trait Source {
@@ -122,6 +125,11 @@ impl<S: Store> Datasets<S> {
             }
             // The lease ends by itself, and another call would only make the caller wait.
             Error::Fabric(Failure::Unknown(_)) => {}
+            Error::Role(RoleError::Rejected(cause)) if cause.ends_with(TRY_AGAIN) => {
+                drop(self.0.call(catalog.abandon(name.into(), id, 0)).await);
+                let (cause, retry_after) = (cause.clone(), Duration::from_secs(1));
+                return Err(Failure::Refused { cause, retry_after }.into());
+            }
             // What the catalog has refused is of no use to another try.
             Error::Role(_) => drop(self.0.call(catalog.abandon(name.into(), id, added)).await),
             _ => drop(self.0.call(catalog.abandon(name.into(), id, 0)).await),
@@ -206,7 +214,13 @@ impl<S: Store> Datasets<S> {
         let (catalog, mut doubt) = (Catalog::of(&commit.draft.name), None);
         for left in (0..COMMITS).rev() {
             match self.0.call(catalog.commit(commit.clone())).await {
-                Err(Error::Fabric(unknown @ Failure::Unknown(_))) => doubt = Some(unknown),
+                Err(Error::Fabric(unknown @ Failure::Unknown(_))) => {
+                    doubt = Some(unknown);
+                    let Draft { name, id, .. } = &commit.draft;
+                    while self.0.call(catalog.is_committing(name.clone(), *id)).await == Ok(true) {
+                        self.0.wait(LOOK).await?;
+                    }
+                }
                 Err(Error::Fabric(Failure::Refused { retry_after, .. })) if left > 0 => {
                     self.0.wait(retry_after.min(Duration::from_secs(1))).await?;
                 }

@@ -438,6 +438,9 @@ impl DataPlane {
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
         if self.uploads.on_outcome(cx, op) {
             return;
+        } else if self.owners.is_of_audit(op) {
+            let (owners, mut ocx) = self.owners();
+            return owners.on_audited(cx, &mut ocx, op, outcome);
         }
         let result = match outcome {
             Ok(Done::Reply { result, .. }) => Some(result),

@@ -248,7 +248,7 @@ impl Report {
             if health.unlisted_effects > 0 {
                 rows.push(("", format!("and {} more", health.unlisted_effects)));
             }
-            if !health.refused_effects.is_empty() {
+            if health.refused_effects.iter().any(|it| it.role.kind() != "dataset-catalog") {
                 rows.push(("", AFTER_A_RESTORE.into()));
             }
         }

@@ -210,3 +210,31 @@ fn a_new_version_does_not_inherit_what_its_base_has_lost() {
     fabric.publish("obs", &tree, None).unwrap();
     assert_eq!(fabric.read("obs@2").unwrap(), tree);
 }
+
+#[test]
+fn a_commit_is_refused_whichever_chunk_of_its_tree_is_missing() {
+    let tree = draw(1, 12);
+    for (place, hash) in chunks_of(&[&tree]).into_iter().enumerate() {
+        let fabric = Memory::default();
+        fabric.publish("obs", &tree, None).unwrap();
+        let commit = begin_again(&fabric, Some(1));
+        fabric.world().chunks.remove(&hash);
+        fabric.world().lists_losses = place % 2 == 0;
+        let error = now(fabric.call(Catalog::of("obs").commit(commit))).unwrap_err().to_string();
+        assert!(error.contains(&format!("{hash} is not stored")), "{error}");
+        assert_eq!(now(fabric.datasets().resolve("obs", None)).unwrap().version.number, 1);
+    }
+}
+
+#[test]
+fn a_commit_pins_a_tree_that_only_another_pin_keeps() {
+    let (fabric, tree) = (Memory::default(), draw(2, 30));
+    fabric.publish("obs", &draw(1, 3), None).unwrap();
+    let root = fabric.publish("other", &tree, None).unwrap().root;
+    assert_eq!(fabric.world().pins.len(), 2);
+    let commit = Commit { root, ..begin_again(&fabric, None) };
+    now(fabric.call(Catalog::of("obs").commit(commit))).unwrap();
+    now(fabric.datasets().retire("other", 1)).unwrap();
+    fabric.world().pass(5);
+    assert_eq!(fabric.read("obs").unwrap(), tree);
+}

@@ -34,6 +34,8 @@ pub struct Budget {
     pub is_copying: bool,
     /// What the journal of views grows by before it is compacted, besides what the floor covers.
     pub views: u64,
+    /// What roles need to move their chunks to new pins, which is how they free the others.
+    pub repinning: u64,
     /// The size of a role's copy that has just found no room.
     pub refused: Option<u64>,
 }
@@ -52,6 +54,7 @@ impl Default for Budget {
             segment: 0,
             is_copying: false,
             views: 0,
+            repinning: 0,
             refused: None,
         }
     }
@@ -92,7 +95,7 @@ impl Budget {
     /// What chunks must leave free.
     pub fn reserve(&self) -> u64 {
         let base = self.base() + self.segment.saturating_sub(self.base() / 2);
-        let usual = base + self.views + self.checkpoint / 4 + self.left_to_write();
+        let usual = base + self.views + self.repinning + self.checkpoint / 4 + self.left_to_write();
         if self.is_exceeded { usual.max(self.free) } else { usual }
     }
 
@@ -111,15 +114,17 @@ impl Budget {
             false => unclaimed.saturating_sub(self.floor() * 3 / 2),
         };
         // The same chunks take a little more room on one holder than on another.
-        let leeway = if self.is_exceeded { 0 } else { self.base() / 16 };
+        let leeway = if self.is_exceeded { 0 } else { self.base() / 16 + self.repinning };
         Space {
             for_bodies: self.free.saturating_sub(self.reserve()),
             for_repair: self.free.saturating_sub(self.reserve() - leeway),
             for_names,
+            for_pins: for_names.saturating_sub(if self.is_copying { self.segment } else { 0 }),
             for_copies: self.free.saturating_sub(self.left_to_write() + 2 * self.floor()),
             for_deletion: self.free.saturating_sub(self.promised() + self.bottom() / 2),
             is_measured,
             is_short,
+            is_cramped: !self.lets_roles_grow(),
             segment_bytes: self.base() / 2,
         }
     }

@@ -109,6 +109,9 @@ impl LocalStore {
             + self.view.takedowns() * VIEW_BYTES_PER_TAKEDOWN
             + self.view.pins().len() as u64 * VIEW_BYTES_PER_PIN
             + self.view.lost_chunks().len() as u64 * VIEW_BYTES_PER_LOST_CHUNK;
+        if core::mem::take(&mut self.gauge.is_fresh) {
+            budget.repinning = self.chunks.store().room_to_repin(|pin| self.view.is_of_a_role(pin));
+        }
         let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
         let shelves = self.replicas.shelves.traffic();
         let (chunk_bytes, removed_segments) = (

@@ -191,7 +191,7 @@ impl Fabric {
             self.client = Some(Client::new(now, config, &mut out));
         } else {
             let (mut identity, registry) = (identity(node, self.sites), self.registry.clone());
-            identity.versions = registry.versions();
+            (identity.kinds, identity.versions) = (registry.kinds(), registry.versions());
             identity.sole.first_joiner = Some("p1".into());
             identity.sole.may_act_alone = node == 0;
             if self.renamed == Some(node) {

@@ -190,7 +190,7 @@ impl World {
                     Err(refusal) => panic!("a message was refused: {refusal}"),
                 }
             }
-            Effect::CreatePin(_) | Effect::DropPin(_) | Effect::Keep(..) => {
+            Effect::CreatePin(_) | Effect::DropPin(_) | Effect::Keep(..) | Effect::Audit(_) => {
                 Err(selvedge_role::reject("no views here"))
             }
             Effect::Put(bytes) | Effect::PutPinned(_, bytes) => {

@@ -6,6 +6,7 @@
 
 mod cells;
 mod counts;
+mod folding;
 mod foresight;
 mod format;
 mod freeing;
@@ -523,10 +524,7 @@ impl<T> Segments<T> {
         ticket: T,
     ) -> Result<(), Refusal> {
         self.admit(cx.now)?;
-        let deletes = names.iter().all(|(_, pins)| *pins == Pins::TakenDown);
-        let room = if deletes { self.space.for_deletion } else { self.space.for_names };
-        let bytes = names.iter().map(|(name, pins)| self.cost_of_record(name, pins)).sum();
-        self.check_fit(cx, bytes, room)?;
+        self.admit_names(cx, &names)?;
         let is_new = |(name, pins): &&_| {
             *pins != Pins::TakenDown
                 && self.holdings.index.knows(name)

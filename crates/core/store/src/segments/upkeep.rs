@@ -84,6 +84,11 @@ pub(super) struct Upkeep {
     compacts_until: Time,
     /// The most that compacting one segment could take, at the last review.
     pub largest: u64,
+    /// When the next search for a segment to fold may begin, and where.
+    pub folds_at: Time,
+    pub folds_from: Hash,
+    /// Whether the last added pin found no room.
+    pub refuses_pins: bool,
     pub scrub: Scrub,
 }
 
@@ -105,6 +110,9 @@ impl Upkeep {
             copy_bytes: 0,
             compacts_until: Time(0),
             largest: 0,
+            refuses_pins: false,
+            folds_at: Time(0),
+            folds_from: Hash::default(),
             scrub: Scrub::new(),
         }
     }
@@ -224,6 +232,8 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn measure_segments(&mut self) {
+        let found = self.holdings.counts.segments.values_mut().filter(|it| it.charged == 0);
+        found.for_each(|it| it.charged = it.size.max(it.live));
         let segments = self.holdings.counts.segments.values();
         self.upkeep.largest = segments.map(|it| it.copy_bytes(&self.space)).max().unwrap_or(0);
     }
@@ -244,16 +254,24 @@ impl<T> Segments<T> {
         // Copying the records of wanted names takes a seek for each, and their bodies soon replace them.
         let is_refilling = self.wanted_count() >= REFILLING && !space.is_short;
         let most_in_records = self.tuning.segment_names as u64 * 2 * format::OVERHEAD;
+        let folded =
+            matches!(self.upkeep.pass, Pass::Idle).then(|| self.segment_to_fold(cx)).flatten();
+        // Folding leaves dead records, which may be thinly spread.
+        let needs_every_byte = self.upkeep.refuses_pins && space.for_names < LEAST_GAIN / 4;
+        let needs_every_byte = needs_every_byte && space.is_cramped && folded.is_none();
         let counts = &mut self.holdings.counts;
         counts.segments.retain(|&number, segment| {
             let waits = is_refilling && segment.size < segment.live + most_in_records;
-            let is_below = |sixteenths| !waits && segment.live * 16 < segment.size * sixteenths;
+            let needed = segment.needed();
+            let is_below = |sixteenths| !waits && needed * 16 < segment.size * sixteenths;
             let busy = if self.space.is_short { 14 } else { 8 };
             // One that was written when the disk was larger is split, while there is room for that.
             let is_sparse = segment.is_condemned
                 || is_below(if self.upkeep.is_quiet { 15 } else { busy })
-                || is_starved && segment.live + LEAST_GAIN.max(segment.size / 64) < segment.size
-                || lacks_room && segment.live + LEAST_GAIN < segment.size
+                || folded == Some(number)
+                || needs_every_byte && needed < segment.size
+                || is_starved && needed + LEAST_GAIN.max(segment.size / 64) < segment.size
+                || lacks_room && needed + LEAST_GAIN < segment.size
                 || segment.copy_bytes(&space).min(segment.size) / 2 > space.segment_bytes;
             if !is_sparse && is_below(15) {
                 self.upkeep.review_by(cx.now + self.tuning.compact_after.max(QUIET_AGAIN));
@@ -337,7 +355,7 @@ impl<T> Segments<T> {
         // Reviews have passed it over meanwhile.
         if !ok
             || segment.is_condemned
-            || segment.live * 16 < segment.size * 15
+            || segment.needed() * 16 < segment.size * 15
             || segment.names == 0
         {
             self.upkeep.review_by(cx.now + self.tuning.retry * 32);
