@@ -105,6 +105,7 @@ pub fn lock(path: &Path) -> Result<File> {
 }
 
 fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
+    crate::vacated::check(folder)?;
     let label = match fs::read(folder.join(LABEL)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result?,

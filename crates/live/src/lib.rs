@@ -10,9 +10,11 @@ mod disk;
 mod durable;
 mod folder;
 mod host;
+mod marks;
 mod memory;
 mod records;
 mod restored;
+mod vacated;
 #[cfg(test)]
 mod volumes;
 mod watchdog;
@@ -27,6 +29,7 @@ pub use selvedge_links::{
     Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
     TokenDigests, Traffic, delivery, listen,
 };
+pub use vacated::mark_vacated;
 pub use watchdog::start_again;
 
 /// What a launcher of many peers adds to their environment. A peer turns huge pages off by

@@ -8,7 +8,7 @@ mod switch;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
-use crate::restored::Mark;
+use crate::restored::{Mark, last_restore};
 use crate::watchdog;
 use anyhow::{Context, Result, ensure};
 use logbook::Logbook;
@@ -129,7 +129,11 @@ pub fn start(settings: Settings) -> Result<Running> {
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
     let keyring = Arc::new(ProcessKeyring::draw(&credentials)?);
-    let peer = selvedge_types::Hash::of(format!("{fabric}/{name}").as_bytes());
+    let mark = last_restore(folder.path())?;
+    // A restored folder begins another history, and so makes no other folder an old copy.
+    let peer =
+        if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
+    let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
     let restored = Mark::find(folder.path())?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
@@ -190,7 +194,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         fault_switch,
     };
     if let Some(stage) = host.restored.as_ref().and_then(Mark::stage) {
-        host.handle(Input::Restored(stage));
+        host.handle(Input::Restored { stage, mark });
     }
     host.read_faults()?;
     for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {

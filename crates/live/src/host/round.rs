@@ -122,7 +122,8 @@ impl EventLoop {
                 },
                 Arrival::Link { to, event } => Input::Link { to, event },
                 Arrival::AddressTaken(cause) => Input::AddressTaken(cause),
-                Arrival::Removed => Input::Removed,
+                Arrival::Removed(history) if peer.shares(history) => Input::Removed,
+                Arrival::Removed(_) => continue,
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     continue;
@@ -239,6 +240,7 @@ impl EventLoop {
                         .filter(|view| view.version() == *version)
                         .for_each(|view| logbook.describe(view));
                     view.iter().for_each(|view| links.locate(view.clone()));
+                    links.set_history(peer.history());
                     links.ban(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
                 }
                 _ => {}

@@ -9,6 +9,7 @@ mod datasets_over_http;
 mod deploy;
 mod fetches_drawn;
 mod formats;
+mod histories;
 mod internet;
 mod live;
 mod logging;

@@ -43,7 +43,7 @@ impl Membership {
             return Ok(());
         }
         match (envelope.protocol, from) {
-            (Protocol::Follow, _) => self.follower.on_frame(cx, from, envelope, body)?,
+            (Protocol::Follow, _) => self.on_follow(cx, from, envelope, body)?,
             (Protocol::Detector, Endpoint::Peer(_)) => {
                 self.detector.on_frame(cx, from, envelope)?
             }

@@ -5,6 +5,7 @@ mod forgetting;
 mod frames;
 mod grace;
 mod greeting;
+mod histories;
 mod moving;
 mod own_address;
 mod proposing;
@@ -28,6 +29,7 @@ use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use forgetting::Forgetting;
 use greeting::Greetings;
+use histories::Strangers;
 use own_address::OwnAddress;
 use selvedge_detector::Detector;
 use selvedge_types::dating::{OrderId, Stamp};
@@ -88,6 +90,7 @@ pub struct Membership {
     /// How long a quorum took when this peer last called all groups at once.
     brisk_time: Option<Duration>,
     greetings: Greetings,
+    strangers: Strangers,
     forgetting: Forgetting,
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
@@ -147,6 +150,7 @@ impl Membership {
             laggard_at: None,
             brisk_time: None,
             greetings: Greetings::NOT_BEGUN,
+            strangers: Strangers::default(),
             forgetting: Forgetting::default(),
             nudged_at: Time(0),
             reported_at: Time(0),

@@ -24,6 +24,7 @@ mod shelves;
 mod space;
 mod starts;
 mod stops;
+mod strays;
 mod stuck_effects;
 mod takedowns;
 mod transfers;
