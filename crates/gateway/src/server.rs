@@ -171,6 +171,10 @@ impl Acceptor {
                     true => Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await,
                     false => on.answering(routes::answer(gateway, on, request)).await,
                 };
+                reply
+                    .headers_mut()
+                    .entry("cache-control")
+                    .or_insert(HeaderValue::from_static("no-store"));
                 if gateway.is_hogged() {
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
