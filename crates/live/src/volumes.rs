@@ -58,7 +58,11 @@ async fn run(disk: &mut Disk, op: DiskOp) -> DiskReply {
 }
 
 async fn attempt(disk: &mut Disk, op: DiskOp) -> Result<DiskReply, DiskError> {
-    disk.start_on_thread(DiskRequest { tag: DiskTag { area: Area::Chunks, id: 0 }, op });
+    attempt_in(Area::Chunks, disk, op).await
+}
+
+async fn attempt_in(area: Area, disk: &mut Disk, op: DiskOp) -> Result<DiskReply, DiskError> {
+    disk.start_on_thread(DiskRequest { tag: DiskTag { area, id: 0 }, op });
     let done = std::future::poll_fn(|cx| disk.poll(cx).map_or(Poll::Pending, Poll::Ready));
     done.await.result
 }
@@ -127,4 +131,28 @@ async fn a_probe_reaches_the_disk_itself_and_needs_no_room() {
     machine
         .sh("truncate -s 0 a.img; losetup -c $(losetup -nO NAME -j a.img); test -s a/data/OWNER");
     assert!(attempt(&mut disk, DiskOp::Probe).await.is_err());
+}
+
+#[tokio::test]
+async fn a_volume_that_makes_no_more_files_is_full_and_still_takes_journals() {
+    for (folder, fill) in [
+        ("pool/data", "umount pool; mergerfs -o minfreespace=1G $PWD/a pool"),
+        ("a/data", "cd a; seq $(df --output=iavail . | tail -1) | xargs touch"),
+    ] {
+        let Some(machine) = Machine::new() else { return };
+        let free = async |disk: &mut Disk| match run(disk, DiskOp::Survey).await {
+            DiskReply::Space { free, .. } => free >> 20,
+            other => panic!("{other:?}"),
+        };
+        assert!(free(&mut machine.start("a/old")).await > 300);
+        machine.sh(&format!("cp -r a/old a/data; {fill}"));
+        let mut disk = machine.start(folder);
+        let make = |name: String| DiskOp::Append { file: name.into(), parts: vec![], sync: true };
+        let mut made = 0;
+        while attempt(&mut disk, make(format!("chunks-{made}"))).await.is_ok() {
+            made += 1;
+        }
+        assert!(made > 0 && free(&mut disk).await < 25);
+        assert!(attempt_in(Area::Views, &mut disk, make("views-1".into())).await.is_ok());
+    }
 }

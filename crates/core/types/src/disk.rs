@@ -163,3 +163,8 @@ impl DiskHealth {
         self.free.saturating_sub(self.reserve)
     }
 }
+
+/// What chunks always leave free of a disk of `total` bytes.
+pub fn base_reserve(total: u64) -> u64 {
+    (total / 16).clamp(1 << 20, 128 << 20).min(total / 2)
+}

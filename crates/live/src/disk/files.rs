@@ -4,11 +4,12 @@ use super::append::{Appender, Bypass};
 use super::ballast::{self, Ballast};
 use super::handles::Handles;
 use super::reading::{self, open_waiting};
+use super::spares;
 use crate::folder::Replaced;
 use lru::LruCache;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use selvedge_types::disk::{Area, DiskError, DiskOp, DiskReply};
+use selvedge_types::disk::{Area, DiskError, DiskOp, DiskReply, base_reserve};
 use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -115,7 +116,11 @@ impl Files {
         }
         let free = self.ballast.survey(space.f_bavail * space.f_frsize);
         let free = if self.switch.full.load(SeqCst) { 0 } else { free };
-        Ok(DiskReply::Space { free, total: space.f_blocks * space.f_frsize })
+        let total = space.f_blocks * space.f_frsize;
+        // With only the reserve left, the core keeps the spare files for starting and freeing.
+        let is_out_of_files = spares::top_up(&self.path).is_err_and(|it| is_full(&it));
+        let free = if is_out_of_files { free.min(base_reserve(total)) } else { free };
+        Ok(DiskReply::Space { free, total })
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(SmolStr, u64)>> {
@@ -125,7 +130,7 @@ impl Files {
             // A listing of everything may meet a volume's `lost+found`.
             let is_wanted = |name: &&str| {
                 name.starts_with(prefix)
-                    && *name != ballast::NAME
+                    && !name.starts_with(ballast::NAME)
                     && !(prefix.is_empty() && entry.path().is_dir())
             };
             if let Some(name) = entry.file_name().to_str().filter(is_wanted) {
@@ -158,6 +163,7 @@ impl Files {
             is_full(error) && self.ballast.give(area, bytes as u64)
         };
         if let Err(error) = appending(&mut self.open, &self.path, name)
+            && !(is_full(&error) && spares::take(&self.path, area, name))
             && !makes_room(&error, 0)
         {
             return Err(error);

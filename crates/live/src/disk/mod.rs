@@ -10,6 +10,7 @@ mod inventory;
 mod probe;
 mod readers;
 mod reading;
+mod spares;
 mod spinning;
 mod stage;
 #[cfg(test)]

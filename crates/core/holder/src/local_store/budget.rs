@@ -63,7 +63,7 @@ impl Default for Budget {
 impl Budget {
     /// The part of the reserve that does not depend on the roles.
     pub fn base(&self) -> u64 {
-        (self.total / 16).clamp(MIB, 128 * MIB).min(self.total / 2)
+        selvedge_types::disk::base_reserve(self.total)
     }
 
     /// What only seals and votes may use.
