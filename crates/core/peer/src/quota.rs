@@ -210,11 +210,13 @@ impl Quota {
     }
 
     /// Lowers the limit towards the size. To shrink at all, the peer needs room to copy what is
-    /// live in a segment, beside a checkpoint.
+    /// live in a segment, beside a checkpoint, which may be as large as the role journal.
     fn tighten(&mut self) {
         if self.limit > self.size {
             let largest = self.lengths.values().copied().max().unwrap_or(0);
-            let needed = self.used + 2 * largest + self.leeway();
+            let roles = self.lengths.iter().filter(|(name, _)| name.starts_with("roles-"));
+            let checkpoint = roles.map(|(_, length)| length).sum::<u64>().max(largest);
+            let needed = self.used + largest + checkpoint + self.leeway();
             self.limit = self.limit.min(needed).max(self.size);
         }
     }
@@ -279,6 +281,20 @@ mod tests {
             run(quota, files, DiskOp::Remove { file: "new".into() });
             assert!(!quota.is_exceeded());
         }
+    }
+
+    #[test]
+    fn a_peer_whose_roles_pass_its_size_has_room_for_their_checkpoint() {
+        let name = |number| SmolStr::from(format!("roles-{number:08}.log"));
+        let mut files = (0..15).map(|number| (name(number), 8 * MIB)).collect();
+        let (quota, files) = (&mut Quota::new(100 * MIB), &mut files);
+        for number in 15..20 {
+            let parts = Vec::from([alloc::vec![0; 6 << 20].into()]);
+            let checkpoint = DiskOp::Append { file: name(number), parts, sync: true };
+            assert_eq!(run(quota, files, checkpoint).result, Ok(DiskReply::Done));
+        }
+        (0..15).for_each(|number| _ = run(quota, files, DiskOp::Remove { file: name(number) }));
+        assert!(!quota.is_exceeded());
     }
 
     #[test]
