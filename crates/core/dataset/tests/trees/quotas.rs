@@ -70,3 +70,20 @@ fn counts_and_quotas_are_exact_under_repeats_retirements_and_overlaps() {
         }
     }
 }
+
+#[test]
+fn a_wrong_count_of_an_earlier_release_mends_itself() {
+    let (fabric, tree) = (Memory::default(), Contents::from([(b"a".into(), noise(1, 2000))]));
+    let size = fabric.publish("obs", &tree, None).unwrap().added;
+    fabric.world().pass(1);
+    for value in fabric.world().roles.values_mut().flat_map(|state| state.values_mut()) {
+        if let Some(json) = str::from_utf8(value).ok().filter(|it| it.starts_with('{')) {
+            let json = json.replace(&format!(":{size}"), ":7");
+            *value = json.replace(r#""is_recounted":true,"#, "").into();
+        }
+    }
+    let used = || now(fabric.datasets().resolve("obs", None)).unwrap().used;
+    assert_eq!(used(), 7);
+    fabric.world().pass(1);
+    assert_eq!(used(), size);
+}
