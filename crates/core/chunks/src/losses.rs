@@ -2,8 +2,9 @@
 
 use crate::shared::{Shared, Ticket};
 use crate::{Chunks, Notice};
-use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_store::Presence;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+use selvedge_store::{Presence, Span};
 use selvedge_types::{Cx, Duration, Hash, PinId, Pins, Time, ViewVersion};
 use selvedge_view::{Sighting, View};
 
@@ -13,6 +14,8 @@ const LOOK: Duration = Duration::from_secs(1);
 const CHECKS: usize = 8;
 /// About how many names and pins one request to the view, or one write, has.
 const BATCH: usize = 2048;
+/// Bytes that sound disks have failed to read for this long are no good copy.
+const UNREADABLE_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Losses {
@@ -25,11 +28,26 @@ pub(crate) struct Losses {
     /// The listed chunks that seem to be here. A restart makes a bad body seem so.
     unchecked: Vec<Hash>,
     checking: usize,
+    /// Since when each of these has been only in bad sectors.
+    unreadable: BTreeMap<Hash, Time>,
+    /// Those that were wanted here when they left the list. That they were once held is no news.
+    pub accepted: BTreeSet<Hash>,
 }
 
 impl Losses {
     pub fn deadline(&self) -> Time {
         self.look_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Forgets what it knew of the chunk's earlier losses.
+    pub fn forget(&mut self, name: &Hash) {
+        self.unreadable.remove(name);
+        self.accepted.remove(name);
+    }
+
+    pub fn forget_all_in(&mut self, span: Span) {
+        self.unreadable.retain(|name, _| !span.contains(name));
+        self.accepted.retain(|name| !span.contains(name));
     }
 }
 
@@ -63,6 +81,19 @@ impl Shared {
         config.epoch == epoch && config.has_member(*me)
     }
 
+    /// Whether the view lists the chunk as lost.
+    pub fn is_listed(&self, name: &Hash) -> bool {
+        self.seat.as_ref().is_some_and(|(view, _)| view.may_have_lost(name))
+    }
+
+    /// Lists a chunk whose only copies stay unreadable. They are still tried, and may end that.
+    pub fn on_unreadable(&mut self, cx: &mut Cx, name: Hash, epoch: ViewVersion) {
+        if cx.now >= *self.losses.unreadable.entry(name).or_insert(cx.now) + UNREADABLE_FOR {
+            cx.mark("mending-lists-unreadable");
+            self.tell(name, epoch, false);
+        }
+    }
+
     /// Call it once the seat has a new view. `before` is the last that it had.
     pub fn follow_losses(&mut self, cx: &mut Cx, before: Option<&View>) {
         let Shared { seat, losses, store, .. } = self;
@@ -79,9 +110,16 @@ impl Shared {
         // case only the reading had gone wrong.
         let Some(before) = before else { return };
         let names = before.lost_chunks().map(|(name, _)| name);
-        names.filter(|name| view.lost_chunk(name).is_none()).for_each(|name| store.erase(name));
+        let unlisted = Vec::from_iter(names.filter(|name| view.lost_chunk(name).is_none()));
         if view.slots_with_unnamed_losses().len() < before.slots_with_unnamed_losses().len() {
             store.erase_all_dead(cx);
+        }
+        for &name in unlisted {
+            if self.losses.unreadable.remove(&name).is_some() {
+                self.losses.accepted.insert(name);
+                self.store.abandon(name);
+            }
+            self.store.erase(&name);
         }
     }
 

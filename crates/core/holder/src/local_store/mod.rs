@@ -29,6 +29,7 @@ mod slots;
 mod trust;
 
 use crate::DataPlaneTuning;
+use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
@@ -66,6 +67,8 @@ pub struct Admitted {
     pub stopped_by: Option<Incarnation>,
     /// From the boot record of the last process that used the folder.
     pub remembered: Option<Remembered>,
+    /// A boot record that the journal of views does not match. It vouches for nothing.
+    pub refuted: Option<Box<Remembered>>,
 }
 
 impl Admitted {
@@ -288,6 +291,11 @@ impl LocalStore {
         // names.
         let mut is_void = self.chunks.was_torn_within(self.replicas.caught_up_chunks);
         let recorded = admitted.remembered.as_ref().map(|it| it.ends.last_segment);
+        let is_older = admitted
+            .remembered
+            .iter()
+            .chain(admitted.refuted.as_deref())
+            .any(|it| !self.has_segments(it));
         let noted = Some(self.replicas.caught_up_chunks);
         let noted = noted.filter(|it| self.chunks.store().found_all(&[it.segment()]));
         let left = self.recovery.ends.iter().flatten().copied().chain(recorded).chain(noted).max();
@@ -309,7 +317,6 @@ impl LocalStore {
         if is_cut || lacks_listed || lacks_recorded && !self.is_restored {
             self.replicas.bereft.extend(self.view.slots_needing(me));
         }
-        self.replicas.bereft_slots().for_each(|slot| self.chunks.mark_bereft(slot));
         if lacks_listed {
             cx.mark("slots-lack-segments");
             cx.warn(
@@ -333,6 +340,9 @@ impl LocalStore {
         let member = self.view.member(me);
         let (since, wiped) = member.map(|it| (it.admitted, it.wiped)).unwrap_or_default();
         self.replicas.wiped = wiped;
+        if (is_void || is_older) && !self.is_restored {
+            self.replicas.note_lost_bodies(self.view.slots_needing(me));
+        }
         if trust_level == TrustLevel::Blank {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
@@ -340,6 +350,9 @@ impl LocalStore {
         } else if is_void {
             self.replicas.forget_caught_up(false);
         }
+        let has_lost =
+            |&slot: &SlotId| self.replicas.is_blank(slot) || self.replicas.is_bereft(slot);
+        self.view.slots_needing(me).filter(has_lost).for_each(|slot| self.chunks.mark_bereft(slot));
         if is_void || self.chunks_opened == Some(TrustLevel::Blank) {
             self.blank_at = Some(self.replicas.journal.last());
         } else {

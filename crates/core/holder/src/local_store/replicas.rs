@@ -75,7 +75,8 @@ pub struct Replicas {
     pub(super) blank: bool,
     /// The slots that needed it when a start missed segments, until each is recorded as caught up.
     pub(super) bereft: BTreeSet<SlotId>,
-    /// The losses of the holders whose places it has taken, for as long.
+    /// The losses of the holders whose places it has taken, for as long. An entry that names nobody
+    /// is for a disk that was found to be older, which may have had any body.
     pub(super) inherited: BTreeMap<SlotId, Losers>,
     /// The last view that admitted this peer with a blank disk, which no crash can erase.
     pub(super) wiped: ViewVersion,
@@ -196,6 +197,16 @@ impl Replicas {
     pub fn losers(&self, slot: SlotId, me: PeerId) -> Losers {
         let own = if self.bereft.contains(&slot) { Losers::One(me) } else { Losers::Nobody };
         own.and(self.inherited.get(&slot).copied().unwrap_or_default())
+    }
+
+    /// Records that the disk may have had bodies of `slots` that it now lacks.
+    pub(super) fn note_lost_bodies(&mut self, slots: impl Iterator<Item = SlotId>) {
+        for slot in slots {
+            if !self.is_bereft(slot) && !self.is_blank(slot) {
+                self.inherited.insert(slot, Losers::Nobody);
+                self.write(&Entry::Bereft(slot));
+            }
+        }
     }
 
     /// Records that this holds of the holder whose place the peer takes.

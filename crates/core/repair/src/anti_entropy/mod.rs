@@ -598,13 +598,15 @@ impl AntiEntropy {
         let came_late = move |held: &Slot| {
             held.config.is_quorum(|peer| since(peer) < store.me().and_then(since))
         };
+        let is_new =
+            |held: &Slot| self.initial_rounds.is_some() && held.caught_up_in == ViewVersion(0);
         let slots = store.slots.iter().filter(|(_, held)| !held.has_gathered());
         let slots = slots.filter(move |(slot, held)| match self.rounds.get(slot) {
             Some(round) => {
                 (held.has_loss() || round.retries > 0 || came_late(held))
                     && round.sources.iter().any(is_open)
             }
-            None => held.has_loss(),
+            None => held.has_loss() || is_new(held) && came_late(held),
         });
         let is_holder =
             |held: &Slot| store.me().is_some_and(|me| held.config.holders.contains(&me));

@@ -117,6 +117,11 @@ impl<T> Segments<T> {
         self.holdings.erasing.insert(fingerprint(name));
     }
 
+    /// Stops trying to read a body that could not be.
+    pub fn abandon(&mut self, name: Hash) {
+        self.holdings.stop_salvaging(name, |place| place.body.is_some());
+    }
+
     /// Rewrites every segment that has dead bytes, when it is not known what has been taken down.
     pub fn erase_all_dead(&mut self, cx: &mut Cx) {
         for segment in self.holdings.counts.segments.values_mut() {

@@ -73,7 +73,8 @@ impl Holdings {
         self.index.set(new);
         let Some(old) = old else { return };
         self.counts.count(&old, &self.index.labels, -1);
-        if old.size().is_some() && old.place() != new.place() {
+        // A record that says that a body went bad counts as its bytes do.
+        if (old.size().is_some() || old.was_held()) && old.place() != new.place() {
             self.counts.bury(&old.name, old.place().segment);
         }
         // A rebuilt entry that has yet to be counted may have it.
@@ -175,7 +176,7 @@ impl Holdings {
         from.take_while(move |(other, _)| *other == name).map(|&(_, place)| place)
     }
 
-    fn stop_salvaging(&mut self, name: Hash, is_needless: impl Fn(&Place) -> bool) {
+    pub fn stop_salvaging(&mut self, name: Hash, is_needless: impl Fn(&Place) -> bool) {
         for place in self.salvaged(name).filter(is_needless).collect::<Vec<_>>() {
             self.salvage.remove(&(name, place));
         }

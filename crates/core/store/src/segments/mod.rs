@@ -6,6 +6,7 @@
 
 mod cells;
 mod counts;
+mod damage;
 mod folding;
 mod foresight;
 mod format;
@@ -242,6 +243,8 @@ pub struct Segments<T> {
     /// No file is finalised or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
     keeps_segments: bool,
+    /// The segments in which something has been found bad, until their files are gone.
+    damaged: BTreeSet<u32>,
     /// Nothing is written until it is known which numbers are free.
     awaits_numbers: bool,
     holdings: Holdings,
@@ -296,6 +299,7 @@ impl<T> Segments<T> {
             unmarked: Unmarked::default(),
             keeps_evidence: false,
             keeps_segments: false,
+            damaged: BTreeSet::new(),
             awaits_numbers: false,
             holdings,
             loads: Loads::new(),
@@ -690,7 +694,8 @@ impl<T> Segments<T> {
                 self.holdings.counts.segments.entry(segment).or_default().is_condemned = true;
                 self.upkeep.review_by(cx.now + self.tuning.retry * 32);
             }
-            (Job::RemoveData(_), Ok(_)) => {
+            (Job::RemoveData(segment), Ok(_)) => {
+                self.damaged.remove(&segment);
                 self.upkeep.on_removed();
                 self.removed += 1;
             }

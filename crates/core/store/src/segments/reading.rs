@@ -263,6 +263,7 @@ impl<T> Segments<T> {
         }
         if held {
             cx.mark("segment-rot");
+            self.on_damaged(cx.now, place.segment, error.is_some());
             self.rotten += 1;
             if self.rotten.is_power_of_two() {
                 let why = error.unwrap_or(DiskError::Failed("it does not match its name".into()));

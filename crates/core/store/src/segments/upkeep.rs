@@ -207,6 +207,9 @@ impl<T> Segments<T> {
 
     /// Takes the list of a segment that is to be scrubbed or compacted.
     pub(super) fn on_toured(&mut self, cx: &mut Cx, scan: Scan, ok: bool) {
+        if scan.visitor == Visitor::Scrub && !scan.proves_last {
+            return self.on_lists_checked(cx.now, scan, ok);
+        }
         let segment = self.holdings.counts.segments.get(&scan.segment);
         let has_all =
             scan.index_size.is_some() || segment.is_some_and(|it| it.is_covered_by(&scan));
@@ -223,7 +226,21 @@ impl<T> Segments<T> {
             segment.finalising = Finalising::Due(scan.proven.clone());
             upkeep.review_by(cx.now);
         }
+        let number = scan.segment;
         upkeep.scrub.tour.on_scanned(scan, is_whole);
+        if ok && !has_all {
+            self.on_damaged(cx.now, number, false);
+        }
+    }
+
+    /// Takes the scrubber's scan of a segment that had no index file.
+    fn on_lists_checked(&mut self, now: Time, scan: Scan, ok: bool) {
+        let is_whole = ok && !scan.is_damaged && Some(scan.sound) >= scan.data_size;
+        if !is_whole {
+            self.on_damaged(now, scan.segment, !ok);
+        }
+        self.upkeep.stirred = true;
+        self.upkeep.scrub.tour.on_scanned(scan, is_whole);
     }
 
     /// Whether compaction is using the [room](Segments::room_to_compact) that is kept for it.
@@ -259,6 +276,7 @@ impl<T> Segments<T> {
         // Folding leaves dead records, which may be thinly spread.
         let needs_every_byte = self.upkeep.refuses_pins && space.for_names < LEAST_GAIN / 4;
         let needs_every_byte = needs_every_byte && space.is_cramped && folded.is_none();
+        let replaces_damaged = self.replaces_damaged(cx.now);
         let counts = &mut self.holdings.counts;
         counts.segments.retain(|&number, segment| {
             let waits = is_refilling && segment.size < segment.live + most_in_records;
@@ -267,6 +285,7 @@ impl<T> Segments<T> {
             let busy = if self.space.is_short { 14 } else { 8 };
             // One that was written when the disk was larger is split, while there is room for that.
             let is_sparse = segment.is_condemned
+                || replaces_damaged && self.damaged.contains(&number)
                 || is_below(if self.upkeep.is_quiet { 15 } else { busy })
                 || folded == Some(number)
                 || needs_every_byte && needed < segment.size
@@ -277,7 +296,7 @@ impl<T> Segments<T> {
                 self.upkeep.review_by(cx.now + self.tuning.compact_after.max(QUIET_AGAIN));
             }
             if number == self.writer.segment {
-                if !is_sparse {
+                if !is_sparse && !self.damaged.contains(&number) {
                     return true;
                 } else if self.writer.since.is_some() {
                     self.writer.ends_segment = true;
