@@ -32,4 +32,6 @@ The calls of a walk that the last release left behind replay and end, and nothin
 
 **Wrong guesses.** Folding first began as soon as there was a record to fold. It held new pins up, so each round moved a few hundred chunks, and a fabric that the last release had wedged moved 13,000 of 88,000 in 400 s. It now waits until pins have no room or stop coming, and that fabric frees in 15 s.
 
+At ten times that size, with a million chunks on each peer, it freed in 177 s. But one holder had been folding while the other two took the last pins. A full holder frees without waiting to catch up, so it let about 30,000 third copies go, and had no room to fetch them again. Wanted bodies that don't fit now bring folding about too.
+
 At first a count passed over a lost page. Its version then used 0 bytes, so retiring it began no walk for a day. Such a version now keeps its recorded size.

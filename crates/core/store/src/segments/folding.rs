@@ -20,16 +20,22 @@ impl<T> Segments<T> {
         self.upkeep.folds_at =
             if fits.is_ok() { cx.now + self.tuning.compact_after } else { cx.now };
         self.upkeep.refuses_pins = fits.is_err();
-        if self.space.is_cramped {
-            self.upkeep.review_by(self.upkeep.folds_at + self.tuning.retry);
-        }
+        self.plan_folding(cx);
         fits
     }
 
-    /// If space is that short, a segment with many bodies whose pins are recorded elsewhere.
+    /// Has the segments reviewed once the names that are on their way may have made it worthwhile.
+    pub(super) fn plan_folding(&mut self, cx: &Cx) {
+        if self.space.is_cramped || self.is_short() {
+            self.upkeep.review_by(self.upkeep.folds_at.max(cx.now) + self.tuning.retry * 8);
+        }
+    }
+
+    /// If roles or wanted bodies have no room, a segment with many bodies whose pins are recorded elsewhere.
     pub(super) fn segment_to_fold(&mut self, cx: &mut Cx) -> Option<u32> {
+        let is_needed = self.space.is_cramped || self.is_short() && self.wanted_count() > 0;
         let (index, tally) = (&mut self.holdings.index, &self.holdings.counts.tally);
-        if !self.space.is_cramped
+        if !is_needed
             || !tally.uses().any(|(id, it)| it.chunks > 0 && index.labels.get(id).segment.is_some())
         {
             return None;

@@ -75,6 +75,7 @@ impl<T> Segments<T> {
         } else if names.iter().any(|(name, _)| is_held(name)) {
             self.admit_pins(cx, bytes)
         } else {
+            self.plan_folding(cx);
             self.check_fit(cx, bytes, self.space.for_names)
         }
     }

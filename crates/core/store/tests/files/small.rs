@@ -84,3 +84,22 @@ fn any_number_of_chunks_moves_to_new_pins_in_room_for_a_tenth_of_their_records()
     rig.wait(MINUTE);
     assert_eq!(rig.store.use_by_pin()[&PinId(3)].chunks, 5000);
 }
+
+#[test]
+fn records_of_added_pins_make_way_for_a_body_that_is_wanted() {
+    let mut rig = with_pins(Tuning { segment_names: 200, ..Tuning::default() }, 1..=2);
+    let sizes = [1, 2].map(|pin| {
+        for number in 0..400u64 {
+            let body = Bytes::from(number.to_le_bytes().repeat(100));
+            rig.store.put(&mut rig.bench.cx(), Hash::of(&body), PinId(pin), body, number).unwrap();
+        }
+        rig.wait(MINUTE);
+        rig.store.stats().disk_bytes
+    });
+    rig.store.set_space(Space { for_bodies: 0, for_repair: 0, is_short: true, ..Space::AMPLE });
+    rig.wait(MINUTE);
+    assert_eq!(rig.store.stats().disk_bytes, sizes[1]);
+    rig.store.want(&mut rig.bench.cx(), vec![(Hash::of(b"far"), PinId(2).into())], 0).unwrap();
+    rig.wait(MINUTE);
+    assert!(rig.store.stats().disk_bytes < sizes[0].midpoint(sizes[1]));
+}
