@@ -12,6 +12,6 @@ The idea is from `0d25851f`. Its publisher asked only about changes, and its hol
 
 **Tests.** `a_commit_is_refused_whichever_chunk_of_its_tree_is_missing` and `a_commit_pins_a_tree_that_only_another_pin_keeps`. The test of malformed pages used to publish them. It now expects a refusal, and forges a kept version's page instead.
 
-**Cost.** One more request for each chunk of a publication, for which each holder reads the body, and a read of each page.
+**Cost.** One more request for each chunk of a publication, for which each holder reads the body, and a read of each page. On three peers and two shared cores, a first publication of 20,000 small files took 2.2 to 3.0 s against 1.2 to 1.4 s, and one of 500 MB 2.4 to 4.2 s against 1.7 to 2.0 s. The new program was a development build, and the old a release.
 
 **Not checked.** The totals and sizes that a hand-made page claims. Readers find a wrong size.

@@ -156,3 +156,22 @@ async fn a_volume_that_makes_no_more_files_is_full_and_still_takes_journals() {
         assert!(attempt_in(Area::Views, &mut disk, make("views-1".into())).await.is_ok());
     }
 }
+
+#[tokio::test]
+async fn known_issue_a_pool_that_stays_full_runs_out_of_spare_files() {
+    let Some(machine) = Machine::new() else { return };
+    run(&mut machine.start("a/old"), DiskOp::Survey).await;
+    machine.sh("cp -r a/old a/data; umount pool; mergerfs -o minfreespace=1G $PWD/a pool");
+    let mut disk = machine.start("pool/data");
+    for _ in 0..100 {
+        let make = DiskOp::Append { file: "views-1".into(), parts: vec![], sync: true };
+        if attempt_in(Area::Views, &mut disk, make).await == Err(DiskError::Full) {
+            return;
+        }
+        attempt_in(Area::Views, &mut disk, DiskOp::Remove { file: "views-1".into() })
+            .await
+            .unwrap();
+    }
+    // Without root it does nothing, so it can't be marked as one that should panic.
+    panic!("the known issue is fixed");
+}

@@ -298,6 +298,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the checkpoint does not fit")]
+    fn known_issue_roles_that_just_fit_a_lowered_size_have_no_room_for_their_checkpoint() {
+        let name = |number| SmolStr::from(format!("roles-{number:08}.log"));
+        let mut files = (0..15).map(|number| (name(number), 6 * MIB)).collect();
+        let done = run(&mut Quota::new(100 * MIB), &mut files, append(30 * MIB));
+        assert_ne!(done.result, Err(DiskError::Full), "the checkpoint does not fit");
+    }
+
+    #[test]
+    #[should_panic(expected = "the folder has passed its size")]
+    fn known_issue_a_folder_that_just_fits_a_lowered_size_may_pass_it_for_a_while() {
+        let mut files = [("chunks-000000001.seg".into(), 40 * MIB)].into();
+        run(&mut Quota::new(64 * MIB), &mut files, append(30 * MIB));
+        assert!(files.values().sum::<u64>() <= 64 * MIB, "the folder has passed its size");
+    }
+
+    #[test]
     fn a_peer_that_starts_past_its_size_has_room_to_compact_until_it_fits() {
         let mut files = (0..25).map(|number| (format!("{number}").into(), 4 * MIB)).collect();
         let (quota, files) = (&mut Quota::new(64 * MIB), &mut files);
