@@ -15,6 +15,6 @@ A round now notes a member that has said so for 3 s, and `can_do_without` decide
 | Skip any one holder, since everything is on two disks | The other disk may be a missing holder's that was rolled back, and read errors may pass |
 | Prove from the filters in memory that its names are among the asker's | One false match or unfinished write spoils the sum |
 
-If a disk dies before anybody has heard it since the refill, the slot still waits for it or for `declare-lost`, and `status` names it.
+If a disk dies before anybody has heard it since the refill, the slot still waits for it or for `declare-lost`, and `status` names it. The missing holders have all that it acknowledged, but nothing shows yet that they have forgotten nothing. `known_issue_a_refilled_slot_waits_for_a_survivor_that_cannot_list_its_names` shows that. It was briefly an ordinary scenario, whose eight seeds had passed by luck.
 
-The tests are `an_order_ends_the_wait_for_names_that_a_dead_disk_cannot_list` and the scenarios `only-a-returning-holder-hears-the-survivor` and `*-cannot-list-its-names`. Of the latter's 24 seeds, 21 fail on `5c587b5d`. A first rule asked that all other holders be trusted, and harsh seed 750773167 failed under it: only the returning holder had heard the survivor. Such a round must also ask the others again, or it never learns that one has caught up.
+The tests are `an_order_ends_the_wait_for_names_that_a_dead_disk_cannot_list` and the scenarios `*-cannot-list-its-names`. Of the latter's 24 seeds, 21 fail on `5c587b5d`. A first rule asked that all other holders be trusted, and harsh seed 750773167 failed under it: only the returning holder had heard the survivor. Such a round must also ask the others again, or it never learns that one has caught up.
