@@ -6,6 +6,8 @@
 
 **Cause.** Reads kept their handles to the dead mount, also after errors.
 
-**Fix.** A failed read closes its handle. A new mount is [a swapped folder](swapped-folder-got-no-writes.md), so the peer starts again on it, and that entry's tests cover it.
+**Fix.** A failed read closes its handle. A new mount is [a swapped folder](swapped-folder-got-no-writes.md), so the peer starts again on it.
+
+**Test.** `a_disk_that_comes_back_as_a_new_mount_takes_no_write_from_this_start`.
 
 **Cost.** One `open` after each failed read.

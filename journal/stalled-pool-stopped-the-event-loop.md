@@ -8,4 +8,6 @@
 
 **Fix.** The loop asks only after the read has succeeded. FUSE refuses a read that may not wait, so it is asked nothing else. That needs no list of file systems.
 
+**Test.** `a_read_from_a_stalled_pool_does_not_hold_its_caller`.
+
 **Cost.** None.

@@ -175,3 +175,39 @@ async fn known_issue_a_pool_that_stays_full_runs_out_of_spare_files() {
     // Without root it does nothing, so it can't be marked as one that should panic.
     panic!("the known issue is fixed");
 }
+
+#[tokio::test]
+async fn a_disk_that_comes_back_as_a_new_mount_takes_no_write_from_this_start() {
+    let Some(machine) = Machine::new() else { return };
+    let mut disk = machine.start("a/data");
+    let append = || DiskOp::Append { file: "f".into(), parts: vec!["x".into()], sync: true };
+    run(&mut disk, append()).await;
+    machine.sh("cp a.img new.img; umount -l a; mount -o loop new.img a");
+    assert!(attempt(&mut disk, append()).await.is_err() && disk.is_replaced());
+}
+
+#[tokio::test]
+async fn a_read_from_a_stalled_pool_does_not_hold_its_caller() {
+    let Some(machine) = Machine::new() else { return };
+    machine.sh("umount pool");
+    let mut pool = Command::new("mergerfs");
+    pool.args(["-f", "-o", "minfreespace=1M,cache.attr=0"]);
+    let mut pool = pool.args(["a", "pool"].map(|it| machine.path(it))).spawn().unwrap();
+    machine.sh("timeout 60 sh -c 'until mountpoint -q pool; do sleep 0.05; done'");
+    let mut disk = machine.start("pool/data");
+    let read = DiskOp::Read { file: "f".into(), offset: 0, len: 1 };
+    run(&mut disk, DiskOp::Append { file: "f".into(), parts: vec!["x".into()], sync: true }).await;
+    run(&mut disk, read.clone()).await;
+
+    let id = pool.id();
+    machine.sh(&format!(
+        "kill -STOP {id}; while grep -h ^State /proc/{id}/task/*/status | grep -qv stopped; do :; done"
+    ));
+    let (returned, wait) = std::sync::mpsc::channel();
+    let request = DiskRequest { tag: DiskTag { area: Area::Chunks, id: 0 }, op: read };
+    std::thread::spawn(move || returned.send(disk.submit(request)));
+    let result = wait.recv_timeout(std::time::Duration::from_secs(10));
+    pool.kill().unwrap();
+    pool.wait().unwrap();
+    assert_eq!(result, Ok(None));
+}

@@ -43,7 +43,8 @@ pub struct Files {
     open: LruCache<SmolStr, Appending>,
     /// How much of each file with unsynced bytes is safe.
     unsynced: BTreeMap<SmolStr, u64>,
-    /// After a failed sync the kernel may drop the pages and report success the next time.
+    /// After a failed sync the kernel may drop the pages and report success the next time. An empty
+    /// file has none to drop.
     poisoned: BTreeSet<SmolStr>,
     /// Whether another file has taken the path of one that is open.
     pub is_replaced: bool,
@@ -187,7 +188,7 @@ impl Files {
     fn sync(&mut self, name: &SmolStr) -> io::Result<()> {
         self.check_power()?;
         let open = appending(&mut self.open, &self.path, name)?;
-        if !self.poisoned.insert(name.clone()) {
+        if open.appender.length > 0 && !self.poisoned.insert(name.clone()) {
             return Err(io::Error::other("an earlier sync of this file failed"));
         }
         if self.rng.below(1_000_000) < self.switch.failing_sync_ppm.load(SeqCst).into() {
