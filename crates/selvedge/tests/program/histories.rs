@@ -88,3 +88,34 @@ fn a_missed_host_is_refused_and_ends_no_peer_that_it_saw_removed() {
     fabric.restart(0);
     await_ready(&fabric, 0..4);
 }
+
+#[test]
+fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    let publish = |fabric: &Fabric, text: &str| -> u64 {
+        fs::write(fabric.path("tree/a"), text).unwrap();
+        let said = fabric.run(&["dataset", "publish", "obs", "tree"]).stdout;
+        let name = str::from_utf8(&said).unwrap().split_whitespace().next().unwrap();
+        assert!(fabric.run(&["dataset", "fetch", name, text]).status.success());
+        assert_eq!(fs::read_to_string(fabric.path(text).join("a")).unwrap(), text);
+        name.strip_prefix("obs@").unwrap().parse().unwrap()
+    };
+    assert_eq!(publish(&fabric, "first"), 1);
+    fabric.stop(0);
+    shell(&fabric, 0, BACK_UP);
+    start(&mut fabric, 0..1);
+    let mut forgotten = publish(&fabric, "second");
+    assert_eq!(forgotten, 2);
+    for text in ["third", "fourth"] {
+        fabric.stop(0);
+        shell(&fabric, 0, &format!("{RESTORE}; rm -r $1.old"));
+        // A skip counts quarters of a second.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        start(&mut fabric, 0..1);
+        let number = publish(&fabric, text);
+        assert!(number > forgotten, "{number} follows {forgotten}");
+        forgotten = publish(&fabric, &text.repeat(2));
+        assert_eq!(forgotten, number + 1);
+    }
+}

@@ -6,6 +6,9 @@ use crate::distinct::MOST_BYTES;
 use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
 
+/// A restore skips so many of a dataset's numbers with each view, and so thousands for each second.
+const NUMBERS_PER_VIEW: u64 = 1000;
+
 /// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
 const MOST_RETIRED: u64 = 4096;
 
@@ -61,6 +64,7 @@ impl Catalog {
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
         record.apply(settings);
         let added = added.min(MOST_BYTES);
+        record.last = record.last.max(cx.restored_in() * NUMBERS_PER_VIEW);
         (record.last, record.versions) = (record.last + 1, record.versions + 1);
         self.recount(&mut record, 0, added);
 

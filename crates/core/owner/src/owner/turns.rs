@@ -259,7 +259,8 @@ impl Activation {
             self.ask_about_memory(cx, store);
         }
         let steady_ms = (cx.now - Time(0)).as_millis() as u64;
-        let machine = Machine { steady_ms, has_memory, process: self.process };
+        let history = cx.sender.history;
+        let machine = Machine { steady_ms, has_memory, history, process: self.process };
         let (state, env) = self.prepare(cx, store);
         shared.registry.turn_on(machine, &state, &env, input)
     }
