@@ -144,7 +144,7 @@ pub enum Operation {
     /// Gives an order, and ends once a view has it.
     Order(Order),
     /// The same for an order that the operator gave `waited` ago, as before a command connected.
-    /// A declared loss gives up nothing that was lost since then.
+    /// Its time runs from then, and a declared loss gives up nothing that was lost since.
     LateOrder {
         /// The order.
         order: Order,

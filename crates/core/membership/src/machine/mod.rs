@@ -229,14 +229,14 @@ impl Membership {
     /// before each input.
     pub fn check_clocks(&mut self, cx: &mut Cx) -> Option<Duration> {
         if self.waking.on_input(cx.now, cx.wall_ms) {
-            self.pending.forget_losses(cx.now);
+            self.pending.forget_orders(cx.now);
         }
         if self.is_halted { None } else { self.detector.check_clocks(cx) }
     }
 
-    /// Whether an input may have waited through a pause, so that a declared loss must not be taken.
-    pub fn has_just_woken(&self, now: Time) -> bool {
-        self.waking.has_just_woken(now)
+    /// The length of a pause that an input may have waited through.
+    pub fn recent_pause(&self, now: Time) -> Option<Duration> {
+        self.waking.recent_pause(now)
     }
 
     /// What this machine's overload may add to an exchange with another peer.
@@ -321,9 +321,13 @@ impl Membership {
         self.pending.declared.of_order(id)
     }
 
-    /// What another process needs to date an order on this one's clock.
+    /// What another process needs to date an order on this one's clock. A clock that may have stood
+    /// still counts as another.
     pub fn stamp(&self, now: Time) -> Stamp {
-        Stamp { clock: self.presence.incarnation, at: now }
+        Stamp {
+            clock: Incarnation(self.presence.incarnation.0.wrapping_add(self.waking.sleeps)),
+            at: now,
+        }
     }
 
     /// Asks for an order that a caller gave no sooner than `given`, for as long as a caller waits.

@@ -11,6 +11,7 @@ mod full_slots;
 mod healing;
 mod health;
 mod late_answers;
+mod late_orders;
 mod leftovers;
 mod limits;
 mod lost_chunks;
