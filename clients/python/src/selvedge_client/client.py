@@ -103,7 +103,9 @@ class Client:
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
         path = f"/v1/roles/{_role_path(role)}/{segment(method)}"
         with self._keys.next() if key is None else nullcontext(key) as sent:
-            return self._transport.request("POST", path, answers.reply, body, key=sent)
+            return self._transport.request(
+                "POST", path, answers.reply, body, key=sent, is_stamped=method.startswith("$")
+            )
 
     def roles(self, kind: str | None = None) -> Iterator[dict[str, Any]]:
         """Yields the roles that have state, in order of address."""
@@ -188,7 +190,9 @@ class Client:
         return self._transport.request("GET", path, lambda it: answers.chunk(it, name))
 
     def _ask(self, method: str, path: str, *keys: str, **echoed: object) -> dict[str, Any]:
-        return self._transport.request(method, path, lambda it: answers.fields(it, *keys, **echoed))
+        return self._transport.request(
+            method, path, lambda it: answers.fields(it, *keys, **echoed), is_stamped=method != "GET"
+        )
 
 
 def _pinned(path: str, pin: int | None) -> str:

@@ -6,12 +6,14 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import unquote_to_bytes, urlencode
 
 from blake3 import blake3
+from urllib3 import BaseHTTPResponse
 
 from . import answers
 from .archive import Archive, Tree, UnreadableError
@@ -63,14 +65,17 @@ class Datasets:
         """Makes a folder, or a mapping of paths to bytes, the next version. Gives its number."""
         archive = Archive(tree)
         try:
-            answer = self._transport.request(
-                "POST",
-                _changing(name, keep=keep, public=public, quota=quota),
-                lambda it: answers.fields(
-                    it, "version", name=name, files=archive.files, bytes=archive.size
+            answer = self._change(
+                name,
+                lambda revision: self._transport.request(
+                    "POST",
+                    _changing(name, keep=keep, public=public, quota=quota, revision=revision),
+                    lambda it: answers.fields(
+                        it, "version", name=name, files=archive.files, bytes=archive.size
+                    ),
+                    archive,
+                    is_harmless=lambda: not archive.has_ended,
                 ),
-                archive,
-                is_harmless=lambda: not archive.has_ended,
             )
         except UnreadableError as local:
             raise local.error from None
@@ -79,12 +84,32 @@ class Datasets:
     def retire(self, name: str, version: int) -> None:
         """Ends a version for good, which frees what no other has."""
         path = f"/v1/datasets/{segment(name)}/{int(version)}"
-        self._transport.request("DELETE", path, lambda it: answers.fields(it, retired=version))
+        self._ask("DELETE", name, lambda revision: f"{path}?revision={revision}", retired=version)
 
     def set(self, name: str, *, public: bool | None = None, quota: int | None = None) -> None:
         """Changes who may read a dataset, or the most bytes that it may use."""
-        path = _changing(name, public=public, quota=quota)
-        self._transport.request("PATCH", path, lambda it: answers.fields(it, name=name))
+        self._ask(
+            "PATCH", name, lambda it: _changing(name, public=public, quota=quota, revision=it)
+        )
+
+    def _ask(self, method: str, name: str, path: Callable[[int], str], **echoed: object) -> None:
+        def read(response: BaseHTTPResponse) -> None:
+            answers.fields(response, name=name, **echoed)
+
+        self._change(
+            name, lambda it: self._transport.request(method, path(it), read, is_stamped=True)
+        )
+
+    def _change(self, name: str, send: Callable[[int], T]) -> T:
+        """Sends a change with the dataset's revision, so that any later change ends a lost try."""
+        path, read = f"/v1/datasets/{segment(name)}", partial(answers.fields, name=name)
+        while True:
+            newest = self._transport.request("GET", path, lambda it: read(it, "revision"))
+            try:
+                return send(newest["revision"])
+            except RequestError as error:
+                if error.code != "precondition_failed":
+                    raise
 
     def list(self) -> Iterator[dict[str, Any]]:
         """Yields each dataset at its latest version."""

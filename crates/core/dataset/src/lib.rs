@@ -37,7 +37,7 @@ mod tree;
 pub use address::{Address, check_name};
 pub use audit::Audit;
 pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
-pub use catalog::{Catalog, Dataset, Settings, Version};
+pub use catalog::{Basis, Catalog, Dataset, OUTDATED, Settings, Version};
 pub use cut::Cuts;
 pub use datasets::Datasets;
 pub use described::{Described, escape};

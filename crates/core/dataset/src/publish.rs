@@ -6,15 +6,16 @@
 use crate::catalog::{Commit, Draft, LEASE, TRY_AGAIN};
 use crate::page::{Page, join};
 use crate::survey::Survey;
-use crate::{Catalog, Chunk, Datasets, Error, Node, Result, Settings, Store, Version};
+use crate::{Catalog, Chunk, Datasets, Error, Fabric, Node, Result, Settings, Store, Version};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
 use core::future::ready;
 use core::pin::pin;
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::{Stream, TryStreamExt};
+use selvedge_role::Call;
 use selvedge_types::file::overlap;
-use selvedge_types::operation::{Failure, RoleError};
-use selvedge_types::{Bytes, Duration, Hash};
+use selvedge_types::operation::{Failure, Operation, RoleError};
+use selvedge_types::{Bytes, Duration, Hash, SmolStr};
 
 /// How many chunks are remembered, so that a repeated one is sent once.
 const RECENT: usize = 1 << 18;
@@ -84,6 +85,37 @@ pub struct Options {
     pub settings: Settings,
 }
 
+impl Options {
+    fn begin(&self, name: &str) -> Result<Call<Draft>> {
+        crate::check_name(name)?;
+        if self.keep == Some(0) {
+            return Err(Error::Invalid("keep at least 1 version".into()));
+        }
+        Ok(Catalog::of(name).begin(name.into()))
+    }
+}
+
+impl<F: Fabric> Datasets<F> {
+    /// Like [`Datasets::publish`], but publications with the same `key` count as one.
+    pub async fn publish_once(
+        &self,
+        name: &str,
+        source: impl Source,
+        options: Options,
+        key: SmolStr,
+    ) -> Result<Version> {
+        let (invocation, key) = (options.begin(name)?.into_invocation()?, Some(key));
+        let draft: Draft =
+            Call::decode_outcome(self.0.execute(Operation::Call { invocation, key }).await)?;
+        let Some(version) = self.0.call(Catalog::of(name).made_from(draft.clone())).await? else {
+            return self.fill(draft, source, options).await;
+        };
+        let is_root = |built| ready(matches!(built, Built::Root(root) if root == version.root));
+        let is_same = source.build().try_any(is_root).await?;
+        is_same.then_some(version).ok_or(RoleError::KeyReused.into())
+    }
+}
+
 impl<S: Store> Datasets<S> {
     /// Makes `source` the next version of `name`. Readers see all of it or none, whatever fails.
     /// After a failure, another call sends only what is still missing.
@@ -93,12 +125,17 @@ impl<S: Store> Datasets<S> {
         source: impl Source,
         options: Options,
     ) -> Result<Version> {
-        crate::check_name(name)?;
-        let Options { keep, settings } = options;
-        if keep == Some(0) {
-            return Err(Error::Invalid("keep at least 1 version".into()));
-        }
-        let mut draft = self.0.call(Catalog::of(name).begin(name.into())).await?;
+        let draft = self.0.call(options.begin(name)?).await?;
+        self.fill(draft, source, options).await
+    }
+
+    async fn fill(
+        &self,
+        mut draft: Draft,
+        source: impl Source,
+        options: Options,
+    ) -> Result<Version> {
+        let (name, Options { keep, settings }) = (&*draft.name.clone(), options);
         draft.quota = settings.quota.unwrap_or(draft.quota);
         let mut added = 0;
         let stored = {
@@ -109,7 +146,12 @@ impl<S: Store> Datasets<S> {
         };
         let (id, pin) = (draft.id, draft.pin);
         let error = match stored {
-            Ok(root) => match self.commit(Commit { draft, root, added, keep, settings }).await {
+            Ok(root) => match self
+                .change(name, |basis| {
+                    self.commit(Commit { draft: draft.clone(), root, added, keep, settings, basis })
+                })
+                .await
+            {
                 Ok(version) => return Ok(version),
                 Err(error) => error,
             },

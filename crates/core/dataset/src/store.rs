@@ -1,6 +1,6 @@
 //! What datasets need of a fabric.
 
-use crate::Result;
+use crate::{Basis, Catalog, Result};
 use selvedge_role::{Call, Flow, Kept, Role, Stored};
 use selvedge_types::file::persist;
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
@@ -18,6 +18,8 @@ pub trait Store: Clone {
     fn is_banned(&self, hash: Hash) -> impl Future<Output = Result<bool>>;
     /// Runs a role's method once.
     fn call<T: Stored>(&self, call: Call<T>) -> impl Future<Output = Result<T>>;
+    /// What a change to the dataset `name` is to rest on, unless its sender never gives up.
+    fn basis(&self, name: &str) -> impl Future<Output = Result<Option<Basis>>>;
     /// Lets time pass.
     fn wait(&self, span: Duration) -> impl Future<Output = Result>;
 }
@@ -29,6 +31,12 @@ pub trait Fabric: Clone + Send + Sync {
 
     /// Lets time pass.
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send;
+
+    /// The revision that a change may rest on, given the dataset's `newest`. Whoever acts for another
+    /// can't take a newer one than that sender is known to have waited for.
+    fn consent(&self, newest: u64) -> Result<u64> {
+        Ok(newest)
+    }
 
     /// Whether its view lists a takedown of `hash`. With `None` the holders are asked.
     fn lists_takedown(&self, _hash: &Hash) -> Option<bool> {
@@ -71,6 +79,11 @@ impl<F: Fabric> Store for F {
         Ok(Call::decode_outcome(outcome)?)
     }
 
+    async fn basis(&self, name: &str) -> Result<Option<Basis>> {
+        let newest = self.call(Catalog::of(name).basis(name.into())).await?;
+        Ok(Some(Basis { revision: self.consent(newest.revision)?, ..newest }))
+    }
+
     async fn wait(&self, span: Duration) -> Result {
         self.sleep(span).await;
         Ok(())
@@ -96,6 +109,10 @@ impl<R: Role> Store for Flow<'_, R> {
 
     async fn call<T: Stored>(&self, call: Call<T>) -> Result<T> {
         Ok(Flow::call(self, call).await?)
+    }
+
+    async fn basis(&self, _: &str) -> Result<Option<Basis>> {
+        Ok(None)
     }
 
     async fn wait(&self, span: Duration) -> Result {

@@ -324,6 +324,7 @@ impl PeerState {
                 };
                 serde_json::to_vec(&lent)
             }
+            Topic::Stamp => serde_json::to_vec(&self.membership.stamp(cx.now)),
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
                 let roles = roles.iter().take(Topic::MAX_ROLES).map(|role| self.explain_role(role));

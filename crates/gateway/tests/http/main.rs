@@ -4,6 +4,7 @@ mod bad_input;
 mod conditions;
 mod deletion;
 mod fabric;
+mod late;
 mod lifecycle;
 mod public;
 mod stalled;

@@ -27,6 +27,7 @@ pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Ve
     let made = flow.step("check", |me, cx| {
         let made = repeated(cx, &commit)?;
         if made.is_none() {
+            super::basis::check_age(cx, commit.basis)?;
             me.renew(cx, commit.draft.clone())?;
             // The draft stays open for as long as the audit takes.
             cx.cancel_timer(&lease_of(commit.draft.id));

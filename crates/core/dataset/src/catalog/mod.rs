@@ -4,6 +4,7 @@
 //! the pin that all its chunks have, as their holders say at its commit. A commit is refused
 //! once that pin is dropped, and no pin is dropped while a version records it.
 
+mod basis;
 mod committing;
 mod counting;
 mod former;
@@ -11,6 +12,7 @@ mod freeing;
 mod records;
 mod versions;
 
+pub use basis::{Basis, OUTDATED};
 pub(crate) use committing::TRY_AGAIN;
 pub use records::{Base, Commit, Dataset, Draft, Settings, Version};
 
@@ -179,21 +181,55 @@ impl Catalog {
     }
 
     /// Ends a version. One that has been retired already is left so.
-    pub fn retire(&mut self, cx: &mut Context, name: String, version: u64) -> Result {
+    pub fn retire(
+        &mut self,
+        cx: &mut Context,
+        name: String,
+        version: u64,
+        basis: Option<Basis>,
+    ) -> Result {
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
         ensure!((1..=record.last).contains(&version), "{name}@{version} was never published");
+        if !VERSIONS.contains(cx, &(name.clone(), version)) {
+            return Ok(());
+        }
+        basis::check_age(cx, basis)?;
+        record.revise(basis)?;
         self.remove_version(cx, &name, &mut record, version)?;
         DATASETS.insert(cx, &name, &record);
         Ok(())
     }
 
-    /// Changes a dataset's settings.
-    pub fn set(&mut self, cx: &mut Context, name: String, settings: Settings) -> Result {
+    /// Changes a dataset's settings. An outdated change succeeds only if it would change nothing.
+    pub fn set(
+        &mut self,
+        cx: &mut Context,
+        name: String,
+        settings: Settings,
+        basis: Option<Basis>,
+    ) -> Result {
         let record = DATASETS.get(cx, &name)?.filter(|it| it.versions > 0);
         let mut record = record.ok_or(reject("there is no such dataset"))?;
+        let before = (record.is_public, record.quota);
         record.apply(settings);
-        DATASETS.insert(cx, &name, &record);
-        Ok(())
+        match basis::check_age(cx, basis).and_then(|()| record.revise(basis)) {
+            Err(_) if before == (record.is_public, record.quota) => Ok(()),
+            revised => revised.map(|()| DATASETS.insert(cx, &name, &record)),
+        }
+    }
+
+    /// What a change to a dataset would rest on now. The dataset need not exist.
+    pub fn basis(&self, cx: &Context, name: String) -> Result<Basis> {
+        let revision = DATASETS.get(cx, &name)?.map_or(0, |it| it.revision);
+        Ok(Basis { revision, at_ms: cx.now_ms() })
+    }
+
+    /// The version that a draft has become, or `None` if it may yet become one.
+    pub fn made_from(&self, cx: &Context, draft: Draft) -> Result<Option<Version>> {
+        match versions::made_from(cx, &draft)? {
+            None => self.check_draft(cx, &draft).map(|()| None),
+            made => Ok(made),
+        }
     }
 
     /// A dataset at one version, or at its latest.

@@ -1,5 +1,6 @@
 //! What a catalog stores, and what it is told and answers. The names of fields and maps are stored.
 
+use super::Basis;
 use crate::{Entry, Kind, Modified, Node};
 use alloc::string::String;
 use selvedge_role::{Map, stored};
@@ -111,6 +112,9 @@ pub struct Commit {
     pub keep: Option<u64>,
     /// Changes to the dataset.
     pub settings: Settings,
+    /// What it rests on, if its sender may give it up.
+    #[serde(default)]
+    pub basis: Option<Basis>,
 }
 
 #[stored(crate = selvedge_role)]
@@ -125,6 +129,9 @@ pub(super) struct Record {
     /// The highest draft whose version has been retired.
     #[serde(default)]
     pub spent: u64,
+    /// See [`Basis::revision`].
+    #[serde(default)]
+    pub revision: u64,
 }
 
 impl Record {

@@ -58,10 +58,11 @@ pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Version>> 
 
 impl Catalog {
     pub(super) fn add_version(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
-        let Commit { draft, root, added, keep, settings } = commit;
+        let Commit { draft, root, added, keep, settings, basis } = commit;
         ensure!(keep != Some(0), "keep at least 1 version");
         let name = &draft.name;
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
+        record.revise(basis)?;
         record.apply(settings);
         let added = added.min(MOST_BYTES);
         record.last = record.last.max(cx.restored_in() * NUMBERS_PER_VIEW);

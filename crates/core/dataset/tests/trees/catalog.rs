@@ -154,7 +154,37 @@ fn begin_again(fabric: &Memory, keep: Option<u64>) -> Commit {
     let root = now(fabric.datasets().resolve("obs", None)).unwrap().version.root;
     let mut draft = now(fabric.call(Catalog::of("obs").begin("obs".into()))).unwrap();
     draft.base = None;
-    Commit { draft, root, added: 0, keep, settings: Settings::default() }
+    Commit { draft, root, added: 0, keep, settings: Settings::default(), basis: None }
+}
+
+#[test]
+fn a_change_that_waited_acts_only_if_nothing_has_changed_and_its_time_is_not_up() {
+    let (fabric, catalog) = (Memory::default(), Catalog::of("obs"));
+    fabric.publish("obs", &draw(1, 20), None).unwrap();
+    let [public, private] = [true, false].map(|it| Settings { is_public: Some(it), quota: None });
+    let basis = || now(fabric.basis("obs")).unwrap().unwrap();
+    let are_refused = |basis: selvedge_dataset::Basis| {
+        let commit = Commit { basis: Some(basis), ..begin_again(&fabric, Some(1)) };
+        [
+            now(fabric.call(catalog.set("obs".into(), public, Some(basis)))),
+            now(fabric.call(catalog.commit(commit))).map(drop),
+            now(fabric.call(catalog.retire("obs".into(), 1, Some(basis)))),
+        ]
+        .map(|it| it.is_err_and(|error| error.is_outdated()))
+    };
+    // A setting that changes nothing ends an earlier one too.
+    let held = basis();
+    now(fabric.datasets().set("obs", private)).unwrap();
+    assert_eq!(are_refused(held), [true; 3]);
+    let held = basis();
+    fabric.publish("obs", &draw(2, 20), None).unwrap();
+    assert_eq!(are_refused(held), [true; 3]);
+    let held = basis();
+    fabric.world().pass(10);
+    assert_eq!(are_refused(held), [true; 3]);
+    let dataset = now(fabric.datasets().resolve("obs", None)).unwrap();
+    assert_eq!((dataset.is_public, dataset.versions, dataset.version.number), (false, 2, 2));
+    assert_eq!(are_refused(basis()), [false, true, true]);
 }
 
 #[test]

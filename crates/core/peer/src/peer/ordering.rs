@@ -13,11 +13,24 @@ use selvedge_view::View;
 impl PeerState {
     /// When `order` was given, or `None` if its caller has yet to say so on this peer's clock.
     pub(super) fn date_of(&self, cx: &Cx, arrival: &Arrival, order: &Order) -> Option<Began> {
-        let on_arrival = Began::from(self.arrived(arrival));
-        // A role never gives up.
-        if order.fence().is_some() {
-            return Some(on_arrival);
+        match order.fence() {
+            // A role never gives up.
+            Some(_) => Some(self.arrived(arrival).into()),
+            None => self.date_in(cx, arrival),
         }
+    }
+
+    /// Whether an operator's call to a role has come in time. If not, its caller is sent a stamp.
+    pub(super) fn is_in_time(&self, cx: &mut Cx, arrival: &Arrival, caller: Caller) -> bool {
+        let is_in_time = self.date_in(cx, arrival).is_some_and(|given| cx.now < given.deadline);
+        if !is_in_time {
+            caller.ask_for_date(cx, self.membership.stamp(cx.now));
+        }
+        is_in_time
+    }
+
+    fn date_in(&self, cx: &Cx, arrival: &Arrival) -> Option<Began> {
+        let on_arrival = Began::from(self.arrived(arrival));
         let dating = dating::decode::<Dating>(&arrival.frame.body)?;
         match dating.on(self.membership.stamp(cx.now)) {
             Some(at) => Some(Began { at, deadline: dating.deadline, ..on_arrival }),

@@ -29,7 +29,8 @@ fn publish(fabric: &mut Fabric, byte: u8) -> [Bytes; 2] {
     for chunk in &chunks.0 {
         run(fabric, Operation::put(chunk.clone(), draft.pin)).unwrap();
     }
-    let commit = Commit { draft, root, added: 9000, keep: None, settings: Settings::default() };
+    let commit =
+        Commit { draft, root, added: 9000, keep: None, settings: Settings::default(), basis: None };
     call(fabric, Catalog::of("obs").commit(commit));
     chunks.0.try_into().unwrap()
 }
@@ -51,7 +52,7 @@ fn retire_beside_a_loss(lost: usize) -> (Fabric, Hash, Bytes) {
     }
     assert!(run(&mut fabric, Operation::GetHeld(Hash::of(&lost))).is_err());
     fabric.wait(20);
-    call(&mut fabric, Catalog::of("obs").retire("obs".into(), 1));
+    call(&mut fabric, Catalog::of("obs").retire("obs".into(), 1, None));
     fabric.wait(60);
     assert_eq!(peer(&fabric, 0).health(fabric.now()).lost_chunks, 1);
     (fabric, retired, lost)
@@ -77,7 +78,7 @@ fn health_names_a_walk_that_waits_for_a_lost_page_until_its_version_is_retired()
     assert!(waits.iter().any(|it| it.text.contains("obs@2") && it.text.contains("good copy")));
     let under_it = run(&mut fabric, Operation::GetHeld(Hash::of(&[2; 9000])));
     assert!(matches!(under_it, Ok(Done::Chunk(_))));
-    call(&mut fabric, Catalog::of("obs").retire("obs".into(), 2));
+    call(&mut fabric, Catalog::of("obs").retire("obs".into(), 2, None));
     assert_healthy(&mut fabric);
     assert_eq!(peer(&fabric, 0).health(fabric.now()).refused_effects, []);
     assert_eq!(run(&mut fabric, Operation::GetHeld(retired)), Ok(Done::Absent));

@@ -1,12 +1,12 @@
 //! Orders that are held up past their callers' wait, or that reach a peer which is views behind.
 
-use super::fabric::{CLIENT, Fabric};
+use super::fabric::{CLIENT, Fabric, list};
 use super::orders::running;
 use selvedge_membership::MembershipMessage;
 use selvedge_peer::Input;
 use selvedge_testkit::Packet;
 use selvedge_types::net::Protocol;
-use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome};
 use selvedge_types::{Duration, OpId, PinId};
 use selvedge_view::View;
 use std::cell::{Cell, RefCell};
@@ -112,6 +112,28 @@ fn so_does_one_that_waited_on_its_way_to_the_proposer() {
         assert!(!acts_late(None, false, nth, is_leg), "held from frame {nth}");
     }
     assert!(acts_late(Some("order-dated-on-arrival"), false, 0, is_leg));
+}
+
+#[test]
+fn so_does_the_deletion_of_a_role() {
+    let survives = |bug, nth| {
+        let (mut fabric, legs) = (running(bug), Cell::new(0));
+        let call = |fabric: &mut Fabric, node, method, args| {
+            let invocation = Invocation { role: "list/x".parse().unwrap(), ..list(method, args) };
+            let op = begin(fabric, node, Operation::Call { invocation, key: None });
+            finish(fabric, op).and_then(Done::into_reply).map(|reply| reply.1.unwrap())
+        };
+        fabric.wait(30);
+        let held = hold(&mut fabric, move |packet| {
+            [packet.from, packet.to].contains(&CLIENT) && legs.replace(legs.get() + 1) >= nth
+        });
+        assert!(call(&mut fabric, CLIENT, "$delete", "").is_err());
+        let first = call(&mut fabric, 0, "append", r#"{"value":1}"#).unwrap();
+        release(&mut fabric, &held);
+        call(&mut fabric, 0, "append", r#"{"value":1}"#).unwrap() != first
+    };
+    assert!((0..3).all(|nth| survives(None, nth)));
+    assert!(!survives(Some("order-dated-on-arrival"), 0));
 }
 
 /// Cuts the proposer off once it has sent `nth` frames for a drop, and keeps the others from deciding

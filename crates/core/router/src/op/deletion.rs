@@ -85,9 +85,10 @@ impl Deletion {
 
     /// Takes the answer of a peer that wants a date.
     pub fn on_stamp(&mut self, run: &mut Run, peer: PeerId, op: OpId, stamp: Stamp) {
-        match self.decided {
-            None => self.given.on_stamp(&self.as_sent(run), run, peer, op, stamp),
-            Some(_) => run.retry_later(peer, op, Duration::ZERO),
+        if self.decided.is_some() {
+            run.retry_later(peer, op, Duration::ZERO);
+        } else if self.given.on_stamp(run, peer, op, stamp) {
+            self.given.ask(&self.as_sent(run), run, peer);
         }
     }
 

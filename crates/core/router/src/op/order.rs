@@ -29,8 +29,7 @@ pub(crate) struct Given {
 }
 
 impl Given {
-    pub fn new(cx: &mut Cx, order: &Order, waited: Duration) -> Given {
-        let id = matches!(order, Order::DeclareLost(_)).then(|| OrderId(cx.rng.u64()));
+    pub fn new(cx: &Cx, id: Option<OrderId>, waited: Duration) -> Given {
         let submitted = Now { time: cx.now, wall_ms: cx.wall_ms };
         Given { id, submitted, waited, dates: BTreeMap::new() }
     }
@@ -51,23 +50,20 @@ impl Given {
         None
     }
 
-    fn ask(&self, order: &Order, run: &mut Run, peer: PeerId) {
+    /// The body of a request to `peer`.
+    pub(super) fn dating(&self, peer: PeerId) -> Bytes {
         let (date, deadline) = self.dates.get(&peer).copied().unzip();
         let (ids, deadline) = (Vec::from_iter(self.id), deadline.unwrap_or_default());
-        let body = dating::encode(&[], &Dating { ids, date, deadline });
-        let newest = run.view.version().max(*run.ordered);
-        run.ask(peer, newest, RequestKind::Order(order.clone()), body);
+        dating::encode(&[], &Dating { ids, date, deadline })
     }
 
-    /// Takes the answer of a peer that wants a date.
-    pub(super) fn on_stamp(
-        &mut self,
-        order: &Order,
-        run: &mut Run,
-        peer: PeerId,
-        op: OpId,
-        stamp: Stamp,
-    ) {
+    pub(super) fn ask(&self, order: &Order, run: &mut Run, peer: PeerId) {
+        let newest = run.view.version().max(*run.ordered);
+        run.ask(peer, newest, RequestKind::Order(order.clone()), self.dating(peer));
+    }
+
+    /// Takes the answer of a peer that wants a date, and says whether to ask it again at once.
+    pub(super) fn on_stamp(&mut self, run: &mut Run, peer: PeerId, op: OpId, stamp: Stamp) -> bool {
         // Only the wall clock runs while the machine sleeps. It is read in whole milliseconds.
         let by_wall = run.cx.wall_ms.saturating_sub(self.submitted.wall_ms).saturating_sub(1);
         let age = (run.cx.now - self.submitted.time).max(Duration::from_millis(by_wall));
@@ -80,10 +76,10 @@ impl Given {
         }
         self.dates.insert(peer, (date, deadline));
         run.contacts.rule_out(op);
-        match known {
-            None => self.ask(order, run, peer),
-            Some(_) => run.retry_later(peer, op, Duration::ZERO),
+        if known.is_some() {
+            run.retry_later(peer, op, Duration::ZERO);
         }
+        known.is_none()
     }
 }
 
