@@ -29,3 +29,15 @@ A majority has heard it before the deadline, and any majority that confirms a vi
 
 **Tests.** `crates/core/peer/tests/wire/late_orders.rs` holds each frame of each link in turn, and cuts the proposer off after each of its calls. The planted bugs `order-dated-on-arrival` and `order-skips-promises` bring each cause back.
 Five tests in `orders.rs` sent or held an undated order, which now only earns a stamp. They send or hold the dated one, and still find their planted bugs.
+
+**A scenario that leaned on the bug.** In `upkeep-feeds-an-overload` the removals acted over 30 s after they were given. With the fix they ended unheard, and four of its eight seeds did not recover in time.
+Its operator now repeats them until a view has them, and its faults and checks are as before. Of 48 seeds under `selvedge sim`, these failed:
+
+| Build | Removals | Failed |
+|---|---|---|
+| `5c587b5d` | Given once | 1 |
+| `5c587b5d` | None | 7 |
+| With the fix | Given once | 3 |
+| With the fix | Repeated | 1 |
+
+So a saturated machine is slow to convict its dead in either build, and that stays open. Not putting an observer's timeouts off for the usual lag did not help: 7 failed.

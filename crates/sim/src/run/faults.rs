@@ -38,6 +38,8 @@ pub struct Aftermath {
     roomy: BTreeSet<NodeId>,
     pub leaving: BTreeSet<NodeId>,
     pub orders: u64,
+    /// The peers whose removals the operator repeats, and when each was last given.
+    pub removals: BTreeMap<NodeId, Nanos>,
     /// Peers whose machines have gone to sleep since they last resumed.
     pub sleepers: BTreeSet<NodeId>,
 }
