@@ -15,7 +15,7 @@ Two names of the version that the disk can't keep apart stop the fetch. A file w
 **Wrong guesses.** Comparing inode and ctime looked cheaper than reading again. But removing one hard link moves the other's ctime, and FUSE need not keep inode numbers.
 The property test then showed that a failed fetch returned while its other jobs still renamed files. It now waits for them.
 
-**Also checked.** `--delete` removed by path, and so could follow a link that had replaced a folder meanwhile. It now goes through open folders. `get -o` already spares pipes. Python fetches only into a new folder.
+**Also checked.** `--delete` removed by path, and so could follow a link that had replaced a folder meanwhile. It now goes through open folders. `get -o` already spares pipes, but let the umask change the mode of a file that it replaced, and now keeps it. Python fetches only into a new folder.
 
 **Limit.** Linux has no rename or unlink that is conditional on content, so an edit in the instant after the last look is not seen.
 

@@ -5,7 +5,7 @@ An independent test of the clients found that the manual's `wget -r` stopped aft
 **Causes.** wget goes five levels deep, and each page of a folder is one. Links were left to the client's handling of `..` in URLs, which knows nothing of links.
 
 **Fix.** The manual's command has `-l inf`, and a numbered version. `Datasets::follow` resolves links in the tree as Linux does, also in the middle of a path.
-An unpaged HTML list would have spared wide folders the flag, but not deep trees, and would let one anonymous request read a million entries.
+A folder's first page links to each later stretch of its tree, so width no longer needs the flag. Depth still does. An unpaged list would let one anonymous request read a million entries.
 
 **Wrong guess.** The first fix redirected to the resolved file. The new test showed that wget then saves it under the link's name only, and leaves the file itself out, with exit 0, as it always had. So a file is served in place, and only a folder is redirected to.
 

@@ -95,3 +95,10 @@ def test_a_mapped_file_is_not_published_torn(fabric: Fabric, tmp_path: Path, too
         has_ended.set()
     published = b"".join(datasets.read("obs/grid"))
     assert published[-8:] <= published[:8]
+
+
+def test_get_keeps_the_mode_of_the_file_that_it_replaces(fabric: Fabric, tmp_path: Path) -> None:
+    (path := tmp_path / "shared").touch()
+    path.chmod(0o666)
+    run(PROGRAM, "get", Client.local(fabric.folder).put(b"new"), "-o", path, "--dir", fabric.folder)
+    assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"new", 0o666)

@@ -137,13 +137,22 @@ def test_the_pages_of_a_listing_show_one_version(fabric: Fabric, s3: Any) -> Non
 
 
 def test_odd_requests_and_names(endpoint: str, fabric: Fabric, s3: Any) -> None:
-    for odd in list[dict[str, object]]([{"PartNumber": 1}, {"VersionId": "null"}]):
+    tag = s3.head_object(Bucket="obs", Key="1/a.csv")["ETag"].strip('"')
+    for odd in list[dict[str, object]](
+        [{"IfMatch": tag}, {"PartNumber": 1}, {"VersionId": "null"}]
+    ):
         assert s3.get_object(Bucket="obs", Key="1/a.csv", **odd)["Body"].read() == FILES["a.csv"]
     Path("odd/hollow").mkdir(parents=True)
     Path("odd/Icon\r").touch()
     selvedge(fabric, "publish", "obs", "odd")
     listing = urllib3.request("GET", f"{endpoint}/obs?prefix=2/&delimiter=/").data
     assert b"<Key>2/Icon&#13;</Key>" in listing and b"hollow" not in listing
+
+
+def test_a_listing_by_virtual_host_is_not_an_empty_success(endpoint: str) -> None:
+    for query in ["list-type=2&prefix=", "prefix=1%2F"]:
+        answer = urllib3.request("GET", f"{endpoint}/?{query}", headers={"Host": "obs.localhost"})
+        assert answer.status == 400 and b"path-style" in answer.data
 
 
 def test_a_file_is_never_denied_while_its_dataset_opens(fabric: Fabric, endpoint: str) -> None:

@@ -51,6 +51,8 @@ class Archive:
 
     def _given(self, files: Mapping[str, bytes]) -> Iterator[bytes]:
         for path in sorted(files, key=os.fsencode):
+            if "\0" in path:
+                raise ValueError(f"no file system allows the name {path!r}")
             info, data = tarfile.TarInfo(path), bytes(memoryview(files[path]))
             info.size = len(data)
             yield _header(info)

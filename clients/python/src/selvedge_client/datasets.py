@@ -12,12 +12,12 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import unquote_to_bytes, urlencode
 
-from blake3 import blake3
 from urllib3 import BaseHTTPResponse
 
-from . import answers
+from . import answers, ranges
 from .archive import Archive, Tree, UnreadableError
 from .errors import RequestError, WrongAnswerError
+from .files import Fetch
 from .transport import Transport, segment
 
 # How much of a file one request reads, and how many requests or files are under way.
@@ -50,8 +50,8 @@ class _Address:
 class Datasets:
     """A fabric's datasets. An address is `NAME[@VERSION][/PATH]`."""
 
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
+    def __init__(self, transport: Transport, fetch: Fetch) -> None:
+        self._transport, self._fetch = transport, fetch
 
     def publish(
         self,
@@ -124,7 +124,7 @@ class Datasets:
         return self._rows(self._fixed(address).url() + "/", "entries")
 
     def read(self, address: str, start: int = 0, stop: int | None = None) -> Iterator[bytes]:
-        """Yields a file's bytes from one version. A whole file is checked before its last part."""
+        """Yields a file's bytes from one version, each part once it matches its hash."""
         if start < 0 or (stop is not None and stop < start):
             raise ValueError(f"there are no bytes from {start} to {stop}")
         return self._read(_Address.parse(address), start, 1 << 62 if stop is None else stop)
@@ -160,36 +160,34 @@ class Datasets:
             yield from page[key]
             query = page["next"]
 
-    def _range(self, file: _Address, start: int, stop: int) -> answers.Stretch:
-        wanted = range(start, max(min(stop, start + RANGE_BYTES), start + 1))
-        headers = {"Range": f"bytes={start}-{wanted[-1]}"}
-        return self._transport.request(
-            "GET", file.url(), lambda it: answers.stretch(it, wanted), headers=headers
-        )
-
     def _read(self, file: _Address, start: int, stop: int) -> Iterator[bytes]:
         try:
-            first = self._range(file, start, stop)
+            version, parts = self._transport.request(
+                "GET",
+                file.url() + "?parts",
+                lambda it: (answers.version(it), answers.fields(it, "hash", "bytes", "list")),
+            )
         except RequestError as error:
-            if error.code == "bad_range":
-                return
             if error.status == HTTPStatus.FOUND:
-                cause = f"{file.path!r} is a folder or a link"
+                cause = f"{file.path!r} is a folder"
                 raise RequestError(HTTPStatus.BAD_REQUEST, "invalid", cause) from None
             raise
-        file, stop = replace(file, version=first.version), min(stop, first.size)
-        hasher, part = blake3(first.data), first.data[: stop - start]
-        later = range(start + RANGE_BYTES, stop, RANGE_BYTES)
-        for stretch in _ahead(lambda at: self._range(file, at, stop), later, WINDOW):
-            yield part
-            hasher.update(part := stretch.data)
-        if (start, stop) == (0, first.size) and hasher.hexdigest() != first.hash:
-            raise WrongAnswerError(f"the bytes of {file.path!r} don't have the hash {first.hash}")
-        yield part
+        file, wanted = replace(file, version=version), range(start, stop)
+
+        def read(run: ranges.Run) -> bytes:
+            return self._range(file, ranges.span(run), lambda it: ranges.checked(run, it, wanted))
+
+        yield from _ahead(read, ranges.runs(self._fetch, parts, wanted, RANGE_BYTES), WINDOW)
+
+    def _range(self, file: _Address, span: range, check: Callable[[bytes], bytes]) -> bytes:
+        headers = {"Range": f"bytes={span.start}-{span[-1]}"}
+        return self._transport.request(
+            "GET", file.url(), lambda it: check(answers.stretch(it, span)), headers=headers
+        )
 
     def _unfold(
         self, source: _Address, folder: Path, times: deque[tuple[Path, int]]
-    ) -> Iterator[tuple[_Address, Path, bool]]:
+    ) -> Iterator[tuple[_Address, Path, dict[str, Any]]]:
         """Makes the folders and links, and yields the files that are to be written."""
         folder.mkdir()
         for entry in self._rows(source.url() + "/", "entries"):
@@ -203,12 +201,16 @@ class Datasets:
             elif entry["type"] == "link":
                 os.symlink(unquote_to_bytes(entry["target"]), path)
             else:
-                yield inner, path, entry["executable"]
+                yield inner, path, entry
 
-    def _write(self, source: _Address, path: Path, is_executable: bool) -> None:
-        flags, mode = os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o777 if is_executable else 0o666
+    def _write(self, source: _Address, path: Path, entry: dict[str, Any]) -> None:
+        flags, mode = os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o777 if entry["executable"] else 0o666
         with open(os.open(path, flags, mode), "wb") as file:
-            file.writelines(self._read(source, 0, 1 << 62))
+            if entry["bytes"] > RANGE_BYTES:
+                file.writelines(self._read(source, 0, entry["bytes"]))
+            else:
+                read = partial(answers.chunk, name=entry["hash"])
+                file.write(self._transport.request("GET", source.url(), read))
 
 
 def _sync(path: Path) -> None:

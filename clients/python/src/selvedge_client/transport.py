@@ -125,7 +125,9 @@ class Transport:
             peer = self._peers[turn % len(self._peers)]
             is_in_doubt = True
             try:
-                send = partial(self._pool.request, headers=self._authorization, timeout=timeout)
+                send = partial(
+                    self._pool.request, headers=self._authorization, timeout=timeout, redirect=False
+                )
                 response = send("GET", peer + "/v1/stamp") if is_stamped else None
                 if response is None or response.status < HTTPStatus.MULTIPLE_CHOICES:
                     stamped = headers | _stamp_in(response)

@@ -64,6 +64,8 @@ impl Reader for Pass {
 }
 
 impl Source for OnDisk {
+    const IS_DATED: bool = true;
+
     fn build(self) -> impl Stream<Item = Result<Built>> {
         let (listener, mut built) = mpsc::channel(QUEUED);
         tokio::task::spawn_blocking(move || {

@@ -22,7 +22,7 @@ pub struct KeyQuery<'a> {
 pub struct Key {
     /// Its text.
     pub text: String,
-    /// The file and its time, unless the key was cut.
+    /// The file and its date, unless the key was cut.
     pub file: Option<(File, Modified)>,
 }
 
@@ -110,7 +110,7 @@ impl<S: Store> Datasets<S> {
                 let next = if keys.len() < query.most { walk.next().await? } else { None };
                 let Some((path, entry)) = next else { return Ok(()) };
                 let (end, file) = match entry.kind {
-                    Kind::File(file) => ("", Some((file, entry.modified))),
+                    Kind::File(file) => ("", Some((file, version.date_of(entry.modified)))),
                     Kind::Folder(node) if node.totals.files > 0 => ("/", None),
                     _ => continue,
                 };

@@ -9,6 +9,7 @@
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
 //! | `publish`, `survey` | Storing what a version adds, and counting it |
 //! | `read` | Looking up, listing and reading |
+//! | `dates` | The dates that mirrors go by |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
 //! | `audit`, `distinct` | Pinning and counting all of a tree, for that role |
@@ -22,6 +23,7 @@ mod build;
 pub mod catalog;
 mod cut;
 mod datasets;
+mod dates;
 mod described;
 mod distinct;
 mod error;
@@ -40,6 +42,7 @@ pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
 pub use catalog::{Basis, Catalog, Dataset, OUTDATED, Settings, Version};
 pub use cut::Cuts;
 pub use datasets::Datasets;
+pub use dates::Dates;
 pub use described::{Described, escape};
 pub use error::{Error, Result};
 pub use files::Files;

@@ -32,6 +32,8 @@ pub trait Source {
     const ASKED: usize = 512;
     /// The most chunks that are being sent.
     const SENT: usize = 128;
+    /// Whether its files have times that are worth comparing with the last version's.
+    const IS_DATED: bool = false;
 
     /// Gives each of the tree's chunks, and then its root.
     fn build(self) -> impl Stream<Item = Result<Built>>;
@@ -146,9 +148,17 @@ impl<S: Store> Datasets<S> {
         };
         let (id, pin) = (draft.id, draft.pin);
         let error = match stored {
-            Ok(root) => match self
+            Ok((root, oldest_change)) => match self
                 .change(name, |basis| {
-                    self.commit(Commit { draft: draft.clone(), root, added, keep, settings, basis })
+                    self.commit(Commit {
+                        draft: draft.clone(),
+                        root,
+                        added,
+                        keep,
+                        settings,
+                        basis,
+                        oldest_change,
+                    })
                 })
                 .await
             {
@@ -179,7 +189,13 @@ impl<S: Store> Datasets<S> {
         Err(error)
     }
 
-    async fn upload<T: Source>(&self, draft: &Draft, source: T, added: &mut u64) -> Result<Node> {
+    /// Gives the root, and [`Commit::oldest_change`].
+    async fn upload<T: Source>(
+        &self,
+        draft: &Draft,
+        source: T,
+        added: &mut u64,
+    ) -> Result<(Node, Option<i64>)> {
         let (mut root, mut recent) = (None, BTreeSet::new());
         let (mut survey, mut found) = (Survey::default(), 0);
         let questions = source.build().try_filter_map(|built| {
@@ -216,7 +232,10 @@ impl<S: Store> Datasets<S> {
             Some(base) => survey.beyond(&self.0, base.root).await?,
             None => found,
         };
-        root.ok_or_else(|| Error::Invalid("the tree ended before its root".into()))
+        let root = root.ok_or_else(|| Error::Invalid("the tree ended before its root".into()))?;
+        let Some(base) = draft.base.filter(|_| T::IS_DATED) else { return Ok((root, None)) };
+        // The base may have been freed or lost, which must not stop a publication.
+        Ok((root, self.oldest_change(root, Node { hash: base.root, ..root }).await.ok()))
     }
 
     /// Says whether the holders have put a chunk under the draft's pin with no need of its bytes.
@@ -245,7 +264,7 @@ impl<S: Store> Datasets<S> {
     }
 
     /// Ends only with an error. No safety rests on it: it saves a long upload from being refused.
-    async fn renew(&self, draft: &Draft) -> Result<Node> {
+    async fn renew<T>(&self, draft: &Draft) -> Result<T> {
         loop {
             self.0.wait(LEASE / 4).await?;
             let _tried_again = self.0.call(Catalog::of(&draft.name).renew(draft.clone())).await;

@@ -205,6 +205,11 @@ impl<S: Store> Listing<S> {
         self.ready.drain(..self.ready.partition_point(|entry| entry.key() < self.from));
     }
 
+    /// The rising keys at which the stretches that it has yet to read begin.
+    pub fn landmarks(&self) -> impl Iterator<Item = &[u8]> {
+        self.unread.iter().rev().map(|(_, branch)| &branch.first[..])
+    }
+
     /// The next entry. After an error, some may have been left out.
     pub async fn next(&mut self) -> Result<Option<Entry>> {
         self.next_but(&mut |_| false).await

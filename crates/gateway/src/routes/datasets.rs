@@ -15,7 +15,7 @@ use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
 use percent_encoding::percent_decode_str;
 use selvedge_dataset::{
-    Address, Dataset, Datasets, Entry, Fabric, File, Kind, Modified, Node, Version, escape,
+    Address, Content, Dataset, Datasets, Entry, Fabric, File, Kind, Modified, Node, Version, escape,
 };
 use selvedge_live::PeerHandle;
 use selvedge_types::operation::{Operation, Outcome};
@@ -151,17 +151,46 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         return Ok(listing::reply(head, "versions", all.iter().map(Row::version), None));
     }
     let found = datasets.follow(&dataset.version, &address.path).await?;
-    let (real, entry) = found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;
+    let (real, mut entry) =
+        found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;
+    if real != address.path {
+        // The link may have led to a newer file before.
+        entry.modified = dataset.version.date();
+    }
     let mut reply = match &entry.kind {
         Kind::Folder(node) if real == address.path => folder(&datasets, head, *node).await?,
         Kind::Folder(_) => redirect(path, &Entry::key_of(&real, !real.is_empty())),
         _ if path.ends_with('/') => Err(Error::not_found(format!("{address} is not a folder")))?,
+        Kind::File(it) if head.uri.query() == Some("parts") && !datasets.0.is_for_stranger => {
+            parts_of(it)
+        }
         // In place, since `wget -r` would not also save the file that a redirect led it to.
         Kind::File(it) => file(&datasets, head, &address, &dataset, &entry, it).await?,
         Kind::Link(_) => unreachable!("links have been followed"),
     };
-    label(&mut reply, &dataset);
+    label(&mut reply, &address, &dataset);
+    name_charset(&mut reply);
     Ok(reply)
+}
+
+/// Browsers take text for Latin-1 unless they are told. HTML and XML say it themselves.
+fn name_charset(reply: &mut Reply) {
+    if let Some(value) = reply.headers_mut().get_mut(header::CONTENT_TYPE)
+        && let Some(kind) = value.to_str().ok().and_then(|it| it.strip_prefix("text/"))
+        && !kind.starts_with("html")
+        && kind != "xml"
+    {
+        *value = reply::header(format!("text/{kind}; charset=utf-8"));
+    }
+}
+
+/// What a reader needs to check a range. A file with no chunk list is one part.
+fn parts_of(file: &File) -> Reply {
+    let list = if let Content::Listed { list, .. } = file.content { Some(list.hash) } else { None };
+    let parts = serde_json::json!({ "hash": file.hash(), "bytes": file.bytes(), "list": list });
+    let mut reply = reply::json(&parts);
+    reply.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    reply
 }
 
 /// `dataset`, if it is at the version that was asked for.
@@ -169,32 +198,38 @@ pub fn at(dataset: Dataset, version: Option<u64>) -> Option<Dataset> {
     version.is_none_or(|it| it == dataset.version.number).then_some(dataset)
 }
 
-/// Says which version `reply` is from, and who may keep it. They must ask before each use, since
-/// it may have been retired, made private or taken down.
-pub fn label(reply: &mut Reply, dataset: &Dataset) {
+/// Says which version `reply` is from, and who may keep it. They must soon ask again, since it may
+/// be retired, made private or taken down. With no time at all, nginx would keep nothing, and then
+/// answer each range with the whole file.
+pub fn label(reply: &mut Reply, address: &Address, dataset: &Dataset) {
+    let keeping = match (dataset.is_public, address.version) {
+        (true, Some(_)) => "public, max-age=5, must-revalidate",
+        (true, None) => "public, no-cache",
+        (false, _) => "private, no-cache",
+    };
     let headers = reply.headers_mut();
-    let keeping = if dataset.is_public { "public, no-cache" } else { "private, no-cache" };
-    if dataset.is_public {
-        // nginx takes `no-cache` for `no-store`, and then answers a range with the whole file.
-        // This has it keep the answer as one that expired in 1970. It must come first.
-        headers.insert("x-accel-expires", HeaderValue::from_static("@1"));
-    }
-    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static(keeping));
+    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static(keeping));
     headers.insert(VERSION, dataset.version.number.into());
 }
 
 async fn folder(datasets: &Datasets<Peer>, head: &Parts, node: Node) -> Answer {
     let (mut unread, mut entries) = (datasets.entries(node), Vec::new());
-    let from =
-        head.uri.query().unwrap_or_default().split('&').find_map(|it| it.strip_prefix("from="));
-    unread.seek(&Vec::from_iter(percent_decode_str(from.unwrap_or_default())));
+    let [from, to] = ["from=", "to="].map(|name| {
+        let mut pairs = head.uri.query().unwrap_or_default().split('&');
+        pairs.find_map(|it| it.strip_prefix(name)).map(|it| Vec::from_iter(percent_decode_str(it)))
+    });
+    let is_wanted = |key: &[u8]| to.as_deref().is_none_or(|to| key < to);
+    unread.seek(&from.unwrap_or_default());
     while entries.len() <= PAGE
-        && let Some(entry) = unread.next().await?
+        && let Some(entry) = unread.next().await?.filter(|it| is_wanted(&it.key()))
     {
         entries.push(entry);
     }
-    let next = entries.get(PAGE).map(|entry| format!("?from={}", escape(&entry.key())));
-    Ok(listing::reply(head, "entries", entries.iter().take(PAGE).map(Row::entry), next))
+    let rest = entries.get(PAGE).map(|next| {
+        let later = unread.landmarks().take_while(|it| is_wanted(it)).map(Vec::from);
+        listing::Rest { starts: [next.key()].into_iter().chain(later).collect(), end: to.clone() }
+    });
+    Ok(listing::reply(head, "entries", entries.iter().take(PAGE).map(Row::entry), rest))
 }
 
 /// The nearest time that HTTP can state.
@@ -212,8 +247,8 @@ pub async fn file(
 ) -> Answer {
     use headers::HeaderMapExt;
     datasets.check_not_banned(file).await?;
-    let (hash, date) = (file.hash(), date(entry.modified));
-    // A later version may have other bytes with the same date, or an older one.
+    let (hash, date) = (file.hash(), date(dataset.version.date_of(entry.modified)));
+    // Once the latest version is retired, `latest` has other bytes with an older date.
     let by_date = unchanged_since(head, date)?.filter(|_| address.version.is_some());
     let mut reply = match unchanged(head, hash)?.or(by_date) {
         Some(reply) => reply,

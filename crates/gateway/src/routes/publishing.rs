@@ -61,6 +61,7 @@ impl Sink for Cut {
 struct Archive(mpsc::Receiver<Step>);
 
 impl Source for Archive {
+    const IS_DATED: bool = true;
     const ASKED: usize = 16;
     const SENT: usize = 32;
 

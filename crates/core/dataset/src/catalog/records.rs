@@ -1,7 +1,7 @@
 //! What a catalog stores, and what it is told and answers. The names of fields and maps are stored.
 
 use super::Basis;
-use crate::{Entry, Kind, Modified, Node};
+use crate::{Dates, Entry, Kind, Modified, Node};
 use alloc::string::String;
 use selvedge_role::{Map, stored};
 use selvedge_types::{Bytes, Hash, PinId};
@@ -32,6 +32,9 @@ pub struct Version {
     pub published_ms: u64,
     /// The size of its distinct chunks that no earlier kept version has. Just after a change it may be a guess.
     pub added: u64,
+    /// See [`Version::date_of`]. Earlier releases recorded none.
+    #[serde(default)]
+    pub dates: Option<Dates>,
 }
 
 impl Version {
@@ -115,6 +118,9 @@ pub struct Commit {
     /// What it rests on, if its sender may give it up.
     #[serde(default)]
     pub basis: Option<Basis>,
+    /// The earliest time of a file that differs from the base's, in seconds, if it is known.
+    #[serde(default)]
+    pub oldest_change: Option<i64>,
 }
 
 #[stored(crate = selvedge_role)]
@@ -132,6 +138,9 @@ pub(super) struct Record {
     /// See [`Basis::revision`].
     #[serde(default)]
     pub revision: u64,
+    /// Those of the version with the highest number.
+    #[serde(default)]
+    pub dates: Option<Dates>,
 }
 
 impl Record {

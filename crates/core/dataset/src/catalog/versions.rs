@@ -3,6 +3,7 @@
 use super::records::{BY_PIN, DATASETS, Held, Record, VERSIONS};
 use super::{Catalog, Commit, Draft, Version};
 use crate::distinct::MOST_BYTES;
+use crate::{Dates, Modified};
 use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
 
@@ -58,7 +59,7 @@ pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Version>> 
 
 impl Catalog {
     pub(super) fn add_version(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
-        let Commit { draft, root, added, keep, settings, basis } = commit;
+        let Commit { draft, root, added, keep, settings, basis, oldest_change } = commit;
         ensure!(keep != Some(0), "keep at least 1 version");
         let name = &draft.name;
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
@@ -69,7 +70,12 @@ impl Catalog {
         (record.last, record.versions) = (record.last + 1, record.versions + 1);
         self.recount(&mut record, 0, added);
 
-        let version = Version { number: record.last, root, published_ms: cx.now_ms(), added };
+        let (number, published_ms) = (record.last, cx.now_ms());
+        let follows_base = draft.base.is_some_and(|it| it.number == number - 1);
+        let (oldest, now) =
+            (oldest_change.filter(|_| follows_base), Modified::from_ms(published_ms));
+        record.dates = Some(Dates::next(record.dates, number, oldest, now));
+        let version = Version { number, root, published_ms, added, dates: record.dates };
         let pin = draft.pin;
         let key = (name.clone(), version.number);
         let held = Held { version, pin, draft: draft.id, drafts: self.drafts, rest: Rest::NONE };

@@ -154,7 +154,15 @@ fn begin_again(fabric: &Memory, keep: Option<u64>) -> Commit {
     let root = now(fabric.datasets().resolve("obs", None)).unwrap().version.root;
     let mut draft = now(fabric.call(Catalog::of("obs").begin("obs".into()))).unwrap();
     draft.base = None;
-    Commit { draft, root, added: 0, keep, settings: Settings::default(), basis: None }
+    Commit {
+        draft,
+        root,
+        added: 0,
+        keep,
+        settings: Settings::default(),
+        basis: None,
+        oldest_change: None,
+    }
 }
 
 #[test]

@@ -29,8 +29,15 @@ fn publish(fabric: &mut Fabric, byte: u8) -> [Bytes; 2] {
     for chunk in &chunks.0 {
         run(fabric, Operation::put(chunk.clone(), draft.pin)).unwrap();
     }
-    let commit =
-        Commit { draft, root, added: 9000, keep: None, settings: Settings::default(), basis: None };
+    let commit = Commit {
+        draft,
+        root,
+        added: 9000,
+        keep: None,
+        settings: Settings::default(),
+        basis: None,
+        oldest_change: None,
+    };
     call(fabric, Catalog::of("obs").commit(commit));
     chunks.0.try_into().unwrap()
 }

@@ -64,6 +64,13 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
     if !key.is_empty() && query.is_empty() {
         return object(&datasets, head, bucket, &Vec::from_iter(percent_decode_str(key))).await;
     }
+    // A list of buckets would pass for an empty list of keys.
+    if bucket.is_empty() && !query.iter().all(|pair| is_about_buckets(pair)) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "the path names no bucket; use path-style addresses"
+        ));
+    }
     // It gets no header, and so no signature: all that is served here is public.
     let unsigned = Request::builder()
         .method(&head.method)
@@ -76,6 +83,13 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
     let answer = service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?);
     let answer = answer.with_subscriber(tracing::Dispatch::none()).await;
     answer.map(whole).map_err(|_| s3_error!(InternalError))
+}
+
+fn is_about_buckets(pair: &str) -> bool {
+    match pair.split_once('=').unwrap_or((pair, "")) {
+        ("prefix", start) => percent_decode_str(start).all(|byte| byte != b'/'),
+        (name, _) => matches!(name, "bucket-region" | "continuation-token" | "max-buckets"),
+    }
 }
 
 async fn object(
@@ -97,7 +111,12 @@ async fn object(
     let Kind::File(file) = &entry.kind else { return Err(absent()) };
     let mut reply =
         datasets::file(datasets, head, &address, &dataset, &entry, file).await.map_err(failed)?;
-    datasets::label(&mut reply, &dataset);
+    if address.version.is_none() {
+        // aws takes a whole file for the range that it asked for. This has nginx cut the range, by
+        // keeping the answer as one that expired in 1970. It must come before `Cache-Control`.
+        reply.headers_mut().insert("x-accel-expires", reply::header("@1".into()));
+    }
+    datasets::label(&mut reply, &address, &dataset);
     Ok(reply)
 }
 
