@@ -390,8 +390,8 @@ impl DataPlane {
         message: AntiEntropyMessage,
     ) -> bool {
         match message {
-            AntiEntropyMessage::Spares { admitted, view } => {
-                self.sparing.on_answer(&self.store, (me, from), admitted, view)
+            AntiEntropyMessage::Spares { admitted, view, whole_in } => {
+                self.sparing.on_answer(&self.store, (me, from), admitted, (view, whole_in))
             }
             _ if self.store.view.member(me).is_some_and(|member| member.lost) => {
                 anti_entropy::disclaim(cx, &self.store, from, message)

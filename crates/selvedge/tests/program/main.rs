@@ -13,6 +13,7 @@ mod histories;
 mod internet;
 mod live;
 mod logging;
+mod losses;
 mod own_roles;
 mod stops;
 #[path = "../support/mod.rs"]

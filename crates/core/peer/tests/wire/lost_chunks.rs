@@ -66,7 +66,7 @@ pub fn find(fabric: &Fabric, node: usize) -> Option<(String, usize)> {
     })
 }
 
-fn rot(fabric: &mut Fabric, node: usize) {
+pub fn rot(fabric: &mut Fabric, node: usize) {
     let (file, at) = find(fabric, node).unwrap();
     fabric.disks[node].flip(&file, at + 100);
 }

@@ -30,6 +30,7 @@ mod strays;
 mod stuck_effects;
 mod takedowns;
 mod transfers;
+mod unread_files;
 mod vanished;
 mod versions;
 

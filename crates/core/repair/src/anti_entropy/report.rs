@@ -29,6 +29,8 @@ pub enum AntiEntropyMessage {
         admitted: ViewVersion,
         /// The sender's view, if it can.
         view: Option<ViewVersion>,
+        /// The same if it has all of every slot that it holds, as far as it knows.
+        whole_in: Option<ViewVersion>,
     },
     /// From a peer that has left these slots. Which of this do you have? Fetch the rest.
     Offers(Vec<Offer>),

@@ -16,6 +16,12 @@ impl<T> Segments<T> {
         !self.damaged.is_empty() && self.holdings.listed.is_empty()
     }
 
+    /// Whether the start has gone on without a segment that is still there.
+    pub fn has_unread_segment(&self) -> bool {
+        let mut segments = self.holdings.counts.segments.values();
+        segments.any(|it| matches!(it.finalising, Finalising::Unreadable))
+    }
+
     /// A read that only failed `may_pass`, which a start can wait for unless it must scan the file.
     pub(super) fn on_damaged(&mut self, now: Time, number: u32, may_pass: bool) {
         let Some(segment) = self.holdings.counts.segments.get(&number) else { return };

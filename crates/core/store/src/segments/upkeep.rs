@@ -306,7 +306,8 @@ impl<T> Segments<T> {
             }
             if salvaged.contains(&number)
                 || matches!(segment.finalising, Finalising::Writing(_))
-                || matches!(segment.finalising, Finalising::Unreadable) && !segment.is_condemned
+                || matches!(segment.finalising, Finalising::Unreadable)
+                    && !(segment.is_condemned && self.holdings.listed.is_empty())
             {
                 return true;
             }
