@@ -1,7 +1,7 @@
 //! Which history a folder's views belong to.
 
 use super::record::Record;
-use selvedge_types::{Bytes, History};
+use selvedge_types::{Bytes, History, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,8 @@ pub(crate) struct Lineage {
     pub history: History,
     /// The last mark of a restore that the folder has taken up, or 0.
     mark: u64,
+    /// The view that it had then.
+    pub backed_up: ViewVersion,
     /// The one that this start was given, or 0.
     #[serde(skip)]
     offered: u64,
@@ -31,6 +33,7 @@ impl Lineage {
         self.history = view.map_or(History::default(), |view| self.history.at(view.version()));
         if is_new {
             (self.history, self.mark) = (self.history.restoring(), self.offered);
+            self.backed_up = view.map_or(ViewVersion(0), View::version);
         }
         is_new
     }

@@ -150,3 +150,59 @@ fn a_folder_that_is_marked_by_mistake_ends_no_peer_that_serves_or_restarts() {
     assert_whole(&mut fabric);
     assert_eq!(fabric.fatal, [""; 0]);
 }
+
+#[test]
+fn a_folder_that_is_marked_by_mistake_ends_no_peer_that_lacks_a_majority() {
+    let (mut fabric, backup) = backed_up();
+    restore(&mut fabric, &backup, [0]);
+    fabric.peers[1] = None;
+    fabric.wait(40);
+    assert_eq!(fabric.fatal, [""; 0]);
+}
+
+#[test]
+fn an_archive_may_turn_up_after_its_host_has_started_without_it() {
+    let (mut fabric, backup) = backed_up();
+    take_down_and_end(&mut fabric);
+    restore(&mut fabric, &backup, 1..4);
+    fabric.disks[0] = Disk::new(0);
+    fabric.start(0);
+    fabric.wait(30);
+    restore(&mut fabric, &backup, [0]);
+    fabric.wait(40);
+    assert_whole(&mut fabric);
+}
+
+#[test]
+fn a_stray_of_an_earlier_restore_captures_no_host_that_was_away_then() {
+    for has_restarted in [true, false] {
+        let (mut fabric, backup) = backed_up();
+        take_down_and_end(&mut fabric);
+        restore(&mut fabric, &backup, 1..4);
+        fabric.wait(30);
+        fabric.peers[..3].fill_with(|| None);
+        if has_restarted {
+            fabric.start(3);
+        }
+        fabric.wait(10);
+        restore(&mut fabric, &backup, [0]);
+        fabric.wait(20);
+        assert!(fabric.peers[0].as_ref().unwrap().history().is_restoring());
+        restore(&mut fabric, &backup, 1..3);
+        assert_refused_until_wiped(&mut fabric, 3);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the empty folder follows the stray")]
+fn known_issue_a_host_without_an_archive_takes_its_first_view_from_a_stray() {
+    let (mut fabric, backup) = backed_up();
+    take_down_and_end(&mut fabric);
+    fabric.disks[0] = Disk::new(0);
+    [0, 3].into_iter().for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    restore(&mut fabric, &backup, 1..3);
+    fabric.wait(30);
+    let [empty, stray] = [0, 3].map(|node| fabric.peers[node].as_ref().unwrap().history());
+    assert_ne!(empty, stray, "the empty folder follows the stray");
+}
