@@ -103,6 +103,22 @@ fn a_segment_that_was_cut_short_counts_at_no_later_start() {
 }
 
 #[test]
+fn a_listed_loss_keeps_no_segment_that_was_cut_short() {
+    let (mut fabric, holders) = stocked();
+    store_more(&mut fabric);
+    restart_in_order(&mut fabric);
+    assert_healthy(&mut fabric);
+    holders.into_iter().for_each(|node| rot(&mut fabric, node));
+    assert_lost(&mut fabric);
+    for node in holders {
+        damage(&mut fabric, node, "cut");
+        fabric.wait(200);
+    }
+    restart_in_order(&mut fabric);
+    assert_lost(&mut fabric);
+}
+
+#[test]
 fn a_peer_is_not_healthy_until_its_damaged_segment_is_gone() {
     let (mut fabric, [node, ..]) = stocked();
     store_more(&mut fabric);

@@ -10,10 +10,27 @@ use selvedge_types::{Duration, Time};
 /// How often the store looks whether it may replace them.
 const LOOK: Duration = Duration::from_secs(1);
 
+/// What has been found in a segment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Damage {
+    /// A read has failed. That may pass, and only a start that must scan the file would meet it.
+    Unreadable,
+    /// Wrong bytes, from which an index file keeps a start away.
+    Rot,
+    /// What no index file hides: the file is short, or its lists are bad in both places.
+    Exposed,
+}
+
 impl<T> Segments<T> {
-    /// Whether a damaged segment is still on the disk, other than for a lost chunk's sake.
+    /// Whether a damaged segment is still on the disk, other than behind an index file for a lost
+    /// chunk's sake.
     pub fn is_replacing_damage(&self) -> bool {
-        !self.damaged.is_empty() && self.holdings.listed.is_empty()
+        let is_kept = |number| {
+            let segment = self.holdings.counts.segments.get(number);
+            segment.is_some_and(|it| matches!(it.finalising, Finalising::Done) && !it.is_condemned)
+                && !self.holdings.listed.is_empty()
+        };
+        !self.damaged.iter().all(is_kept)
     }
 
     /// Whether the start has gone on without a segment that is still there.
@@ -22,10 +39,10 @@ impl<T> Segments<T> {
         segments.any(|it| matches!(it.finalising, Finalising::Unreadable))
     }
 
-    /// A read that only failed `may_pass`, which a start can wait for unless it must scan the file.
-    pub(super) fn on_damaged(&mut self, now: Time, number: u32, may_pass: bool) {
-        let Some(segment) = self.holdings.counts.segments.get(&number) else { return };
-        if !may_pass || matches!(segment.finalising, Finalising::Due(_)) {
+    pub(super) fn on_damaged(&mut self, now: Time, number: u32, damage: Damage) {
+        let Some(segment) = self.holdings.counts.segments.get_mut(&number) else { return };
+        segment.is_condemned |= damage == Damage::Exposed;
+        if damage != Damage::Unreadable || matches!(segment.finalising, Finalising::Due(_)) {
             self.damaged.insert(number);
             self.upkeep.review_by(now + self.tuning.compact_after);
         }
@@ -37,6 +54,6 @@ impl<T> Segments<T> {
         if !self.damaged.is_empty() {
             self.upkeep.review_by(now + LOOK);
         }
-        self.is_replacing_damage() && self.wanted_count() == 0
+        self.holdings.listed.is_empty() && self.wanted_count() == 0
     }
 }

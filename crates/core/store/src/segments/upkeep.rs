@@ -1,6 +1,7 @@
 //! Background work: finalising, removing, compacting and salvaging. It also drives the scrubber.
 
 use super::counts::Finalising;
+use super::damage::Damage;
 use super::format::{self, File, Place};
 use super::reading::Purpose;
 use super::scan::{Scan, Visitor};
@@ -229,7 +230,7 @@ impl<T> Segments<T> {
         let number = scan.segment;
         upkeep.scrub.tour.on_scanned(scan, is_whole);
         if ok && !has_all {
-            self.on_damaged(cx.now, number, false);
+            self.on_damaged(cx.now, number, Damage::Exposed);
         }
     }
 
@@ -237,7 +238,7 @@ impl<T> Segments<T> {
     fn on_lists_checked(&mut self, now: Time, scan: Scan, ok: bool) {
         let is_whole = ok && !scan.is_damaged && Some(scan.sound) >= scan.data_size;
         if !is_whole {
-            self.on_damaged(now, scan.segment, !ok);
+            self.on_damaged(now, scan.segment, if ok { Damage::Rot } else { Damage::Unreadable });
         }
         self.upkeep.stirred = true;
         self.upkeep.scrub.tour.on_scanned(scan, is_whole);
