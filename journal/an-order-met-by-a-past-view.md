@@ -13,4 +13,4 @@ The list of orders that were being confirmed is gone, since each attempt names i
 
 **Cost.** One confirmation for each order, roles' pins included. Those that wait together share one.
 
-**Test.** `an_order_is_not_met_by_a_view_that_was_past_when_it_came`, with the planted bug `order-meets-past-view`.
+**Test.** `an_order_is_not_met_by_a_view_that_was_past_when_it_came`, with the planted bug `order-meets-past-view`. The outside check's `order-behind` finds it five times of five on `5c587b5d`.

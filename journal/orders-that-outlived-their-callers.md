@@ -28,6 +28,7 @@ A majority has heard it before the deadline, and any majority that confirms a vi
 **What is left.** A machine that is frozen with all its clocks takes an order that it holds for a young one. `declare-lost` keeps its 70 s, since stuck views may need several.
 
 **Tests.** `crates/core/peer/tests/wire/late_orders.rs` holds each frame of each link in turn, and cuts the proposer off after each of its calls. The planted bugs `order-dated-on-arrival` and `order-skips-promises` bring each cause back.
+On live peers, the outside check's `abandoned-order` shows it.
 Five tests in `orders.rs` sent or held an undated order, which now only earns a stamp. They send or hold the dated one, and still find their planted bugs.
 
 **A scenario that leaned on the bug.** In `upkeep-feeds-an-overload` the removals acted over 30 s after they were given. With the fix they ended unheard, and four of its eight seeds did not recover in time.

@@ -35,6 +35,8 @@ A role's own changes to pins and datasets need no date, since a role never gives
 - A stamp on publications: a proxy that buffers a long upload would make every one too old.
 - A redirect in place of 428: `curl -f` would call it a success.
 
+**A mistake on the way.** A commit that had timed out was first sent again with its old basis, which was too old by then, so the publication ended unknown. Each try now takes a new one.
+
 **Cost.** One `getsockopt` for each read of a client's socket. One more round trip for each change to a dataset and each `$` method, and one or two more in Python.
 Python uploads a tree again if another change gets ahead of it, and raises `UnknownOutcomeError` if that follows a try with no answer.
 

@@ -82,3 +82,12 @@ def test_a_change_that_was_given_up_ends_with_its_time(fabric: Fabric) -> None:
     assert [send().status for send in held] == [503] * 3
     assert direct.get(name) == b"a map"
     assert direct.call("list/x", "read").value["values"] == [1]
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+def test_known_issue_a_publication_that_was_given_up_ends_with_its_time(fabric: Fabric) -> None:
+    with holding_proxy(fabric) as (client, held):
+        give_up(lambda: client.datasets.publish("obs", {"day": b"Monday"}))
+    time.sleep(10.5)
+    if held[0]().status == 201:
+        pytest.fail("it was published, since nothing else had changed the dataset")

@@ -148,23 +148,14 @@ impl<S: Store> Datasets<S> {
         };
         let (id, pin) = (draft.id, draft.pin);
         let error = match stored {
-            Ok((root, oldest_change)) => match self
-                .change(name, |basis| {
-                    self.commit(Commit {
-                        draft: draft.clone(),
-                        root,
-                        added,
-                        keep,
-                        settings,
-                        basis,
-                        oldest_change,
-                    })
-                })
-                .await
-            {
-                Ok(version) => return Ok(version),
-                Err(error) => error,
-            },
+            Ok((root, oldest_change)) => {
+                let commit =
+                    Commit { draft, root, added, keep, settings, basis: None, oldest_change };
+                match self.commit(commit).await {
+                    Ok(version) => return Ok(version),
+                    Err(error) => error,
+                }
+            }
             Err(error) => error,
         };
         let catalog = Catalog::of(name);
@@ -274,7 +265,8 @@ impl<S: Store> Datasets<S> {
     async fn commit(&self, commit: Commit) -> Result<Version> {
         let (catalog, mut doubt) = (Catalog::of(&commit.draft.name), None);
         for left in (0..COMMITS).rev() {
-            match self.0.call(catalog.commit(commit.clone())).await {
+            let send = |basis| self.0.call(catalog.commit(Commit { basis, ..commit.clone() }));
+            match self.change(&commit.draft.name, send).await {
                 Err(Error::Fabric(unknown @ Failure::Unknown(_))) => {
                     doubt = Some(unknown);
                     let Draft { name, id, .. } = &commit.draft;

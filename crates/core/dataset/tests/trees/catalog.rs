@@ -4,6 +4,7 @@ use crate::memory::{Contents, Memory, chunks_of, draw, files, noise, now};
 use selvedge_dataset::catalog::{Commit, LEASE};
 use selvedge_dataset::{Catalog, Cuts, Error, Kind, Options, Settings, Store};
 use selvedge_types::Hash;
+use selvedge_types::operation::{Failure, Operation, Outcome};
 
 /// Version 2 leaves out what version 1 has. Before it commits, version 1 is retired and `seconds` pass.
 fn retire_the_base_before_the_commit(seconds: u64) -> (Memory, Contents, Result<u64, Error>) {
@@ -275,4 +276,35 @@ fn a_commit_pins_a_tree_that_only_another_pin_keeps() {
     now(fabric.datasets().retire("other", 1)).unwrap();
     fabric.world().pass(5);
     assert_eq!(fabric.read("obs").unwrap(), tree);
+}
+
+/// Loses the first commit, whose caller waits out its time.
+#[derive(Clone)]
+struct Lossy(Memory);
+
+impl selvedge_dataset::Fabric for Lossy {
+    async fn execute(&self, operation: Operation) -> Outcome {
+        let is_commit = matches!(&operation, Operation::Call { invocation, .. } if invocation.method == "commit");
+        if is_commit && self.0.world().now_ms == 0 {
+            self.0.world().pass(10);
+            return Err(Failure::Unknown("no answer".into()));
+        }
+        self.0.execute(operation).await
+    }
+
+    async fn sleep(&self, span: selvedge_types::Duration) {
+        self.0.sleep(span).await
+    }
+
+    fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
+        self.0.lists_takedown(hash)
+    }
+}
+
+#[test]
+fn a_commit_that_timed_out_is_sent_again_with_a_new_basis() {
+    let (fabric, tree) = (Memory::default(), files(Cuts::TINY, &draw(1, 20)));
+    let datasets = selvedge_dataset::Datasets(Lossy(fabric.clone()));
+    assert_eq!(now(datasets.publish("obs", tree, Default::default())).unwrap().number, 1);
+    assert_eq!(fabric.world().now_ms, 10_000);
 }

@@ -201,3 +201,27 @@ fn an_order_is_not_met_by_a_view_that_was_past_when_it_came() {
     assert!((1..4).all(|rank| is_carried_out(None, rank)));
     assert!(!(1..4).all(|rank| is_carried_out(Some("order-meets-past-view"), rank)));
 }
+
+#[test]
+#[should_panic(expected = "the frozen peer's order has acted")]
+fn known_issue_a_peer_that_was_frozen_with_its_clocks_takes_an_old_order_for_a_young_one() {
+    let (mut fabric, order) = with_a_drop_to_give(None);
+    let frozen = newest(&fabric).succession()[3].0 as usize;
+    let held = hold(&mut fabric, move |packet| packet.from == frozen);
+    begin(&mut fabric, frozen, Operation::Order(order.clone()));
+    fabric.freeze(&[frozen], 60);
+    release(&mut fabric, &held);
+    assert_eq!(newest(&fabric).has_order(&order), Ok(false), "the frozen peer's order has acted");
+}
+
+#[test]
+#[should_panic(expected = "give the order again")]
+fn known_issue_a_sleep_ends_a_declared_loss_although_nothing_else_has_happened() {
+    let mut fabric = running(None);
+    let held = hold(&mut fabric, |packet| membership_message(packet).is_some());
+    let op = fabric.submit(Operation::Order(Order::DeclareLost("p3".into())));
+    fabric.wait(1);
+    fabric.first_wall_ms += 1000;
+    release(&mut fabric, &held);
+    finish(&mut fabric, op).unwrap();
+}
