@@ -9,6 +9,10 @@ A folder's first page links to each later stretch of its tree, so width no longe
 
 **Wrong guess.** The first fix redirected to the resolved file. The new test showed that wget then saves it under the link's name only, and leaves the file itself out, with exit 0, as it always had. So a file is served in place, and only a folder is redirected to.
 
+A second independent test found that wget could save a listing over a published `index.html`. Listings now name themselves, which the manual's `--content-disposition` heeds. Links with a query would have needed no flag, but other crawlers may skip those.
+
+wget saves the names `a b` and `a%20b` as one file. It does so from Python's `http.server` too.
+
 **Cost.** Up to 40 links are read for one request.
 
 **Tests.** `links_lead_where_they_do_on_a_disk`, and the tests of wget in `test_mirrors.py`, which take the command from the manual.

@@ -60,6 +60,13 @@ def test_wget_copies_what_links_lead_to(fabric: Fabric) -> None:
     assert contents(Path(gateway, "d/obs/1")).items() >= wanted.items()
 
 
+def test_wget_saves_no_listing_over_a_published_index(fabric: Fabric) -> None:
+    files = {"index.html": b'<a href="x/y/index.html">b</a>', "x/y/index.html": b"<p>b"}
+    publish(fabric, files)
+    run(*manual("wget", gateway := fabric.peers[0]["http"], 1), "-q")
+    assert contents(Path(gateway, "d/obs/1")).items() >= files.items()
+
+
 def test_a_retired_version_does_not_list_as_empty(fabric: Fabric) -> None:
     endpoint, files = f"http://{fabric.peers[0]['s3']}", {"a": b"1", "b": b"2"}
     s3 = import_module("botocore.session").Session().create_client("s3", endpoint_url=endpoint)

@@ -1,7 +1,7 @@
 //! A list of datasets, versions or names, as HTML or as JSON.
 
 use crate::reply::{self, Reply};
-use hyper::header::{ACCEPT, HeaderValue, LOCATION, VARY};
+use hyper::header::{ACCEPT, CONTENT_DISPOSITION, HeaderValue, LOCATION, VARY};
 use hyper::{StatusCode, http::request::Parts};
 use selvedge_dataset::{Dataset, Described, Entry, Version, escape};
 use serde_json::{Value, json};
@@ -62,6 +62,9 @@ pub fn reply(
         false => reply::bytes("text/html; charset=utf-8", html(rows, rest)),
     };
     reply.headers_mut().insert(VARY, HeaderValue::from_static("Accept"));
+    // Otherwise wget saves it over the folder's own `index.html`.
+    let name = HeaderValue::from_static("inline; filename=selvedge-index.html");
+    reply.headers_mut().insert(CONTENT_DISPOSITION, name);
     reply
 }
 
