@@ -6,6 +6,7 @@ Independent tests found two ways. A Rust program that had been idle read a file 
 
 **Fix.** Only a view that was confirmed in the last 20 s says "not listed". Otherwise the holders are asked, while a confirmation runs in the background. Always waiting for one would have made reads need a majority.
 A fetch skips no page above a file that may be banned, so its verdict does not depend on the copy. The fabric no longer has those bytes to give, so only `--delete` removes them.
+At first it did so only for an exact match, and a second independent test kept the file by `chmod +x`. It now clears the path.
 
 **Cost.** One confirmation every 5 s while a client reads or publishes datasets. With no majority a fetch starts 2 s later, and asks about each file.
 

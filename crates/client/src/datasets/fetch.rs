@@ -178,7 +178,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
     /// The fabric no longer gives these bytes, so only an exact mirror loses them.
     fn leave_out(&self, above: &[u8], entry: &Entry) -> Vec<Next> {
         let path = join(above, &entry.name);
-        let goes = self.sweeper.rule == Leftovers::RemoveAll && self.copy.has(&path, &entry.kind);
+        let goes = self.sweeper.rule == Leftovers::RemoveAll;
         let sweep = goes.then(|| Next::Sweep(above.into(), [entry.key()].into()));
         sweep.into_iter().chain([Next::TakenDown(path)]).collect()
     }

@@ -59,9 +59,13 @@ impl<'a> Sweeper<'a> {
         let is_doomed = |key: &Vec<u8>| self.rule == Leftovers::RemoveAll || is_unfinished(key);
         for key in Vec::from_iter(keys.extract_if(.., is_doomed)) {
             let path = self.copy.locate(&join(folder, name_in(&key)));
-            let (copy, folder) = (self.copy.clone(), folder.to_vec());
+            let (copy, folder, is_folder) =
+                (self.copy.clone(), folder.to_vec(), key.ends_with(b"/"));
             let removed = off_thread(move || copy.root.at(&folder)?.remove_all(&key)).await;
-            removed.with_context(|| format!("can't remove {}", path.display()))?;
+            match removed {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound && !is_folder => {}
+                removed => removed.with_context(|| format!("can't remove {}", path.display()))?,
+            }
         }
         let others = if keys.is_empty() { &[][..] } else { self.others().await? };
         for version in others {

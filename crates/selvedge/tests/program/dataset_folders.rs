@@ -155,7 +155,9 @@ fn a_copy_that_has_a_file_hears_of_its_takedown() {
     dataset(&fabric, "publish obs tree");
     dataset(&fabric, "fetch obs copy");
     dataset(&fabric, "takedown obs/deep/banned --for-good");
-    for (flag, left) in [(None, r"banned\nother\n"), (Some("--delete"), r"other\n")] {
+    shell(&fabric, "chmod +x copy/deep/banned");
+    let exact = (Some("--delete"), r"other\n");
+    for (flag, left) in [(None, r"banned\nother\n"), exact, exact] {
         let output = fabric.command(&["dataset", "fetch", "obs", "copy"]).args(flag).output();
         assert_eq!(output.unwrap().status.code(), Some(1));
         assert_eq!(shell(&fabric, "ls copy/deep"), left);
