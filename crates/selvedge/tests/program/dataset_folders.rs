@@ -43,7 +43,8 @@ fn a_tree_comes_back_as_it_was_also_over_an_older_copy() {
         ln -s ../outside was-link; ln -s /no/where dangling; touch -d 1969-07-20 none"#,
     );
     fs::write(fabric.path("tree/2026/large"), noise(9_000_000)).unwrap();
-    assert_eq!(fabric.run(&["dataset", "publish", "obs", "./tree"]).stdout, b"obs@1\n");
+    let published = fabric.run(&["dataset", "publish", "obs", "./tree"]);
+    assert_eq!(published.stdout, b"obs@1\n", "{published:?}");
     dataset(&fabric, "fetch obs ./copy");
     let first = describe(&fabric, "tree");
     assert_eq!(describe(&fabric, "copy"), first);
