@@ -1,9 +1,11 @@
 //! What datasets need of a fabric.
 
 use crate::{Basis, Catalog, Result};
+use alloc::string::ToString;
 use selvedge_role::{Call, Flow, Kept, Role, Stored};
 use selvedge_types::file::persist;
-use selvedge_types::operation::{Done, Failure, Operation, Outcome};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
+use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Duration, Hash, PinId};
 
 /// Chunks, calls and time. Every [`Fabric`] has them, and so has a role's [`Flow`].
@@ -90,17 +92,27 @@ impl<F: Fabric> Store for F {
     }
 }
 
+/// The failure of a role's write under `pin`, with a drop of that as a client would hear of it.
+fn under(pin: PinId, error: RoleError) -> crate::Error {
+    match error {
+        RoleError::Rejected(cause) if cause.contains(&Refusal::PinDropped(pin).to_string()) => {
+            Failure::Gone(cause).into()
+        }
+        error => error.into(),
+    }
+}
+
 impl<R: Role> Store for Flow<'_, R> {
     async fn get(&self, hash: Hash) -> Result<Option<Bytes>> {
         Ok(Flow::get(self, hash).await?)
     }
 
     async fn put(&self, pin: PinId, bytes: Bytes) -> Result {
-        Ok(self.put_pinned(pin, bytes).await.map(drop)?)
+        self.put_pinned(pin, bytes).await.map(drop).map_err(|it| under(pin, it))
     }
 
     async fn keep(&self, pin: PinId, hash: Hash) -> Result<bool> {
-        Ok(Flow::keep(self, pin, hash).await? == Kept::Stored)
+        Ok(Flow::keep(self, pin, hash).await.map_err(|it| under(pin, it))? == Kept::Stored)
     }
 
     async fn is_banned(&self, hash: Hash) -> Result<bool> {

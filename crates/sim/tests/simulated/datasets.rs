@@ -4,6 +4,7 @@ use crate::support::each_seed;
 use selvedge_dataset::{Catalog, Cuts, Datasets, Files, Options};
 use selvedge_role::{Context, Flow, Map, Registry, Result, role, stored};
 use selvedge_sim::{Scenario, Simulator, User, Verdict, Workload};
+use selvedge_types::operation::{Operation, Order};
 use selvedge_types::{Duration, Rng};
 
 fn noise(seed: u64, bytes: usize) -> Vec<u8> {
@@ -33,6 +34,11 @@ struct Mirror {}
 
 #[role(kind = "mirror", crate = selvedge_role)]
 impl Mirror {
+    pub async fn note(flow: Flow<'_, Self>) -> Result {
+        Datasets(flow).publish("notes", one_file(Cuts::TINY, vec![1]), Options::default()).await?;
+        Ok(())
+    }
+
     pub fn hoard(&mut self, cx: &mut Context) {
         let key = cx.rng().u64();
         Map::<u64, String>::new("hoard").insert(cx, &key, &"x".repeat(5000));
@@ -167,4 +173,31 @@ fn a_fabric_that_small_folders_and_a_role_have_filled_frees_a_retired_version() 
         duration = '1s'
         fabric = { peers = 3, sites = 3, roles = 1, slots = 8, sizes = ['12MiB'] }";
     assert_passes(Crowding, scenario);
+}
+
+struct Unpinned;
+
+impl Workload for Unpinned {
+    type Record = ();
+
+    async fn run(&self, _: User) -> Verdict {
+        Ok(())
+    }
+
+    async fn check(&self, user: User, _: Vec<()>) -> Verdict {
+        let pin = user.call(Catalog::of("notes").begin("notes".into())).await?.pin;
+        user.execute(Operation::Order(Order::DropPin { pin, fence: None })).await.unwrap();
+        user.sleep(Duration::from_secs(3)).await;
+        assert!(user.call(Mirror::at(0).note()).await.is_err());
+        user.sleep(Duration::from_secs(3)).await;
+        Ok(user.call(Mirror::at(0).note()).await?)
+    }
+}
+
+#[test]
+fn a_role_publishes_again_after_its_catalogs_pin_was_dropped() {
+    let scenario = "name = 'unpinned'
+        duration = '1s'
+        fabric = { peers = 3, sites = 3, roles = 1, slots = 8 }";
+    assert_passes(Unpinned, scenario);
 }
