@@ -177,6 +177,13 @@ impl Budget {
         self.spare() > bytes + self.floor() + self.promised()
     }
 
+    /// The room that the copy of one more role needs. Unless the next checkpoint fits beside it, no
+    /// deletion could ever free the journal.
+    pub fn cost_of_new_role(&self, bytes: u64) -> u64 {
+        let checkpoint = (self.checkpoint + bytes).saturating_sub(self.free - self.spare());
+        if bytes <= SMALL_RECORD { bytes } else { bytes + checkpoint }
+    }
+
     /// Whether ordinary role records must wait for space.
     pub fn is_exhausted(&self) -> bool {
         !self.takes_records(SMALL_RECORD + 1)
@@ -203,4 +210,13 @@ fn names_leave_room_for_a_compaction_or_a_checkpoint_but_not_for_both() {
         assert!(after.for_chunks(true, true).for_deletion >= segment);
         assert_eq!(Budget { rewritten: Some(0), ..full }.for_chunks(true, true).for_names, 0);
     }
+}
+
+#[test]
+fn copies_of_new_roles_leave_room_for_a_checkpoint() {
+    let mut budget = Budget { total: 100 * MIB, free: 100 * MIB, ..Budget::default() };
+    while budget.takes_records(budget.cost_of_new_role(6 * MIB)) {
+        (budget.free, budget.checkpoint) = (budget.free - 6 * MIB, budget.checkpoint + 6 * MIB);
+    }
+    assert!(budget.fits_checkpoint(0) && budget.checkpoint == 48 * MIB);
 }

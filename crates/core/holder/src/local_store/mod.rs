@@ -535,8 +535,13 @@ impl LocalStore {
     }
 
     /// Whether the disk has room for so much of a role's copy. If not, a checkpoint may make some.
-    pub fn takes_copy(&mut self, bytes: u64) -> bool {
+    pub fn takes_copy(&mut self, role: &RoleId, bytes: u64) -> bool {
         let budget = &mut self.gauge.budget;
+        // A role that is here must be kept up to date, or it could not be shrunk or deleted.
+        let is_new = self.replicas.last_of(role).index == 0;
+        // Other copies may have ended since the budget was made.
+        let since = self.checkpoint.size(&self.replicas).saturating_sub(budget.checkpoint);
+        let bytes = if is_new { budget.cost_of_new_role(bytes + since) } else { bytes };
         let fits = budget.takes_records(bytes);
         budget.refused = budget.refused.or((!fits).then_some(bytes));
         fits
