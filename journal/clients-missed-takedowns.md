@@ -8,6 +8,8 @@ Independent tests found two ways. A Rust program that had been idle read a file 
 A fetch skips no page above a file that may be banned, so its verdict does not depend on the copy. The fabric no longer has those bytes to give, so only `--delete` removes them.
 At first it did so only for an exact match, and a second independent test kept the file by `chmod +x`. It now clears the path.
 
+**What failed.** A new client first asked about all of a tree's files at once, and on a busy machine a publication of 1,200 was refused as filling the line. It now asks about 8 at a time, until its view is confirmed.
+
 **Cost.** One confirmation every 5 s while a client reads or publishes datasets. With no majority a fetch starts 2 s later, and asks about each file.
 
 **Tests.** `an_idle_client_does_not_read_a_file_that_was_taken_down_meanwhile` and `a_copy_that_has_a_file_hears_of_its_takedown`.

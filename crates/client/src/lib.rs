@@ -34,7 +34,7 @@ use selvedge_view::{Unshared, View, Views};
 use serde::de::DeserializeOwned;
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 /// How to reach a fabric.
 #[derive(Clone)]
@@ -96,6 +96,7 @@ pub struct Client {
     connecting: watch::Receiver<Connecting>,
     read: fn(Hash) -> Operation,
     recency: Arc<Mutex<recency::Recency>>,
+    questions: Arc<Semaphore>,
 }
 
 impl Client {
@@ -120,7 +121,13 @@ impl Client {
     /// Starts the client without waiting. Operations wait for a view, within their time.
     pub fn start(options: Options) -> Result<Client> {
         let (handle, connecting) = event_loop::spawn(options)?;
-        Ok(Client { handle, connecting, read: Operation::Get, recency: Arc::default() })
+        Ok(Client {
+            handle,
+            connecting,
+            read: Operation::Get,
+            recency: Arc::default(),
+            questions: Arc::new(Semaphore::new(recency::QUESTIONS)),
+        })
     }
 
     /// Replaces the seeds. A client asks them when no peer of its view answers, so it needs new

@@ -11,6 +11,9 @@ const RECENT: Duration = Duration::from_secs(20);
 /// How often a client that needs a recent view has it confirmed.
 const RENEWAL: Duration = Duration::from_secs(5);
 
+/// How many questions about takedowns the holders get at once, while there is no recent view.
+pub const QUESTIONS: usize = 8;
+
 /// When confirmations were begun. It is the wall clock, which goes on while a laptop sleeps.
 #[derive(Default)]
 pub struct Recency {

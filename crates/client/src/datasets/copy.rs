@@ -221,6 +221,10 @@ impl Fabric for Beside {
         self.0.sleep(span)
     }
 
+    fn turn_to_ask(&self) -> impl Future<Output = impl Send> + Send {
+        self.0.turn_to_ask()
+    }
+
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
         self.0.lists_takedown(hash)
     }

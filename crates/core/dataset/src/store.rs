@@ -44,6 +44,11 @@ pub trait Fabric: Clone + Send + Sync {
     fn lists_takedown(&self, _hash: &Hash) -> Option<bool> {
         None
     }
+
+    /// Waits for a turn to ask the holders about a takedown, which lasts until it is dropped.
+    fn turn_to_ask(&self) -> impl Future<Output = impl Send> + Send {
+        async {}
+    }
 }
 
 fn insist(fabric: &impl Fabric, operation: Operation) -> impl Future<Output = Outcome> + Send {
@@ -64,6 +69,7 @@ impl<F: Fabric> Store for F {
     }
 
     async fn is_banned(&self, hash: Hash) -> Result<bool> {
+        let _turn = self.turn_to_ask().await;
         if let Some(is_listed) = self.lists_takedown(&hash) {
             return Ok(is_listed);
         }
