@@ -14,4 +14,6 @@ The idea is from `0d25851f`. Its publisher asked only about changes, and its hol
 
 **Cost.** One more request for each chunk of a publication, for which each holder reads the body, and a read of each page. On three peers and two shared cores, a first publication of 20,000 small files took 2.2 to 3.0 s against 1.2 to 1.4 s, and one of 500 MB 2.4 to 4.2 s against 1.7 to 2.0 s. The new program was a development build, and the old a release.
 
+**What it broke.** An independent test ended a publisher during the audit. Its commit went on, retired a newer version and undid `--private`. The last step now checks that the dataset has not changed. If it has not, such a commit still acts, however late.
+
 **Not checked.** The totals and sizes that a hand-made page claims. Readers find a wrong size.

@@ -308,3 +308,15 @@ fn a_commit_that_timed_out_is_sent_again_with_a_new_basis() {
     assert_eq!(now(datasets.publish("obs", tree, Default::default())).unwrap().number, 1);
     assert_eq!(fabric.world().now_ms, 10_000);
 }
+
+#[test]
+#[should_panic(expected = "it has acted a minute after it was sent")]
+fn known_issue_a_commit_acts_after_a_long_audit_though_its_publisher_may_have_gone() {
+    let (fabric, catalog) = (Memory::default(), Catalog::of("obs"));
+    fabric.publish("obs", &draw(1, 12), None).unwrap();
+    let basis = Some(now(fabric.call(catalog.basis("obs".into()))).unwrap());
+    let commit = Commit { basis, ..begin_again(&fabric, Some(1)) };
+    fabric.world().audit_ms = 60_000;
+    let made = now(fabric.call(catalog.commit(commit)));
+    assert!(made.is_err(), "it has acted a minute after it was sent");
+}

@@ -32,6 +32,8 @@ pub struct World {
     pub lists_losses: bool,
     pub taken_down: BTreeSet<Hash>,
     pub before_commit: Option<Box<dyn FnOnce() + Send>>,
+    /// How long each audit takes.
+    pub audit_ms: u64,
     generation: Generation,
     resolved: Vec<(CallId, Generation, selvedge_role::Result<Bytes>)>,
 }
@@ -151,6 +153,7 @@ impl World {
             }
         }
         (self.requests, self.keeps) = counts;
+        self.now_ms += self.audit_ms;
         audit.result().expect("nothing here fails for a while")
     }
 
