@@ -9,6 +9,7 @@ A fetch skips no page above a file that may be banned, so its verdict does not d
 At first it did so only for an exact match, and a second independent test kept the file by `chmod +x`. It now clears the path.
 
 **What failed.** A new client first asked about all of a tree's files at once, and on a busy machine a publication of 1,200 was refused as filling the line. It now asks about 8 at a time, until its view is confirmed.
+With three peers on one crowded core, 5,000 files were refused in 2 of 9 publications, which took 30 s. Since then 10 of 10 pass in 3 s, against 1 s in the last release. No lasting test makes that load.
 
 **Cost.** One confirmation every 5 s while a client reads or publishes datasets. With no majority a fetch starts 2 s later, and asks about each file.
 
