@@ -29,5 +29,6 @@ pub use probes::ProbeLinks;
 pub use socket::{age_of_data, delivery};
 pub use trust::{
     Authority, ClientCredentials, ClientKeyring, Credentials, ProcessKeyring, TokenDigests,
+    parse_secret,
 };
 pub use wire::KNOWN_RULES;

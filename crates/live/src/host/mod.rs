@@ -149,7 +149,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
     tuning.data_plane.total_memory_bytes = settings.memory_bytes;
     tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
-    let Credentials { may_act_alone, first_joiner, .. } = credentials;
+    let Credentials { may_act_alone, first_joiner, tokens, .. } = credentials;
     let sole = SoleRights { may_act_alone, first_joiner };
     let config = Config {
         identity: Identity {
@@ -171,9 +171,10 @@ pub fn start(settings: Settings) -> Result<Running> {
         boot_record: recorded,
     };
     let (clock, mut out) = (Clock::default(), Outputs::default());
-    let peer = Peer::boot(clock.now(), config, &mut out)
+    let mut peer = Peer::boot(clock.now(), config, &mut out)
         .with_build(crate::build::build())
         .with_keyring(keyring.clone());
+    peer.note_old_tokens(tokens.has_old());
     let fault_switch = settings.fault_switch;
     let mut host = Host {
         peer,
@@ -247,6 +248,7 @@ impl Host {
     pub fn renew(&mut self, credentials: Credentials) -> Result<()> {
         self.links.renew(&credentials)?;
         self.keyring.renew(&credentials);
+        self.peer.note_old_tokens(credentials.tokens.has_old());
         if let Some(name) = credentials.first_joiner.clone() {
             self.handle(Input::FirstJoiner(name));
         }

@@ -150,8 +150,11 @@ fn read_local(path: &Path) -> Result<(ClientCredentials, Vec<SocketAddr>)> {
             path.display()
         )
     })?;
-    let LocalFabric { credentials, peers } = serde_json::from_slice(&text)
-        .with_context(|| format!("{} is malformed", path.display()))?;
+    // The parser's error may quote the token.
+    let LocalFabric { credentials, peers } = serde_json::from_slice(&text).map_err(|error| {
+        let (line, column) = (error.line(), error.column());
+        anyhow::anyhow!("{} is malformed at line {line}, column {column}", path.display())
+    })?;
     let spread = peers.iter().step_by(peers.len().div_ceil(SEEDS).max(1));
     Ok((credentials, spread.map(|peer| peer.address).collect()))
 }

@@ -15,6 +15,7 @@ mod live;
 mod logging;
 mod losses;
 mod own_roles;
+mod secrets;
 mod stops;
 #[path = "../support/mod.rs"]
 mod support;

@@ -123,7 +123,8 @@ impl Options {
 
     /// Fills what is unset from the file at `path`, whose own paths are relative to its folder.
     pub fn or_file(self, path: &Path) -> Result<Options> {
-        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+        // It may be a file of credentials, given by mistake.
+        let read = || selvedge_live::parse_secret(&std::fs::read_to_string(path)?);
         let file: Options = read().with_context(|| format!("can't read {}", path.display()))?;
         let beside = |other: Option<PathBuf>| Some(path.parent()?.join(other?));
         Ok(Options {
