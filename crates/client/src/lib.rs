@@ -162,13 +162,20 @@ impl Client {
         self.execute(Operation::Put { bytes, fence: None }).await?.into_hash()
     }
 
-    /// Runs a method once. Calls with the same `key` count as one.
+    /// Runs a method once. Calls with the same `key` count as one, so such a call is never
+    /// [`Failure::Refused`]: an earlier one may have run.
     pub async fn call(
         &self,
         invocation: Invocation,
         key: Option<SmolStr>,
     ) -> Result<Reply, Failure> {
-        self.execute(Operation::Call { invocation, key }).await.and_then(Reply::of)
+        let has_key = key.is_some();
+        match self.execute(Operation::Call { invocation, key }).await {
+            Err(Failure::Refused { cause, .. }) if has_key => Err(Failure::Unknown(format!(
+                "an earlier call with this key may have run, and this one was refused: {cause}"
+            ))),
+            done => done.and_then(Reply::of),
+        }
     }
 
     /// Runs a read-only method, linearizably.

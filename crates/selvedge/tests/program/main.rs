@@ -14,6 +14,7 @@ mod internet;
 mod live;
 mod logging;
 mod losses;
+mod naming;
 mod own_roles;
 mod secrets;
 mod stops;
