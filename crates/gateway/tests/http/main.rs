@@ -1,6 +1,7 @@
 //! The gateway, the native client and the live adapters together, on real sockets and files.
 
 mod bad_input;
+mod capped;
 mod certificates;
 mod conditions;
 mod deletion;
