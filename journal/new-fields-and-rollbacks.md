@@ -18,7 +18,7 @@ Test: `an_attribute_says_what_a_new_field_is_whichever_others_are_new`. Cost: on
 
 With one new holder left, a call to a migrated role gave that holder the slot's whole kind. It migrated 40 of 40 others, which gave 503 once it was rolled back too.
 
-- An owner starts no role whose version it would raise, unless two holders have that version (`View::may_raise`). That also covers a lone new holder that owns roles because the others are down or have yielded.
+- An owner starts no role whose version it would raise, unless two holders have that version (`View::may_raise`). That also covers a lone new holder that owns roles because the others have yielded. A first form refused a role that no other running holder could take, and failed the test of three builds side by side; such a role does rise.
 - That check alone would refuse those 40 during the rollback. So the view now lists the role that has outgrown its owner, and not its kind.
 
 A view must stay small, so it lists at most 1,024 roles for a process. Past that it lists kinds again, and the roles that have not migrated get 503 until the rollout goes either way. Stored views list kinds, and mean what they did.

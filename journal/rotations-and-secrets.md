@@ -26,3 +26,4 @@ Folders that exist keep their mode, since an operator may have opened one to a b
 
 `crates/selvedge/tests/program/secrets.rs`, `crates/gateway/tests/http/certificates.rs`, and `peers_start_with_the_credentials_of_the_last_rotation`.
 `up` signs one certificate for each peer when it starts. An error in a peer's configuration file gives its line, and no longer the text there.
+The test of a rotation under calls repeated `rotate` and expected success. It now expects the refusal.

@@ -26,6 +26,9 @@ const INSPECTION: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Fabric", about = None, long_about = None)]
 pub struct Fabric {
+    // First, since clap takes each value out of the matches as it fills the fields.
+    #[command(flatten)]
+    sources: Sources,
     /// The folder of a fabric that `up` started
     #[arg(long, env = "SELVEDGE_DIR", default_value = selvedge_local::DEFAULT_DIR)]
     dir: PathBuf,
@@ -44,8 +47,6 @@ pub struct Fabric {
     // gain is not measured, and has no journal entry.
     #[arg(long, help_heading = None)]
     json: bool,
-    #[command(flatten)]
-    sources: Sources,
 }
 
 /// Where each value that names the fabric came from.

@@ -14,10 +14,11 @@ impl Activation {
     /// Says why the role must not begin to run, if that would leave it to this holder's build alone.
     pub fn held_back(&self, store: &LocalStore, shared: &Shared) -> Option<Box<str>> {
         let state = store.replicas.get(&self.role)?.log.state();
-        let (role, version) = (&self.role, shared.registry.raises_to(&self.role, &state)?);
+        let through = shared.registry.raises(&self.role, &state)?;
+        let (role, version) = (&self.role, through.end);
         let why =
             || format!("{role} waits until a second holder has version {version}, or none has");
-        (!store.view.may_raise(self.slot, role.kind(), version)).then(|| why().into())
+        (!store.view.may_raise(self.slot, role.kind(), through)).then(|| why().into())
     }
 
     /// Call it when the role begins to run.

@@ -62,10 +62,13 @@ impl View {
         holders.into_iter().filter_map(|peer| self.member(peer))
     }
 
-    /// Whether an owner may store one of the slot's roles in `version` for the first time.
-    pub fn may_raise(&self, slot: SlotId, kind: &str, version: u32) -> bool {
-        let versions = || self.holders_of(slot).filter_map(|it| it.version_of(kind));
-        versions().filter(|&it| it >= version).count() >= versions().count().min(2)
+    /// Whether an owner may raise one of the slot's roles through these versions. Two holders must
+    /// have the new one, unless no holder that is up could run the role without it.
+    pub fn may_raise(&self, slot: SlotId, kind: &str, through: core::ops::Range<u32>) -> bool {
+        let has_new = |it: &&Member| it.version_of(kind) >= Some(through.end);
+        let has_old = |it: &Member| it.version_of(kind).is_some_and(|own| through.contains(&own));
+        self.holders_of(slot).filter(has_new).count() >= 2
+            || !self.holders_of(slot).any(|it| it.is_up() && has_old(it))
     }
 
     /// The least version that the role's owner should have: the highest that two holders run. It is

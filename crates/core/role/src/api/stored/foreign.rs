@@ -130,6 +130,7 @@ impl Paths {
 
 #[cfg(test)]
 mod tests {
+    extern crate std;
     use super::*;
 
     #[test]
