@@ -16,7 +16,6 @@ mod datasets;
 mod deletion;
 mod event_loop;
 mod files;
-mod recency;
 
 pub use datasets::{Fetched, Leftovers};
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
@@ -32,9 +31,8 @@ use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, R
 use selvedge_types::{Bytes, Duration, Generation, Hash, RoleId, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use serde::de::DeserializeOwned;
-use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
-use tokio::sync::{Semaphore, watch};
+use std::sync::Arc;
+use tokio::sync::watch;
 
 /// How to reach a fabric.
 #[derive(Clone)]
@@ -95,8 +93,6 @@ pub struct Client {
     handle: Handle<State>,
     connecting: watch::Receiver<Connecting>,
     read: fn(Hash) -> Operation,
-    recency: Arc<Mutex<recency::Recency>>,
-    questions: Arc<Semaphore>,
 }
 
 impl Client {
@@ -121,13 +117,7 @@ impl Client {
     /// Starts the client without waiting. Operations wait for a view, within their time.
     pub fn start(options: Options) -> Result<Client> {
         let (handle, connecting) = event_loop::spawn(options)?;
-        Ok(Client {
-            handle,
-            connecting,
-            read: Operation::Get,
-            recency: Arc::default(),
-            questions: Arc::new(Semaphore::new(recency::QUESTIONS)),
-        })
+        Ok(Client { handle, connecting, read: Operation::Get })
     }
 
     /// Replaces the seeds. A client asks them when no peer of its view answers, so it needs new
@@ -162,20 +152,13 @@ impl Client {
         self.execute(Operation::Put { bytes, fence: None }).await?.into_hash()
     }
 
-    /// Runs a method once. Calls with the same `key` count as one, so such a call is never
-    /// [`Failure::Refused`]: an earlier one may have run.
+    /// Runs a method once. Calls with the same `key` count as one.
     pub async fn call(
         &self,
         invocation: Invocation,
         key: Option<SmolStr>,
     ) -> Result<Reply, Failure> {
-        let has_key = key.is_some();
-        match self.execute(Operation::Call { invocation, key }).await {
-            Err(Failure::Refused { cause, .. }) if has_key => Err(Failure::Unknown(format!(
-                "an earlier call with this key may have run, and this one was refused: {cause}"
-            ))),
-            done => done.and_then(Reply::of),
-        }
+        self.execute(Operation::Call { invocation, key }).await.and_then(Reply::of)
     }
 
     /// Runs a read-only method, linearizably.
@@ -208,9 +191,7 @@ impl Client {
 
     /// A view that has every order which was acknowledged before this call. It needs a majority.
     pub async fn current_view(&self) -> Result<Arc<View>, Failure> {
-        let begun = SystemTime::now();
         self.execute(Operation::ConfirmView).await?;
-        self.recency.lock().unwrap().confirm(begun);
         Ok(self.view().expect("a view has been confirmed"))
     }
 

@@ -6,8 +6,6 @@ import tarfile
 from collections.abc import Iterator, Mapping
 from functools import cache
 
-from blake3 import blake3
-
 from .transport import BLOCK_BYTES
 
 Tree = str | os.PathLike[str] | Mapping[str, bytes]
@@ -51,8 +49,6 @@ class Archive:
 
     def _given(self, files: Mapping[str, bytes]) -> Iterator[bytes]:
         for path in sorted(files, key=os.fsencode):
-            if "\0" in path:
-                raise ValueError(f"no file system allows the name {path!r}")
             info, data = tarfile.TarInfo(path), bytes(memoryview(files[path]))
             info.size = len(data)
             yield _header(info)
@@ -109,16 +105,10 @@ def _stamp(found: os.stat_result) -> tuple[int, ...]:
 
 
 def _read(path: str, found: os.stat_result) -> Iterator[bytes]:
-    """Reads it twice, since writes through a memory map move no time."""
     with open(path, "rb", buffering=0) as file:
-        left, first, second = found.st_size, blake3(), blake3()
+        left = found.st_size
         while left and (block := file.read(min(left, BLOCK_BYTES))):
             left -= len(block)
-            first.update(block)
             yield block
-        file.seek(0)
-        while file.tell() <= found.st_size and (block := file.read(BLOCK_BYTES)):
-            second.update(block)
-        is_steady = first.digest() == second.digest()
-        if left or not is_steady or _stamp(os.fstat(file.fileno())) != _stamp(found):
+        if left or file.read(1) or _stamp(os.fstat(file.fileno())) != _stamp(found):
             raise OSError(f"{path!r} changed while it was read")

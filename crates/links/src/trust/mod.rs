@@ -9,5 +9,4 @@ pub(crate) mod tls;
 
 pub use authority::Authority;
 pub use credentials::{ClientCredentials, Credentials, TokenDigests};
-pub use file::parse_secret;
 pub use keyring::{ClientKeyring, ProcessKeyring};

@@ -81,7 +81,7 @@ impl End {
     }
 
     fn was_told_of_removal(&self) -> bool {
-        self.arrivals.iter().any(|arrival| matches!(arrival, Arrival::Removed(_)))
+        self.arrivals.iter().any(|arrival| matches!(arrival, Arrival::Removed))
     }
 
     fn open(&self) -> usize {

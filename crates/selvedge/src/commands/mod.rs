@@ -33,7 +33,6 @@ mod sweep;
 mod takedown;
 mod trace;
 mod up;
-mod vacate;
 
 use crate::Program;
 use lifecycle::{delete_role, resume, suspend};
@@ -75,7 +74,6 @@ commands! {
     Issue => issue,
     Rotate => rotate,
     Restore => restore,
-    Vacate => vacate,
     Host => host,
     Peer => peer,
     Put => put,

@@ -21,7 +21,6 @@ mod replay;
 mod sizes;
 mod sleep;
 mod spinning;
-mod strain;
 mod support;
 mod sweeps;
 mod takedowns;

@@ -3,7 +3,6 @@
 mod catalog;
 mod keys;
 mod memory;
-mod quotas;
 mod reading;
 mod released;
 mod sharing;

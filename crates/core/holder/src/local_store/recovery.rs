@@ -101,10 +101,7 @@ impl Recovery {
             }
             Entry::Fence { slot, fence } => _ = replicas.set_fence(slot, &fence),
             Entry::Floor { slot, generation } => _ = replicas.set_floor(slot, generation),
-            Entry::Bereft(slot) => match Entry::tail(record) {
-                Some(losers) => _ = replicas.inherited.insert(slot, losers),
-                None => _ = replicas.bereft.insert(slot),
-            },
+            Entry::Bereft(slot) => _ = replicas.bereft.insert(slot),
             Entry::Dropped(slot) => {
                 replicas.forget(slot);
             }
@@ -112,9 +109,7 @@ impl Recovery {
                 _ = replicas.set_caught_up(slot, epoch, chunks)
             }
             Entry::Marks { blank, caught_up_in, chunks } => {
-                let own_only = || (Entry::tail(record).unwrap_or_default(), Default::default());
-                (replicas.bereft, replicas.inherited) =
-                    Entry::tail(record).unwrap_or_else(own_only);
+                replicas.bereft = Entry::tail(record).unwrap_or_default();
                 replicas.set_marks(blank, caught_up_in, chunks)
             }
             Entry::Closed { by, trusted } => {

@@ -43,8 +43,6 @@ pub struct Activation {
     pub process: Incarnation,
     /// The version that the role needs, if this build has a lower one.
     pub outgrown: Option<Box<Outgrown>>,
-    /// Why the role may not rise to this build's version.
-    pub held_back: Option<Box<str>>,
     pub phase: Phase,
     pub gate: Gate,
     pub outbox: Outbox,
@@ -100,7 +98,6 @@ impl Activation {
             unload_at: Time::NEVER,
             process: Incarnation(0),
             outgrown: None,
-            held_back: None,
             short: Vec::new(),
             crowded: Vec::new(),
             resend_at: Time::NEVER,
@@ -248,14 +245,8 @@ impl Activation {
                     && ocx.quorum_check.proven_since >= Some(called)
                     && !shared.runaways.awaits_verdict(cx.now, role)
                 {
-                    self.held_back = self.held_back(store, shared);
-                    if self.held_back.is_none() {
-                        self.phase = Phase::Running;
-                        self.start(cx, ocx, shared);
-                    }
-                    for (_, caller, work) in core::mem::take(&mut self.queued) {
-                        self.serve(cx, ocx, shared, caller, work);
-                    }
+                    self.phase = Phase::Running;
+                    self.start(cx, ocx, shared);
                 } else {
                     shared.unproven.insert(role.clone());
                 }

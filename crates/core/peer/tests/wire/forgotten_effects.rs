@@ -69,8 +69,7 @@ impl World {
         (fabric.disks, fabric.first_wall_ms) = (disks.into(), self.fabric.now().wall_ms);
         for node in FOUNDERS {
             fabric.start(node);
-            let input = mark.map(|stage| Input::Restored { stage, mark: self.seed });
-            input.into_iter().for_each(|input| _ = fabric.give(node, input));
+            mark.into_iter().for_each(|stage| _ = fabric.give(node, Input::Restored(stage)));
         }
         fabric.start(CLIENT);
         self.fabric = fabric;

@@ -2,7 +2,6 @@
 
 extern crate selvedge_role as selvedge;
 
-mod absence;
 mod answers;
 mod attributes;
 mod between_builds;
@@ -28,7 +27,6 @@ mod replaced;
 mod rest;
 mod shuffled;
 mod skew;
-mod standing;
 mod timers;
 mod upgrades;
 mod values;

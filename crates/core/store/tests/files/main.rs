@@ -8,4 +8,3 @@ mod journal;
 mod large;
 mod pins;
 mod segments;
-mod small;
