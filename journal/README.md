@@ -1,6 +1,6 @@
 # The journal
 
-Each file tells of one decision, measurement or bug, as things stood when it was written. [The manual](../README.md#manual) has the present, and [the known issues](../docs/known-issues.md) have the bugs that are still open.
+Each file tells of one decision, measurement or bug, as things stood when it was written. [The manual](../README.md#manual) has the present, and [the known issues](../README.md#known-issues) have the bugs that are still open.
 
 [Design decisions](#design-decisions) · [Measurements](#measurements) · [Checks and reviews](#checks-and-reviews) · [Bugs](#bugs)
 
@@ -163,6 +163,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two stalls, and the tests that changed since ef8cb30d](two-stalls-and-changed-tests.md)
 - [Checking dozes and rebuffs](checking-dozes-and-rebuffs.md)
 - [Checking uplinks, quiet proofs and stand-ins](checking-uplinks-and-quiet-proofs.md)
+- [Weakened tests, put back](weakened-tests-put-back.md)
 
 ## Bugs
 
@@ -214,6 +215,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One `declare-lost` was carried out twice, or not at all](order-was-carried-out-twice.md)
 - [Orders outlived their callers](orders-outlived-their-callers.md)
 - [Removal shut out an only copy](removal-shut-out-an-only-copy.md)
+- [An accepted loss came back](an-accepted-loss-came-back.md)
+- [An order was met by a past view](an-order-met-by-a-past-view.md)
+- [Orders that outlived their callers](orders-that-outlived-their-callers.md)
+- [Requests that their senders gave up](requests-that-their-senders-gave-up.md)
 
 ### Slots, disks and repair
 
@@ -242,6 +247,19 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The page cache vouched for a bad sector](page-cache-vouched-for-a-bad-sector.md)
 - [The stored grace clocks ran early](stored-clocks-ran-early.md)
 - [Four ways past the wait for a joiner](four-ways-past-the-wait-for-a-joiner.md)
+- [A copy that took a running peer's path got no writes](swapped-folder-got-no-writes.md)
+- [A disk that came back as a new mount stayed unreadable](remounted-disk-stayed-unreadable.md)
+- [A leaver skipped the only copy](a-leaver-skipped-the-only-copy.md)
+- [A remade index left nobody sure](a-remade-index-left-nobody-sure.md)
+- [A removed peer had the only copy](a-removed-peer-had-the-only-copy.md)
+- [A storm of index reads](a-storm-of-index-reads.md)
+- [Audits brought given-up names back](audits-brought-given-up-names-back.md)
+- [Compaction never began, or never ended](dead-space-was-misjudged.md)
+- [Dead disks can't list their names](dead-disks-cannot-list-names.md)
+- [Mended damage counted at the next start](mended-damage-counted-at-the-next-start.md)
+- [One failed sync of a marker was retried in vain](failed-sync-of-a-marker-was-retried-in-vain.md)
+- [One read on a stalled pool stopped the event loop](stalled-pool-stopped-the-event-loop.md)
+- [Two lost disks gave 404](two-lost-disks-gave-404.md)
 
 ### Full disks
 
@@ -261,6 +279,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two full holders kept a slot incomplete](two-full-holders-kept-a-slot-incomplete.md)
 - [A full role cost its holders their slots](a-full-role-cost-its-holders-their-slots.md)
 - [Names left more room than role records](names-left-more-room-than-role-records.md)
+- [A fabric that filled on mergerfs did not return from a restart](volumes-that-make-no-files.md)
+- [A full fabric freed no retired version](freeing-needed-what-it-frees.md)
+- [A peer with a lowered size kept its deleted roles](no-room-to-shrink-roles.md)
+- [Copies of roles filled a disk for good](copies-filled-the-role-journal.md)
 
 ### Pins and takedowns
 
@@ -279,6 +301,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Chunks were withheld after 1,024 takedowns](chunks-withheld-after-takedowns.md)
 - [Many takedowns stalled a start with a full cache](takedowns-stalled-a-start-with-a-cache.md)
 - [Taken-down bytes stayed in a journal that a start had skipped](taken-down-bytes-in-a-skipped-file.md)
+- [A lost chunk that was stored again could be freed under a live pin](mended-chunk-lost-its-pins.md)
+- [Caches and long downloads served what was withdrawn](caches-served-what-was-withdrawn.md)
+- [Native clients missed takedowns](clients-missed-takedowns.md)
 
 ### Roles
 
@@ -331,6 +356,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The watchdog blamed sound methods, and could hang](watchdog-blames-sound-methods.md)
 - [Two runaway reports of one role chased each other](runaway-reports-chase.md)
 - [Values that were read back as another variant](values-that-became-other-variants.md)
+- ["Not done" was said of what stood](not-done-was-said-of-what-stood.md)
+- [A foreign argument restarted a peer](a-foreign-argument-restarted-a-peer.md)
+- [A full role stopped hearing a sender that had moved](full-role-stopped-hearing.md)
+- [New fields and rollbacks](new-fields-and-rollbacks.md)
 
 ### Backups and restores
 
@@ -344,6 +373,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The manual's backup was empty for a host named `cache-eu`](backup-left-out-hosts-named-cache.md)
 - [The manual's backups of linked data folders were empty](backups-of-linked-folders-were-empty.md)
 - [The service user could not read the mark of a restore](restore-mark-was-unreadable.md)
+- [A folder of an abandoned history undid or wedged a restore](old-folder-undid-a-restore.md)
+- [A move left its source able to run](a-move-left-its-source-runnable.md)
+- [A rehearsed restore voided the real peers' boot records](rehearsal-voided-boot-records.md)
+- [After a restore, a version's number named other bytes](restore-reused-a-datasets-numbers.md)
 
 ### Earlier releases and mixed builds
 
@@ -387,6 +420,22 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two moments in a queue renewed a read's 10 s](two-moments-in-a-queue-renewed-a-read.md)
 - [Writes waited for a holder on a thin line](writes-waited-for-a-thin-holder.md)
 
+### Datasets
+
+- [A fetch changed what it had not judged](fetch-changed-what-it-had-not-judged.md)
+- [A fetch took one page for the whole folder](fetch-took-a-page-for-its-folder.md)
+- [A mapped file was published torn](mapped-file-was-published-torn.md)
+- [A path's date did not rise with its bytes](dates-did-not-rise.md)
+- [A retired version listed as empty](retired-version-listed-as-empty.md)
+- [A role could not publish once its catalog's pin was dropped](role-kept-a-dropped-pin.md)
+- [Fetches synced nothing](fetches-synced-nothing.md)
+- [One answer rested on two reads of the catalog](one-answer-from-two-reads.md)
+- [Python's ranges of datasets were unchecked](python-ranges-were-unchecked.md)
+- [Quotas were wrong in both directions](quotas-were-guessed.md)
+- [The catalog believed any commit](commit-was-believed.md)
+- [The fetch of one file did not resume](one-file-did-not-resume.md)
+- [wget copied part of a version, and links gave other files](wget-copied-part-of-a-version.md)
+
 ### Clients, commands and the gateway
 
 - [A client sent its token to a removed peer](token-sent-to-a-removed-peer.md)
@@ -406,6 +455,12 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The Python client returned a proxy's page as a file](python-checks-every-byte.md)
 - [The Python client took a proxy's answer for final](proxy-answer-taken-for-final.md)
 - [The stock `selvedge call` sent a read of a user's role as a write](stock-call-sent-a-read-as-a-write.md)
+- [A dated copy of credentials started a peer's twin](copied-credentials-started-a-twin.md)
+- [A flag lost to the environment](a-flag-lost-to-the-environment.md)
+- [A rotation that replaced nothing, and secrets in logs](rotations-and-secrets.md)
+- [Clients share a cap](clients-share-a-cap.md)
+- [Python's errors misled](python-errors-misled.md)
+- [The first peer of a single host had no seed](first-peer-had-no-seed.md)
 
 ### Checkers, reports and health
 
@@ -429,3 +484,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two verdicts were too quick, and `run` had none for leavers](verdicts-that-were-too-quick.md)
 - [Untrue exit codes and counts](untrue-exit-codes-and-counts.md)
 - [Writes on a full line](writes-on-a-full-line.md)
+- [A probation outlasted the simulator's audit](a-probation-outlasted-the-audit.md)
+- [One loss counted twice](one-loss-counted-twice.md)
+- [The page showed an old list of datasets](page-showed-an-old-list-of-datasets.md)
+- [Three things that health missed](health-missed-three-things.md)

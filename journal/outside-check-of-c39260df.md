@@ -1,6 +1,6 @@
 # The outside check of `c39260df`
 
-No run showed a loss or a wrong answer. Two bugs of time are new to the [known issues](../docs/known-issues.md). The numbers are those of [the list](../checks/promises.md).
+No run showed a loss or a wrong answer. Two bugs of time are new to the [known issues](../README.md#known-issues). The numbers are those of [the list](../checks/promises.md).
 All runs used release builds on eight cores.
 
 | Run | Commit | Seed | Held | The cores |

@@ -239,7 +239,7 @@ In `leave`, `undead`, `refilled-long-ago` and `chaos`, a request for `status` to
 ## Verdicts
 
 They are for cf93f655. *Held* means that no run of [its check](#the-check-of-cf93f655) showed it broken, and that the runs named here tried to.
-A promise is also *broken* if one of the README's [known issues](../docs/known-issues.md) breaks it. Those verdicts come from reading the issues against the list, and the runs do not repeat their cases.
+A promise is also *broken* if one of the README's [known issues](../README.md#known-issues) breaks it. Those verdicts come from reading the issues against the list, and the runs do not repeat their cases.
 
 | Promises | Verdict | Behind it |
 |---|---|---|

@@ -1,6 +1,6 @@
 # 16,000 fresh seeds on `fdccb5da`
 
-`selvedge sweep --seeds 1300000..1316000` failed eight, in a release build. None showed a wrong answer. Five read every acknowledged write back, and three ended before their read-back. None is traced yet.
+`selvedge sweep --seeds 1300000..1316000` failed eight, in a release build. None showed a wrong answer. Five read every acknowledged write back, and three ended before their read-back. They had [three](one-loss-counted-twice.md) [different](dead-disks-cannot-list-names.md) [causes](a-storm-of-index-reads.md).
 
 | Seeds | What failed |
 |---|---|

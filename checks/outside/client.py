@@ -162,7 +162,11 @@ class Client:
 
     def order(self, peer: int, name: str, order: str) -> int:
         """Gives an operator's order about the peer called `name`, and returns the status."""
-        return self.exchange(peer, "POST", f"/v1/peers/{name}/{order}", b"", {})[0]
+        status, _, answer = self.exchange(peer, "GET", "/v1/stamp", None, {})
+        if status != 200:
+            return status
+        stamp = {"Selvedge-Stamp": _object(answer)["stamp"]}
+        return self.exchange(peer, "POST", f"/v1/peers/{name}/{order}", b"", stamp)[0]
 
     def ask(
         self, peer: int, method: str, path: str, body: bytes = b"", *, cached: bool = False

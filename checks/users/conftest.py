@@ -65,6 +65,18 @@ def fabric(tmp_path: Path, program: str) -> Iterator[Fabric]:
             up.terminate()
 
 
+@pytest.fixture
+def s3_user(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Has S3 tools run in an empty home, with keys that mean nothing."""
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "any")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "thing")
+    monkeypatch.chdir(tmp_path)
+
+
 @pytest.fixture(scope="session")
 def browser() -> Iterator[Browser]:
     """The Chromium on the PATH."""

@@ -284,3 +284,8 @@ def test_it_lists_datasets(fabric: Fabric, page: Page, program: str, tmp_path: P
     page.goto(fabric.url(0))
     sign_in(page, fabric.token)
     expect(page.locator("#datasets tr", has_text="obs@1")).to_contain_text("private")
+    for peer in range(1, 5):
+        fabric.send_signal(peer, signal.SIGKILL)
+    expect(page.locator("#datasets")).to_contain_text("can't be listed")
+    expect(page.locator("#datasets")).not_to_contain_text("private")
+    expect(page.locator("#latency")).to_contain_text("Dataset reads")

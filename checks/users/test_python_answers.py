@@ -2,6 +2,7 @@
 
 import io
 import multiprocessing
+import pickle
 import random
 import ssl
 import subprocess
@@ -315,3 +316,41 @@ def test_a_refusal_over_https_is_read_though_the_upload_was_cut_off(tmp_path: Pa
         client = Client([f"https://127.0.0.1:{server.server_port}"], "t", ca_file=pem, patience=0)
         with pytest.raises(RequestError, match="dropped"):
             client.put_file(io.BytesIO(bytes(64 << 20)))
+
+
+def test_asking_again_with_a_key_never_says_not_done() -> None:
+    refusal = b'{"error": "refused", "cause": "it is suspended"}'
+    with proxy(lambda _: (503, {"Selvedge-Needs-Operator": "true"}, refusal)) as client:
+        with pytest.raises(RefusedError):
+            client.call("list/0", "append")
+        with pytest.raises(UnknownOutcomeError, match="suspended"):
+            client.call("list/0", "append", key="k")
+
+
+def test_errors_pass_between_processes() -> None:
+    for error in [RequestError(400, "invalid", "why"), UnknownOutcomeError("why", "k")]:
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+def test_bad_local_input_is_named(fabric: Fabric, tmp_path: Path) -> None:
+    client = Client([fabric.url(0)], fabric.token, patience=1)
+    with open(tmp_path / "file", "wb") as file, pytest.raises(OSError, match="read"):
+        client.put_file(file)
+    with pytest.raises(ValueError, match="no file system allows"):
+        client.datasets.publish("obs", {"a\0b": b""})
+
+
+def test_a_range_of_a_dataset_is_checked(fabric: Fabric) -> None:
+    Client.local(fabric.folder).datasets.publish("obs", {"large": DATA, "small": DATA[:99]})
+
+    def spoil(path: str) -> Answer:
+        token = {"Authorization": f"Bearer {fabric.token}"}
+        answer = urllib3.request("GET", fabric.url(0) + path, headers=token, timeout=60)
+        return 200, {"Selvedge-Version": "1"}, answer.data.replace(DATA[10:30], bytes(20))
+
+    with proxy(spoil) as client:
+        assert b"".join(client.datasets.read("obs/large", SIZE - 9)) == DATA[-9:]
+        for address in ["obs/large", "obs/small"]:
+            with pytest.raises(WrongAnswerError):
+                next(client.datasets.read(address, 5, 50))

@@ -108,7 +108,14 @@ def test_a_bad_tree_publishes_nothing(fabric: Fabric, tree: Path) -> None:
 class Mute(BaseHTTPRequestHandler):
     """Takes a whole archive, and closes with no answer."""
 
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self) -> None:
+        body = b'{"name": "obs", "revision": 0}'
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
     def do_POST(self) -> None:
+        self.close_connection = True
         while self.rfile.readline() not in (b"0\r\n", b""):
             pass
 

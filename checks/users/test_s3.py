@@ -1,9 +1,9 @@
 """Public datasets, read with the S3 tools that people have."""
 
-import os
 import random
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import timedelta
 from importlib import import_module
@@ -38,15 +38,8 @@ def contents(folder: Path) -> dict[str, bytes]:
 
 
 @pytest.fixture
-def endpoint(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> str:
+def endpoint(fabric: Fabric, s3_user: None) -> str:
     """Serves `FILES` as the public dataset `obs`, beside a private one."""
-    for name in [name for name in os.environ if name.startswith("AWS_")]:
-        monkeypatch.delenv(name)
-    monkeypatch.setenv("HOME", str(tmp_path))
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "any")
-    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "thing")
-    monkeypatch.chdir(tmp_path)
     for name, data in FILES.items():
         Path("tree", name).parent.mkdir(parents=True, exist_ok=True)
         Path("tree", name).write_bytes(data)
@@ -141,3 +134,48 @@ def test_the_pages_of_a_listing_show_one_version(fabric: Fabric, s3: Any) -> Non
     selvedge(fabric, "publish", "obs", "tree/a")
     keys = [found["Key"] for page in [first, *pages] for found in page["Contents"]]
     assert keys == sorted(f"latest/{name}" for name in FILES)
+
+
+def test_odd_requests_and_names(endpoint: str, fabric: Fabric, s3: Any) -> None:
+    tag = s3.head_object(Bucket="obs", Key="1/a.csv")["ETag"].strip('"')
+    for odd in list[dict[str, object]](
+        [{"IfMatch": tag}, {"PartNumber": 1}, {"VersionId": "null"}]
+    ):
+        assert s3.get_object(Bucket="obs", Key="1/a.csv", **odd)["Body"].read() == FILES["a.csv"]
+    Path("odd/hollow").mkdir(parents=True)
+    Path("odd/Icon\r").touch()
+    selvedge(fabric, "publish", "obs", "odd")
+    listing = urllib3.request("GET", f"{endpoint}/obs?prefix=2/&delimiter=/").data
+    assert b"<Key>2/Icon&#13;</Key>" in listing and b"hollow" not in listing
+
+
+def test_a_listing_by_virtual_host_is_not_an_empty_success(endpoint: str) -> None:
+    for query in ["list-type=2&prefix=", "prefix=1%2F"]:
+        answer = urllib3.request("GET", f"{endpoint}/?{query}", headers={"Host": "obs.localhost"})
+        assert answer.status == 400 and b"path-style" in answer.data
+
+
+def test_a_file_is_never_denied_while_its_dataset_opens(fabric: Fabric, endpoint: str) -> None:
+    def toggle() -> None:
+        for flag in ["--private", "--public"] * 20:
+            selvedge(fabric, "set", "obs", flag)
+
+    with ThreadPoolExecutor() as pool:
+        toggling = pool.submit(toggle)
+        while not toggling.done():
+            answer = urllib3.request("GET", f"{endpoint}/obs/1/a.csv", timeout=LIMIT_S)
+            assert b"NoSuchKey" not in answer.data
+        toggling.result()
+
+
+class MixedVersionsError(Exception):
+    """A copy of `latest/` has files of two versions."""
+
+
+@pytest.mark.xfail(strict=True, raises=MixedVersionsError)
+def test_known_issue_reads_of_latest_can_span_a_publication(fabric: Fabric, s3: Any) -> None:
+    [listed] = s3.list_objects_v2(Bucket="obs", Prefix="latest/a.csv")["Contents"]
+    Path("tree/a.csv").write_bytes(b"3,4\n")
+    selvedge(fabric, "publish", "obs", "tree")
+    if s3.get_object(Bucket="obs", Key=listed["Key"])["Body"].read() == b"3,4\n":
+        raise MixedVersionsError

@@ -1,6 +1,7 @@
 """Aimed episodes in which an order is late, is reversed, or comes to a peer that is behind."""
 
 import itertools
+import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -104,7 +105,48 @@ def _reversed_order(on: Stage) -> None:
             on.ask(*pair[1], through=gateway)
 
 
+def _has_pin(on: Stage, gateway: int, pin: int) -> bool:
+    return pin in [it["id"] for it in on.ask("GET", "/v1/pins", through=gateway)["pins"]]
+
+
+def _abandoned_order(on: Stage) -> None:
+    """A drop waits past its time at a paused gateway, or at the paused peers behind a gateway."""
+    for gateway in on.peers:
+        early, late = on.rng.sample(on.others(gateway), 2)
+        for paused in ([gateway], [early, late]):
+            on.until_up(len(on.peers), gateway)
+            pin = on.ask("PUT", "/v1/pins/abandoned", through=gateway)["id"]
+            on.fabric.pause(*paused)
+            with closing(Client(on.fabric, on.history, patience=11)) as operator:
+                status, _ = operator.ask(gateway, "DELETE", f"/v1/pins/{pin}")
+            on.expect(status != 200, "a drop succeeded with no gateway or no majority")
+            on.fabric.resume(*paused[:-1])
+            was_live = _has_pin(on, early, pin)
+            on.fabric.resume(paused[-1])
+            on.sleep(4, 4)
+            on.expect(_has_pin(on, early, pin) == was_live, f"pin {pin} was dropped late")
+
+
+def _order_behind(on: Stage) -> None:
+    """A peer gets an order while it lacks the views that did and undid the same one."""
+    for behind in on.peers:
+        informed, path = on.others(behind)[0], f"/v1/pins/again-{behind}"
+        on.until_up(len(on.peers), behind)
+        with closing(Client(on.fabric, on.history)) as operator, ThreadPoolExecutor(1) as pool:
+            with on.cut_off([behind]):
+                dropped = on.ask("PUT", path, through=informed)["id"]
+                on.ask("DELETE", f"/v1/pins/{dropped}", through=informed)
+                order = pool.submit(operator.ask, behind, "PUT", path)
+                on.sleep(3, 3)
+            status, answer = order.result()
+        if status == 200:
+            pin = json.loads(answer)["id"]
+            on.expect(_has_pin(on, informed, pin), f"the new pin {pin} is not live")
+
+
 AIMED: dict[str, Aimed] = {
+    "abandoned-order": Aimed(_abandoned_order, peers=3, grace_s=600),
+    "order-behind": Aimed(_order_behind, peers=5, slots=64, grace_s=600),
     "reversed-order": Aimed(_reversed_order, peers=6, slots=64, grace_s=600),
     "stalled-order": Aimed(_stalled_order, peers=7, grace_s=600),
     "repeated-order": Aimed(_repeated_order, peers=5, slots=16, grace_s=5),

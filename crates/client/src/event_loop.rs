@@ -112,7 +112,7 @@ impl State {
                     let arrived = self.clock.time_of(arrived);
                     self.handle(ClientInput::Datagram { from, bytes, stride, arrived })
                 }
-                Arrival::Removed | Arrival::AddressTaken(_) => {}
+                Arrival::Removed(_) | Arrival::AddressTaken(_) => {}
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     self.connecting

@@ -16,6 +16,7 @@ mod datasets;
 mod deletion;
 mod event_loop;
 mod files;
+mod recency;
 
 pub use datasets::{Fetched, Leftovers};
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
@@ -31,8 +32,9 @@ use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, R
 use selvedge_types::{Bytes, Duration, Generation, Hash, RoleId, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use serde::de::DeserializeOwned;
-use std::sync::Arc;
-use tokio::sync::watch;
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
+use tokio::sync::{Semaphore, watch};
 
 /// How to reach a fabric.
 #[derive(Clone)]
@@ -93,6 +95,8 @@ pub struct Client {
     handle: Handle<State>,
     connecting: watch::Receiver<Connecting>,
     read: fn(Hash) -> Operation,
+    recency: Arc<Mutex<recency::Recency>>,
+    questions: Arc<Semaphore>,
 }
 
 impl Client {
@@ -117,7 +121,13 @@ impl Client {
     /// Starts the client without waiting. Operations wait for a view, within their time.
     pub fn start(options: Options) -> Result<Client> {
         let (handle, connecting) = event_loop::spawn(options)?;
-        Ok(Client { handle, connecting, read: Operation::Get })
+        Ok(Client {
+            handle,
+            connecting,
+            read: Operation::Get,
+            recency: Arc::default(),
+            questions: Arc::new(Semaphore::new(recency::QUESTIONS)),
+        })
     }
 
     /// Replaces the seeds. A client asks them when no peer of its view answers, so it needs new
@@ -152,13 +162,20 @@ impl Client {
         self.execute(Operation::Put { bytes, fence: None }).await?.into_hash()
     }
 
-    /// Runs a method once. Calls with the same `key` count as one.
+    /// Runs a method once. Calls with the same `key` count as one, so such a call is never
+    /// [`Failure::Refused`]: an earlier one may have run.
     pub async fn call(
         &self,
         invocation: Invocation,
         key: Option<SmolStr>,
     ) -> Result<Reply, Failure> {
-        self.execute(Operation::Call { invocation, key }).await.and_then(Reply::of)
+        let has_key = key.is_some();
+        match self.execute(Operation::Call { invocation, key }).await {
+            Err(Failure::Refused { cause, .. }) if has_key => Err(Failure::Unknown(format!(
+                "an earlier call with this key may have run, and this one was refused: {cause}"
+            ))),
+            done => done.and_then(Reply::of),
+        }
     }
 
     /// Runs a read-only method, linearizably.
@@ -191,7 +208,9 @@ impl Client {
 
     /// A view that has every order which was acknowledged before this call. It needs a majority.
     pub async fn current_view(&self) -> Result<Arc<View>, Failure> {
+        let begun = SystemTime::now();
         self.execute(Operation::ConfirmView).await?;
+        self.recency.lock().unwrap().confirm(begun);
         Ok(self.view().expect("a view has been confirmed"))
     }
 

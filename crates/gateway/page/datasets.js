@@ -18,3 +18,9 @@ export function showDatasets(datasets) {
   fillTable($("#datasets"), ["Latest", "Files", "Size", "Versions", "Used", "Access"], rows, note);
   $("#datasets").closest("section").hidden = !rows.length;
 }
+
+/** The last list may no longer be true, so it goes. */
+export function showNoDatasets(cause) {
+  fillTable($("#datasets"), [], [], `The datasets can't be listed now (${cause}).`);
+  $("#datasets").closest("section").hidden = false;
+}

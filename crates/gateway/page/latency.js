@@ -7,6 +7,9 @@ const ROUTES = {
   chunk_put: "Chunk writes",
   file_get: "File reads",
   file_put: "File writes",
+  dataset_get: "Dataset reads",
+  s3: "S3 reads",
+  dataset_publish: "Publications",
   role_call: "Role calls",
 };
 const BUCKET = /^selvedge_http_exchange_seconds_bucket\{le="([^"]+)",route="(\w+)",outcome="(\w+)"\} (\d+)/gm;

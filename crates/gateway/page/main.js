@@ -2,7 +2,7 @@
 
 import { $, update } from "./dom.js";
 import { showChanges } from "./changes.js";
-import { showDatasets } from "./datasets.js";
+import { showDatasets, showNoDatasets } from "./datasets.js";
 import { addPlacement, addStoredRoles, addSurvey, addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
 import { showHealth, showNoHealth } from "./health.js";
 import { showLatency } from "./latency.js";
@@ -51,9 +51,10 @@ async function survey() {
 /** A longer list is asked for less often. */
 async function listDatasets() {
   datasetsAt = Infinity;
-  const { datasets } = await ask("d/").catch(() => ({}));
+  const { datasets, error } = await ask("d/").catch((error) => ({ error }));
   datasetsAt = performance.now() + SURVEY_MS + 10 * (datasets?.length ?? 0);
   if (datasets) showDatasets(datasets);
+  else showNoDatasets(error.message);
 }
 
 /** Any role has a place, whether or not it is declared. */
@@ -86,7 +87,7 @@ async function refresh() {
   showHealth(health, status, fabric);
   if (addTroubles(fabric, health.troubles, status.majority)) showFabric(fabric);
   if (performance.now() >= surveyAt) survey();
-  if (status.majority && performance.now() >= datasetsAt) listDatasets();
+  if (performance.now() >= datasetsAt) listDatasets();
   showLatency(await (await get("metrics")).text());
 }
 

@@ -1,43 +1,76 @@
 //! The operator's HTTPS certificate.
 
-use anyhow::{Context, Result, ensure};
-use rustls::ServerConfig;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use anyhow::{Context, Result, anyhow};
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::{RootCertStore, ServerConfig};
 use std::path::Path;
 use std::sync::Arc;
 
 /// Reads a certificate chain and its key, both in PEM. One that is not valid now only gets a
 /// warning, since a peer must start and hold its data even so.
 pub fn https(certificate: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
-    let (config, dates) = read(certificate, key)?;
-    if let Err(error) = dates {
+    let (config, validity) = read(certificate, key)?;
+    if let Err(error) = validity {
         tracing::warn!("clients will refuse HTTPS: {error:#}");
     }
     Ok(config)
 }
 
-/// Also says whether the certificate is valid now.
+/// Also says whether the chain is valid now.
 pub fn read(certificate: &Path, key: &Path) -> Result<(Arc<ServerConfig>, Result<()>)> {
     let chain: Vec<_> = CertificateDer::pem_file_iter(certificate)
         .and_then(Iterator::collect)
+        .map_err(unquoted)
         .with_context(|| format!("can't read certificates from {}", certificate.display()))?;
     let key = PrivateKeyDer::from_pem_file(key)
+        .map_err(unquoted)
         .with_context(|| format!("can't read a key from {}", key.display()))?;
-    // Clients may do without a later one of the chain, such as an old root's signature.
-    let dates = chain.first().map_or(Ok(()), check_dates);
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let validity = check_chain(&chain, &provider);
     let config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)
         .context("can't serve HTTPS with this certificate and key")?;
-    Ok((Arc::new(config), dates.with_context(|| format!("{}", certificate.display()))))
+    Ok((Arc::new(config), validity.with_context(|| format!("{}", certificate.display()))))
 }
 
-fn check_dates(certificate: &CertificateDer) -> Result<()> {
+/// The parser's errors quote the file, and either file may hold the key.
+fn unquoted(error: pem::Error) -> anyhow::Error {
+    match error {
+        pem::Error::Io(error) => error.into(),
+        pem::Error::NoItemsFound => anyhow!("it has none in PEM"),
+        _ => anyhow!("its PEM is damaged; is it cut short, or has it lost its line breaks?"),
+    }
+}
+
+/// Clients need the first certificate and the one that signed it. They may do without a later one,
+/// such as an old root's signature, but must be able to read it.
+fn check_chain(chain: &[CertificateDer], provider: &CryptoProvider) -> Result<()> {
+    let Some((own, later)) = chain.split_first() else { return Ok(()) };
+    check_dates(own)??;
+    let mut signers = RootCertStore::empty();
+    for certificate in later {
+        if check_dates(certificate).context("a certificate of the chain is damaged")?.is_ok() {
+            signers.add(certificate.clone())?;
+        }
+    }
+    if later.iter().all(|it| it == own) {
+        return Ok(());
+    }
+    let (now, algorithms) = (UnixTime::now(), provider.signature_verification_algorithms.all);
+    verify_server_cert_signed_by_trust_anchor(&own.try_into()?, &signers, &[], now, algorithms)
+        .context("no certificate of the chain that is valid now vouches for the first")
+}
+
+/// The outer error is for a certificate that can't be read.
+fn check_dates(certificate: &CertificateDer) -> Result<Result<()>> {
     let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
     let dates = certificate.validity();
     let (from, to) = (dates.not_before, dates.not_after);
-    ensure!(dates.is_valid(), "the certificate is valid only from {from} to {to}");
-    Ok(())
+    let refusal = || format!("the certificate is valid only from {from} to {to}");
+    Ok(dates.is_valid().then_some(()).with_context(refusal))
 }

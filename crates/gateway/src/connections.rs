@@ -84,6 +84,8 @@ struct Activity {
     /// When a request last advanced at all, however little. The bytes of a head don't count, since
     /// anyone can send those.
     advanced: Instant,
+    /// When the kernel had the bytes that were last read.
+    arrived: Instant,
     /// Whether its last write found the socket full.
     is_blocked: bool,
     /// Whether its last request was taken on, and is for a chunk, a file or a role.
@@ -187,6 +189,7 @@ impl Connections {
             stage: Stage::Unused,
             moved: now,
             advanced: now,
+            arrived: now,
             is_blocked: false,
             is_transfer: false,
             bytes: [0; 2],
@@ -327,6 +330,11 @@ impl Connection {
         reply
     }
 
+    /// When the bytes that were last read arrived, however much later that was done.
+    pub fn arrived(&self) -> Instant {
+        lock(&self.activity).arrived
+    }
+
     /// Notes whether the request that is being answered is a transfer.
     pub fn set_transfer(&self, is_transfer: bool) {
         lock(&self.activity).is_transfer = is_transfer;
@@ -404,9 +412,13 @@ impl AsyncRead for Watched<'_> {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        // A read makes room for newer bytes, so the kernel is asked first.
+        std::task::ready!(self.socket.poll_read_ready(cx))?;
+        let arrived = Instant::now() - selvedge_live::age_of_data(&self.socket)?;
         let polled = Pin::new(&mut self.socket).poll_read(cx, buffer);
         if polled.is_ready() {
             let mut activity = lock(&self.connection.activity);
+            activity.arrived = arrived;
             match activity.stage {
                 _ if activity.is_blocked => {}
                 Stage::Receiving => activity.advanced = Instant::now(),

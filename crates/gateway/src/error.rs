@@ -127,6 +127,9 @@ impl From<selvedge_dataset::Error> for Error {
     fn from(error: selvedge_dataset::Error) -> Error {
         use selvedge_dataset::Error::{Broken, Fabric, Invalid, NotFound, Role};
         match error {
+            _ if error.is_outdated() => {
+                Error::new(StatusCode::PRECONDITION_FAILED, "precondition_failed", error)
+            }
             NotFound(cause) => Error::not_found(cause),
             Invalid(cause) => Error::invalid(cause),
             // A mirror would take 404 to mean that the version has no such file.

@@ -24,6 +24,7 @@ use connections::Connections;
 use metrics::Metrics;
 use selvedge_live::{PeerHandle, TokenDigests};
 use selvedge_role::Registry;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use tokio::sync::watch;
@@ -37,6 +38,7 @@ pub struct Gateway {
     cap: Option<capped::Cap>,
     metrics: Metrics,
     turnstile: patron::Turnstile,
+    proxies: Vec<IpAddr>,
     sharing: sharing::Sharing,
     has_public_reads: bool,
     is_parting: AtomicBool,
@@ -53,6 +55,7 @@ impl Gateway {
             cap: None,
             metrics: Metrics::default(),
             turnstile: Default::default(),
+            proxies: Vec::new(),
             sharing: sharing::Sharing::default(),
             has_public_reads: false,
             is_parting: AtomicBool::new(false),
@@ -67,6 +70,11 @@ impl Gateway {
     /// Sets whether anyone may read chunks and files without a token.
     pub fn with_public_reads(self, has_public_reads: bool) -> Gateway {
         Gateway { has_public_reads, ..self }
+    }
+
+    /// Has it believe the `X-Forwarded-For` of these addresses.
+    pub fn behind(self, proxies: Vec<IpAddr>) -> Gateway {
+        Gateway { proxies, ..self }
     }
 
     /// Has its answers wait for the peer's cap, which is so many bits a second.

@@ -2,7 +2,6 @@
 
 use crate::{Gateway, connections::lock};
 use hyper::HeaderMap;
-use hyper::header::{AUTHORIZATION, USER_AGENT};
 use selvedge_live::PeerHandle;
 use selvedge_types::{Table, op_id::Patron};
 use std::hash::{BuildHasher, RandomState};
@@ -22,26 +21,18 @@ tokio::task_local! {
 /// Secret, so that nobody can choose to share another's number.
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
-/// The client that sent `headers` from this address.
-pub fn of(from: IpAddr, headers: &HeaderMap) -> Patron {
-    Patron(HASHER.hash_one(marks(from, headers)) as u16)
-}
-
-/// Headers count only from a private address, or anyone could pass for many clients. A proxy there
-/// puts its own client's address last.
-fn marks(from: IpAddr, headers: &HeaderMap) -> (IpAddr, [Option<&[u8]>; 2]) {
-    let is_private = match from.to_canonical() {
-        IpAddr::V4(from) => from.is_loopback() || from.is_private(),
-        IpAddr::V6(from) => from.is_loopback() || from.is_unique_local(),
-    };
-    let forwarded = || {
-        let list = headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
-        list.rsplit(',').next()?.trim().parse().ok()
-    };
-    match if is_private { forwarded() } else { Some(from) } {
-        Some(outside) => (subscriber(outside), [None; 2]),
-        None => (from, [AUTHORIZATION, USER_AGENT].map(|it| Some(headers.get(it)?.as_bytes()))),
+/// The client's address. A header counts only from one of `proxies`, or anyone could pass for many
+/// clients. Each proxy puts its own client's address last.
+fn origin(from: IpAddr, headers: &HeaderMap, proxies: &[IpAddr]) -> IpAddr {
+    let lists = headers.get_all("x-forwarded-for").iter().rev();
+    let mut hops = lists.flat_map(|list| list.to_str().unwrap_or("").rsplit(','));
+    let mut origin = from;
+    while proxies.contains(&origin.to_canonical())
+        && let Some(Ok(before)) = hops.next().map(|hop| hop.trim().parse())
+    {
+        origin = before;
     }
+    subscriber(origin)
 }
 
 /// One subscriber has a whole /64.
@@ -90,6 +81,11 @@ impl Drop for Counted<'_> {
 }
 
 impl Gateway {
+    /// The client that sent `headers` from this address.
+    pub(crate) fn patron(&self, from: IpAddr, headers: &HeaderMap) -> Patron {
+        Patron(HASHER.hash_one(origin(from, headers, &self.proxies)) as u16)
+    }
+
     /// Whether the client that is being answered must give up this connection, since all are taken
     /// and it has requests on over half.
     pub(crate) fn is_hogged(&self) -> bool {
@@ -129,20 +125,21 @@ mod tests {
     }
 
     #[test]
-    fn only_a_private_address_can_speak_for_several_clients() {
+    fn only_a_named_proxy_can_speak_for_several_clients() {
         let same = |requests: [(&str, &[(&'static str, &str)]); 2]| {
             let [(a, of_a), (b, of_b)] = requests.map(|(from, headers)| {
                 let headers =
                     headers.iter().map(|it| (it.0.parse().unwrap(), it.1.parse().unwrap()));
                 (from.parse().unwrap(), HeaderMap::from_iter(headers))
             });
-            marks(a, &of_a) == marks(b, &of_b)
+            let proxies = [[10, 0, 0, 1].into()];
+            origin(a, &of_a, &proxies) == origin(b, &of_b, &proxies)
         };
         let (agent, via) = (("user-agent", "curl"), |list| ("x-forwarded-for", list));
         assert!(!same([("192.0.2.1", &[]), ("192.0.2.2", &[])]));
         assert!(!same([("::ffff:192.0.2.1", &[]), ("::ffff:192.0.2.2", &[])]));
         assert!(same([("2001:db8::1", &[]), ("2001:db8::2", &[agent, via("192.0.2.9")])]));
-        assert!(!same([("127.0.0.1", &[]), ("127.0.0.1", &[agent])]));
+        assert!(same([("127.0.0.1", &[]), ("127.0.0.1", &[agent, via("192.0.2.9")])]));
         let proxied = ("10.0.0.1", &[via("192.0.2.1")][..]);
         assert!(!same([proxied, ("10.0.0.1", &[via("192.0.2.2")])]));
         assert!(same([proxied, ("10.0.0.1", &[agent, via("192.0.2.2, 192.0.2.1")])]));

@@ -1,21 +1,22 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
 use crate::capped::Capped;
-use crate::connections::{Connection, Connections, Watched};
-use crate::{Gateway, certificate, patron, routes};
+use crate::connections::{Connection, Connections, Watched, lock};
+use crate::{Gateway, certificate, routes};
 use anyhow::Result;
-use hyper::Request;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::{HeaderMap, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::ServerConfig;
+use selvedge_types::op_id::Patron;
 use socket2::SockRef;
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -146,13 +147,14 @@ impl Acceptor {
     async fn open(self, socket: TcpStream, from: IpAddr, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
-        let socket = Capped::new(Watched::new(socket, connection), self.gateway.cap.clone());
+        let last = &Mutex::new(self.gateway.patron(from, &HeaderMap::new()));
+        let socket = Capped::new(Watched::new(socket, connection), self.gateway.cap.clone(), last);
         let tls = self.tls.borrow().clone();
         match tls.map(TlsAcceptor::from) {
-            None => self.serve(socket, from, connection).await,
+            None => self.serve(socket, from, last, connection).await,
             Some(tls) => {
                 if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {
-                    Box::pin(self.serve(stream, from, connection)).await;
+                    Box::pin(self.serve(stream, from, last, connection)).await;
                 }
             }
         }
@@ -162,15 +164,22 @@ impl Acceptor {
         mut self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         from: IpAddr,
+        last: &Mutex<Patron>,
         on: &Arc<Connection>,
     ) {
         let (gateway, is_s3) = (&*self.gateway, self.is_s3);
         let service = service_fn(|request: Request<_>| {
-            gateway.turnstile.pass(patron::of(from, request.headers()), || async {
+            let patron = gateway.patron(from, request.headers());
+            *lock(last) = patron;
+            gateway.turnstile.pass(patron, || async {
                 let mut reply = match is_s3 {
                     true => Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await,
                     false => on.answering(routes::answer(gateway, on, request)).await,
                 };
+                reply
+                    .headers_mut()
+                    .entry("cache-control")
+                    .or_insert(HeaderValue::from_static("no-store"));
                 if gateway.is_hogged() {
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }

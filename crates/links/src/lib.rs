@@ -26,8 +26,9 @@ pub use faults::{Cut, Faults, PeerFaults};
 pub use mailbox::{Command, Handle, Mailbox};
 pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;
-pub use socket::delivery;
+pub use socket::{age_of_data, delivery};
 pub use trust::{
     Authority, ClientCredentials, ClientKeyring, Credentials, ProcessKeyring, TokenDigests,
+    parse_secret,
 };
 pub use wire::KNOWN_RULES;

@@ -24,7 +24,8 @@ pub struct TcpInfo {
     pub tcpi_snd_mss: u32,
     _20: [u8; 4],
     pub tcpi_unacked: u32,
-    _28: [u8; 28],
+    _28: [u8; 24],
+    pub tcpi_last_data_recv: u32,
     pub tcpi_last_ack_recv: u32,
     _60: [u8; 8],
     pub tcpi_rtt: u32,
@@ -49,6 +50,11 @@ pub fn tcp_info(socket: &impl AsFd) -> io::Result<TcpInfo> {
 /// are once its reader has let its buffer fill.
 pub fn delivery(socket: &impl AsFd) -> io::Result<(u64, bool)> {
     tcp_info(socket).map(|info| (info.tcpi_bytes_acked, info.tcpi_unacked > 0))
+}
+
+/// How long ago the kernel received the socket's last data, which may still be unread.
+pub fn age_of_data(socket: &impl AsFd) -> io::Result<Duration> {
+    tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
 }
 
 /// Reads once. Gives the length, and the kernel's stamp on the last packet that was read.
@@ -145,6 +151,6 @@ mod tests {
             };
         }
         compare!(tcpi_state tcpi_retransmits tcpi_snd_mss tcpi_unacked tcpi_last_ack_recv);
-        compare!(tcpi_rtt tcpi_snd_cwnd tcpi_total_retrans tcpi_bytes_acked);
+        compare!(tcpi_rtt tcpi_snd_cwnd tcpi_total_retrans tcpi_bytes_acked tcpi_last_data_recv);
     }
 }

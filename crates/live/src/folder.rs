@@ -4,9 +4,9 @@ use crate::durable;
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_types::{Bytes, FabricId};
 use selvedge_view::{RULES, View};
-use std::fs::{self, File, Metadata, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -15,6 +15,19 @@ pub const LABEL: &str = "OWNER";
 /// Joins the release to the name in the label. Programs from before rules 4 take the whole for
 /// another peer's name, and that is their only check which comes before any write.
 const USED_UNDER: &str = "/needs-the-release-with-rules-";
+/// The mode of a new data folder, whose files are not encrypted.
+const PRIVATE: u32 = 0o700;
+
+/// The error with which a peer ends if the path of its folder, or of a file that it writes, has come
+/// to lead to another. That may be an old copy, so only a new start can tell what it holds.
+#[derive(Debug, thiserror::Error)]
+#[error("the data folder or a file in it was replaced, or its volume was mounted anew")]
+pub struct Replaced;
+
+/// Whether both describe one file or folder.
+pub fn is_same(one: &Metadata, other: &Metadata) -> bool {
+    (one.dev(), one.ino()) == (other.dev(), other.ino())
+}
 
 /// A data folder that this process has locked. The lock ends with the process.
 pub struct DataFolder {
@@ -29,16 +42,19 @@ impl DataFolder {
     /// or is another peer's or a later release's, is refused and left as it is.
     pub fn open(path: &Path, fabric: FabricId, name: &str) -> Result<DataFolder> {
         let open = || -> Result<_> {
-            fs::create_dir_all(path)?;
+            path.parent().into_iter().try_for_each(fs::create_dir_all)?;
+            DirBuilder::new().recursive(true).mode(PRIVATE).create(path)?;
             let lock = Mutex::new(lock(path)?);
             claim(path, fabric, name)?;
-            Ok(DataFolder { path: path.into(), fabric, name: name.into(), lock })
+            // The working folder may be replaced too, and a relative path would stay in the old one.
+            Ok(DataFolder { path: std::path::absolute(path)?, fabric, name: name.into(), lock })
         };
         open().with_context(|| format!("can't use the data folder {}", path.display()))
     }
 
     /// Makes the folder and its label again if they were deleted, but never on another file system:
-    /// the path of a volume that is gone leads to the disk beneath it.
+    /// the path of a volume that is gone leads to the disk beneath it. Another folder of this peer's
+    /// at the path gives [`Replaced`].
     pub(crate) fn restore(&self) -> Result<()> {
         let mut held = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
         let (locked, label) = (held.metadata().ok(), self.path.join(LABEL));
@@ -46,18 +62,22 @@ impl DataFolder {
             fs::metadata(path).is_ok_and(|it| Some(it.dev()) == locked.as_ref().map(Metadata::dev))
         };
         let is_labelled = label.try_exists()?;
-        let parent = std::path::absolute(&self.path)?.parent().map(Path::to_path_buf);
-        if !self.path.try_exists()? && parent.is_some_and(|it| is_same_disk(&it)) {
-            fs::create_dir(&self.path)?;
+        if !self.path.try_exists()? && self.path.parent().is_some_and(is_same_disk) {
+            DirBuilder::new().mode(PRIVATE).create(&self.path)?;
         }
         ensure!(
             is_labelled || is_same_disk(&self.path),
             "it is gone, or its volume is not mounted"
         );
         let now = fs::metadata(&self.path)?;
-        let is_locked = locked.is_some_and(|it| (it.dev(), it.ino()) == (now.dev(), now.ino()));
+        let is_locked = locked.is_some_and(|it| is_same(&it, &now));
         if !is_locked {
-            *held = lock(&self.path)?;
+            let new = lock(&self.path)?;
+            if is_labelled {
+                claim(&self.path, self.fabric, &self.name)?;
+                bail!(Replaced);
+            }
+            *held = new;
         }
         if is_locked && is_labelled { Ok(()) } else { claim(&self.path, self.fabric, &self.name) }
     }
@@ -85,6 +105,7 @@ pub fn lock(path: &Path) -> Result<File> {
 }
 
 fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
+    crate::vacated::check(folder)?;
     let label = match fs::read(folder.join(LABEL)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result?,
@@ -171,6 +192,13 @@ mod tests {
         let error = DataFolder::open(folder.path(), fabric, "a").err().unwrap();
         assert!(format!("{error:#}").contains("a later release"));
         assert_eq!(fs::read_to_string(&label).unwrap(), later);
+    }
+
+    #[test]
+    fn a_new_folder_is_its_users_alone() {
+        let home = tempfile::tempdir().unwrap();
+        let folder = DataFolder::open(&home.path().join("data/a"), FabricId(1), "a").unwrap();
+        assert_eq!(folder.path().metadata().unwrap().mode() & 0o077, 0);
     }
 
     /// A mount point has `lost+found`, which only root may open. Nobody can open a dangling link.

@@ -10,23 +10,27 @@ mod disk;
 mod durable;
 mod folder;
 mod host;
+mod marks;
 mod memory;
 mod records;
 mod restored;
+mod vacated;
 #[cfg(test)]
 mod volumes;
 mod watchdog;
 
 pub use boot_record::erase_boot_record;
-pub use folder::found_folder;
+pub use folder::{Replaced, found_folder};
 pub use host::{Host, PeerHandle, Removed, Running, Settings, check_size, start};
 pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
 pub use restored::mark_restored;
 pub use selvedge_links::{
     Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
-    TokenDigests, Traffic, delivery, listen,
+    TokenDigests, Traffic, age_of_data, delivery, listen, parse_secret,
 };
+pub use vacated::mark_vacated;
+pub use watchdog::start_again;
 
 /// What a launcher of many peers adds to their environment. A peer turns huge pages off by
 /// itself, but by then the stock program's allocator has already taken a few.

@@ -1,53 +1,37 @@
 //! The mark on a data folder that was put back from a backup.
 
-use crate::durable::sync_folder;
-use crate::folder::{LABEL, lock};
-use anyhow::{Context, Result, ensure};
+use crate::marks::{mark_all, write_mark};
+use anyhow::{Context, Result};
 use selvedge_peer::Restoring;
-use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use selvedge_types::Hash;
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 /// The core's files never have this name.
 const MARK: &str = "RESTORED";
-/// What it holds once the fabric has skipped its views.
+/// Holds a number that each restore draws. It stays when the mark is gone.
+const LAST: &str = "LAST-RESTORE";
+/// What the mark holds once the fabric has skipped its views.
 const SKIPPED: &[u8] = b"skipped\n";
 
 /// Marks every data folder at or below `root` as restored, and lists them. It marks none if one is in use.
 pub fn mark_restored(root: &Path) -> Result<Vec<PathBuf>> {
-    let mut found = Vec::new();
-    for entry in walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name() {
-        let entry = match entry {
-            Err(error) if error.path().is_some_and(|path| path.ends_with("lost+found")) => continue,
-            entry => entry?,
-        };
-        if let Some(folder) = entry.path().parent().filter(|_| entry.file_name() == LABEL) {
-            let locked = lock(folder).with_context(|| format!("can't use {}", folder.display()))?;
-            found.push((folder.to_path_buf(), locked));
-        }
-    }
-    ensure!(!found.is_empty(), "{} has no peer's data folder", root.display());
-    let mark = |(folder, locked): (PathBuf, File)| {
-        let written = write_mark(&folder.join(MARK), &locked).and_then(|()| sync_folder(&folder));
-        written.with_context(|| format!("can't write to {}", folder.display())).map(|()| folder)
-    };
-    found.into_iter().map(mark).collect()
+    let number = format!("{:016x}\n", selvedge_links::random());
+    mark_all(root, |folder| {
+        write_mark(folder, LAST, number.as_bytes())?;
+        write_mark(folder, MARK, b"")
+    })
 }
 
-/// The peer must read and change the mark, whoever makes it and under whatever umask.
-fn write_mark(path: &Path, folder: &File) -> io::Result<()> {
-    let unless = |kind, result: io::Result<()>| match result {
-        Err(error) if error.kind() == kind => Ok(()),
-        result => result,
-    };
-    // Only a new file is given away, and never what a link of this name leads to.
-    unless(ErrorKind::NotFound, fs::remove_file(path))?;
-    let (mark, like) = (File::create_new(path)?, folder.metadata()?);
-    // Some file systems have no modes, and only root may change an owner.
-    let mode = Permissions::from_mode(like.mode() & 0o666 | 0o644);
-    unless(ErrorKind::PermissionDenied, mark.set_permissions(mode))?;
-    unless(ErrorKind::PermissionDenied, fchown(&mark, Some(like.uid()), Some(like.gid())))
+/// Stands for the last restore of `folder`, and is 0 if there was none.
+pub fn last_restore(folder: &Path) -> Result<u64> {
+    let path = folder.join(LAST);
+    match fs::read(&path) {
+        Ok(text) => Ok(u64::from_le_bytes(Hash::of(&text).0[..8].try_into()?)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
+        Err(error) => Err(error).context(format!("can't read {}", path.display())),
+    }
 }
 
 /// A mark that a start has found.

@@ -58,7 +58,11 @@ async fn run(disk: &mut Disk, op: DiskOp) -> DiskReply {
 }
 
 async fn attempt(disk: &mut Disk, op: DiskOp) -> Result<DiskReply, DiskError> {
-    disk.start_on_thread(DiskRequest { tag: DiskTag { area: Area::Chunks, id: 0 }, op });
+    attempt_in(Area::Chunks, disk, op).await
+}
+
+async fn attempt_in(area: Area, disk: &mut Disk, op: DiskOp) -> Result<DiskReply, DiskError> {
+    disk.start_on_thread(DiskRequest { tag: DiskTag { area, id: 0 }, op });
     let done = std::future::poll_fn(|cx| disk.poll(cx).map_or(Poll::Pending, Poll::Ready));
     done.await.result
 }
@@ -127,4 +131,83 @@ async fn a_probe_reaches_the_disk_itself_and_needs_no_room() {
     machine
         .sh("truncate -s 0 a.img; losetup -c $(losetup -nO NAME -j a.img); test -s a/data/OWNER");
     assert!(attempt(&mut disk, DiskOp::Probe).await.is_err());
+}
+
+#[tokio::test]
+async fn a_volume_that_makes_no_more_files_is_full_and_still_takes_journals() {
+    for (folder, fill) in [
+        ("pool/data", "umount pool; mergerfs -o minfreespace=1G $PWD/a pool"),
+        ("a/data", "cd a; seq $(df --output=iavail . | tail -1) | xargs touch"),
+    ] {
+        let Some(machine) = Machine::new() else { return };
+        let free = async |disk: &mut Disk| match run(disk, DiskOp::Survey).await {
+            DiskReply::Space { free, .. } => free >> 20,
+            other => panic!("{other:?}"),
+        };
+        assert!(free(&mut machine.start("a/old")).await > 300);
+        machine.sh(&format!("cp -r a/old a/data; {fill}"));
+        let mut disk = machine.start(folder);
+        let make = |name: String| DiskOp::Append { file: name.into(), parts: vec![], sync: true };
+        let mut made = 0;
+        while attempt(&mut disk, make(format!("chunks-{made}"))).await.is_ok() {
+            made += 1;
+        }
+        assert!(made > 0 && free(&mut disk).await < 25);
+        assert!(attempt_in(Area::Views, &mut disk, make("views-1".into())).await.is_ok());
+    }
+}
+
+#[tokio::test]
+async fn known_issue_a_pool_that_stays_full_runs_out_of_spare_files() {
+    let Some(machine) = Machine::new() else { return };
+    run(&mut machine.start("a/old"), DiskOp::Survey).await;
+    machine.sh("cp -r a/old a/data; umount pool; mergerfs -o minfreespace=1G $PWD/a pool");
+    let mut disk = machine.start("pool/data");
+    for _ in 0..100 {
+        let make = DiskOp::Append { file: "views-1".into(), parts: vec![], sync: true };
+        if attempt_in(Area::Views, &mut disk, make).await == Err(DiskError::Full) {
+            return;
+        }
+        attempt_in(Area::Views, &mut disk, DiskOp::Remove { file: "views-1".into() })
+            .await
+            .unwrap();
+    }
+    // Without root it does nothing, so it can't be marked as one that should panic.
+    panic!("the known issue is fixed");
+}
+
+#[tokio::test]
+async fn a_disk_that_comes_back_as_a_new_mount_takes_no_write_from_this_start() {
+    let Some(machine) = Machine::new() else { return };
+    let mut disk = machine.start("a/data");
+    let append = || DiskOp::Append { file: "f".into(), parts: vec!["x".into()], sync: true };
+    run(&mut disk, append()).await;
+    machine.sh("cp a.img new.img; umount -l a; mount -o loop new.img a");
+    assert!(attempt(&mut disk, append()).await.is_err() && disk.is_replaced());
+}
+
+#[tokio::test]
+async fn a_read_from_a_stalled_pool_does_not_hold_its_caller() {
+    let Some(machine) = Machine::new() else { return };
+    machine.sh("umount pool");
+    let mut pool = Command::new("mergerfs");
+    pool.args(["-f", "-o", "minfreespace=1M,cache.attr=0"]);
+    let mut pool = pool.args(["a", "pool"].map(|it| machine.path(it))).spawn().unwrap();
+    machine.sh("timeout 60 sh -c 'until mountpoint -q pool; do sleep 0.05; done'");
+    let mut disk = machine.start("pool/data");
+    let read = DiskOp::Read { file: "f".into(), offset: 0, len: 1 };
+    run(&mut disk, DiskOp::Append { file: "f".into(), parts: vec!["x".into()], sync: true }).await;
+    run(&mut disk, read.clone()).await;
+
+    let id = pool.id();
+    machine.sh(&format!(
+        "kill -STOP {id}; while grep -h ^State /proc/{id}/task/*/status | grep -qv stopped; do :; done"
+    ));
+    let (returned, wait) = std::sync::mpsc::channel();
+    let request = DiskRequest { tag: DiskTag { area: Area::Chunks, id: 0 }, op: read };
+    std::thread::spawn(move || returned.send(disk.submit(request)));
+    let result = wait.recv_timeout(std::time::Duration::from_secs(10));
+    pool.kill().unwrap();
+    pool.wait().unwrap();
+    assert_eq!(result, Ok(None));
 }

@@ -3,6 +3,8 @@
 use crate::stored::is_rest;
 use proc_macro2::{Ident, TokenStream, TokenTree};
 use quote::ToTokens;
+use serde_derive_internals::{Ctxt, Derive, ast::Container};
+use std::collections::BTreeSet;
 use syn::{Attribute, Data, DeriveInput, Error, LitStr, Meta, Result};
 
 const NO_SKIP: &str = "remove the attribute to store this, or keep the value in a local variable";
@@ -64,6 +66,21 @@ fn written(item: &DeriveInput, is_open: bool) -> impl Iterator<Item = Ident> {
 /// Whether no option changes how the type is written, or how that is read.
 pub(crate) fn are_usual(item: &DeriveInput, is_open: bool) -> bool {
     written(item, is_open).all(|name| name == "default" || name == "crate" || name == "bound")
+}
+
+/// The names, with their aliases, of a struct's fields whose absence no attribute gives a meaning.
+pub(crate) fn unmarked(item: &DeriveInput) -> Vec<BTreeSet<String>> {
+    let errors = Ctxt::new();
+    let read = Container::from_ast(&errors, item, Derive::Deserialize, &item.ident);
+    // serde's own derives report them.
+    drop(errors.check());
+    let read = read.filter(|it| it.attrs.default().is_none());
+    let fields = read.iter().flat_map(|it| it.data.all_fields()).map(|it| &it.attrs);
+    fields
+        .filter(|it| it.default().is_none() && it.skip_serializing_if().is_none() && !it.flatten())
+        .map(|it| it.aliases().iter().chain([it.name().serialize_name()]))
+        .map(|names| names.map(ToString::to_string).collect())
+        .collect()
 }
 
 /// Refuses the options that would let the type lose something.

@@ -85,6 +85,9 @@ pub struct Settings {
     /// one that is gone or damaged.
     // Checks that the manual's advice ends a wait. Turn it on if a disk is lost for good.
     pub operator: bool,
+    /// Whether the operator repeats a `remove` that has timed out, until a view has or refuses it.
+    // Makes sure of removals that are ordered while views wait. Off, since a scenario gives each order once.
+    pub repeats_removals: bool,
     /// The most slots that any peer may hold in the end, as a share of its due.
     // Catches uneven placement. Turn it on if the run has time to settle.
     pub fullest_percent: Option<u32>,
@@ -188,6 +191,7 @@ impl Default for Settings {
             hoard_kb: 0,
             hoard_kb_s: 0,
             hoard_keeps_up: false,
+            repeats_removals: false,
             twin: false,
             misses: 0,
             copy_every_ms: None,

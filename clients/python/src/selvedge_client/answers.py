@@ -20,16 +20,6 @@ class Reply:
     generation: int
 
 
-@dataclass(frozen=True)
-class Stretch:
-    """Some bytes of a dataset's file, with the version, and the size and hash of all of it."""
-
-    data: bytes
-    version: str
-    size: int
-    hash: str
-
-
 def version(response: BaseHTTPResponse) -> str:
     """The number of the version that an answer is from."""
     if not (number := response.headers.get("Selvedge-Version", "")).isdecimal():
@@ -37,17 +27,10 @@ def version(response: BaseHTTPResponse) -> str:
     return number
 
 
-def stretch(response: BaseHTTPResponse, wanted: range) -> Stretch:
-    """Those of the `wanted` bytes that the file has. A server may send all of it."""
-    data, size = response.data, len(response.data)
-    if stated := response.headers.get("Content-Range"):
-        total = stated.removeprefix(f"bytes {wanted.start}-{wanted.start + size - 1}/")
-        if not total.isdecimal() or wanted.start + size != min(wanted.stop, int(total)):
-            raise _foreign(response)
-        size = int(total)
-    else:
-        data = data[wanted.start : wanted.stop]
-    return Stretch(data, version(response), size, response.headers.get("ETag", "").strip('"'))
+def stretch(response: BaseHTTPResponse, wanted: range) -> bytes:
+    """What is given as a file's `wanted` bytes, unchecked. A server may send all of the file."""
+    is_cut = "Content-Range" in response.headers
+    return response.data if is_cut else response.data[wanted.start : wanted.stop]
 
 
 def chunk(response: BaseHTTPResponse, name: str) -> bytes:

@@ -6,6 +6,8 @@ import tarfile
 from collections.abc import Iterator, Mapping
 from functools import cache
 
+from blake3 import blake3
+
 from .transport import BLOCK_BYTES
 
 Tree = str | os.PathLike[str] | Mapping[str, bytes]
@@ -49,6 +51,8 @@ class Archive:
 
     def _given(self, files: Mapping[str, bytes]) -> Iterator[bytes]:
         for path in sorted(files, key=os.fsencode):
+            if "\0" in path:
+                raise ValueError(f"no file system allows the name {path!r}")
             info, data = tarfile.TarInfo(path), bytes(memoryview(files[path]))
             info.size = len(data)
             yield _header(info)
@@ -105,10 +109,16 @@ def _stamp(found: os.stat_result) -> tuple[int, ...]:
 
 
 def _read(path: str, found: os.stat_result) -> Iterator[bytes]:
+    """Reads it twice, since writes through a memory map move no time."""
     with open(path, "rb", buffering=0) as file:
-        left = found.st_size
+        left, first, second = found.st_size, blake3(), blake3()
         while left and (block := file.read(min(left, BLOCK_BYTES))):
             left -= len(block)
+            first.update(block)
             yield block
-        if left or file.read(1) or _stamp(os.fstat(file.fileno())) != _stamp(found):
+        file.seek(0)
+        while file.tell() <= found.st_size and (block := file.read(BLOCK_BYTES)):
+            second.update(block)
+        is_steady = first.digest() == second.digest()
+        if left or not is_steady or _stamp(os.fstat(file.fileno())) != _stamp(found):
             raise OSError(f"{path!r} changed while it was read")

@@ -12,8 +12,9 @@ from blake3 import blake3
 
 from . import answers
 from .answers import Reply
+from .archive import UnreadableError
 from .datasets import Datasets
-from .errors import RequestError
+from .errors import RefusedError, RequestError, UnknownOutcomeError
 from .files import Upload, download
 from .keys import Keys
 from .transport import Transport, segment
@@ -56,7 +57,7 @@ class Client:
     ) -> None:
         self._transport = Transport(peers, token, ca_file, timeout, patience)
         self._keys = Keys()
-        self.datasets = Datasets(self._transport)
+        self.datasets = Datasets(self._transport, self._fetch)
 
     @classmethod
     def local(cls, folder: str | os.PathLike[str] = "selvedge-data") -> Self:
@@ -103,7 +104,15 @@ class Client:
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
         path = f"/v1/roles/{_role_path(role)}/{segment(method)}"
         with self._keys.next() if key is None else nullcontext(key) as sent:
-            return self._transport.request("POST", path, answers.reply, body, key=sent)
+            try:
+                return self._transport.request(
+                    "POST", path, answers.reply, body, key=sent, is_stamped=method.startswith("$")
+                )
+            except RefusedError as refusal:
+                if key is None:
+                    raise
+                cause = f"this try was refused, but an earlier one may have run: {refusal}"
+                raise UnknownOutcomeError(cause, key) from refusal
 
     def roles(self, kind: str | None = None) -> Iterator[dict[str, Any]]:
         """Yields the roles that have state, in order of address."""
@@ -131,9 +140,12 @@ class Client:
     def put_file(self, file: IO[bytes], *, pin: int | None = None) -> str:
         """Stores the rest of a seekable file, of any size, and gives its name."""
         upload, path = Upload(file), _pinned("/v1/files", pin)
-        answer = self._transport.request(
-            "POST", path, lambda it: answers.fields(it, hash=upload.name), upload
-        )
+        try:
+            answer = self._transport.request(
+                "POST", path, lambda it: answers.fields(it, hash=upload.name), upload
+            )
+        except UnreadableError as local:
+            raise local.error from None
         return str(answer["hash"])
 
     def read_file(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[bytes]:
@@ -188,7 +200,9 @@ class Client:
         return self._transport.request("GET", path, lambda it: answers.chunk(it, name))
 
     def _ask(self, method: str, path: str, *keys: str, **echoed: object) -> dict[str, Any]:
-        return self._transport.request(method, path, lambda it: answers.fields(it, *keys, **echoed))
+        return self._transport.request(
+            method, path, lambda it: answers.fields(it, *keys, **echoed), is_stamped=method != "GET"
+        )
 
 
 def _pinned(path: str, pin: int | None) -> str:

@@ -6,16 +6,18 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import unquote_to_bytes, urlencode
 
-from blake3 import blake3
+from urllib3 import BaseHTTPResponse
 
-from . import answers
+from . import answers, ranges
 from .archive import Archive, Tree, UnreadableError
 from .errors import RequestError, WrongAnswerError
+from .files import Fetch
 from .transport import Transport, segment
 
 # How much of a file one request reads, and how many requests or files are under way.
@@ -48,8 +50,8 @@ class _Address:
 class Datasets:
     """A fabric's datasets. An address is `NAME[@VERSION][/PATH]`."""
 
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
+    def __init__(self, transport: Transport, fetch: Fetch) -> None:
+        self._transport, self._fetch = transport, fetch
 
     def publish(
         self,
@@ -63,14 +65,17 @@ class Datasets:
         """Makes a folder, or a mapping of paths to bytes, the next version. Gives its number."""
         archive = Archive(tree)
         try:
-            answer = self._transport.request(
-                "POST",
-                _changing(name, keep=keep, public=public, quota=quota),
-                lambda it: answers.fields(
-                    it, "version", name=name, files=archive.files, bytes=archive.size
+            answer = self._change(
+                name,
+                lambda revision: self._transport.request(
+                    "POST",
+                    _changing(name, keep=keep, public=public, quota=quota, revision=revision),
+                    lambda it: answers.fields(
+                        it, "version", name=name, files=archive.files, bytes=archive.size
+                    ),
+                    archive,
+                    is_harmless=lambda: not archive.has_ended,
                 ),
-                archive,
-                is_harmless=lambda: not archive.has_ended,
             )
         except UnreadableError as local:
             raise local.error from None
@@ -79,12 +84,32 @@ class Datasets:
     def retire(self, name: str, version: int) -> None:
         """Ends a version for good, which frees what no other has."""
         path = f"/v1/datasets/{segment(name)}/{int(version)}"
-        self._transport.request("DELETE", path, lambda it: answers.fields(it, retired=version))
+        self._ask("DELETE", name, lambda revision: f"{path}?revision={revision}", retired=version)
 
     def set(self, name: str, *, public: bool | None = None, quota: int | None = None) -> None:
         """Changes who may read a dataset, or the most bytes that it may use."""
-        path = _changing(name, public=public, quota=quota)
-        self._transport.request("PATCH", path, lambda it: answers.fields(it, name=name))
+        self._ask(
+            "PATCH", name, lambda it: _changing(name, public=public, quota=quota, revision=it)
+        )
+
+    def _ask(self, method: str, name: str, path: Callable[[int], str], **echoed: object) -> None:
+        def read(response: BaseHTTPResponse) -> None:
+            answers.fields(response, name=name, **echoed)
+
+        self._change(
+            name, lambda it: self._transport.request(method, path(it), read, is_stamped=True)
+        )
+
+    def _change(self, name: str, send: Callable[[int], T]) -> T:
+        """Sends a change with the dataset's revision, so that any later change ends a lost try."""
+        path, read = f"/v1/datasets/{segment(name)}", partial(answers.fields, name=name)
+        while True:
+            newest = self._transport.request("GET", path, lambda it: read(it, "revision"))
+            try:
+                return send(newest["revision"])
+            except RequestError as error:
+                if error.code != "precondition_failed":
+                    raise
 
     def list(self) -> Iterator[dict[str, Any]]:
         """Yields each dataset at its latest version."""
@@ -99,7 +124,7 @@ class Datasets:
         return self._rows(self._fixed(address).url() + "/", "entries")
 
     def read(self, address: str, start: int = 0, stop: int | None = None) -> Iterator[bytes]:
-        """Yields a file's bytes from one version. A whole file is checked before its last part."""
+        """Yields a file's bytes from one version, each part once it matches its hash."""
         if start < 0 or (stop is not None and stop < start):
             raise ValueError(f"there are no bytes from {start} to {stop}")
         return self._read(_Address.parse(address), start, 1 << 62 if stop is None else stop)
@@ -114,7 +139,10 @@ class Datasets:
             deque(_ahead(lambda it: self._write(*it), self._unfold(source, draft, times), 16), 0)
             for path, nanos in times:
                 os.utime(path, ns=(nanos, nanos), follow_symlinks=False)
+            written = [draft, *(path for path, _ in times if not path.is_symlink())]
+            deque(_ahead(_sync, written, 16), 0)
             draft.rename(folder)
+        _sync(Path(folder).parent)
         return int(source.version)
 
     def _fixed(self, address: str) -> _Address:
@@ -132,36 +160,34 @@ class Datasets:
             yield from page[key]
             query = page["next"]
 
-    def _range(self, file: _Address, start: int, stop: int) -> answers.Stretch:
-        wanted = range(start, max(min(stop, start + RANGE_BYTES), start + 1))
-        headers = {"Range": f"bytes={start}-{wanted[-1]}"}
-        return self._transport.request(
-            "GET", file.url(), lambda it: answers.stretch(it, wanted), headers=headers
-        )
-
     def _read(self, file: _Address, start: int, stop: int) -> Iterator[bytes]:
         try:
-            first = self._range(file, start, stop)
+            version, parts = self._transport.request(
+                "GET",
+                file.url() + "?parts",
+                lambda it: (answers.version(it), answers.fields(it, "hash", "bytes", "list")),
+            )
         except RequestError as error:
-            if error.code == "bad_range":
-                return
             if error.status == HTTPStatus.FOUND:
-                cause = f"{file.path!r} is a folder or a link"
+                cause = f"{file.path!r} is a folder"
                 raise RequestError(HTTPStatus.BAD_REQUEST, "invalid", cause) from None
             raise
-        file, stop = replace(file, version=first.version), min(stop, first.size)
-        hasher, part = blake3(first.data), first.data[: stop - start]
-        later = range(start + RANGE_BYTES, stop, RANGE_BYTES)
-        for stretch in _ahead(lambda at: self._range(file, at, stop), later, WINDOW):
-            yield part
-            hasher.update(part := stretch.data)
-        if (start, stop) == (0, first.size) and hasher.hexdigest() != first.hash:
-            raise WrongAnswerError(f"the bytes of {file.path!r} don't have the hash {first.hash}")
-        yield part
+        file, wanted = replace(file, version=version), range(start, stop)
+
+        def read(run: ranges.Run) -> bytes:
+            return self._range(file, ranges.span(run), lambda it: ranges.checked(run, it, wanted))
+
+        yield from _ahead(read, ranges.runs(self._fetch, parts, wanted, RANGE_BYTES), WINDOW)
+
+    def _range(self, file: _Address, span: range, check: Callable[[bytes], bytes]) -> bytes:
+        headers = {"Range": f"bytes={span.start}-{span[-1]}"}
+        return self._transport.request(
+            "GET", file.url(), lambda it: check(answers.stretch(it, span)), headers=headers
+        )
 
     def _unfold(
         self, source: _Address, folder: Path, times: deque[tuple[Path, int]]
-    ) -> Iterator[tuple[_Address, Path, bool]]:
+    ) -> Iterator[tuple[_Address, Path, dict[str, Any]]]:
         """Makes the folders and links, and yields the files that are to be written."""
         folder.mkdir()
         for entry in self._rows(source.url() + "/", "entries"):
@@ -175,12 +201,24 @@ class Datasets:
             elif entry["type"] == "link":
                 os.symlink(unquote_to_bytes(entry["target"]), path)
             else:
-                yield inner, path, entry["executable"]
+                yield inner, path, entry
 
-    def _write(self, source: _Address, path: Path, is_executable: bool) -> None:
-        flags, mode = os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o777 if is_executable else 0o666
+    def _write(self, source: _Address, path: Path, entry: dict[str, Any]) -> None:
+        flags, mode = os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o777 if entry["executable"] else 0o666
         with open(os.open(path, flags, mode), "wb") as file:
-            file.writelines(self._read(source, 0, 1 << 62))
+            if entry["bytes"] > RANGE_BYTES:
+                file.writelines(self._read(source, 0, entry["bytes"]))
+            else:
+                read = partial(answers.chunk, name=entry["hash"])
+                file.write(self._transport.request("GET", source.url(), read))
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def _ahead(work: Callable[[T], R], items: Iterable[T], most: int) -> Iterator[R]:

@@ -14,6 +14,9 @@ class RequestError(SelvedgeError):
         self.code = code
         self.cause = cause
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.status, self.code, self.cause), self.__dict__
+
 
 class RefusedError(SelvedgeError):
     """No peer took the request in time, or an operator must act. It was certainly not done."""
@@ -25,6 +28,10 @@ class UnknownOutcomeError(SelvedgeError):
     def __init__(self, cause: str, key: str | None) -> None:
         super().__init__(f"the outcome is unknown: {cause}")
         self.key = key
+        self._cause = cause
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self._cause, self.key), self.__dict__
 
 
 class WrongAnswerError(SelvedgeError):

@@ -9,6 +9,7 @@ from typing import IO
 
 from blake3 import blake3
 
+from .archive import UnreadableError
 from .errors import RequestError
 from .lists import PART_BYTES, ChunkList, Part, name_of
 from .transport import BLOCK_BYTES
@@ -33,6 +34,12 @@ class Upload:
         return max(self._size, 0)
 
     def __iter__(self) -> Iterator[bytes]:
+        try:
+            yield from self._blocks()
+        except OSError as error:
+            raise UnreadableError(error) from error
+
+    def _blocks(self) -> Iterator[bytes]:
         self.name = None
         self._file.seek(self._start)
         parts: list[Part] = []
@@ -67,7 +74,7 @@ def download(fetch: Fetch, name: str, start: int, stop: int | None) -> Iterator[
     try:
         # The window opens as parts arrive, so that a slow line gives its first bytes soon.
         window = 2
-        for part, offset in _walk(fetch, root, 0, range(start, end)):
+        for part, offset in walk(fetch, root, 0, range(start, end)):
             ahead.append(pool.submit(read, part, offset))
             if len(ahead) >= window:
                 yield ahead.popleft().result()
@@ -78,7 +85,7 @@ def download(fetch: Fetch, name: str, start: int, stop: int | None) -> Iterator[
         pool.shutdown(wait=False, cancel_futures=True)
 
 
-def _walk(fetch: Fetch, root: ChunkList, offset: int, wanted: range) -> Iterator[tuple[Part, int]]:
+def walk(fetch: Fetch, root: ChunkList, offset: int, wanted: range) -> Iterator[tuple[Part, int]]:
     """The parts that have any of the `wanted` bytes, each with its place in the file."""
     for part in root.parts:
         if max(offset, wanted.start) < min(offset + part.size, wanted.stop):
@@ -88,7 +95,7 @@ def _walk(fetch: Fetch, root: ChunkList, offset: int, wanted: range) -> Iterator
                 inner = ChunkList.decode(fetch(part.name))
                 if inner is None or (inner.depth, inner.size) != (root.depth - 1, part.size):
                     raise _malformed(part)
-                yield from _walk(fetch, inner, offset, wanted)
+                yield from walk(fetch, inner, offset, wanted)
         offset += part.size
 
 

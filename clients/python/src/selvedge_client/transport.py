@@ -16,6 +16,7 @@ import urllib3
 from urllib3.connection import HTTPSConnection
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
+from . import answers
 from .errors import RefusedError, RequestError, UnknownOutcomeError, WrongAnswerError
 from .keys import header_of
 
@@ -102,11 +103,13 @@ class Transport:
         key: str | None = None,
         headers: Mapping[str, str] | None = None,
         is_harmless: Callable[[], bool] = lambda: True,
+        is_stamped: bool = False,
     ) -> T:
         """Gives what `read` makes of a success.
 
         An answer that `read` finds wrong sends it on, until every peer has given one.
         After a try that may have run, `is_harmless` says whether another may follow.
+        If it `is_stamped`, a try that is held up on its way is refused.
         """
         headers = {**self._authorization, "Accept": "application/json", **(headers or {})}
         if key is not None:
@@ -122,17 +125,23 @@ class Transport:
             peer = self._peers[turn % len(self._peers)]
             is_in_doubt = True
             try:
-                response = self._pool.request(
-                    method, peer + path, body=_blocks(body), headers=headers, timeout=timeout
+                send = partial(
+                    self._pool.request, headers=self._authorization, timeout=timeout, redirect=False
                 )
+                response = send("GET", peer + "/v1/stamp") if is_stamped else None
+                if response is None or response.status < HTTPStatus.MULTIPLE_CHOICES:
+                    stamped = headers | _stamp_in(response)
+                    response = send(method, peer + path, body=_blocks(body), headers=stamped)
                 if response.status < HTTPStatus.MULTIPLE_CHOICES:
                     return read(response)
                 error = _error_of(response)
                 cause = f"{peer}: {error}"
                 if not _is_transient(error):
-                    if (error.code == FOREIGN and method != "GET") or (
-                        key and may_have_run and not _speaks_for_the_key(response, error)
-                    ):
+                    # An earlier try may be the very change that has made this one outdated.
+                    is_partial = error.status == HTTPStatus.PRECONDITION_FAILED or (
+                        key and not _speaks_for_the_key(response, error)
+                    )
+                    if (error.code == FOREIGN and method != "GET") or (may_have_run and is_partial):
                         raise UnknownOutcomeError(cause, key) from error
                     raise error
                 is_in_doubt = error.code != "refused"
@@ -167,6 +176,12 @@ class Transport:
 def segment(name: str) -> str:
     """One step of a path. Dots are escaped too, or the name `..` would be a step up."""
     return quote(name, safe="", errors="surrogateescape").replace(".", "%2E")
+
+
+def _stamp_in(response: urllib3.BaseHTTPResponse | None) -> dict[str, str]:
+    if response is None:
+        return {}
+    return {"Selvedge-Stamp": str(answers.fields(response, "stamp")["stamp"])}
 
 
 def _blocks(body: bytes | Blocks) -> bytes | Iterator[bytes] | None:

@@ -1,16 +1,17 @@
 //! Makes a folder on disk equal to one in a version.
 
 use super::copy::{Beside, Copy};
-use super::folder::{Folder, unfinished_name};
+use super::folder::{Folder, modified, name_in, split, unfinished_name};
 use super::leftovers::{Leftovers, Sweeper};
 use super::off_thread;
 use crate::Client;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::stream::{FuturesUnordered, StreamExt, TryStreamExt};
-use selvedge_dataset::{Address, Branch, Content, Datasets, Entry, Error, File, Kind, Listing};
-use selvedge_dataset::{Modified, Version, check_depth, join};
+use rustix::fs::{FileType, Stat};
+use selvedge_dataset::{Address, Branch, Datasets, Entry, Error, File, Kind, Listing};
+use selvedge_dataset::{Modified, Node, Version, check_depth, join};
 use selvedge_types::operation::Failure;
-use selvedge_types::{Bytes, file};
+use selvedge_types::{Bytes, Duration, file};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -25,6 +26,11 @@ const PIECES: usize = 256;
 /// How many of a folder's entries one job takes.
 const BATCH: usize = 256;
 
+/// With no confirmed view by then, a fetch goes on, and asks the holders about takedowns.
+const VIEW_WAIT: Duration = Duration::from_secs(2);
+
+const CHANGED: &str = "changed during the fetch, or the disk takes another name for the same";
+
 /// What a fetch did.
 #[derive(Clone, Debug)]
 pub struct Fetched {
@@ -37,10 +43,20 @@ pub struct Fetched {
 }
 
 enum Job {
-    /// Goes on with a folder. `extra` has the keys on disk that its entries have yet to match.
-    Folder { path: Vec<u8>, listing: Box<Listing<Beside>>, extra: Option<BTreeSet<Vec<u8>>> },
-    /// Writes a file that has chunks of its own into a folder.
-    File(Vec<u8>, Entry),
+    Folder(Box<Unfinished>),
+    /// Writes a file or a link into a folder.
+    Write(Vec<u8>, Entry),
+    /// Gives a file or a link that is in a folder the entry's time.
+    Date(Vec<u8>, Entry),
+}
+
+/// A folder that has yet to be gone through.
+struct Unfinished {
+    path: Vec<u8>,
+    node: Node,
+    listing: Listing<Beside>,
+    /// The keys on disk that its entries have yet to match.
+    extra: Option<BTreeSet<Vec<u8>>>,
 }
 
 /// What is left to do after a job.
@@ -64,7 +80,8 @@ struct Fetch<'a, P> {
 impl Client {
     /// Writes the folder or file at `address` to `to`, and nothing outside that. A file goes into
     /// `to` if that is a folder. Whatever `to` has already is not moved again. `progress` is told
-    /// of bytes of files as they are done, and of how many there are in all.
+    /// of bytes of files as they are done, and of how many there are in all. All is on disk when it
+    /// returns.
     pub async fn fetch(
         &self,
         address: &Address,
@@ -82,7 +99,11 @@ impl Client {
             }
             only = Some(entry.name.clone());
         }
-        let copy = Arc::new(off_thread(move || Copy::read(root, only.as_deref())).await?);
+        if !self.has_recent_view() {
+            drop(tokio::time::timeout(VIEW_WAIT, self.current_view()).await);
+        }
+        let client = self.clone();
+        let copy = Arc::new(off_thread(move || Copy::read(&client, root, only.as_deref())).await?);
         let total = entry.kind.totals().bytes;
         let fetch = Fetch {
             datasets: Datasets(Beside(self.clone(), copy.clone())),
@@ -93,9 +114,15 @@ impl Client {
         };
         let first = match entry.kind {
             Kind::Folder(_) => fetch.enter(Vec::new(), &entry),
-            _ => fetch.place(b"", vec![entry]).await?,
+            _ => fetch.place_alone(entry).await?,
         };
-        fetch.run(first, Fetched { version, left: Vec::new(), taken_down: Vec::new() }).await
+        let fetched = Fetched { version, left: Vec::new(), taken_down: Vec::new() };
+        let (fetched, mut in_use) =
+            (fetch.run(first, fetched).await, fetch.copy.in_use.subscribe());
+        // After an error, other jobs' writes may still be under way.
+        drop(fetch);
+        let _closed = in_use.changed().await;
+        fetched
     }
 }
 
@@ -122,7 +149,10 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             fetched.left.extend(left.iter().map(|key| self.copy.locate(&join(&folder, key))));
         }
         self.in_folder(b"", move |root| {
-            dates.iter().try_for_each(|(path, modified)| root.at(path)?.set_time(b".", *modified))
+            dates
+                .iter()
+                .try_for_each(|(path, modified)| root.at(path)?.set_time(b".", *modified))?;
+            root.sync_disk()
         })
         .await?;
         Ok(fetched)
@@ -130,14 +160,27 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
 
     async fn work(&self, job: Job) -> Result<Vec<Next>> {
         match job {
-            Job::Folder { path, listing, extra } => self.go_through(path, listing, extra).await,
-            Job::File(folder, entry) => match self.write_file(&folder, entry.clone()).await {
+            Job::Folder(folder) => return self.go_through(folder).await,
+            Job::Write(above, entry) => match self.write(&above, entry.clone()).await {
                 Err(error) if error.downcast_ref().is_some_and(is_takedown) => {
-                    Ok(vec![Next::TakenDown(join(&folder, &entry.name))])
+                    return Ok(self.leave_out(&above, &entry));
                 }
-                written => written.map(|()| Vec::new()),
+                written => written?,
             },
+            Job::Date(above, Entry { name, modified, .. }) => {
+                let path = join(&above, &name);
+                self.change(path, move |folder| folder.set_time(&name, modified)).await?
+            }
         }
+        Ok(Vec::new())
+    }
+
+    /// The fabric no longer gives these bytes, so only an exact mirror loses them.
+    fn leave_out(&self, above: &[u8], entry: &Entry) -> Vec<Next> {
+        let path = join(above, &entry.name);
+        let goes = self.sweeper.rule == Leftovers::RemoveAll;
+        let sweep = goes.then(|| Next::Sweep(above.into(), [entry.key()].into()));
+        sweep.into_iter().chain([Next::TakenDown(path)]).collect()
     }
 
     fn enter(&self, path: Vec<u8>, entry: &Entry) -> Vec<Next> {
@@ -146,26 +189,23 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             Vec::from_iter((!path.is_empty()).then(|| Next::Date(path.clone(), entry.modified)));
         match entry.kind {
             Kind::Folder(node) if !self.copy.has(&path, &entry.kind) => {
-                let listing = Box::new(self.datasets.entries(node));
-                next.push(Next::Job(Job::Folder { path, listing, extra: None }));
+                let listing = self.datasets.entries(node);
+                let folder = Unfinished { path, node, listing, extra: None };
+                next.push(Next::Job(Job::Folder(Box::new(folder))));
             }
             _ => (self.progress)(entry.kind.totals().bytes),
         }
         next
     }
 
-    async fn go_through(
-        &self,
-        path: Vec<u8>,
-        mut listing: Box<Listing<Beside>>,
-        extra: Option<BTreeSet<Vec<u8>>>,
-    ) -> Result<Vec<Next>> {
+    async fn go_through(&self, folder: Box<Unfinished>) -> Result<Vec<Next>> {
+        let Unfinished { path, node, mut listing, extra } = *folder;
         let mut extra = match extra {
             Some(extra) => extra,
             None => BTreeSet::from_iter(self.in_folder(&path, Folder::keys).await?),
         };
         let mut has = |Branch { first, last, node }: &Branch| {
-            let has = self.copy.has(&path, &Kind::Folder(*node));
+            let has = self.copy.has_stretch(&path, node);
             if has {
                 extra.extract_if(first.to_vec()..=last.to_vec(), |_| true).for_each(drop);
                 (self.progress)(node.totals.bytes);
@@ -178,104 +218,174 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         {
             entries.push(entry);
         }
-        for entry in &entries {
-            extra.remove(&entry.key());
-            let is_folder = matches!(entry.kind, Kind::Folder(_));
-            if let Some(obstacle) = extra.take(&Entry::key_of(&entry.name, !is_folder))
-                && !self.clear(&path, obstacle).await?
-            {
-                let path = self.copy.locate(&join(&path, &entry.name));
-                let (found, wanted) =
-                    if is_folder { ("file", "folder") } else { ("folder", "file") };
-                bail!(
-                    "the {found} {} is where a {wanted} belongs, and has other data",
-                    path.display()
-                );
+        let (is_over, mut placed) = (entries.len() < BATCH, Vec::new());
+        for (entry, mut found) in self.look_for(&path, entries).await? {
+            let key = found.map(|stat| Entry::key_of(&entry.name, type_of(&stat).is_dir()));
+            let own = extra.take(&key.unwrap_or_else(|| entry.key()));
+            if let Some(stat) = found.take_if(|stat| own.is_none() || !fits(stat, &entry)) {
+                let key = match own {
+                    Some(key) => key,
+                    None => self.take_twin(&path, node, &entry.name, &mut extra).await?,
+                };
+                let is_gone = self.sweeper.sweep(&path, [key].into()).await?.is_empty();
+                ensure!(is_gone, "{}, and has other data", self.obstacle(&path, &entry, &stat));
             }
+            if let Kind::Folder(_) = entry.kind {
+                let (inner, name) = (join(&path, &entry.name), entry.name.clone());
+                check_depth(&inner)?;
+                if found.is_none() {
+                    self.change(inner, move |folder| folder.create_folder(&name)).await?;
+                }
+            }
+            placed.extend(self.place(&path, entry, found).await?);
         }
-        let is_over = entries.len() < BATCH;
-        let placed = self.place(&path, entries).await?;
         let then = match is_over {
             true => (!extra.is_empty()).then_some(Next::Sweep(path, extra)),
-            false => Some(Next::Job(Job::Folder { path, listing, extra: Some(extra) })),
+            false => {
+                let folder = Unfinished { path, node, listing, extra: Some(extra) };
+                Some(Next::Job(Job::Folder(Box::new(folder))))
+            }
         };
         Ok(then.into_iter().chain(placed).collect())
     }
 
-    /// Removes what is in an entry's way if that loses no data, and says whether it went.
-    async fn clear(&self, folder: &[u8], key: Vec<u8>) -> Result<bool> {
-        let name = key.clone();
-        let unlink = move |folder: &Folder| match folder.target(&name) {
-            Ok(_) => folder.remove(&name).map(|()| true),
-            Err(_not_a_link) => Ok(false),
-        };
-        Ok(self.in_folder(folder, unlink).await?
-            || self.sweeper.sweep(folder, [key].into()).await?.is_empty())
+    /// Pairs each entry with what its name leads to on disk.
+    async fn look_for(
+        &self,
+        above: &[u8],
+        entries: Vec<Entry>,
+    ) -> Result<Vec<(Entry, Option<Stat>)>> {
+        self.in_folder(above, |folder| {
+            entries.into_iter().map(|it| folder.find(&it.name).map(|found| (it, found))).collect()
+        })
+        .await
     }
 
-    /// Makes whatever needs no further chunk.
-    async fn place(&self, folder: &[u8], entries: Vec<Entry>) -> Result<Vec<Next>> {
-        let (mut next, mut now) = (Vec::new(), Vec::new());
-        for entry in entries {
-            let path = join(folder, &entry.name);
-            let is_there = self.copy.has(&path, &entry.kind);
-            match &entry.kind {
-                Kind::Folder(_) => {
-                    check_depth(&path)?;
-                    next.extend(self.enter(path, &entry));
-                }
-                Kind::File(file) if is_there => (self.progress)(file.bytes()),
-                Kind::File(file @ File { content: Content::Inline(_), .. })
-                    if self.datasets.check_not_banned(file).await.is_ok() =>
-                {
-                    (self.progress)(file.bytes());
-                }
-                Kind::File(_) => {
-                    next.push(Next::Job(Job::File(folder.into(), entry)));
-                    continue;
-                }
-                Kind::Link(_) => {}
-            }
-            now.push((entry, is_there));
+    /// Takes from `extra` the key that `name` leads to on a disk that ignores case.
+    async fn take_twin(
+        &self,
+        above: &[u8],
+        folder: Node,
+        name: &[u8],
+        extra: &mut BTreeSet<Vec<u8>>,
+    ) -> Result<Vec<u8>> {
+        let folded = |key: &[u8]| String::from_utf8_lossy(name_in(key)).to_lowercase();
+        let wanted = folded(name);
+        let twin = extra.extract_if(.., |key| folded(key) == wanted).next();
+        match twin {
+            Some(key) if self.datasets.child(folder, name_in(&key)).await?.is_none() => Ok(key),
+            _ => bail!("{} {CHANGED}", self.copy.locate(&join(above, name)).display()),
         }
-        self.in_folder(folder, move |folder| {
-            now.iter().try_for_each(|(entry, is_there)| make(folder, entry, *is_there))
-        })
-        .await?;
+    }
+
+    fn obstacle(&self, above: &[u8], entry: &Entry, found: &Stat) -> String {
+        let path = self.copy.locate(&join(above, &entry.name));
+        let [found, wanted] = [type_of(found), type_for(entry)].map(|it| match it {
+            FileType::RegularFile => "file",
+            FileType::Directory => "folder",
+            FileType::Symlink => "link",
+            _ => "special file",
+        });
+        format!("the {found} {} is where a {wanted} belongs", path.display())
+    }
+
+    /// Begins the fetch of one file or link, which replaces nothing of another type.
+    async fn place_alone(&self, entry: Entry) -> Result<Vec<Next>> {
+        let (entry, found) = self.look_for(b"", vec![entry]).await?.remove(0);
+        if let Some(stat) = found.filter(|stat| !fits(stat, &entry)) {
+            bail!(self.obstacle(b"", &entry, &stat));
+        }
+        let mut next = self.place(b"", entry, found).await?;
+        next.push(Next::Sweep(Vec::new(), self.copy.unfinished.iter().cloned().collect()));
         Ok(next)
     }
 
-    /// A file that fails stays under its unfinished name, where the next fetch finds its pieces.
-    async fn write_file(&self, folder: &[u8], entry: Entry) -> Result<()> {
-        let Kind::File(file) = entry.kind.clone() else {
-            unreachable!("only a file has such a job")
+    /// Says what an entry needs, whose name has something of its type or had nothing.
+    async fn place(&self, above: &[u8], entry: Entry, found: Option<Stat>) -> Result<Vec<Next>> {
+        let path = join(above, &entry.name);
+        if let Kind::Folder(_) = entry.kind {
+            return Ok(self.enter(path, &entry));
+        }
+        // A new time would also be that of its other names, which may lie anywhere.
+        let can_stay = |stat: &Stat| modified(stat) == entry.modified || stat.st_nlink <= 1;
+        let Some(stat) = found.filter(|it| can_stay(it) && self.copy.has(&path, &entry.kind))
+        else {
+            return Ok(vec![Next::Job(Job::Write(above.into(), entry))]);
         };
-        let window = entry.kind.totals().chunks.clamp(1, 2 * file::WINDOW as u64);
+        if let Kind::File(file) = &entry.kind {
+            match self.datasets.check_not_banned(file).await {
+                Err(error) if is_takedown(&error) => return Ok(self.leave_out(above, &entry)),
+                checked => checked?,
+            }
+            (self.progress)(file.bytes());
+        }
+        let is_misdated = modified(&stat) != entry.modified;
+        Ok(Vec::from_iter(is_misdated.then(|| Next::Job(Job::Date(above.into(), entry)))))
+    }
+
+    /// A file that fails stays under its unfinished name, where the next fetch finds its pieces.
+    async fn write(&self, above: &[u8], Entry { name, modified, kind }: Entry) -> Result<()> {
+        let draft = Bytes::from(unfinished_name(&name));
+        match (kind, draft.clone()) {
+            (Kind::File(file), draft) => self.write_file(above, draft, &file, modified).await?,
+            (Kind::Link(target), draft) => {
+                let link = move |folder: &Folder| {
+                    folder.create_link(&draft, &target)?;
+                    folder.set_time(&draft, modified)
+                };
+                self.in_folder(above, link).await?
+            }
+            (Kind::Folder(_), _) => unreachable!("a folder is entered"),
+        }
+        self.change(join(above, &name), move |folder| folder.rename(&draft, &name)).await
+    }
+
+    async fn write_file(
+        &self,
+        above: &[u8],
+        name: Bytes,
+        file: &File,
+        time: Modified,
+    ) -> Result<()> {
+        let window = Kind::File(file.clone()).totals().chunks.clamp(1, 2 * file::WINDOW as u64);
         let _room = self.pieces.acquire_many(window as u32).await?;
-        let pieces = self.datasets.read(&file, 0..file.bytes(), window as usize).await?;
-        let (mut pieces, mut left) = (pieces.ready_chunks(16), file.bytes());
-        let mut writing = (None, unfinished_name(), entry);
+        let pieces = self.datasets.read(file, 0..file.bytes(), window as usize).await?;
+        let (mut pieces, mut left, mut open) = (pieces.ready_chunks(16), file.bytes(), None);
         loop {
             let some: Vec<_> =
                 pieces.next().await.into_iter().flatten().collect::<Result<_, _>>()?;
             let bytes = some.iter().map(|piece| piece.len() as u64).sum();
             left -= bytes;
-            let (open, name, entry) = writing;
+            let (name, is_executable) = (name.clone(), file.is_executable);
             let write = move |folder: &Folder| {
-                let mut open = open.map_or_else(|| folder.create(&name, file.is_executable), Ok)?;
+                let mut open = open.map_or_else(|| folder.create(&name, is_executable), Ok)?;
                 some.iter().try_for_each(|piece| open.write_all(piece))?;
                 if left == 0 {
-                    folder.finish(&name, &entry)?;
+                    folder.set_time(&name, time)?;
+                    open.sync_all()?;
                 }
-                Ok((Some(open), name, entry))
+                Ok(Some(open))
             };
-            writing = self.in_folder(folder, write).await?;
+            open = self.in_folder(above, write).await?;
             (self.progress)(bytes);
             if left == 0 {
                 return Ok(());
             }
             assert!(bytes > 0, "a read gives all its bytes, or fails");
         }
+    }
+
+    /// Changes what is at `path`, through its folder, unless somebody else has meanwhile.
+    async fn change(
+        &self,
+        path: Vec<u8>,
+        change: impl FnOnce(&Folder) -> std::io::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (copy, inner) = (self.copy.clone(), path.clone());
+        let change = move |it: &Folder| copy.change_if_as_found(it, &inner, || change(it));
+        let is_made = self.in_folder(split(&path).0, change).await?;
+        ensure!(is_made, "{} {CHANGED}", self.copy.locate(&path).display());
+        Ok(())
     }
 
     async fn in_folder<T: Send + 'static>(
@@ -293,21 +403,18 @@ fn is_takedown(error: &Error) -> bool {
     matches!(error, Error::Fabric(Failure::Gone(_)))
 }
 
-fn make(folder: &Folder, entry: &Entry, is_there: bool) -> std::io::Result<()> {
-    let name = unfinished_name();
-    match &entry.kind {
-        Kind::Folder(_) => {
-            return match folder.create_folder(&entry.name) {
-                Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
-                made => made,
-            };
-        }
-        _ if is_there => return folder.set_time(&entry.name, entry.modified),
-        Kind::Link(target) => folder.create_link(&name, target)?,
-        Kind::File(File { is_executable, content: Content::Inline(bytes) }) => {
-            folder.create(&name, *is_executable)?.write_all(bytes)?;
-        }
-        Kind::File(_) => unreachable!("a file with chunks has a job of its own"),
+fn type_of(stat: &Stat) -> FileType {
+    FileType::from_raw_mode(stat.st_mode)
+}
+
+fn type_for(entry: &Entry) -> FileType {
+    match entry.kind {
+        Kind::File(_) => FileType::RegularFile,
+        Kind::Folder(_) => FileType::Directory,
+        Kind::Link(_) => FileType::Symlink,
     }
-    folder.finish(&name, entry)
+}
+
+fn fits(stat: &Stat, entry: &Entry) -> bool {
+    type_of(stat) == type_for(entry)
 }

@@ -1,7 +1,10 @@
 //! An open folder. Nothing that is done through it follows a link, so nothing reaches outside it.
 
-use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat, Timespec, Timestamps};
+use rustix::fs::{self, AtFlags, FileType, FlockOperation, Mode, OFlags, Stat, StatxFlags};
+use rustix::fs::{Timespec, Timestamps};
+use rustix::io::Errno;
 use selvedge_dataset::{Entry, Modified};
+use selvedge_types::Hash;
 use std::fs::File;
 use std::io::Result;
 use std::os::fd::OwnedFd;
@@ -28,8 +31,18 @@ pub fn modified(stat: &Stat) -> Modified {
     Modified { seconds: stat.st_mtime, nanos: stat.st_mtime_nsec as u32 }
 }
 
-pub fn unfinished_name() -> Vec<u8> {
-    format!("{UNFINISHED}{:016x}", selvedge_links::random()).into()
+/// What a change to a file changes, unless it is made through a memory map.
+pub fn stamp(stat: &Stat) -> impl PartialEq + use<> {
+    (stat.st_ino, stat.st_size, modified(stat), stat.st_ctime, stat.st_ctime_nsec)
+}
+
+/// Begins the names of what was to become `name`.
+pub fn unfinished_stem(name: &[u8]) -> String {
+    format!("{UNFINISHED}{}", &Hash::of(name).to_string()[..10])
+}
+
+pub fn unfinished_name(name: &[u8]) -> Vec<u8> {
+    format!("{}{:06x}", unfinished_stem(name), selvedge_links::random() >> 40).into()
 }
 
 pub fn is_unfinished(name: &[u8]) -> bool {
@@ -76,6 +89,16 @@ impl Folder {
         Ok(fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?)
     }
 
+    /// What `name` leads to, if anything. Where case is ignored, the kernel may remember a name
+    /// whose file went under another, so this asks the file system itself.
+    pub fn find(&self, name: &[u8]) -> Result<Option<Stat>> {
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
+        match fs::statx(&self.0, name, flags, StatxFlags::TYPE) {
+            Err(Errno::NOENT) => Ok(None),
+            _ => self.stat(name).map(Some),
+        }
+    }
+
     pub fn target(&self, name: &[u8]) -> Result<Vec<u8>> {
         Ok(fs::readlinkat(&self.0, name, Vec::new())?.into_bytes())
     }
@@ -98,10 +121,21 @@ impl Folder {
         Ok(fs::mkdirat(&self.0, name, 0o777.into())?)
     }
 
-    /// Gives what was made under an `unfinished` name the entry's time and name.
-    pub fn finish(&self, unfinished: &[u8], entry: &Entry) -> Result<()> {
-        self.set_time(unfinished, entry.modified)?;
-        Ok(fs::renameat(&self.0, unfinished, &self.0, &entry.name[..])?)
+    pub fn rename(&self, old: &[u8], new: &[u8]) -> Result<()> {
+        Ok(fs::renameat(&self.0, old, &self.0, new)?)
+    }
+
+    /// Takes the folder's lock until it is closed, unless another has it.
+    pub fn try_lock(&self) -> Result<bool> {
+        match fs::flock(&self.0, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::WOULDBLOCK) => Ok(false),
+            locked => Ok(locked.map(|()| true)?),
+        }
+    }
+
+    /// Makes all that its file system has outlast a loss of power.
+    pub fn sync_disk(&self) -> Result<()> {
+        Ok(fs::syncfs(&self.0)?)
     }
 
     pub fn set_time(&self, name: &[u8], modified: Modified) -> Result<()> {
@@ -119,5 +153,14 @@ impl Folder {
     pub fn remove(&self, key: &[u8]) -> Result<()> {
         let flags = if key.ends_with(b"/") { AtFlags::REMOVEDIR } else { AtFlags::empty() };
         Ok(fs::unlinkat(&self.0, name_in(key), flags)?)
+    }
+
+    /// The same, with all that a folder has.
+    pub fn remove_all(&self, key: &[u8]) -> Result<()> {
+        if key.ends_with(b"/") {
+            let inner = self.at(key)?;
+            inner.keys()?.iter().try_for_each(|key| inner.remove_all(key))?;
+        }
+        self.remove(key)
     }
 }

@@ -28,7 +28,7 @@ pub struct Sweeper<'a> {
     copy: Arc<Copy>,
     address: &'a Address,
     fetched: u64,
-    rule: Leftovers,
+    pub rule: Leftovers,
     others: OnceCell<Vec<Version>>,
 }
 
@@ -59,10 +59,13 @@ impl<'a> Sweeper<'a> {
         let is_doomed = |key: &Vec<u8>| self.rule == Leftovers::RemoveAll || is_unfinished(key);
         for key in Vec::from_iter(keys.extract_if(.., is_doomed)) {
             let path = self.copy.locate(&join(folder, name_in(&key)));
-            let remove =
-                if key.ends_with(b"/") { std::fs::remove_dir_all } else { std::fs::remove_file };
-            let failed = format!("can't remove {}", path.display());
-            off_thread(move || remove(path)).await.context(failed)?;
+            let (copy, folder, is_folder) =
+                (self.copy.clone(), folder.to_vec(), key.ends_with(b"/"));
+            let removed = off_thread(move || copy.root.at(&folder)?.remove_all(&key)).await;
+            match removed {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound && !is_folder => {}
+                removed => removed.with_context(|| format!("can't remove {}", path.display()))?,
+            }
         }
         let others = if keys.is_empty() { &[][..] } else { self.others().await? };
         for version in others {
@@ -116,11 +119,19 @@ impl<'a> Sweeper<'a> {
     /// Goes from the last, and says whether the first went. A folder that has more stays.
     async fn remove(&self, doomed: Vec<Vec<u8>>) -> bool {
         let copy = self.copy.clone();
-        let remove = move |path: Vec<u8>| {
-            let (folder, name) = split(name_in(&path));
-            let key = Entry::key_of(name, path.ends_with(b"/"));
-            copy.root.at(folder).and_then(|folder| folder.remove(&key)).is_ok()
-        };
+        let remove = move |path: Vec<u8>| remove_judged(&copy, &path).unwrap_or(false);
         off_thread(move || doomed.into_iter().rev().fold(false, |_, path| remove(path))).await
     }
+}
+
+/// A folder's path ends with a `/`.
+fn remove_judged(copy: &Copy, path: &[u8]) -> std::io::Result<bool> {
+    let (above, name) = split(name_in(path));
+    let folder = copy.root.at(above)?;
+    if !path.ends_with(b"/") {
+        return copy.change_if_as_found(&folder, path, || folder.remove(name));
+    }
+    let inner = folder.at(name)?;
+    inner.keys()?.iter().filter(|key| is_unfinished(key)).try_for_each(|key| inner.remove(key))?;
+    folder.remove(&Entry::key_of(name, true)).map(|()| true)
 }

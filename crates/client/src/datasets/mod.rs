@@ -36,8 +36,15 @@ impl Fabric for Client {
         tokio::time::sleep(span)
     }
 
+    /// Thousands of questions at once are refused. Most that wait find the view confirmed.
+    async fn turn_to_ask(&self) -> impl Send {
+        if self.has_recent_view() { None } else { Some(self.questions.acquire().await) }
+    }
+
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
-        Some(self.view()?.check_not_deleted(hash, PinId::PERMANENT).is_err())
+        let is_recent = self.has_recent_view();
+        let is_listed = self.view()?.check_not_deleted(hash, PinId::PERMANENT).is_err();
+        (is_listed || is_recent).then_some(is_listed)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Reads a folder on disk into a tree's chunks.
 
-use super::folder::{Folder, modified, name_in};
+use super::folder::{Folder, modified, name_in, stamp};
 use rustix::fs::{FileType, Stat, fstat};
 use selvedge_dataset::{
     Cuts, Entry, Error, FileBuilder, FolderBuilder, Kind, Node, Result, Sink, join,
@@ -8,16 +8,23 @@ use selvedge_dataset::{
 use selvedge_types::Bytes;
 use std::ffi::OsStr;
 use std::fmt::Display;
-use std::io::Read;
+use std::fs::File;
+use std::io::{Read, Seek};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 const READ_BYTES: usize = 1 << 20;
 
+const CHANGED: &str = "it changed while it was read";
+
 /// A sink that also follows the reading.
 pub trait Reader: Sink {
-    /// Hears of each entry that has been read.
-    fn note(&mut self, _path: &[u8], _entry: &Entry) {}
+    /// Whether each file is read again and compared. Writes through a memory map move no time, so
+    /// nothing else shows that the bytes are all from one moment.
+    const READS_TWICE: bool = false;
+
+    /// Hears of each entry that has been read, before it goes into its page.
+    fn note(&mut self, _path: &[u8], _entry: &mut Entry) {}
 
     /// Hears that so many more bytes of files are done.
     fn advance(&mut self, _bytes: u64) -> Result {
@@ -37,11 +44,6 @@ pub struct Scan<'a, R> {
     buffer: Vec<u8>,
 }
 
-/// What any change to a file changes.
-fn stamp(stat: &Stat) -> impl PartialEq + use<> {
-    (stat.st_ino, stat.st_size, modified(stat), stat.st_ctime, stat.st_ctime_nsec)
-}
-
 impl<'a, R: Reader> Scan<'a, R> {
     pub fn new(root: &'a Path, reader: &'a mut R) -> Self {
         Scan { root, reader, buffer: vec![0; READ_BYTES] }
@@ -59,7 +61,7 @@ impl<'a, R: Reader> Scan<'a, R> {
             if entry.key() == key {
                 builder.push(entry, self.reader)?;
             } else {
-                let error = self.fault(&join(path, &key), "it changed while it was read");
+                let error = self.fault(&join(path, &key), CHANGED);
                 self.reader.unreadable(error)?;
             }
         }
@@ -72,8 +74,8 @@ impl<'a, R: Reader> Scan<'a, R> {
         let time = stat.as_ref().map(modified).unwrap_or_default();
         let kind = stat.and_then(|stat| self.kind(folder, name, &path, &stat));
         let kind = kind.or_else(|error| self.reader.unreadable(error))?;
-        let entry = Entry { name: Bytes::copy_from_slice(name), modified: time, kind };
-        self.reader.note(&path, &entry);
+        let mut entry = Entry { name: Bytes::copy_from_slice(name), modified: time, kind };
+        self.reader.note(&path, &mut entry);
         Ok(entry)
     }
 
@@ -93,20 +95,48 @@ impl<'a, R: Reader> Scan<'a, R> {
 
     fn file(&mut self, folder: &Folder, name: &[u8], path: &[u8], stat: &Stat) -> Result<Kind> {
         let mut file = folder.read(name).map_err(|why| self.fault(path, why))?;
-        let (mut builder, mut size) = (FileBuilder::new(Cuts::STANDARD, path), 0);
+        let mut builder = FileBuilder::new(Cuts::STANDARD, path);
+        self.read_through(&mut file, path, stat, |bytes, reader| {
+            builder.write(bytes, reader)?;
+            reader.advance(bytes.len() as u64)
+        })?;
+        let kind = builder.finish(stat.st_mode & 0o100 != 0, self.reader)?;
+        if R::READS_TWICE
+            && let Kind::File(first) = &kind
+        {
+            let mut second = blake3::Hasher::new();
+            self.read_through(&mut file, path, stat, |bytes, reader| {
+                second.update(bytes);
+                reader.advance(0)
+            })?;
+            if second.finalize() != first.hash().0 {
+                return Err(self.fault(path, CHANGED));
+            }
+        }
+        Ok(kind)
+    }
+
+    fn read_through(
+        &mut self,
+        file: &mut File,
+        path: &[u8],
+        stat: &Stat,
+        mut take: impl FnMut(&[u8], &mut R) -> Result,
+    ) -> Result {
+        file.rewind().map_err(|why| self.fault(path, why))?;
+        let mut size = 0;
         while size <= stat.st_size as u64 {
             let bytes = file.read(&mut self.buffer).map_err(|why| self.fault(path, why))?;
             if bytes == 0 {
                 break;
             }
-            builder.write(&self.buffer[..bytes], self.reader)?;
-            self.reader.advance(bytes as u64)?;
+            take(&self.buffer[..bytes], self.reader)?;
             size += bytes as u64;
         }
-        let after = fstat(&file).map_err(|why| self.fault(path, why))?;
+        let after = fstat(&*file).map_err(|why| self.fault(path, why))?;
         if size != stat.st_size as u64 || stamp(&after) != stamp(stat) {
-            return Err(self.fault(path, "it changed while it was read"));
+            return Err(self.fault(path, CHANGED));
         }
-        builder.finish(stat.st_mode & 0o100 != 0, self.reader)
+        Ok(())
     }
 }

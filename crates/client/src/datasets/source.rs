@@ -54,6 +54,8 @@ impl Sink for Pass {
 }
 
 impl Reader for Pass {
+    const READS_TWICE: bool = true;
+
     fn advance(&mut self, bytes: u64) -> Result {
         self.done += bytes;
         (self.progress)(self.done);
@@ -62,6 +64,8 @@ impl Reader for Pass {
 }
 
 impl Source for OnDisk {
+    const IS_DATED: bool = true;
+
     fn build(self) -> impl Stream<Item = Result<Built>> {
         let (listener, mut built) = mpsc::channel(QUEUED);
         tokio::task::spawn_blocking(move || {

@@ -1,10 +1,11 @@
 //! Tells the view of the chunks that have no good copy, and of those that have one again.
 
-use crate::Notice;
 use crate::shared::{Shared, Ticket};
-use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_store::Presence;
-use selvedge_types::{Cx, Duration, Hash, PinId, Time, ViewVersion};
+use crate::{Chunks, Notice};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+use selvedge_store::{Presence, Span};
+use selvedge_types::{Cx, Duration, Hash, PinId, Pins, Time, ViewVersion};
 use selvedge_view::{Sighting, View};
 
 /// How often the listed chunks are looked for here.
@@ -13,6 +14,8 @@ const LOOK: Duration = Duration::from_secs(1);
 const CHECKS: usize = 8;
 /// About how many names and pins one request to the view, or one write, has.
 const BATCH: usize = 2048;
+/// Bytes that sound disks have failed to read for this long are no good copy.
+const UNREADABLE_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Losses {
@@ -25,11 +28,39 @@ pub(crate) struct Losses {
     /// The listed chunks that seem to be here. A restart makes a bad body seem so.
     unchecked: Vec<Hash>,
     checking: usize,
+    /// Since when each of these has been only in bad sectors.
+    unreadable: BTreeMap<Hash, Time>,
+    /// Those that were wanted here when they left the list. That they were once held is no news.
+    pub accepted: BTreeSet<Hash>,
 }
 
 impl Losses {
     pub fn deadline(&self) -> Time {
         self.look_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Forgets what it knew of the chunk's earlier losses.
+    pub fn forget(&mut self, name: &Hash) {
+        self.unreadable.remove(name);
+        self.accepted.remove(name);
+    }
+
+    pub fn forget_all_in(&mut self, span: Span) {
+        self.unreadable.retain(|name, _| !span.contains(name));
+        self.accepted.retain(|name| !span.contains(name));
+    }
+}
+
+impl Chunks {
+    /// Asks that the view add `pin` to a chunk that it lists as lost, so that the loss outlasts
+    /// the drop of its other pins.
+    pub fn pin_if_lost(&mut self, name: Hash, pin: PinId) {
+        let Shared { seat: Some((view, _)), losses, slots, .. } = &mut self.shared else { return };
+        let (pins, epoch) = (pin.into(), view.slot(name.slot(*slots)).epoch);
+        if view.lost_chunk(&name).is_some_and(|lost| !lost.pins.covers(&pins)) {
+            let sighting = Sighting { name, pins, epoch, is_held: false };
+            losses.untold.entry(name).or_insert(sighting);
+        }
     }
 }
 
@@ -50,27 +81,52 @@ impl Shared {
         config.epoch == epoch && config.has_member(*me)
     }
 
+    /// Whether the view lists the chunk as lost.
+    pub fn is_listed(&self, name: &Hash) -> bool {
+        self.seat.as_ref().is_some_and(|(view, _)| view.may_have_lost(name))
+    }
+
+    /// Lists a chunk whose only copies stay unreadable. They are still tried, and may end that.
+    pub fn on_unreadable(&mut self, cx: &mut Cx, name: Hash, epoch: ViewVersion) {
+        if cx.now >= *self.losses.unreadable.entry(name).or_insert(cx.now) + UNREADABLE_FOR {
+            cx.mark("mending-lists-unreadable");
+            self.tell(name, epoch, false);
+        }
+    }
+
     /// Call it once the seat has a new view. `before` is the last that it had.
     pub fn follow_losses(&mut self, cx: &mut Cx, before: Option<&View>) {
         let Shared { seat, losses, store, .. } = self;
         (losses.has_asked, losses.look_at) = (false, None);
         let Some((view, me)) = seat else { return losses.untold.clear() };
         losses.untold.retain(|_, sighting| view.needs_sighting(*me, sighting));
-        losses.look_at = view.lost_chunks().next().map(|_| cx.now);
+        // A pin that was to be added to an entry must not make another.
+        losses.untold.retain(|name, _| {
+            view.lost_chunk(name).is_some() || matches!(store.pins(name), Ok(Some(_)))
+        });
+        store.set_listed(listed_in(view));
+        losses.look_at = (!store.listed().is_empty()).then_some(cx.now);
         // A restart would find the bad bytes of an accepted loss again. Until now they were kept, in
         // case only the reading had gone wrong.
         let Some(before) = before else { return };
         let names = before.lost_chunks().map(|(name, _)| name);
-        names.filter(|name| view.lost_chunk(name).is_none()).for_each(|name| store.erase(name));
+        let unlisted = Vec::from_iter(names.filter(|name| view.lost_chunk(name).is_none()));
         if view.slots_with_unnamed_losses().len() < before.slots_with_unnamed_losses().len() {
             store.erase_all_dead(cx);
+        }
+        for &name in unlisted {
+            if self.losses.unreadable.remove(&name).is_some() {
+                self.losses.accepted.insert(name);
+                self.store.abandon(name);
+            }
+            self.store.erase(&name);
         }
     }
 
     pub fn flush_losses(&mut self, cx: &mut Cx) {
         if self.losses.look_at.is_some_and(|at| cx.now >= at) {
-            self.losses.look_at = Some(cx.now + LOOK);
             self.look_for_lost(cx);
+            self.losses.look_at = (!self.store.listed().is_empty()).then(|| cx.now + LOOK);
         }
         while self.losses.checking < CHECKS
             && let Some(name) = self.losses.unchecked.pop()
@@ -89,23 +145,26 @@ impl Shared {
         }
     }
 
-    /// A chunk that is stored again gets back the pins that it had, and is then checked.
+    /// A chunk that came back before this peer knew of its loss gets its pins, and each is checked.
     fn look_for_lost(&mut self, cx: &mut Cx) {
         let is_idle = self.losses.unchecked.is_empty() && self.losses.checking == 0;
         let Some((view, me)) = self.seat.clone().filter(|_| is_idle && self.store.is_open()) else {
             return;
         };
-        let here = view.lost_chunks().filter(|(name, lost)| {
+        self.store.set_listed(listed_in(&view));
+        let whole = view.lost_chunks().filter(|(name, lost)| {
             self.store.lookup(name) == Presence::Held
+                && self.store.covers(name, &lost.pins) == Ok(true)
                 && !lost.held_by.contains(&me)
                 && self.losses.untold.get(name).is_none_or(|it| !it.is_held)
                 && view.slot(name.slot(self.slots)).holders.contains(&me)
         });
-        let (whole, bare): (Vec<_>, Vec<_>) =
-            here.partition(|(name, lost)| self.store.covers(name, &lost.pins) == Ok(true));
-        self.losses.unchecked = whole.into_iter().map(|(name, _)| *name).collect();
-        let bare = batch(bare.into_iter(), |(_, lost)| lost.pins.listed().len());
-        let bare: Vec<_> = bare.map(|(name, lost)| (*name, lost.pins.clone())).collect();
+        self.losses.unchecked = whole.map(|(name, _)| *name).collect();
+        let bare = self.store.listed().iter().filter(|(name, pins)| {
+            self.store.lookup(name) == Presence::Held && self.store.covers(name, pins) == Ok(false)
+        });
+        let bare = batch(bare, |(_, pins)| pins.listed().len());
+        let bare: Vec<_> = bare.map(|(name, pins)| (*name, pins.clone())).collect();
         for names in bare.chunk_by(|a, b| a.0.slot(self.slots) == b.0.slot(self.slots)) {
             let ticket = Ticket::Unawaited(names[0].0.slot(self.slots));
             let _refused = self.store.want(cx, names.into(), ticket);
@@ -118,6 +177,10 @@ impl Shared {
             self.tell(name, epoch, true);
         }
     }
+}
+
+fn listed_in(view: &View) -> impl Iterator<Item = (Hash, Pins)> {
+    view.lost_chunks().map(|(name, lost)| (*name, lost.pins.clone()))
 }
 
 /// The first few of `items`, each of which has so many `pins`.

@@ -233,6 +233,7 @@ impl Reconciler {
         if check_loaded(shared, span, &comparison).is_err() {
             return source.loading.push((range, comparison));
         }
+        let unlisted = (comparison == Comparison::Later).then_some(learn.ticket);
         match comparison {
             Comparison::Level => return self.finish(shared, range.learn, true),
             Comparison::Again => return source.queue.push_front(range),
@@ -281,6 +282,7 @@ impl Reconciler {
         cx.mark("mending-put-off");
         let since = range.put_off.unwrap_or(cx.now);
         if cx.now - since >= shared.tuning.timeout {
+            shared.notices.extend(unlisted.map(|ticket| Notice::Unlisted { ticket }));
             return self.finish(shared, range.learn, false);
         }
         source.queue.push_back(Range { put_off: Some(since), ..range });

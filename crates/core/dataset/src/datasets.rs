@@ -1,9 +1,14 @@
 //! What the catalogs are asked.
 
-use crate::catalog::{CATALOGS, PAGE};
+use crate::catalog::{Basis, CATALOGS, OUTDATED, PAGE};
 use crate::{Catalog, Dataset, Error, Result, Settings, Store, Version, check_name};
 use alloc::{format, string::String, vec::Vec};
 use futures_util::future::try_join_all;
+use selvedge_types::Duration;
+use selvedge_types::operation::Failure;
+
+/// How often a change is sent, while others keep getting ahead of it.
+const CHANGES: usize = 256;
 
 /// A fabric's datasets, reached through `S`.
 #[derive(Clone, Copy, Debug)]
@@ -72,13 +77,32 @@ impl<S: Store> Datasets<S> {
     /// Ends a version for good. What only it had is freed in the background.
     pub async fn retire(&self, name: &str, version: u64) -> Result {
         check_name(name)?;
-        self.0.call(Catalog::of(name).retire(name.into(), version)).await
+        self.change(name, |basis| {
+            self.0.call(Catalog::of(name).retire(name.into(), version, basis))
+        })
+        .await
     }
 
     /// Changes a dataset's settings.
     pub async fn set(&self, name: &str, settings: Settings) -> Result {
         self.resolve(name, None).await?;
-        self.0.call(Catalog::of(name).set(name.into(), settings)).await
+        self.change(name, |basis| self.0.call(Catalog::of(name).set(name.into(), settings, basis)))
+            .await
+    }
+
+    /// Sends a change with the dataset's newest basis, until that is still the newest where it commits.
+    pub(crate) async fn change<T, Sent: Future<Output = Result<T>>>(
+        &self,
+        name: &str,
+        send: impl Fn(Option<Basis>) -> Sent,
+    ) -> Result<T> {
+        for _ in 0..CHANGES {
+            match send(self.0.basis(name).await?).await {
+                Err(error) if error.is_outdated() => {}
+                ended => return ended,
+            }
+        }
+        Err(Failure::Refused { cause: OUTDATED.into(), retry_after: Duration::from_secs(1) }.into())
     }
 
     /// Begins at once to free all that no version needs, what cut-short publications left included.

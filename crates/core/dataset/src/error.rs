@@ -30,6 +30,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a change was refused because its [`Basis`](crate::Basis) has passed.
+    pub fn is_outdated(&self) -> bool {
+        matches!(self, Error::Role(RoleError::Rejected(cause)) if cause == crate::OUTDATED)
+    }
+
     /// Whether a chunk was refused because it has been taken down.
     pub(crate) fn is_takedown(&self) -> bool {
         matches!(self, Error::Fabric(Failure::Gone(cause)) | Error::Role(RoleError::Rejected(cause))

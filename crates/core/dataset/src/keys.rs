@@ -1,6 +1,6 @@
 //! A dataset as an object store shows it: each file has the key `VERSION/PATH`, in one sorted list.
 
-use crate::{Datasets, File, Kind, Modified, Result, Store, Version};
+use crate::{Datasets, Error, File, Kind, Modified, Result, Store, Version};
 use alloc::string::{String, ToString};
 use alloc::{format, vec::Vec};
 
@@ -22,11 +22,21 @@ pub struct KeyQuery<'a> {
 pub struct Key {
     /// Its text.
     pub text: String,
-    /// The file and its time, unless the key was cut.
+    /// The file and its date, unless the key was cut.
     pub file: Option<(File, Modified)>,
 }
 
+/// The numbered version that a key lies in.
+fn number_in(key: &str) -> Option<u64> {
+    key.split_once('/')?.0.parse().ok()
+}
+
 impl KeyQuery<'_> {
+    /// The one numbered version that it keeps to, if it does.
+    pub fn version(&self) -> Option<u64> {
+        number_in(self.prefix)
+    }
+
     /// Adds what `text` comes to. If it is cut, gives the lowest key that does not begin so.
     fn offer(
         &self,
@@ -51,19 +61,28 @@ impl KeyQuery<'_> {
 }
 
 impl<S: Store> Datasets<S> {
-    /// The keys of all the kept versions, with `latest` also under that word. Links have no keys,
-    /// nor have names that are not UTF-8.
-    pub async fn keys(&self, name: &str, latest: Version, query: KeyQuery<'_>) -> Result<Vec<Key>> {
-        let numbered = match query.prefix.split_once('/').map(|(top, _)| top.parse()) {
+    /// The keys of the kept versions up to `newest`, which is also under `latest/`. For a query of
+    /// one [version](KeyQuery::version), `newest` may be that. Links have no keys, nor have names
+    /// that are not UTF-8.
+    ///
+    /// A listing in a version that is not kept is an error. Were it empty, it would pass for whole.
+    pub async fn keys(&self, name: &str, newest: Version, query: KeyQuery<'_>) -> Result<Vec<Key>> {
+        let mut numbered = match query.version() {
+            Some(number) if number == newest.number => [newest].into(),
+            Some(number) => [self.resolve(name, Some(number)).await?.version].into(),
+            None if query.prefix.contains('/') => Vec::new(),
             None => self.versions(name).await?,
-            Some(Err(_)) => Vec::new(),
-            Some(Ok(number)) => match self.resolve(name, Some(number)).await {
-                Err(crate::Error::NotFound(_)) => Vec::new(),
-                found => [found?.version].into(),
-            },
         };
+        // Later ones may have come after the dataset was made private.
+        numbered.retain(|it| it.number <= newest.number);
+        let is_resumed = !query.prefix.contains('/') && query.delimiter != "/";
+        if let Some(number) = query.version().or(number_in(query.after).filter(|_| is_resumed))
+            && numbered.iter().all(|it| it.number != number)
+        {
+            return Err(Error::NotFound(format!("{name}@{number} is not kept")));
+        }
         let numbered = numbered.into_iter().map(|it| (format!("{}/", it.number), it));
-        let mut tops = Vec::from_iter(numbered.chain([("latest/".to_string(), latest)]));
+        let mut tops = Vec::from_iter(numbered.chain([("latest/".to_string(), newest)]));
         tops.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let (mut keys, mut from) = (Vec::new(), Vec::from(query.prefix.max(query.after)));
         for (top, version) in tops {
@@ -91,9 +110,9 @@ impl<S: Store> Datasets<S> {
                 let next = if keys.len() < query.most { walk.next().await? } else { None };
                 let Some((path, entry)) = next else { return Ok(()) };
                 let (end, file) = match entry.kind {
-                    Kind::File(file) => ("", Some((file, entry.modified))),
-                    Kind::Folder(_) => ("/", None),
-                    Kind::Link(_) => continue,
+                    Kind::File(file) => ("", Some((file, version.date_of(entry.modified)))),
+                    Kind::Folder(node) if node.totals.files > 0 => ("/", None),
+                    _ => continue,
                 };
                 let key = [top.as_bytes(), &path, end.as_bytes()].concat();
                 if !key.starts_with(query.prefix.as_bytes()) {

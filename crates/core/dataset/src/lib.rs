@@ -9,18 +9,23 @@
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
 //! | `publish`, `survey` | Storing what a version adds, and counting it |
 //! | `read` | Looking up, listing and reading |
+//! | `dates` | The dates that mirrors go by |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
+//! | `audit`, `distinct` | Pinning and counting all of a tree, for that role |
 #![no_std]
 
 extern crate alloc;
 
 mod address;
+mod audit;
 mod build;
 pub mod catalog;
 mod cut;
 mod datasets;
+mod dates;
 mod described;
+mod distinct;
 mod error;
 mod files;
 mod keys;
@@ -32,10 +37,12 @@ mod survey;
 mod tree;
 
 pub use address::{Address, check_name};
+pub use audit::Audit;
 pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
-pub use catalog::{Catalog, Dataset, Settings, Version};
+pub use catalog::{Basis, Catalog, Dataset, OUTDATED, Settings, Version};
 pub use cut::Cuts;
 pub use datasets::Datasets;
+pub use dates::Dates;
 pub use described::{Described, escape};
 pub use error::{Error, Result};
 pub use files::Files;

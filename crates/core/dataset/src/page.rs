@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Begins every page. The number is the format's version.
 const MAGIC: &[u8] = b"selvedge tree 1\n";
 
-/// No page or list of a tree is larger, which bounds a step of the freeing walk.
+/// No page or list of a tree is larger, which bounds an audit's memory.
 const MAX_PAGE_BYTES: usize = 256 << 10;
 
 /// Linux's limits on a name, and on a link's target.
@@ -153,17 +153,25 @@ pub(crate) struct Child {
     pub hash: Hash,
     /// Whether it is a file's bytes, which name nothing whatever they look like.
     pub is_piece: bool,
+    /// Its size, if it is said to name no other chunk.
+    pub leaf_bytes: Option<u64>,
+}
+
+impl From<&Node> for Child {
+    fn from(&Node { hash, totals }: &Node) -> Child {
+        Child { hash, is_piece: false, leaf_bytes: (totals.chunks == 1).then_some(totals.stored) }
+    }
 }
 
 impl Kind {
     pub(crate) fn child(&self) -> Option<Child> {
         match self {
             Kind::File(File { content: Content::Inline(_), .. }) | Kind::Link(_) => None,
-            &Kind::File(File { content: Content::Piece { hash, .. }, .. }) => {
-                Some(Child { hash, is_piece: true })
+            &Kind::File(File { content: Content::Piece { hash, bytes }, .. }) => {
+                Some(Child { hash, is_piece: true, leaf_bytes: Some(bytes) })
             }
             Kind::File(File { content: Content::Listed { list: node, .. }, .. })
-            | Kind::Folder(node) => Some(Child { hash: node.hash, is_piece: false }),
+            | Kind::Folder(node) => Some(node.into()),
         }
     }
 
@@ -281,11 +289,14 @@ pub(crate) fn children(chunk: &[u8]) -> Option<Vec<Child>> {
     Some(match Page::decode(chunk) {
         Some(Page::Entries(entries)) => entries.iter().filter_map(|it| it.kind.child()).collect(),
         Some(Page::Branches { branches, .. }) => {
-            branches.iter().map(|it| Child { hash: it.node.hash, is_piece: false }).collect()
+            branches.iter().map(|it| Child::from(&it.node)).collect()
         }
         None => {
             let list = ChunkList::decode(chunk).ok().filter(|_| chunk.len() <= MAX_PAGE_BYTES)?;
-            list.parts.iter().map(|it| Child { hash: it.hash, is_piece: list.depth == 0 }).collect()
+            let is_piece = list.depth == 0;
+            let child =
+                |hash, bytes| Child { hash, is_piece, leaf_bytes: is_piece.then_some(bytes) };
+            list.parts.iter().map(|it| child(it.hash, it.bytes)).collect()
         }
     })
 }

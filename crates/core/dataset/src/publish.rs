@@ -3,18 +3,19 @@
 //! **No commit is sent until the holders of each of the tree's chunks have said, during this
 //! publication, that they have it under the draft's pin.**
 
-use crate::catalog::{Commit, Draft, LEASE};
+use crate::catalog::{Commit, Draft, LEASE, TRY_AGAIN};
 use crate::page::{Page, join};
 use crate::survey::Survey;
-use crate::{Catalog, Chunk, Datasets, Error, Node, Result, Settings, Store, Version};
+use crate::{Catalog, Chunk, Datasets, Error, Fabric, Node, Result, Settings, Store, Version};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
 use core::future::ready;
 use core::pin::pin;
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::{Stream, TryStreamExt};
+use selvedge_role::Call;
 use selvedge_types::file::overlap;
-use selvedge_types::operation::Failure;
-use selvedge_types::{Bytes, Duration, Hash};
+use selvedge_types::operation::{Failure, Operation, RoleError};
+use selvedge_types::{Bytes, Duration, Hash, SmolStr};
 
 /// How many chunks are remembered, so that a repeated one is sent once.
 const RECENT: usize = 1 << 18;
@@ -22,12 +23,17 @@ const RECENT: usize = 1 << 18;
 /// How often a commit whose outcome is unknown is sent.
 const COMMITS: usize = 6;
 
+/// How often it asks whether the commit of a large tree has ended.
+const LOOK: Duration = Duration::from_millis(500);
+
 /// A tree to publish.
 pub trait Source {
     /// The most chunks that the holders are being asked about.
     const ASKED: usize = 512;
     /// The most chunks that are being sent.
     const SENT: usize = 128;
+    /// Whether its files have times that are worth comparing with the last version's.
+    const IS_DATED: bool = false;
 
     /// Gives each of the tree's chunks, and then its root.
     fn build(self) -> impl Stream<Item = Result<Built>>;
@@ -81,6 +87,37 @@ pub struct Options {
     pub settings: Settings,
 }
 
+impl Options {
+    fn begin(&self, name: &str) -> Result<Call<Draft>> {
+        crate::check_name(name)?;
+        if self.keep == Some(0) {
+            return Err(Error::Invalid("keep at least 1 version".into()));
+        }
+        Ok(Catalog::of(name).begin(name.into()))
+    }
+}
+
+impl<F: Fabric> Datasets<F> {
+    /// Like [`Datasets::publish`], but publications with the same `key` count as one.
+    pub async fn publish_once(
+        &self,
+        name: &str,
+        source: impl Source,
+        options: Options,
+        key: SmolStr,
+    ) -> Result<Version> {
+        let (invocation, key) = (options.begin(name)?.into_invocation()?, Some(key));
+        let draft: Draft =
+            Call::decode_outcome(self.0.execute(Operation::Call { invocation, key }).await)?;
+        let Some(version) = self.0.call(Catalog::of(name).made_from(draft.clone())).await? else {
+            return self.fill(draft, source, options).await;
+        };
+        let is_root = |built| ready(matches!(built, Built::Root(root) if root == version.root));
+        let is_same = source.build().try_any(is_root).await?;
+        is_same.then_some(version).ok_or(RoleError::KeyReused.into())
+    }
+}
+
 impl<S: Store> Datasets<S> {
     /// Makes `source` the next version of `name`. Readers see all of it or none, whatever fails.
     /// After a failure, another call sends only what is still missing.
@@ -90,12 +127,17 @@ impl<S: Store> Datasets<S> {
         source: impl Source,
         options: Options,
     ) -> Result<Version> {
-        crate::check_name(name)?;
-        let Options { keep, settings } = options;
-        if keep == Some(0) {
-            return Err(Error::Invalid("keep at least 1 version".into()));
-        }
-        let mut draft = self.0.call(Catalog::of(name).begin(name.into())).await?;
+        let draft = self.0.call(options.begin(name)?).await?;
+        self.fill(draft, source, options).await
+    }
+
+    async fn fill(
+        &self,
+        mut draft: Draft,
+        source: impl Source,
+        options: Options,
+    ) -> Result<Version> {
+        let (name, Options { keep, settings }) = (&*draft.name.clone(), options);
         draft.quota = settings.quota.unwrap_or(draft.quota);
         let mut added = 0;
         let stored = {
@@ -106,10 +148,14 @@ impl<S: Store> Datasets<S> {
         };
         let (id, pin) = (draft.id, draft.pin);
         let error = match stored {
-            Ok(root) => match self.commit(Commit { draft, root, added, keep, settings }).await {
-                Ok(version) => return Ok(version),
-                Err(error) => error,
-            },
+            Ok((root, oldest_change)) => {
+                let commit =
+                    Commit { draft, root, added, keep, settings, basis: None, oldest_change };
+                match self.commit(commit).await {
+                    Ok(version) => return Ok(version),
+                    Err(error) => error,
+                }
+            }
             Err(error) => error,
         };
         let catalog = Catalog::of(name);
@@ -122,6 +168,11 @@ impl<S: Store> Datasets<S> {
             }
             // The lease ends by itself, and another call would only make the caller wait.
             Error::Fabric(Failure::Unknown(_)) => {}
+            Error::Role(RoleError::Rejected(cause)) if cause.ends_with(TRY_AGAIN) => {
+                drop(self.0.call(catalog.abandon(name.into(), id, 0)).await);
+                let (cause, retry_after) = (cause.clone(), Duration::from_secs(1));
+                return Err(Failure::Refused { cause, retry_after }.into());
+            }
             // What the catalog has refused is of no use to another try.
             Error::Role(_) => drop(self.0.call(catalog.abandon(name.into(), id, added)).await),
             _ => drop(self.0.call(catalog.abandon(name.into(), id, 0)).await),
@@ -129,7 +180,13 @@ impl<S: Store> Datasets<S> {
         Err(error)
     }
 
-    async fn upload<T: Source>(&self, draft: &Draft, source: T, added: &mut u64) -> Result<Node> {
+    /// Gives the root, and [`Commit::oldest_change`].
+    async fn upload<T: Source>(
+        &self,
+        draft: &Draft,
+        source: T,
+        added: &mut u64,
+    ) -> Result<(Node, Option<i64>)> {
         let (mut root, mut recent) = (None, BTreeSet::new());
         let (mut survey, mut found) = (Survey::default(), 0);
         let questions = source.build().try_filter_map(|built| {
@@ -166,7 +223,10 @@ impl<S: Store> Datasets<S> {
             Some(base) => survey.beyond(&self.0, base.root).await?,
             None => found,
         };
-        root.ok_or_else(|| Error::Invalid("the tree ended before its root".into()))
+        let root = root.ok_or_else(|| Error::Invalid("the tree ended before its root".into()))?;
+        let Some(base) = draft.base.filter(|_| T::IS_DATED) else { return Ok((root, None)) };
+        // The base may have been freed or lost, which must not stop a publication.
+        Ok((root, self.oldest_change(root, Node { hash: base.root, ..root }).await.ok()))
     }
 
     /// Says whether the holders have put a chunk under the draft's pin with no need of its bytes.
@@ -195,7 +255,7 @@ impl<S: Store> Datasets<S> {
     }
 
     /// Ends only with an error. No safety rests on it: it saves a long upload from being refused.
-    async fn renew(&self, draft: &Draft) -> Result<Node> {
+    async fn renew<T>(&self, draft: &Draft) -> Result<T> {
         loop {
             self.0.wait(LEASE / 4).await?;
             let _tried_again = self.0.call(Catalog::of(&draft.name).renew(draft.clone())).await;
@@ -205,8 +265,15 @@ impl<S: Store> Datasets<S> {
     async fn commit(&self, commit: Commit) -> Result<Version> {
         let (catalog, mut doubt) = (Catalog::of(&commit.draft.name), None);
         for left in (0..COMMITS).rev() {
-            match self.0.call(catalog.commit(commit.clone())).await {
-                Err(Error::Fabric(unknown @ Failure::Unknown(_))) => doubt = Some(unknown),
+            let send = |basis| self.0.call(catalog.commit(Commit { basis, ..commit.clone() }));
+            match self.change(&commit.draft.name, send).await {
+                Err(Error::Fabric(unknown @ Failure::Unknown(_))) => {
+                    doubt = Some(unknown);
+                    let Draft { name, id, .. } = &commit.draft;
+                    while self.0.call(catalog.is_committing(name.clone(), *id)).await == Ok(true) {
+                        self.0.wait(LOOK).await?;
+                    }
+                }
                 Err(Error::Fabric(Failure::Refused { retry_after, .. })) if left > 0 => {
                     self.0.wait(retry_after.min(Duration::from_secs(1))).await?;
                 }

@@ -2,7 +2,7 @@
 
 use crate::page::{Page, names};
 use crate::{Address, Branch, Content, Datasets, Entry, Error, File, Kind, Node, Result};
-use crate::{Store, Version, join};
+use crate::{Dataset, Store, Version, join};
 use alloc::{boxed::Box, collections::VecDeque, format, vec, vec::Vec};
 use core::ops::Range;
 use futures_util::future::try_join_all;
@@ -14,7 +14,24 @@ use selvedge_types::{Bytes, Hash};
 /// The most pages that a listing reads at once. It begins with one, and doubles.
 const READ_AHEAD: usize = 32;
 
+/// As many symbolic links as Linux follows for one path.
+const MOST_LINKS: usize = 40;
+
 impl<S: Store> Datasets<S> {
+    /// A dataset at a version, or at its latest if that one is not kept. Its settings are those of
+    /// the moment at which this was so.
+    pub async fn resolve_or_latest(&self, name: &str, version: Option<u64>) -> Result<Dataset> {
+        let latest = match self.resolve(name, version).await {
+            Err(Error::NotFound(_)) if version.is_some() => self.resolve(name, None).await?,
+            found => return found,
+        };
+        // It may have been published in between.
+        match self.resolve(name, version).await {
+            Err(Error::NotFound(_)) => Ok(latest),
+            found => found,
+        }
+    }
+
     /// The version and the entry at an address. It follows no link.
     pub async fn open(&self, address: &Address) -> Result<(Version, Entry)> {
         let version = self.resolve(&address.name, address.version).await?.version;
@@ -34,6 +51,37 @@ impl<S: Store> Datasets<S> {
             entry = inner;
         }
         Ok(Some(entry))
+    }
+
+    /// Where `path` leads, as a path without links, and the entry there. Links that go round, or
+    /// out of the version, lead nowhere.
+    pub async fn follow(&self, version: &Version, path: &[u8]) -> Result<Option<(Vec<u8>, Entry)>> {
+        let mut ahead = Vec::from_iter(names(path).rev().map(Vec::from));
+        let (mut trail, mut here, mut links) = (Vec::<Entry>::new(), version.entry(), 0);
+        while let Some(name) = ahead.pop() {
+            let Kind::Folder(folder) = here.kind else { return Ok(None) };
+            if name == b"." {
+                continue;
+            }
+            if name == b".." {
+                let Some(above) = trail.pop() else { return Ok(None) };
+                here = above;
+                continue;
+            }
+            match self.child(folder, &name).await? {
+                None => return Ok(None),
+                Some(Entry { kind: Kind::Link(target), .. }) => {
+                    links += 1;
+                    if links > MOST_LINKS || target.starts_with(b"/") {
+                        return Ok(None);
+                    }
+                    ahead.extend(names(&target).rev().map(Vec::from));
+                }
+                Some(entry) => trail.push(core::mem::replace(&mut here, entry)),
+            }
+        }
+        let path = trail.iter().chain([&here]).fold(Vec::new(), |path, it| join(&path, &it.name));
+        Ok(Some((path, here)))
     }
 
     /// The entry called `name` in a folder.
@@ -155,6 +203,11 @@ impl<S: Store> Listing<S> {
     pub fn seek(&mut self, key: &[u8]) {
         self.from = key.into();
         self.ready.drain(..self.ready.partition_point(|entry| entry.key() < self.from));
+    }
+
+    /// The rising keys at which the stretches that it has yet to read begin.
+    pub fn landmarks(&self) -> impl Iterator<Item = &[u8]> {
+        self.unread.iter().rev().map(|(_, branch)| &branch.first[..])
     }
 
     /// The next entry. After an error, some may have been left out.

@@ -1,9 +1,11 @@
 //! What datasets need of a fabric.
 
-use crate::Result;
+use crate::{Basis, Catalog, Result};
+use alloc::string::ToString;
 use selvedge_role::{Call, Flow, Kept, Role, Stored};
 use selvedge_types::file::persist;
-use selvedge_types::operation::{Done, Failure, Operation, Outcome};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
+use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Duration, Hash, PinId};
 
 /// Chunks, calls and time. Every [`Fabric`] has them, and so has a role's [`Flow`].
@@ -18,6 +20,8 @@ pub trait Store: Clone {
     fn is_banned(&self, hash: Hash) -> impl Future<Output = Result<bool>>;
     /// Runs a role's method once.
     fn call<T: Stored>(&self, call: Call<T>) -> impl Future<Output = Result<T>>;
+    /// What a change to the dataset `name` is to rest on, unless its sender never gives up.
+    fn basis(&self, name: &str) -> impl Future<Output = Result<Option<Basis>>>;
     /// Lets time pass.
     fn wait(&self, span: Duration) -> impl Future<Output = Result>;
 }
@@ -30,9 +34,20 @@ pub trait Fabric: Clone + Send + Sync {
     /// Lets time pass.
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send;
 
+    /// The revision that a change may rest on, given the dataset's `newest`. Whoever acts for another
+    /// can't take a newer one than that sender is known to have waited for.
+    fn consent(&self, newest: u64) -> Result<u64> {
+        Ok(newest)
+    }
+
     /// Whether its view lists a takedown of `hash`. With `None` the holders are asked.
     fn lists_takedown(&self, _hash: &Hash) -> Option<bool> {
         None
+    }
+
+    /// Waits for a turn to ask the holders about a takedown, which lasts until it is dropped.
+    fn turn_to_ask(&self) -> impl Future<Output = impl Send> + Send {
+        async {}
     }
 }
 
@@ -54,6 +69,7 @@ impl<F: Fabric> Store for F {
     }
 
     async fn is_banned(&self, hash: Hash) -> Result<bool> {
+        let _turn = self.turn_to_ask().await;
         if let Some(is_listed) = self.lists_takedown(&hash) {
             return Ok(is_listed);
         }
@@ -71,9 +87,24 @@ impl<F: Fabric> Store for F {
         Ok(Call::decode_outcome(outcome)?)
     }
 
+    async fn basis(&self, name: &str) -> Result<Option<Basis>> {
+        let newest = self.call(Catalog::of(name).basis(name.into())).await?;
+        Ok(Some(Basis { revision: self.consent(newest.revision)?, ..newest }))
+    }
+
     async fn wait(&self, span: Duration) -> Result {
         self.sleep(span).await;
         Ok(())
+    }
+}
+
+/// The failure of a role's write under `pin`, with a drop of that as a client would hear of it.
+fn under(pin: PinId, error: RoleError) -> crate::Error {
+    match error {
+        RoleError::Rejected(cause) if cause.contains(&Refusal::PinDropped(pin).to_string()) => {
+            Failure::Gone(cause).into()
+        }
+        error => error.into(),
     }
 }
 
@@ -83,11 +114,11 @@ impl<R: Role> Store for Flow<'_, R> {
     }
 
     async fn put(&self, pin: PinId, bytes: Bytes) -> Result {
-        Ok(self.put_pinned(pin, bytes).await.map(drop)?)
+        self.put_pinned(pin, bytes).await.map(drop).map_err(|it| under(pin, it))
     }
 
     async fn keep(&self, pin: PinId, hash: Hash) -> Result<bool> {
-        Ok(Flow::keep(self, pin, hash).await? == Kept::Stored)
+        Ok(Flow::keep(self, pin, hash).await.map_err(|it| under(pin, it))? == Kept::Stored)
     }
 
     async fn is_banned(&self, hash: Hash) -> Result<bool> {
@@ -96,6 +127,10 @@ impl<R: Role> Store for Flow<'_, R> {
 
     async fn call<T: Stored>(&self, call: Call<T>) -> Result<T> {
         Ok(Flow::call(self, call).await?)
+    }
+
+    async fn basis(&self, _: &str) -> Result<Option<Basis>> {
+        Ok(None)
     }
 
     async fn wait(&self, span: Duration) -> Result {

@@ -34,9 +34,10 @@ impl Survey {
         sizes.dedup();
         let (mut left, mut opened) =
             (sizes.iter().map(|it| u64::from(it.1)).sum(), BTreeSet::new());
-        let (mut named, mut unread) = (vec![Child { hash: base, is_piece: false }], Vec::new());
+        let (mut named, mut unread) =
+            (vec![Child { hash: base, is_piece: false, leaf_bytes: None }], Vec::new());
         loop {
-            while let Some(Child { hash, is_piece }) = named.pop() {
+            while let Some(Child { hash, is_piece, .. }) = named.pop() {
                 if let Ok(at) = sizes.binary_search_by_key(&hash, |it| it.0) {
                     left -= u64::from(core::mem::take(&mut sizes[at].1));
                 }

@@ -35,6 +35,8 @@ pub struct Disk {
     pub is_dead: bool,
     /// This many of the next removals fail.
     pub failing_removals: u32,
+    /// A file and an offset in it that can't be read.
+    pub bad_sector: Option<(SmolStr, usize)>,
 }
 
 impl Disk {
@@ -50,6 +52,7 @@ impl Disk {
             failing_reads: 0,
             is_dead: false,
             failing_removals: 0,
+            bad_sector: None,
         }
     }
 
@@ -167,6 +170,11 @@ impl Disk {
         cached: bool,
     ) -> Result<DiskReply, DiskError> {
         let file = self.files.get(name).ok_or(DiskError::NotFound)?;
+        if self.bad_sector.as_ref().is_some_and(|(bad, at)| {
+            bad == name && (offset..offset + u64::from(len)).contains(&(*at as u64))
+        }) {
+            return Err(DiskError::Failed("a bad sector".into()));
+        }
         let rest = file.bytes.get(offset as usize..).unwrap_or_default();
         let mut bytes = rest[..rest.len().min(len as usize)].to_vec();
         if file.rotten_under_cache && !cached {

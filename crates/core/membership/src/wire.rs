@@ -43,7 +43,7 @@ pub enum MembershipMessage {
     Welcome { fabric: FabricId, source: SocketAddr },
     /// What the next view should do. With `help`, the receiver is to propose it itself. The
     /// frame's body has the [`selvedge_types::ages`] of restarts, and then a
-    /// [`selvedge_types::dating::Dating`] for each declared loss.
+    /// [`selvedge_types::dating::Dating`] for each order.
     Submit { id: u64, help: bool, requests: Vec<DatedRequest> },
     /// The receiver of a submission will propose it or pass it on. If the view has long had no
     /// quorum, `missing` names some of the members whose votes it waits for. The body is a `Receipt`.

@@ -390,8 +390,8 @@ impl DataPlane {
         message: AntiEntropyMessage,
     ) -> bool {
         match message {
-            AntiEntropyMessage::Spares { admitted, view } => {
-                self.sparing.on_answer(&self.store, (me, from), admitted, view)
+            AntiEntropyMessage::Spares { admitted, view, whole_in } => {
+                self.sparing.on_answer(&self.store, (me, from), admitted, (view, whole_in))
             }
             _ if self.store.view.member(me).is_some_and(|member| member.lost) => {
                 anti_entropy::disclaim(cx, &self.store, from, message)
@@ -438,6 +438,9 @@ impl DataPlane {
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
         if self.uploads.on_outcome(cx, op) {
             return;
+        } else if self.owners.is_of_audit(op) {
+            let (owners, mut ocx) = self.owners();
+            return owners.on_audited(cx, &mut ocx, op, outcome);
         }
         let result = match outcome {
             Ok(Done::Reply { result, .. }) => Some(result),
@@ -518,6 +521,7 @@ impl DataPlane {
                 anti_entropy.on_view(cx, store, &mut self.upcalls, &slots, true);
             }
             Notice::Learned { ticket, ok } => anti_entropy.on_learned(cx, store, ticket, ok),
+            Notice::Unlisted { ticket } => anti_entropy.on_unlisted(ticket),
             Notice::Orphaned(slot, epoch) => {
                 self.upcalls.member_requests.push(MemberRequest::Renew { slot, epoch })
             }

@@ -210,11 +210,13 @@ impl Quota {
     }
 
     /// Lowers the limit towards the size. To shrink at all, the peer needs room to copy what is
-    /// live in a segment, beside a checkpoint.
+    /// live in a segment, beside a checkpoint, which may be as large as the role journal.
     fn tighten(&mut self) {
         if self.limit > self.size {
             let largest = self.lengths.values().copied().max().unwrap_or(0);
-            let needed = self.used + 2 * largest + self.leeway();
+            let roles = self.lengths.iter().filter(|(name, _)| name.starts_with("roles-"));
+            let checkpoint = roles.map(|(_, length)| length).sum::<u64>().max(largest);
+            let needed = self.used + largest + checkpoint + self.leeway();
             self.limit = self.limit.min(needed).max(self.size);
         }
     }
@@ -279,6 +281,37 @@ mod tests {
             run(quota, files, DiskOp::Remove { file: "new".into() });
             assert!(!quota.is_exceeded());
         }
+    }
+
+    #[test]
+    fn a_peer_whose_roles_pass_its_size_has_room_for_their_checkpoint() {
+        let name = |number| SmolStr::from(format!("roles-{number:08}.log"));
+        let mut files = (0..15).map(|number| (name(number), 8 * MIB)).collect();
+        let (quota, files) = (&mut Quota::new(100 * MIB), &mut files);
+        for number in 15..20 {
+            let parts = Vec::from([alloc::vec![0; 6 << 20].into()]);
+            let checkpoint = DiskOp::Append { file: name(number), parts, sync: true };
+            assert_eq!(run(quota, files, checkpoint).result, Ok(DiskReply::Done));
+        }
+        (0..15).for_each(|number| _ = run(quota, files, DiskOp::Remove { file: name(number) }));
+        assert!(!quota.is_exceeded());
+    }
+
+    #[test]
+    #[should_panic(expected = "the checkpoint does not fit")]
+    fn known_issue_roles_that_just_fit_a_lowered_size_have_no_room_for_their_checkpoint() {
+        let name = |number| SmolStr::from(format!("roles-{number:08}.log"));
+        let mut files = (0..15).map(|number| (name(number), 6 * MIB)).collect();
+        let done = run(&mut Quota::new(100 * MIB), &mut files, append(30 * MIB));
+        assert_ne!(done.result, Err(DiskError::Full), "the checkpoint does not fit");
+    }
+
+    #[test]
+    #[should_panic(expected = "the folder has passed its size")]
+    fn known_issue_a_folder_that_just_fits_a_lowered_size_may_pass_it_for_a_while() {
+        let mut files = [("chunks-000000001.seg".into(), 40 * MIB)].into();
+        run(&mut Quota::new(64 * MIB), &mut files, append(30 * MIB));
+        assert!(files.values().sum::<u64>() <= 64 * MIB, "the folder has passed its size");
     }
 
     #[test]

@@ -120,6 +120,8 @@ pub struct Status {
     pub site: SmolStr,
     /// The build of the program that it runs.
     pub build: SmolStr,
+    /// Whether it still accepts the tokens that a rotation replaces.
+    pub accepts_old_tokens: bool,
     /// The version of its view, or 0.
     pub view: ViewVersion,
     /// The digest of that view's placement.
@@ -212,6 +214,11 @@ impl Peer {
     pub fn with_build(mut self, build: SmolStr) -> Peer {
         self.state.build = build;
         self
+    }
+
+    /// Notes whether the tokens that a rotation replaces are still accepted, for the peer's status.
+    pub fn note_old_tokens(&mut self, are_accepted: bool) {
+        self.state.accepts_old_tokens = are_accepted;
     }
 
     /// The peer's state. This looks at each of its slots.
@@ -324,6 +331,7 @@ impl PeerState {
                 };
                 serde_json::to_vec(&lent)
             }
+            Topic::Stamp => serde_json::to_vec(&self.membership.stamp(cx.now)),
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
                 let roles = roles.iter().take(Topic::MAX_ROLES).map(|role| self.explain_role(role));
@@ -342,6 +350,7 @@ impl PeerState {
             id: identity.name.clone(),
             site: identity.site.clone(),
             build: self.build.clone(),
+            accepts_old_tokens: self.accepts_old_tokens,
             majority: membership.has_majority(now),
             detours: self.paths.detours(now),
             address: Some(identity.address),

@@ -175,6 +175,10 @@ impl Serving {
                 return Err(Refusal::Invalid("the bytes don't match the hash".into()));
             }
             _ if is_given_up(cx, store) => return Err(Refusal::Disk),
+            None if fence.is_some() && !store.holds(&hash) => {
+                store.chunks.pin_if_lost(hash, pin);
+                return Err(Refusal::NeedBody);
+            }
             _ if self.is_out_of_room && store.is_short_of_space() && !store.holds(&hash) => {
                 return Err(Refusal::Disk);
             }

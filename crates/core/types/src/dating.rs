@@ -1,8 +1,8 @@
-//! When an order to declare a peer lost was given, on the clock of the process that receives it.
+//! When an order was given and when its caller gives it up, on the clock of the process that receives it.
 //!
 //! An age would miss its own time in transit. So the receiver first sends a [`Stamp`] of its clock,
 //! and the sender takes off the age that the order has once that stamp has arrived. Any delay, in
-//! either direction, can then only make the date too early.
+//! either direction, can then only make the date and the deadline too early.
 
 use crate::{Bytes, Duration, Incarnation, Time};
 use alloc::vec::Vec;
@@ -28,13 +28,15 @@ impl Stamp {
     }
 }
 
-/// What goes with a declared loss, in the frame's body.
+/// What goes with an order, in the frame's body.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dating {
-    /// The callers' orders that it stands for.
+    /// For a declared loss: the callers' orders that it stands for.
     pub ids: Vec<OrderId>,
     /// The last of them was given no sooner. Without it, the sender asks for a stamp.
     pub date: Option<Stamp>,
+    /// No view may be proposed for it from then on, by the date's clock.
+    pub deadline: Time,
 }
 
 impl Dating {

@@ -42,7 +42,8 @@ pub enum DiskOp {
     /// Lists the files whose names start with `prefix`.
     List { prefix: SmolStr },
     /// Appends `parts`, creating the file if needed. With `sync`, the whole file and its name
-    /// are durable on completion. After a failure, any part of the unsynced bytes may remain.
+    /// are durable on completion. After a failure, any part of the unsynced bytes may remain. Once
+    /// the sync of a file with bytes has failed, this process's later ones may too, until it is removed.
     Append { file: SmolStr, parts: Vec<Bytes>, sync: bool },
     /// Reads up to `len` bytes; fewer only where the file ends.
     Read { file: SmolStr, offset: u64, len: u32 },
@@ -162,4 +163,9 @@ impl DiskHealth {
     pub fn room(&self) -> u64 {
         self.free.saturating_sub(self.reserve)
     }
+}
+
+/// What chunks always leave free of a disk of `total` bytes.
+pub fn base_reserve(total: u64) -> u64 {
+    (total / 16).clamp(1 << 20, 128 << 20).min(total / 2)
 }

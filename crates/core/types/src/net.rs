@@ -8,7 +8,7 @@
 //! [is urgent](Message::is_urgent) and they are not.
 //! One whose [`Manner`] allows it may go in a [`Datagram`], which arrives at most once, in any order.
 
-use crate::{ClientId, Duration, MAX_CHUNK_BYTES, PeerId, ViewVersion};
+use crate::{ClientId, Duration, History, MAX_CHUNK_BYTES, PeerId, ViewVersion};
 use alloc::vec::Vec;
 use bytes::Bytes;
 pub use core::net::SocketAddr;
@@ -272,6 +272,9 @@ pub struct Sender {
     pub peer: Option<PeerId>,
     /// The newest view that the sender has adopted, or 0.
     pub view: ViewVersion,
+    /// The history of that view. A client's is not read.
+    #[serde(skip)]
+    pub history: History,
     /// The least priority of a request that the sender serves. It is 0 unless it is overloaded.
     pub shed_below: u16,
     /// The time that a caller should leave between its packets to the sender. It is 0 unless the
@@ -332,11 +335,23 @@ pub struct Envelope<'a> {
     message: &'a [u8],
 }
 
+/// Ends an envelope, in one byte unless the fabric has been restored.
+#[derive(Serialize, Deserialize)]
+enum Tail {
+    Ordinary,
+    Urgent,
+    Restored { is_urgent: bool, history: History },
+}
+
 impl Frame {
     /// Encodes `message`.
     pub fn new<M: Message>(sender: Sender, message: &M, body: Bytes) -> Frame {
-        let envelope =
-            (WIRE_VERSION, M::PROTOCOL, sender, message.manner(), message.is_urgent(), message);
+        let tail = match (message.is_urgent(), sender.history == History::default()) {
+            (false, true) => Tail::Ordinary,
+            (true, true) => Tail::Urgent,
+            (is_urgent, false) => Tail::Restored { is_urgent, history: sender.history },
+        };
+        let envelope = (WIRE_VERSION, M::PROTOCOL, sender, message.manner(), tail, message);
         // A buffer of the exact size takes one allocation, and one with room to spare takes two.
         let head = match postcard::to_slice(&envelope, &mut [0; 512]) {
             Ok(short) => Ok(Bytes::copy_from_slice(short)),
@@ -352,8 +367,13 @@ impl Frame {
         if version != WIRE_VERSION {
             return Err(WireError::Version(version));
         }
-        let ((protocol, sender, manner, is_urgent), message) =
+        let ((protocol, sender, manner, tail), message) =
             postcard::take_from_bytes(rest).map_err(WireError::Malformed)?;
+        let (is_urgent, sender) = match tail {
+            Tail::Ordinary => (false, sender),
+            Tail::Urgent => (true, sender),
+            Tail::Restored { is_urgent, history } => (is_urgent, Sender { history, ..sender }),
+        };
         Ok(Envelope { protocol, sender, manner, is_urgent, unread_for: Duration::ZERO, message })
     }
 

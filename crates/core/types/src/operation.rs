@@ -20,6 +20,11 @@ pub struct Invocation {
 impl Invocation {
     /// The longest name of a method.
     pub const MAX_METHOD_BYTES: usize = 256;
+
+    /// Whether its method is named as those are that operators may call on every role.
+    pub fn is_control(&self) -> bool {
+        self.method.starts_with('$')
+    }
 }
 
 /// A report that a method has cost a peer its process, by looping or overflowing its stack.
@@ -144,7 +149,7 @@ pub enum Operation {
     /// Gives an order, and ends once a view has it.
     Order(Order),
     /// The same for an order that the operator gave `waited` ago, as before a command connected.
-    /// A declared loss gives up nothing that was lost since then.
+    /// Its time runs from then, and a declared loss gives up nothing that was lost since.
     LateOrder {
         /// The order.
         order: Order,
@@ -196,6 +201,8 @@ pub enum Topic {
     Lent(u64),
     /// Its copies of these roles, of which there are at most 256.
     Copies(Vec<RoleId>),
+    /// Its monotonic clock, as a [`crate::dating::Stamp`].
+    Stamp,
 }
 
 impl Topic {

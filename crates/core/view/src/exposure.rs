@@ -1,21 +1,21 @@
 //! What the loss of one site or one host would cost, and how much space keeping copies apart leaves unused.
 
 use crate::shares::Shares;
-use crate::{Candidate, Member, View};
+use crate::{Candidate, Condition, Member, View};
 use alloc::collections::BTreeMap;
 use alloc::{format, string::String, vec::Vec};
 use core::cell::LazyCell;
 use selvedge_types::{PeerId, SmolStr};
 use serde::{Deserialize, Serialize};
 
-/// A site or a host that has most copies of some slots.
+/// A site or a host that some slots can't serve without.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Risk {
     /// Its name.
     pub name: SmolStr,
     /// The slots that have no copy elsewhere.
     pub slots_lost: u32,
-    /// The other slots that would have no quorum without it.
+    /// The other slots that would have no quorum without it, or all if the roster would have none.
     pub slots_stopped: u32,
     /// The same in a sentence.
     pub text: String,
@@ -68,22 +68,37 @@ impl Exposure {
     }
 }
 
-/// For each site or host, the slots that its loss would lose, and those that it would stop.
-type Costs<Domain> = BTreeMap<Domain, (u32, u32)>;
+/// For each site or host, the slots that its loss would lose, those that it would stop, and those
+/// that it would stop for want of holders.
+type Costs<Domain> = BTreeMap<Domain, (u32, u32, u32)>;
 
+/// A slot stops without a majority of its holders, or of the roster. Peers that are down are in neither.
 fn costs<Domain: Copy + Ord>(view: &View, domain_of: impl Fn(PeerId) -> Domain) -> Costs<Domain> {
     let mut costs = Costs::new();
     for holders in view.rows().map(|(_, row)| row.holders()) {
-        for (index, domain) in holders.iter().map(|&peer| domain_of(peer)).enumerate() {
-            // Only the count from the domain's first holder on can be so high.
-            let copies = holders[index..].iter().filter(|&&it| domain_of(it) == domain).count();
-            if copies == holders.len() {
-                costs.entry(domain).or_default().0 += 1;
-                break;
-            } else if copies * 2 >= holders.len() {
-                costs.entry(domain).or_default().1 += 1;
+        let first = domain_of(holders[0]);
+        if holders.iter().all(|&peer| domain_of(peer) == first) {
+            costs.entry(first).or_default().0 += 1;
+            continue;
+        }
+        let up = || holders.iter().filter(|&&peer| view.is_up(peer)).map(|&peer| domain_of(peer));
+        for (index, domain) in up().enumerate() {
+            let is_first = !up().take(index).any(|it| it == domain);
+            if is_first && up().filter(|&it| it != domain).count() * 2 <= holders.len() {
+                let cost = costs.entry(domain).or_default();
+                (cost.1, cost.2) = (cost.1 + 1, cost.2 + 1);
             }
         }
+    }
+    let mut votes = BTreeMap::<Domain, usize>::new();
+    let can_vote = |it: &Member| it.is_up() && it.disk.condition != Condition::Failing;
+    for (peer, _) in view.members().filter(|(_, member)| can_vote(member)) {
+        *votes.entry(domain_of(peer)).or_default() += 1;
+    }
+    let all: usize = votes.values().sum();
+    for (domain, _) in votes.into_iter().filter(|(_, own)| (all - own) * 2 <= view.roster_len()) {
+        let (lost, stopped, _) = costs.entry(domain).or_default();
+        *stopped = view.slot_count() - *lost;
     }
     costs
 }
@@ -114,7 +129,7 @@ fn worst<'a, Domain: Copy + Ord>(
     costs: Costs<Domain>,
     name_of: impl Fn(Domain) -> &'a str,
 ) -> Option<Risk> {
-    let (domain, (lost, stopped)) = costs.into_iter().max_by_key(|&(_, cost)| cost)?;
+    let (domain, (lost, stopped, _)) = costs.into_iter().max_by_key(|&(_, cost)| cost)?;
     let (name, all) = (name_of(domain), view.slot_count());
     let cost = match (lost, stopped) {
         (0, _) => format!("stop {stopped} of {all} slots"),

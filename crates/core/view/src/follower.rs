@@ -7,7 +7,7 @@ use alloc::{format, string::String, sync::Arc};
 use selvedge_types::net::{
     Endpoint, Envelope, Lane, LinkEvent, Message, Protocol, Sender, WireError,
 };
-use selvedge_types::{Backoff, Bytes, Cx, FabricId, Time, ViewVersion};
+use selvedge_types::{Backoff, Bytes, Cx, FabricId, History, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// The most processes that may wait here for the next view.
@@ -66,6 +66,9 @@ impl Message for FollowMessage {
     const PROTOCOL: Protocol = Protocol::Follow;
 }
 
+/// Judges a snapshot.
+type Vet<'a> = &'a mut dyn FnMut(&View) -> bool;
+
 /// What a [`Follower`] tells its parent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -95,6 +98,8 @@ pub struct Follower {
     fabric: Option<FabricId>,
     tuning: Tuning,
     view: Option<Arc<View>>,
+    /// The history that `view` belongs to.
+    lineage: History,
     /// The changes that led to `view`, oldest first.
     history: VecDeque<Bytes>,
     history_bytes: usize,
@@ -115,6 +120,7 @@ impl Follower {
             fabric,
             tuning,
             view: None,
+            lineage: History::default(),
             history: VecDeque::new(),
             history_bytes: 0,
             fetch: None,
@@ -155,7 +161,17 @@ impl Follower {
         self.view.as_ref()
     }
 
-    /// Its version, or 0.
+    /// Its history. A snapshot brings its sender's, and a skip names a new one.
+    pub fn history(&self) -> History {
+        self.lineage
+    }
+
+    /// Takes the history of the view from disk.
+    pub fn set_history(&mut self, history: History) {
+        self.lineage = history;
+    }
+
+    /// The newest view's version, or 0.
     pub fn version(&self) -> ViewVersion {
         self.view.as_ref().map_or(ViewVersion(0), |view| view.version())
     }
@@ -209,6 +225,7 @@ impl Follower {
             Err(why) => return self.notices.push_back(Followed::Diverged(why)),
         };
         if view.version() != next {
+            self.lineage = self.lineage.skipped_to(view.version());
             self.start_from(view.clone());
             return self.announce(cx, view, None);
         }
@@ -232,6 +249,18 @@ impl Follower {
         from: Endpoint,
         envelope: Envelope,
         body: Bytes,
+    ) -> Result<(), WireError> {
+        self.on_vetted_frame(cx, from, envelope, body, &mut |_| true)
+    }
+
+    /// The same, but a newer snapshot is taken exactly if `vet` agrees.
+    pub fn on_vetted_frame(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        envelope: Envelope,
+        body: Bytes,
+        vet: Vet,
     ) -> Result<(), WireError> {
         let FollowMessage { fabric, is_alone, kind } = envelope.message()?;
         let from_peer = matches!(from, Endpoint::Peer(_));
@@ -267,10 +296,10 @@ impl Follower {
                 self.enlarge(cx, from, envelope.sender.view, Size::Snapshot);
             }
             FollowKind::Snapshot(version) if from_peer && version > self.version() => {
-                self.take_snapshot(cx, from, body);
+                self.take_snapshot(cx, from, body, (envelope.sender.history, vet));
             }
             FollowKind::Part { place, total } if from_peer && place.version > self.version() => {
-                self.take_part(cx, from, place, total, &body);
+                self.take_part(cx, from, place, total, &body, (envelope.sender.history, vet));
             }
             FollowKind::AskPart(place) if self.offer.is_some() => {
                 self.serve_part(cx, from, Some(place));
@@ -402,7 +431,15 @@ impl Follower {
         self.send_with(cx, to, Lane::Bulk, FollowKind::Part { place, total }, part);
     }
 
-    fn take_part(&mut self, cx: &mut Cx, from: Endpoint, place: Place, total: u64, part: &[u8]) {
+    fn take_part(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        place: Place,
+        total: u64,
+        part: &[u8],
+        origin: (History, Vet),
+    ) {
         // A source that has restarted, or moved on, begins again with another version.
         let gives_way = |it: &Download| {
             if it.source == from { it.version != place.version } else { it.is_late() }
@@ -417,7 +454,7 @@ impl Follower {
         if (download.bytes.len() as u64) < total {
             self.ask_part(cx, download);
         } else {
-            self.take_snapshot(cx, from, download.bytes.into());
+            self.take_snapshot(cx, from, download.bytes.into(), origin);
             // Views may have gone on meanwhile.
             self.send(cx, from, FollowKind::Ask(self.version(), Size::Small));
         }
@@ -429,12 +466,19 @@ impl Follower {
         self.download = Some(download);
     }
 
-    fn take_snapshot(&mut self, cx: &mut Cx, from: Endpoint, body: Bytes) {
+    fn take_snapshot(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        body: Bytes,
+        (history, vet): (History, Vet),
+    ) {
         match self.views.decode(body) {
             Ok(view) if self.fabric.is_some_and(|own| own != view.fabric()) => {
                 self.notices.push_back(Followed::Foreign { from, fabric: view.fabric() });
             }
-            Ok(view) if view.version() > self.version() => {
+            Ok(view) if view.version() > self.version() && vet(&view) => {
+                self.lineage = history.at(view.version());
                 self.start_from(view.clone());
                 self.announce(cx, view, None);
             }
@@ -463,7 +507,7 @@ impl Follower {
     fn send_with(&self, cx: &mut Cx, to: Endpoint, lane: Lane, kind: FollowKind, body: Bytes) {
         // The parent updates `cx.sender` only once it has polled the view.
         let sender = cx.sender;
-        cx.sender.view = self.version();
+        (cx.sender.view, cx.sender.history) = (self.version(), self.lineage);
         let message = FollowMessage { fabric: self.fabric, is_alone: self.is_alone(), kind };
         cx.send_with(to, lane, &message, body);
         cx.sender = sender;

@@ -18,7 +18,11 @@ pub fn etag(hash: Hash) -> String {
 /// its bytes already.
 pub fn unchanged(head: &Parts, hash: Hash) -> Result<Option<Reply>, Error> {
     let tag = || etag(hash).parse::<ETag>().expect("a quoted hash is a tag");
-    if head.headers.typed_get().is_some_and(|it: IfMatch| !it.precondition_passes(&tag())) {
+    // S3's clients may leave the quotes out.
+    let is_bare = head.headers.get(IF_MATCH).is_some_and(|it| *it == hash.to_string());
+    if !is_bare
+        && head.headers.typed_get().is_some_and(|it: IfMatch| !it.precondition_passes(&tag()))
+    {
         return Err(failed("If-Match does not have the hash"));
     }
     let is_known = |it: IfNoneMatch| !it.precondition_passes(&tag());

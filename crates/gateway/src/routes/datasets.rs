@@ -1,5 +1,7 @@
 //! Datasets under `/d/`, as plain folders and files.
 
+pub mod downloads;
+
 use super::conditions::{etag, unchanged, unchanged_since};
 use super::listing::{self, Row};
 use super::{Answer, chunks, files};
@@ -13,7 +15,7 @@ use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
 use percent_encoding::percent_decode_str;
 use selvedge_dataset::{
-    Address, Dataset, Datasets, Entry, Fabric, File, Kind, Modified, Node, escape,
+    Address, Content, Dataset, Datasets, Entry, Fabric, File, Kind, Modified, Node, Version, escape,
 };
 use selvedge_live::PeerHandle;
 use selvedge_types::operation::{Operation, Outcome};
@@ -38,13 +40,15 @@ const LAST_SECOND: i64 = 253_402_300_799;
 
 #[derive(Clone)]
 pub struct Peer {
-    handle: PeerHandle,
+    pub handle: PeerHandle,
     view: Arc<View>,
     /// The inner count is that of the requests.
     #[allow(clippy::redundant_allocation)]
     reads: Arc<Arc<Reads>>,
     read: chunks::Read,
     is_crowded: bool,
+    /// Whether the reader has shown no token.
+    pub is_for_stranger: bool,
 }
 
 impl Fabric for Peer {
@@ -79,13 +83,19 @@ pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
     let budget = gateway.connections.reply_budget();
     let reads = gateway.sharing.join(budget / 4);
     let is_crowded = Arc::strong_count(&reads) * reply::STREAM_BYTES as usize > budget / 8;
-    Ok(Datasets(Peer { handle, view, reads: Arc::new(reads), read: Operation::Get, is_crowded }))
+    Ok(Datasets(Peer {
+        handle,
+        view,
+        reads: Arc::new(reads),
+        read: Operation::Get,
+        is_crowded,
+        is_for_stranger: false,
+    }))
 }
 
 /// Lets any page read `reply`, and keeps a published one from doing harm.
 pub fn confine(reply: &mut Reply) {
     let headers = reply.headers_mut();
-    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     for (name, value) in [
         // A published page runs no script, and has no part in the origin of the operator's page.
         (header::CONTENT_SECURITY_POLICY, "sandbox allow-downloads"),
@@ -109,6 +119,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         granted => granted.err(),
     };
     let mut datasets = of(gateway).await?;
+    datasets.0.is_for_stranger = stranger.is_some();
     if stranger.is_none() {
         datasets.0.read = chunks::read_for(head);
     }
@@ -123,50 +134,102 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
     let address = Address::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
     // A stranger can't tell a private dataset from none.
-    let dataset = match (datasets.resolve(name, address.version).await, stranger) {
-        (Ok(Dataset { is_public: false, .. }), Some(refusal)) => return Err(refusal),
-        (Err(absent @ selvedge_dataset::Error::NotFound(_)), Some(refusal)) => {
-            let is_public = datasets.resolve(name, None).await.is_ok_and(|it| it.is_public);
-            return Err(if is_public { absent.into() } else { refusal });
-        }
-        (found, _) => found?,
+    let dataset = match (datasets.resolve_or_latest(name, address.version).await, stranger) {
+        (Ok(Dataset { is_public: false, .. }), Some(refusal))
+        | (Err(selvedge_dataset::Error::NotFound(_)), Some(refusal)) => return Err(refusal),
+        (found, _) => at(found?, address.version),
     };
+    let retired = || Error::not_found(format!("{name}@{asked} is retired, or was never published"));
+    let dataset = dataset.ok_or_else(retired)?;
     if version.is_empty() {
-        let all = datasets.versions(name).await?;
+        let mut all = datasets.versions(name).await?;
+        // What came since may have come after the dataset was made private.
+        let is_new = |it: &Version| it.number > dataset.version.number;
+        if all.last().is_some_and(is_new) && !downloads::has_access(&datasets, name).await? {
+            all.retain(|it| !is_new(it));
+        }
         return Ok(listing::reply(head, "versions", all.iter().map(Row::version), None));
     }
-    let entry = datasets.find(&dataset.version, &address.path).await?;
-    let entry = entry.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;
+    let found = datasets.follow(&dataset.version, &address.path).await?;
+    let (real, mut entry) =
+        found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;
+    if real != address.path {
+        // The link may have led to a newer file before.
+        entry.modified = dataset.version.date();
+    }
     let mut reply = match &entry.kind {
-        Kind::Folder(node) => folder(&datasets, head, *node).await?,
+        Kind::Folder(node) if real == address.path => folder(&datasets, head, *node).await?,
+        Kind::Folder(_) => redirect(path, &Entry::key_of(&real, !real.is_empty())),
         _ if path.ends_with('/') => Err(Error::not_found(format!("{address} is not a folder")))?,
-        Kind::File(it) => file(&datasets, head, &address, &entry, it).await?,
-        Kind::Link(target) => follow(&address, target)?,
+        Kind::File(it) if head.uri.query() == Some("parts") && !datasets.0.is_for_stranger => {
+            parts_of(it)
+        }
+        // In place, since `wget -r` would not also save the file that a redirect led it to.
+        Kind::File(it) => file(&datasets, head, &address, &dataset, &entry, it).await?,
+        Kind::Link(_) => unreachable!("links have been followed"),
     };
     label(&mut reply, &address, &dataset);
+    name_charset(&mut reply);
     Ok(reply)
 }
 
-/// Says which version `reply` is from, and who may keep it for how long.
+/// Browsers take text for Latin-1 unless they are told. HTML and XML say it themselves.
+fn name_charset(reply: &mut Reply) {
+    if let Some(value) = reply.headers_mut().get_mut(header::CONTENT_TYPE)
+        && let Some(kind) = value.to_str().ok().and_then(|it| it.strip_prefix("text/"))
+        && !kind.starts_with("html")
+        && kind != "xml"
+    {
+        *value = reply::header(format!("text/{kind}; charset=utf-8"));
+    }
+}
+
+/// What a reader needs to check a range. A file with no chunk list is one part.
+fn parts_of(file: &File) -> Reply {
+    let list = if let Content::Listed { list, .. } = file.content { Some(list.hash) } else { None };
+    let parts = serde_json::json!({ "hash": file.hash(), "bytes": file.bytes(), "list": list });
+    let mut reply = reply::json(&parts);
+    reply.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    reply
+}
+
+/// `dataset`, if it is at the version that was asked for.
+pub fn at(dataset: Dataset, version: Option<u64>) -> Option<Dataset> {
+    version.is_none_or(|it| it == dataset.version.number).then_some(dataset)
+}
+
+/// Says which version `reply` is from, and who may keep it. They must soon ask again, since it may
+/// be retired, made private or taken down. With no time at all, nginx would keep nothing, and then
+/// answer each range with the whole file.
 pub fn label(reply: &mut Reply, address: &Address, dataset: &Dataset) {
-    let keeper = if dataset.is_public { "public" } else { "private" };
-    let span = if address.version.is_some() { "max-age=31536000, immutable" } else { "no-cache" };
-    reply.headers_mut().insert(header::CACHE_CONTROL, reply::header(format!("{keeper}, {span}")));
-    reply.headers_mut().insert(VERSION, dataset.version.number.into());
+    let keeping = match (dataset.is_public, address.version) {
+        (true, Some(_)) => "public, max-age=5, must-revalidate",
+        (true, None) => "public, no-cache",
+        (false, _) => "private, no-cache",
+    };
+    let headers = reply.headers_mut();
+    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static(keeping));
+    headers.insert(VERSION, dataset.version.number.into());
 }
 
 async fn folder(datasets: &Datasets<Peer>, head: &Parts, node: Node) -> Answer {
     let (mut unread, mut entries) = (datasets.entries(node), Vec::new());
-    let from =
-        head.uri.query().unwrap_or_default().split('&').find_map(|it| it.strip_prefix("from="));
-    unread.seek(&Vec::from_iter(percent_decode_str(from.unwrap_or_default())));
+    let [from, to] = ["from=", "to="].map(|name| {
+        let mut pairs = head.uri.query().unwrap_or_default().split('&');
+        pairs.find_map(|it| it.strip_prefix(name)).map(|it| Vec::from_iter(percent_decode_str(it)))
+    });
+    let is_wanted = |key: &[u8]| to.as_deref().is_none_or(|to| key < to);
+    unread.seek(&from.unwrap_or_default());
     while entries.len() <= PAGE
-        && let Some(entry) = unread.next().await?
+        && let Some(entry) = unread.next().await?.filter(|it| is_wanted(&it.key()))
     {
         entries.push(entry);
     }
-    let next = entries.get(PAGE).map(|entry| format!("?from={}", escape(&entry.key())));
-    Ok(listing::reply(head, "entries", entries.iter().take(PAGE).map(Row::entry), next))
+    let rest = entries.get(PAGE).map(|next| {
+        let later = unread.landmarks().take_while(|it| is_wanted(it)).map(Vec::from);
+        listing::Rest { starts: [next.key()].into_iter().chain(later).collect(), end: to.clone() }
+    });
+    Ok(listing::reply(head, "entries", entries.iter().take(PAGE).map(Row::entry), rest))
 }
 
 /// The nearest time that HTTP can state.
@@ -178,13 +241,14 @@ pub async fn file(
     datasets: &Datasets<Peer>,
     head: &Parts,
     address: &Address,
+    dataset: &Dataset,
     entry: &Entry,
     file: &File,
 ) -> Answer {
     use headers::HeaderMapExt;
     datasets.check_not_banned(file).await?;
-    let (hash, date) = (file.hash(), date(entry.modified));
-    // A later version may have other bytes with the same date, or an older one.
+    let (hash, date) = (file.hash(), date(dataset.version.date_of(entry.modified)));
+    // Once the latest version is retired, `latest` has other bytes with an older date.
     let by_date = unchanged_since(head, date)?.filter(|_| address.version.is_some());
     let mut reply = match unchanged(head, hash)?.or(by_date) {
         Some(reply) => reply,
@@ -195,7 +259,8 @@ pub async fn file(
                 window = CROWDED_WINDOW;
                 reply.extensions_mut().insert(reply::Holds(CROWDED_BYTES));
             }
-            let pieces = futures_util::StreamExt::boxed(datasets.read(file, range, window).await?);
+            let pieces = datasets.read(file, range, window).await?;
+            let pieces = downloads::of_dataset(datasets, &dataset.name, file, pieces);
             files::stream(head, hash, reply, pieces).await?
         }
     };
@@ -207,18 +272,8 @@ pub async fn file(
     Ok(reply)
 }
 
-/// Sends the reader to a link's target, unless that lies outside the version.
-fn follow(link: &Address, target: &[u8]) -> Answer {
-    let outside = || Error::not_found(format!("{link} is a link to something outside its version"));
-    if target.starts_with(b"/") {
-        return Err(outside());
-    }
-    let mut depth = link.path.iter().filter(|&&byte| byte == b'/').count();
-    let names = target.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."));
-    let mut location = String::from(".");
-    for name in names {
-        depth = if name == b".." { depth.checked_sub(1).ok_or_else(outside)? } else { depth + 1 };
-        location += &format!("/{}", escape(name));
-    }
-    Ok(listing::redirect(StatusCode::FOUND, location))
+/// Sends a reader from the path that its URL has to another of the same version.
+fn redirect(from: &str, to: &[u8]) -> Reply {
+    let up = "../".repeat(from.matches('/').count());
+    listing::redirect(StatusCode::FOUND, format!("./{up}{}", escape(to)))
 }

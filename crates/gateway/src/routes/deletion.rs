@@ -1,6 +1,6 @@
 //! Pins, takedowns, and the space that chunks take.
 
-use super::Answer;
+use super::{Answer, given::Given};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply};
@@ -40,24 +40,33 @@ pub async fn pins(gateway: &Gateway) -> Answer {
     Ok(reply::json(&json!({ "view": view.version(), "pins": pins })))
 }
 
-pub async fn create_pin(gateway: &Gateway, granted: Granted, name: &str) -> Answer {
+pub async fn create_pin(gateway: &Gateway, granted: Granted, given: Given, name: &str) -> Answer {
     granted.require(Access::Write)?;
     let order = Order::CreatePin { name: name.into(), fence: None };
-    let id = gateway.peer.execute(Operation::Order(order)).await?.into_pin()?;
+    let id = gateway.peer.execute(given.order(order)).await?.into_pin()?;
     Ok(reply::json(&json!({ "id": id, "name": name })))
 }
 
-pub async fn drop_pin(gateway: &Gateway, granted: Granted, id: &str) -> Answer {
+pub async fn drop_pin(gateway: &Gateway, granted: Granted, given: Given, id: &str) -> Answer {
     granted.require(Access::Admin)?;
     let pin = parse_pin(id)?;
-    gateway.peer.execute(Operation::Order(Order::DropPin { pin, fence: None })).await?;
+    gateway.peer.execute(given.order(Order::DropPin { pin, fence: None })).await?;
     Ok(reply::json(&json!({ "dropped": pin })))
 }
 
-pub async fn take_down_chunk(gateway: &Gateway, granted: Granted, hash: Hash) -> Answer {
+pub async fn take_down_chunk(
+    gateway: &Gateway,
+    granted: Granted,
+    given: Given,
+    hash: Hash,
+) -> Answer {
     granted.require(Access::Admin)?;
     let lent = find_lent(gateway, LENT_TIMES.map(sleep));
-    file::take_down_chunk(hash, |operation| gateway.peer.execute(operation), lent).await?;
+    let execute = |operation| match operation {
+        Operation::Order(order) => gateway.peer.execute(given.order(order)),
+        other => gateway.peer.execute(other),
+    };
+    file::take_down_chunk(hash, execute, lent).await?;
     Ok(reply::json(&json!({ "hash": hash, "chunks": 1 })))
 }
 

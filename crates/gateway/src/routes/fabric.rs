@@ -1,5 +1,6 @@
 //! The roster, the declared roles, and operators' orders about both.
 
+use super::given::{Given, require_stamp};
 use super::{Answer, placement};
 use crate::auth::Granted;
 use crate::error::Error;
@@ -99,28 +100,41 @@ struct Declaration {
     count: u32,
 }
 
-pub async fn declare(gateway: &Gateway, granted: Granted, kind: &str, mut body: Upload) -> Answer {
+pub async fn declare(
+    gateway: &Gateway,
+    granted: Granted,
+    given: Given,
+    kind: &str,
+    mut body: Upload,
+) -> Answer {
     granted.require(Access::Admin)?;
     let body = body.read("a declaration", 1024).await?;
     let Declaration { count } = serde_json::from_slice(&body).map_err(Error::invalid)?;
-    give(gateway, Order::DeclareRoles { kind: kind.into(), count }).await
+    give(gateway, given.order(Order::DeclareRoles { kind: kind.into(), count })).await
 }
 
-pub async fn order(gateway: &Gateway, granted: Granted, peer: &str, order: &str) -> Answer {
+pub async fn order(
+    gateway: &Gateway,
+    granted: Granted,
+    given: Given,
+    head: &Parts,
+    peer: &str,
+    order: &str,
+) -> Answer {
     granted.require(Access::Admin)?;
     let order = match order {
         "drain" => Order::Drain,
         "undrain" => Order::Undrain,
         "remove" => Order::Remove,
-        "declare-lost" => Order::DeclareLost,
+        "declare-lost" => require_stamp(head).map(|()| Order::DeclareLost)?,
         _ => {
             return Err(Error::not_found("the orders are drain, undrain, remove and declare-lost"));
         }
     };
-    give(gateway, order(peer.into())).await
+    give(gateway, given.order(order(peer.into()))).await
 }
 
-async fn give(gateway: &Gateway, order: Order) -> Answer {
-    gateway.peer.execute(Operation::Order(order)).await?;
+async fn give(gateway: &Gateway, order: Operation) -> Answer {
+    gateway.peer.execute(order).await?;
     Ok(reply::json(&json!({ "ordered": true })))
 }

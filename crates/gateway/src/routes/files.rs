@@ -3,6 +3,7 @@
 use super::Answer;
 use super::chunks::{OCTETS, Read, created, fetch, found, immutable};
 use super::conditions::{etag, unchanged};
+use super::datasets::downloads::until_takedown;
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::reply::Reply;
@@ -49,7 +50,8 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
         let peer = peer.clone();
         found(hash, file::persist(read(hash), move |it| peer.execute(it), tokio::time::sleep))
     });
-    Ok(immutable(stream(head, hash, reply, parts.boxed()).await?, hash))
+    let parts = until_takedown(gateway.caller(), hash, parts.boxed());
+    Ok(immutable(stream(head, hash, reply, parts).await?, hash))
 }
 
 /// The head of the reply to a read of `size` bytes, and which of them it is to have.

@@ -1,7 +1,7 @@
 //! A list of datasets, versions or names, as HTML or as JSON.
 
 use crate::reply::{self, Reply};
-use hyper::header::{ACCEPT, HeaderValue, LOCATION, VARY};
+use hyper::header::{ACCEPT, CONTENT_DISPOSITION, HeaderValue, LOCATION, VARY};
 use hyper::{StatusCode, http::request::Parts};
 use selvedge_dataset::{Dataset, Described, Entry, Version, escape};
 use serde_json::{Value, json};
@@ -24,6 +24,19 @@ impl Row {
     }
 }
 
+/// The rows after those of one answer, in stretches.
+pub struct Rest {
+    /// The first key of each.
+    pub starts: Vec<Vec<u8>>,
+    /// The key that the last one ends before.
+    pub end: Option<Vec<u8>>,
+}
+
+fn query(from: &[u8], to: Option<&Vec<u8>>, and: &str) -> String {
+    let to = to.map(|to| format!("{and}to={}", escape(to))).unwrap_or_default();
+    format!("?from={}{to}", escape(from))
+}
+
 /// `location` is relative, so that it holds behind any proxy.
 pub fn redirect(status: StatusCode, location: String) -> Reply {
     let mut reply = reply::bytes("text/plain", "");
@@ -32,27 +45,30 @@ pub fn redirect(status: StatusCode, location: String) -> Reply {
     reply
 }
 
-/// `next` is the query that gives the rows after these.
 pub fn reply(
     head: &Parts,
     what: &str,
     rows: impl Iterator<Item = Row>,
-    next: Option<String>,
+    rest: Option<Rest>,
 ) -> Reply {
     if let Some(last) = head.uri.path().rsplit('/').next().filter(|last| !last.is_empty()) {
         let last = escape(&Vec::from_iter(percent_encoding::percent_decode_str(last)));
         return redirect(StatusCode::FOUND, format!("./{last}/"));
     }
     let accepted = head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let next = rest.as_ref().map(|it| query(&it.starts[0], it.end.as_ref(), "&"));
     let mut reply = match accepted.contains(reply::JSON) {
         true => reply::json(&json!({ what: Vec::from_iter(rows.map(|row| row.1)), "next": next })),
-        false => reply::bytes("text/html; charset=utf-8", html(rows, next)),
+        false => reply::bytes("text/html; charset=utf-8", html(rows, rest)),
     };
     reply.headers_mut().insert(VARY, HeaderValue::from_static("Accept"));
+    // Otherwise wget saves it over the folder's own `index.html`.
+    let name = HeaderValue::from_static("inline; filename=selvedge-index.html");
+    reply.headers_mut().insert(CONTENT_DISPOSITION, name);
     reply
 }
 
-fn html(rows: impl Iterator<Item = Row>, next: Option<String>) -> String {
+fn html(rows: impl Iterator<Item = Row>, rest: Option<Rest>) -> String {
     let mut page = String::from("<!doctype html>\n<title>Datasets</title>\n<pre>\n");
     for Row(entry, _) in rows {
         let (key, bytes) = (entry.key(), entry.kind.totals().bytes);
@@ -60,6 +76,12 @@ fn html(rows: impl Iterator<Item = Row>, next: Option<String>) -> String {
         page +=
             &format!("{} {bytes:>15}  <a href=\"{}\">{name}</a>\n", entry.modified, escape(&key));
     }
-    page.extend(next.map(|next| format!("<a rel=\"next\" href=\"{next}\">more</a>\n")));
+    // A link to each stretch, since a crawler follows only a few links in a row.
+    if let Some(Rest { starts, end }) = rest {
+        for (index, start) in starts.iter().enumerate() {
+            let query = query(start, starts.get(index + 1).or(end.as_ref()), "&amp;");
+            page += &format!("<a href=\"{query}\">more, from {}</a>\n", escape(start));
+        }
+    }
     page + "</pre>\n"
 }

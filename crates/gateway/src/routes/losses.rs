@@ -1,12 +1,13 @@
 //! The chunks that have no good copy.
 
 use super::Answer;
+use super::given::{Given, lacks_basis};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply};
 use hyper::http::request::Parts;
 use selvedge_types::net::Access;
-use selvedge_types::operation::{Operation, Order};
+use selvedge_types::operation::Order;
 use selvedge_types::{Hash, ViewVersion};
 use serde::Deserialize;
 use serde_json::json;
@@ -26,15 +27,18 @@ pub async fn list(gateway: &Gateway) -> Answer {
 pub async fn accept(
     gateway: &Gateway,
     granted: Granted,
+    given: Given,
     head: &Parts,
     chunk: Option<Hash>,
 ) -> Answer {
     granted.require(Access::Admin)?;
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
     let AcceptQuery { view: seen } = query.map_err(Error::invalid)?;
+    let cause = "give ?view=N, with the view in which GET /v1/lost-chunks listed the losses";
+    let seen = seen.ok_or_else(|| lacks_basis(cause))?;
     let view = gateway.current_view().await?;
-    let seen = seen.unwrap_or(view.version()).min(view.version());
-    gateway.peer.execute(Operation::Order(Order::AcceptLoss { chunk, seen })).await?;
+    let seen = seen.min(view.version());
+    gateway.peer.execute(given.order(Order::AcceptLoss { chunk, seen })).await?;
     let accepted = view.lost_chunks().filter(|(_, lost)| lost.since <= seen);
     let accepted = accepted.filter(|(name, _)| chunk.is_none_or(|it| it == **name)).count();
     Ok(reply::json(&json!({ "accepted": accepted })))

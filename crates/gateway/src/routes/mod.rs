@@ -2,10 +2,12 @@
 
 mod chunks;
 mod conditions;
+mod consent;
 mod datasets;
 mod deletion;
 mod fabric;
 mod files;
+mod given;
 mod health;
 mod listing;
 mod losses;
@@ -21,6 +23,7 @@ use crate::error::Error;
 use crate::reply::{self, Reply};
 use crate::upload::Upload;
 use crate::{Gateway, public};
+use given::{Given, unless_paused};
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
@@ -122,7 +125,12 @@ async fn route(
     let granted = Granted::to(head, &gateway.tokens.borrow())?;
     crate::upload::check_codings(&head.headers)?;
     conditions::check_write(head)?;
+    let given = Given::of(gateway, on, head).await?;
     match *segments {
+        ["v1", "stamp"] => {
+            is("status", "GET")?;
+            given::stamp(gateway).await
+        }
         ["v1", "chunks"] => {
             is("chunk_put", "POST")?;
             gateway.begin_transfer(on)?;
@@ -155,18 +163,31 @@ async fn route(
             let (role, method) = (parse_role(kind, name)?, Control::Delete.method());
             roles::call(gateway, granted, head, role, method, body).await
         }
+        ["v1", "datasets", name] if head.method.is_safe() => {
+            is("datasets", "GET")?;
+            Box::pin(publishing::revision(gateway, &decode(name)?)).await
+        }
         ["v1", "datasets", name] if head.method == Method::PATCH => {
             is("dataset_change", "PATCH")?;
-            Box::pin(publishing::set(gateway, granted, head, &decode(name)?)).await
+            Box::pin(publishing::set(gateway, granted, given, head, &decode(name)?)).await
         }
         ["v1", "datasets", name] => {
-            is("dataset_publish", "POST").map_err(|_| Error::wrong_method("POST, PATCH"))?;
+            is("dataset_publish", "POST").map_err(|_| Error::wrong_method("GET, POST, PATCH"))?;
             gateway.begin_transfer(on)?;
-            Box::pin(publishing::publish(gateway, granted, head, &decode(name)?, body)).await
+            Box::pin(unless_paused(publishing::publish(
+                gateway,
+                granted,
+                given,
+                head,
+                &decode(name)?,
+                body,
+            )))
+            .await
         }
         ["v1", "datasets", name, version] => {
             is("dataset_change", "DELETE")?;
-            Box::pin(publishing::retire(gateway, granted, &decode(name)?, version)).await
+            Box::pin(publishing::retire(gateway, granted, given, head, &decode(name)?, version))
+                .await
         }
         ["v1", "stored-roles"] => {
             is("roles", "GET")?;
@@ -178,7 +199,7 @@ async fn route(
         }
         ["v1", "roles", kind] => {
             is("order", "PUT")?;
-            fabric::declare(gateway, granted, &decode(kind)?, body).await
+            fabric::declare(gateway, granted, given, &decode(kind)?, body).await
         }
         ["v1", "pins"] => {
             is("pins", "GET")?;
@@ -186,23 +207,29 @@ async fn route(
         }
         ["v1", "pins", id] if head.method == Method::DELETE => {
             is("order", "DELETE")?;
-            deletion::drop_pin(gateway, granted, &decode(id)?).await
+            deletion::drop_pin(gateway, granted, given, &decode(id)?).await
         }
         ["v1", "pins", name] => {
             is("order", "PUT").map_err(|_| Error::wrong_method("PUT, DELETE"))?;
-            deletion::create_pin(gateway, granted, &decode(name)?).await
+            deletion::create_pin(gateway, granted, given, &decode(name)?).await
         }
         ["v1", "takedowns", "chunks", hash] => {
             is("order", "PUT")?;
-            deletion::take_down_chunk(gateway, granted, parse_hash(hash)?).await
+            deletion::take_down_chunk(gateway, granted, given, parse_hash(hash)?).await
         }
         ["v1", "takedowns", "files", hash] => {
             is("order", "PUT")?;
-            deletion::take_down_file(gateway, granted, head, parse_hash(hash)?).await
+            Box::pin(unless_paused(deletion::take_down_file(
+                gateway,
+                granted,
+                head,
+                parse_hash(hash)?,
+            )))
+            .await
         }
         ["v1", "lost-chunks"] if head.method == Method::DELETE => {
             is("order", "DELETE")?;
-            losses::accept(gateway, granted, head, None).await
+            losses::accept(gateway, granted, given, head, None).await
         }
         ["v1", "lost-chunks"] => {
             is("lost_chunks", "GET").map_err(|_| Error::wrong_method("GET, DELETE"))?;
@@ -210,7 +237,7 @@ async fn route(
         }
         ["v1", "lost-chunks", hash] => {
             is("order", "DELETE")?;
-            losses::accept(gateway, granted, head, Some(parse_hash(hash)?)).await
+            losses::accept(gateway, granted, given, head, Some(parse_hash(hash)?)).await
         }
         ["v1", "space"] => {
             is("space", "GET")?;
@@ -222,7 +249,7 @@ async fn route(
         }
         ["v1", "peers", name, order] => {
             is("order", "POST")?;
-            fabric::order(gateway, granted, &decode(name)?, order).await
+            fabric::order(gateway, granted, given, head, &decode(name)?, order).await
         }
         ["v1", detail @ ("placement" | "explain"), "roles", kind, name] => {
             is("placement", "GET")?;

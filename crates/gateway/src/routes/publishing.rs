@@ -1,13 +1,13 @@
 //! Changes to datasets: publishing a tar archive, retiring a version, and settings.
 
-use super::{Answer, datasets};
+use super::{Answer, consent, datasets, given::Given, roles};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::upload::Upload;
 use crate::{Gateway, archive, reply};
 use futures_util::{Stream, TryStreamExt, stream};
 use hyper::{StatusCode, http::request::Parts};
-use selvedge_dataset::{Built, Chunk, Described, Options, Settings, Sink, Source};
+use selvedge_dataset::{Built, Chunk, Described, Options, Settings, Sink, Source, Store};
 use selvedge_types::{Bytes, Duration, net::Access};
 use serde::Deserialize;
 use serde_json::json;
@@ -19,7 +19,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 /// About what a publication holds: its chunks under way, and the names that wait to be sorted.
 const HELD_BYTES: usize = 15 << 20;
 
-type Given = selvedge_dataset::Result<Built>;
+type Step = selvedge_dataset::Result<Built>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,12 +27,14 @@ struct Query {
     keep: Option<u64>,
     public: Option<bool>,
     quota: Option<u64>,
+    revision: Option<u64>,
 }
 
-fn options(head: &Parts) -> Result<Options, Error> {
+/// With the revision that the change is to rest on.
+fn options(head: &Parts) -> Result<(Options, Option<u64>), Error> {
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
-    let Query { keep, public, quota } = query.map_err(Error::invalid)?;
-    Ok(Options { keep, settings: Settings { is_public: public, quota } })
+    let Query { keep, public, quota, revision } = query.map_err(Error::invalid)?;
+    Ok((Options { keep, settings: Settings { is_public: public, quota } }, revision))
 }
 
 /// The body, as the thread that cuts it reads it.
@@ -47,7 +49,7 @@ impl io::Read for Blocks {
     }
 }
 
-struct Cut(mpsc::Sender<Given>);
+struct Cut(mpsc::Sender<Step>);
 
 impl Sink for Cut {
     fn chunk(&mut self, chunk: Chunk) -> selvedge_dataset::Result {
@@ -56,13 +58,14 @@ impl Sink for Cut {
     }
 }
 
-struct Archive(mpsc::Receiver<Given>);
+struct Archive(mpsc::Receiver<Step>);
 
 impl Source for Archive {
+    const IS_DATED: bool = true;
     const ASKED: usize = 16;
     const SENT: usize = 32;
 
-    fn build(mut self) -> impl Stream<Item = Given> {
+    fn build(mut self) -> impl Stream<Item = Step> {
         stream::poll_fn(move |cx| self.0.poll_recv(cx))
     }
 }
@@ -70,12 +73,19 @@ impl Source for Archive {
 pub async fn publish(
     gateway: &Gateway,
     granted: Granted,
+    given: Given,
     head: &Parts,
     name: &str,
     mut body: Upload,
 ) -> Answer {
     granted.require(Access::Write)?;
-    let (options, datasets) = (options(head)?, datasets::of(gateway).await?);
+    let ((options, revision), key) = (options(head)?, roles::idempotency_key(head)?);
+    let datasets = consent::of(gateway, given, revision).await?;
+    selvedge_dataset::check_name(name)?;
+    // Its sender has waited through this revision, however long the last chunks take.
+    if revision.is_none() {
+        datasets.0.basis(name).await?;
+    }
     let ((feed, blocks), (cut, chunks)) = (mpsc::channel(2), mpsc::channel(8));
     let alarm = cut.clone();
     // It waits for its client, so it must not take a thread of a pool.
@@ -88,6 +98,7 @@ pub async fn publish(
     let feeding = async {
         let mut parts = pin!(body.parts(BLOCK_BYTES, HELD_BYTES));
         while let Some(part) = parts.try_next().await.transpose() {
+            datasets.0.on_upload();
             match part {
                 Ok(block) if feed.send(block.clone()).await.is_ok() => continue,
                 Ok(_) => {}
@@ -102,8 +113,14 @@ pub async fn publish(
         drop((feed, alarm));
         std::future::pending().await
     };
+    let publication = async {
+        match key {
+            Some(key) => datasets.publish_once(name, Archive(chunks), options, key).await,
+            None => datasets.publish(name, Archive(chunks), options).await,
+        }
+    };
     let published = tokio::select! {
-        published = datasets.publish(name, Archive(chunks), options) => published,
+        published = publication => published,
         never = feeding => never,
     };
     let version = published.map_err(|error| fault.unwrap_or_else(|| error.into()))?;
@@ -114,19 +131,39 @@ pub async fn publish(
     Ok(reply)
 }
 
-pub async fn set(gateway: &Gateway, granted: Granted, head: &Parts, name: &str) -> Answer {
+pub async fn revision(gateway: &Gateway, name: &str) -> Answer {
+    selvedge_dataset::check_name(name)?;
+    let revision = datasets::of(gateway).await?.0.basis(name).await?.map(|it| it.revision);
+    let mut reply = reply::json(&json!({ "name": name, "revision": revision }));
+    datasets::confine(&mut reply);
+    Ok(reply)
+}
+
+pub async fn set(
+    gateway: &Gateway,
+    granted: Granted,
+    given: Given,
+    head: &Parts,
+    name: &str,
+) -> Answer {
     granted.require(Access::Write)?;
-    let Options { keep: None, settings } = options(head)? else {
+    let (Options { keep: None, settings }, revision) = options(head)? else {
         return Err(Error::invalid("only a publication takes keep"));
     };
-    let datasets = datasets::of(gateway).await?;
-    datasets.set(name, settings).await?;
+    consent::of(gateway, given, revision).await?.set(name, settings).await?;
     Ok(reply::json(&json!({ "name": name })))
 }
 
-pub async fn retire(gateway: &Gateway, granted: Granted, name: &str, version: &str) -> Answer {
+pub async fn retire(
+    gateway: &Gateway,
+    granted: Granted,
+    given: Given,
+    head: &Parts,
+    name: &str,
+    version: &str,
+) -> Answer {
     granted.require(Access::Write)?;
     let number: u64 = version.parse().map_err(|_| Error::invalid("give the version's number"))?;
-    datasets::of(gateway).await?.retire(name, number).await?;
+    consent::of(gateway, given, options(head)?.1).await?.retire(name, number).await?;
     Ok(reply::json(&json!({ "name": name, "retired": number })))
 }

@@ -44,7 +44,7 @@ pub async fn call(
     Ok(reply)
 }
 
-fn idempotency_key(head: &Parts) -> Result<Option<SmolStr>, Error> {
+pub fn idempotency_key(head: &Parts) -> Result<Option<SmolStr>, Error> {
     let mut given = head.headers.get_all("idempotency-key").iter();
     let Some(key) = given.next() else { return Ok(None) };
     if given.next().is_some() {

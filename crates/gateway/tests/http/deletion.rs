@@ -178,7 +178,9 @@ async fn a_chunk_with_no_good_copy_gets_503_until_its_loss_is_accepted() {
     assert_eq!(fabric.send("DELETE /v1/lost-chunks", &[&writer], "").await.status, 403);
     assert_eq!(fabric.ask("DELETE /v1/lost-chunks?veiw=1", "").await.status, 400);
     assert_eq!(fabric.ask("DELETE /v1/lost-chunks?view=1", "").await.json()["accepted"], 0);
-    let accepted = fabric.ask(&format!("DELETE /v1/lost-chunks/{hash}"), "").await;
+    let accept = format!("DELETE /v1/lost-chunks/{hash}");
+    fabric.ask(&accept, "").await.assert_error(428, "?view=N");
+    let accepted = fabric.ask(&format!("{accept}?view={}", listed["view"]), "").await;
     assert_eq!(accepted.json()["accepted"], 1);
     fabric.until(&get, |answer| answer.status == 404).await;
 }

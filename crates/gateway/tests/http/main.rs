@@ -1,9 +1,12 @@
 //! The gateway, the native client and the live adapters together, on real sockets and files.
 
 mod bad_input;
+mod capped;
+mod certificates;
 mod conditions;
 mod deletion;
 mod fabric;
+mod late;
 mod lifecycle;
 mod public;
 mod stalled;

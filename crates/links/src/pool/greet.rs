@@ -7,6 +7,7 @@ use crate::trust::{proof::Proof, tls};
 use crate::wake::Key;
 use crate::wire::{Hello, KNOWN_RULES, Signal, Who};
 use rustls::Connection;
+use selvedge_types::History;
 use selvedge_types::net::{Access, Endpoint, LinkEvent, MAX_FRAME_BYTES};
 use std::io;
 
@@ -62,7 +63,11 @@ impl Links {
                 return self.turn_away(key, &cause, &Signal::AddressTaken(cause.clone()));
             }
             Err(Rejection::Removed(cause)) => {
-                return self.turn_away(key, &cause, &Signal::Removed(self.hello.clone()));
+                return self.turn_away(
+                    key,
+                    &cause,
+                    &Signal::Removed(self.hello.clone(), self.history),
+                );
             }
         };
         let (greeted, claimed) = (self.happening(), endpoint_of(&hello));
@@ -94,12 +99,12 @@ impl Links {
     }
 
     /// Takes word of this peer's removal, but not from a client or from a peer that was removed.
-    pub(super) fn on_removed(&mut self, tls: &Connection, by: &Hello) {
+    pub(super) fn on_removed(&mut self, tls: &Connection, by: &Hello, history: History) {
         if let Who::Peer { name, .. } = &by.who
             && tls::is_peer(tls, name)
             && !(self.is_removed)(name)
         {
-            self.arrivals.push(Arrival::Removed);
+            self.arrivals.push(Arrival::Removed(history));
         }
     }
 

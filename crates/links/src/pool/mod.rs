@@ -23,7 +23,7 @@ use rustls::{ClientConfig, ServerConfig};
 use selvedge_types::net::{
     Access, Datagram, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr,
 };
-use selvedge_types::{AddressCheck, ClientId, SmolStr, Table};
+use selvedge_types::{AddressCheck, ClientId, History, SmolStr, Table};
 use slotmap::{Key as _, SlotMap};
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
@@ -44,8 +44,8 @@ pub enum Arrival {
     Link { to: Endpoint, event: LinkEvent },
     /// One end of a dial would not accept the other, for people. A `Link` event comes too.
     Rejected { to: SocketAddr, cause: String },
-    /// A member turned this peer away as removed from the fabric, for the core.
-    Removed,
+    /// A member of this history turned this peer away as removed from the fabric, for the core.
+    Removed(History),
     /// A member turned this peer away because another has its address, for the core.
     AddressTaken(String),
 }
@@ -166,6 +166,7 @@ pub struct Links {
     quic: Quic,
     limits: Limits,
     is_removed: IsRemoved,
+    history: History,
     rival: Rival,
     view: Option<Arc<selvedge_view::View>>,
     /// Those that leave at the next flush.
@@ -271,6 +272,7 @@ impl Links {
             quic,
             limits,
             is_removed: Box::new(|_| false),
+            history: History::default(),
             rival: Box::new(|_, _| None),
             view: None,
             datagrams: Vec::new(),
@@ -413,6 +415,11 @@ impl Links {
     /// are closed within seconds, which gives them time to learn of it.
     pub fn ban(&mut self, is_removed: impl Fn(&str) -> bool + Send + 'static) {
         self.is_removed = Box::new(is_removed);
+    }
+
+    /// Says in which history they were removed.
+    pub fn set_history(&mut self, history: History) {
+        self.history = history;
     }
 
     /// Says who has which address. A peer that claims another's is refused, since it would be

@@ -139,8 +139,8 @@ impl Links {
                         stream.keep_alive(DIRECT_KEEPALIVE)?;
                     }
                 }
-                Ok(Some(Received::Signal(Signal::Removed(by)))) => {
-                    self.on_removed(&stream.tls, &by);
+                Ok(Some(Received::Signal(Signal::Removed(by, history)))) => {
+                    self.on_removed(&stream.tls, &by, history);
                     let cause = "this peer was removed from the fabric";
                     return Err(io::Error::new(ErrorKind::InvalidData, cause));
                 }

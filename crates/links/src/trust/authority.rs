@@ -128,18 +128,19 @@ impl Authority {
         Ok(())
     }
 
-    /// Draws a new key and new tokens, unless an operator's rotation is under way already. Peers with
-    /// credentials issued from now on work with the old ones and with the new.
+    /// Draws a new key and new tokens, or fails if an operator's rotation is under way already. Peers
+    /// with credentials issued from now on work with the old ones and with the new.
     pub fn begin_rotation(&mut self) -> Result<()> {
-        if self.retiring.as_ref().is_none_or(|it| it.was_alone) {
-            let next = Authority::draw(self.fabric)?;
-            let key = KeyPair::from_pem(&next.key)?;
-            let bridge = own_params(self.fabric).signed_by(&key, &self.issuer()?)?.pem();
-            let (passes, earlier) = (self.current.clone(), self.retiring.take().map(Box::new));
-            let retiring = Some(Retiring { passes, bridge, was_alone: false, earlier });
-            *self =
-                Authority { retiring, sole: self.sole.take(), has_grown: self.has_grown, ..next };
-        }
+        ensure!(
+            self.retiring.as_ref().is_none_or(|it| it.was_alone),
+            "nothing was replaced, since a rotation is under way: go on with its steps, up to \
+             `rotate --finish`. If its new credentials may have leaked too, then rotate again"
+        );
+        let next = Authority::draw(self.fabric)?;
+        let bridge = own_params(self.fabric).signed_by(&next.key()?, &self.issuer()?)?.pem();
+        let (passes, earlier) = (self.current.clone(), self.retiring.take().map(Box::new));
+        let retiring = Some(Retiring { passes, bridge, was_alone: false, earlier });
+        *self = Authority { retiring, sole: self.sole.take(), has_grown: self.has_grown, ..next };
         Ok(())
     }
 
@@ -229,7 +230,12 @@ impl Authority {
     }
 
     fn issuer(&self) -> Result<Issuer<'static, KeyPair>> {
-        Ok(Issuer::new(own_params(self.fabric), KeyPair::from_pem(&self.key)?))
+        Ok(Issuer::new(own_params(self.fabric), self.key()?))
+    }
+
+    /// The parser's error may quote the key.
+    fn key(&self) -> Result<KeyPair> {
+        KeyPair::from_pem(&self.key).ok().context("the authority's key is damaged")
     }
 }
 

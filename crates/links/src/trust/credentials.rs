@@ -27,6 +27,11 @@ impl TokenDigests {
         self.all().find_map(|(known, access)| (known == digest).then_some(access))
     }
 
+    /// Whether it also recognises the tokens that a rotation replaces.
+    pub fn has_old(&self) -> bool {
+        self.retiring.is_some()
+    }
+
     pub(super) fn all(&self) -> impl Iterator<Item = (blake3::Hash, Access)> {
         std::iter::successors(Some(self), |it| it.retiring.as_deref()).flat_map(|it| {
             [(it.read, Access::Read), (it.write, Access::Write), (it.admin, Access::Admin)]
@@ -63,6 +68,13 @@ impl Credentials {
     #[must_use]
     pub fn with_tokens_of(self, other: Credentials) -> Credentials {
         Credentials { tokens: other.tokens, token_keys: other.token_keys, ..self }
+    }
+
+    /// Whether the two accept the same peers and clients, and allow their peer the same.
+    pub fn grants_as(&self, other: &Credentials) -> bool {
+        (&self.authority, self.may_act_alone, &self.first_joiner)
+            == (&other.authority, other.may_act_alone, &other.first_joiner)
+            && self.tokens.all().eq(other.tokens.all())
     }
 
     /// Writes the file, readable only by its owner.

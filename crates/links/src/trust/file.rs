@@ -34,22 +34,33 @@ pub fn save(path: &Path, kind: &str, content: &impl Serialize) -> Result<()> {
 /// Reads a file that [`save`] wrote.
 pub fn load<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
     let read = || -> Result<T> {
-        let text = fs::read_to_string(path)?;
-        // The parser's full error quotes the file, which holds secrets.
-        let file: Versioned<toml::Table> = toml::from_str(&text).map_err(|error| {
-            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
-            let line = 1 + before.filter(|&byte| byte == b'\n').count();
-            anyhow!("line {line}: {}", error.message())
-        })?;
+        let file: Versioned<toml::Table> = parse_secret(&fs::read_to_string(path)?)?;
         ensure!(
             file.format == FORMAT,
             "it has format {}, and this build reads {FORMAT}",
             file.format
         );
         ensure!(file.kind == kind, "its `kind` is {:?}", file.kind);
-        file.content.try_into().map_err(|error| anyhow!("{}", error.message()))
+        file.content.try_into().map_err(|error| anyhow!(unquoted(error.message())))
     };
     read().with_context(|| format!("can't read {kind} from {}", path.display()))
+}
+
+/// Parses TOML that may hold secrets. The parser's own error would quote them.
+pub fn parse_secret<T: DeserializeOwned>(text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|error| {
+        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let line = 1 + before.filter(|&byte| byte == b'\n').count();
+        anyhow!("line {line}: {}", unquoted(error.message()))
+    })
+}
+
+/// A parser's message without the value that it quotes.
+fn unquoted(message: &str) -> String {
+    match message.split_once('"').zip(message.rsplit_once('"')) {
+        Some(((before, rest), (_, after))) if rest != after => format!("{before}\"…\"{after}"),
+        _ => message.into(),
+    }
 }
 
 /// A fabric's id as text, because TOML has no unsigned 64-bit integers.

@@ -9,4 +9,5 @@ pub(crate) mod tls;
 
 pub use authority::Authority;
 pub use credentials::{ClientCredentials, Credentials, TokenDigests};
+pub use file::parse_secret;
 pub use keyring::{ClientKeyring, ProcessKeyring};

@@ -46,7 +46,9 @@ pub fn client(credentials: &ClientCredentials) -> Result<Arc<ClientConfig>> {
 pub fn peer(credentials: &Credentials) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>)> {
     let chain =
         certificates(&credentials.certificate).context("the peer's certificate is damaged")?;
+    // The parser's error may quote the key.
     let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
+        .ok()
         .context("the peer's key is damaged")?;
     let dial =
         dialler(&credentials.authority)?.with_client_auth_cert(chain.clone(), key.clone_key())?;

@@ -3,7 +3,7 @@
 use super::StreamError;
 use crate::trust::proof::Proof;
 use selvedge_types::net::{Frame, SocketAddr};
-use selvedge_types::{Bytes, SmolStr};
+use selvedge_types::{Bytes, History, SmolStr};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of every signal: the oldest version that can read it. A later release may add
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub const VERSION: u8 = 2;
 
 /// The view rules of this build. It has links only to builds with the same.
-pub const KNOWN_RULES: u16 = 4;
+pub const KNOWN_RULES: u16 = 5;
 
 /// A message on lane 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,8 +24,8 @@ pub enum Signal {
     /// No more frames will follow. The link closes once both ends have said so.
     Bye,
     /// The link is about to be closed, as the receiver was removed from the fabric. The hello says
-    /// who claims so.
-    Removed(Hello),
+    /// who claims so, and that peer's history follows.
+    Removed(Hello, History),
     /// The dialler may add a QUIC connection to this link. It follows the answering hello.
     Quic(Ticket),
     /// The link is about to be closed, as another member has the address in the receiver's hello.

@@ -81,7 +81,7 @@ impl End {
     }
 
     fn was_told_of_removal(&self) -> bool {
-        self.arrivals.iter().any(|arrival| matches!(arrival, Arrival::Removed))
+        self.arrivals.iter().any(|arrival| matches!(arrival, Arrival::Removed(_)))
     }
 
     fn open(&self) -> usize {

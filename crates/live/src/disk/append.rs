@@ -1,12 +1,13 @@
 //! Adding bytes to the end of a file, through the page cache or past it.
 
 use super::stage::Stage;
+use crate::folder::{Replaced, is_same};
 use rustix::fs::{OFlags, fcntl_setfl};
 use selvedge_types::Bytes;
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 /// Beyond this much a second, appends go straight to the disk. Filling new pages of the cache would
@@ -70,6 +71,7 @@ impl Bypass {
 /// A file that is open for appending. Each write names its offset, since FUSE sends the pieces of a
 /// direct write at once, and `O_APPEND` would have them land in the order of their arrival.
 pub struct Appender {
+    path: PathBuf,
     pub file: File,
     pub length: u64,
 }
@@ -78,12 +80,24 @@ impl Appender {
     /// Opens the file, and creates it if need be.
     pub fn open(path: &Path) -> io::Result<Appender> {
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        Ok(Appender { length: file.metadata()?.len(), file })
+        Ok(Appender { path: path.into(), length: file.metadata()?.len(), file })
     }
 
-    /// Whether the file still has a name, and ends where this left it.
-    pub fn is_untouched(&self) -> io::Result<bool> {
-        self.file.metadata().map(|found| found.nlink() > 0 && found.len() == self.length)
+    /// Fails unless the path still leads to this file, and that ends where this left it.
+    pub fn check(&self) -> io::Result<()> {
+        let changed = || {
+            let path = self.path.display();
+            Err(io::Error::other(format!("another program has deleted or changed {path}")))
+        };
+        let named = match std::fs::metadata(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return changed(),
+            named => named?,
+        };
+        let open = self.file.metadata()?;
+        if !is_same(&named, &open) {
+            return Err(io::Error::other(Replaced));
+        }
+        if open.nlink() > 0 && open.len() == self.length { Ok(()) } else { changed() }
     }
 
     /// Appends `parts`. With a stage, their whole pages go past the cache.

@@ -1,7 +1,7 @@
 //! Reads that the page cache can answer, made on the event loop without ever waiting for the disk.
 
 use super::buffers::Buffers;
-use super::handles::Handles;
+use super::handles::{Handles, has_name};
 use rustix::io::{ReadWriteFlags, preadv2};
 use selvedge_types::{Bytes, MAX_CHUNK_BYTES, SmolStr};
 use std::io::IoSliceMut;
@@ -36,9 +36,11 @@ impl CachedReads {
             return None;
         }
         let file = handles.find(file)?;
+        // A file system that may wait refuses such a read, and so is asked nothing else.
         let bytes = self.buffers.filled(len, |buffer| {
             preadv2(&file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
                 == Ok(len)
+                && has_name(&file)
         });
         self.lead =
             if bytes.is_some() { self.lead.saturating_sub(1) } else { MISSES.min(self.lead + 1) };

@@ -4,10 +4,12 @@ use super::append::{Appender, Bypass};
 use super::ballast::{self, Ballast};
 use super::handles::Handles;
 use super::reading::{self, open_waiting};
+use super::spares;
+use crate::folder::Replaced;
 use lru::LruCache;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use selvedge_types::disk::{Area, DiskError, DiskOp, DiskReply};
+use selvedge_types::disk::{Area, DiskError, DiskOp, DiskReply, base_reserve};
 use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -41,8 +43,11 @@ pub struct Files {
     open: LruCache<SmolStr, Appending>,
     /// How much of each file with unsynced bytes is safe.
     unsynced: BTreeMap<SmolStr, u64>,
-    /// After a failed sync the kernel may drop the pages and report success the next time.
+    /// After a failed sync the kernel may drop the pages and report success the next time. An empty
+    /// file has none to drop.
     poisoned: BTreeSet<SmolStr>,
+    /// Whether another file has taken the path of one that is open.
+    pub is_replaced: bool,
     bypass: Bypass,
     /// The file that probes read.
     probed: Option<PathBuf>,
@@ -59,6 +64,7 @@ impl Files {
             open: LruCache::new(OPEN_FOR_APPEND),
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
+            is_replaced: false,
             bypass: Bypass::new(Instant::now()),
             probed: None,
             switch,
@@ -79,6 +85,8 @@ impl Files {
             DiskOp::Survey => self.survey(),
             DiskOp::Probe => super::probe::run(&self.path, &mut self.probed).map(done),
         });
+        let cause = result.as_ref().err().and_then(io::Error::get_ref);
+        self.is_replaced |= cause.is_some_and(|it| it.is::<Replaced>());
         result.map_err(disk_error)
     }
 
@@ -109,7 +117,11 @@ impl Files {
         }
         let free = self.ballast.survey(space.f_bavail * space.f_frsize);
         let free = if self.switch.full.load(SeqCst) { 0 } else { free };
-        Ok(DiskReply::Space { free, total: space.f_blocks * space.f_frsize })
+        let total = space.f_blocks * space.f_frsize;
+        // With only the reserve left, the core keeps the spare files for starting and freeing.
+        let is_out_of_files = spares::top_up(&self.path).is_err_and(|it| is_full(&it));
+        let free = if is_out_of_files { free.min(base_reserve(total)) } else { free };
+        Ok(DiskReply::Space { free, total })
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(SmolStr, u64)>> {
@@ -119,7 +131,7 @@ impl Files {
             // A listing of everything may meet a volume's `lost+found`.
             let is_wanted = |name: &&str| {
                 name.starts_with(prefix)
-                    && *name != ballast::NAME
+                    && !name.starts_with(ballast::NAME)
                     && !(prefix.is_empty() && entry.path().is_dir())
             };
             if let Some(name) = entry.file_name().to_str().filter(is_wanted) {
@@ -152,13 +164,14 @@ impl Files {
             is_full(error) && self.ballast.give(area, bytes as u64)
         };
         if let Err(error) = appending(&mut self.open, &self.path, name)
+            && !(is_full(&error) && spares::take(&self.path, area, name))
             && !makes_room(&error, 0)
         {
             return Err(error);
         }
         let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
         // A write past the end of a file that was cut short would hide the cut behind zeros.
-        check_untouched(appender, name)?;
+        appender.check()?;
         let start = appender.length;
         self.unsynced.entry(name.clone()).or_insert(start);
         let mut result = appender.append(parts, self.bypass.stage(Instant::now(), bytes, sync));
@@ -175,18 +188,18 @@ impl Files {
     fn sync(&mut self, name: &SmolStr) -> io::Result<()> {
         self.check_power()?;
         let open = appending(&mut self.open, &self.path, name)?;
-        if !self.poisoned.insert(name.clone()) {
+        if open.appender.length > 0 && !self.poisoned.insert(name.clone()) {
             return Err(io::Error::other("an earlier sync of this file failed"));
         }
         if self.rng.below(1_000_000) < self.switch.failing_sync_ppm.load(SeqCst).into() {
             return Err(Errno::IO.into());
         }
         open.appender.file.sync_data()?;
-        check_untouched(&open.appender, name)?;
         if !open.named {
             open_waiting(&self.path, OFlags::empty())?.sync_all()?;
             open.named = true;
         }
+        open.appender.check()?;
         self.poisoned.remove(name);
         self.unsynced.remove(name);
         Ok(())
@@ -202,11 +215,6 @@ impl Files {
         self.poisoned.remove(name);
         open_waiting(&self.path, OFlags::empty())?.sync_all()
     }
-}
-
-fn check_untouched(appender: &Appender, name: &str) -> io::Result<()> {
-    let changed = || io::Error::other(format!("another program has deleted or changed {name}"));
-    appender.is_untouched()?.then_some(()).ok_or_else(changed)
 }
 
 fn is_full(error: &io::Error) -> bool {

@@ -17,6 +17,12 @@ const MOST_OPEN: u64 = 2048;
 /// They take at most one in this many of the process's handles, since links need the rest.
 const LIMIT_SHARE: u64 = 8;
 
+/// A deleted file can still be read, and nothing must be acknowledged from it. On FUSE, asking
+/// waits for the daemon.
+pub fn has_name(file: &File) -> bool {
+    fstat(file).is_ok_and(|it| it.st_nlink > 0)
+}
+
 pub struct Handles {
     pub folder: PathBuf,
     open: Mutex<LruCache<SmolStr, Arc<File>>>,
@@ -32,13 +38,11 @@ impl Handles {
 
     /// The file, if it is open already. This never waits for the disk.
     pub fn find(&self, name: &SmolStr) -> Option<Arc<File>> {
-        let file = self.lock().get(name).cloned();
-        // A deleted file can still be read, and nothing must be acknowledged from it.
-        file.filter(|file| fstat(file).is_ok_and(|it| it.st_nlink > 0))
+        self.lock().get(name).cloned()
     }
 
     pub fn open(&self, name: &SmolStr) -> io::Result<Arc<File>> {
-        if let Some(file) = self.find(name) {
+        if let Some(file) = self.find(name).filter(|file| has_name(file)) {
             return Ok(file);
         }
         self.close(name);
@@ -47,7 +51,7 @@ impl Handles {
         _ = fadvise(&file, 0, None, Advice::Random);
         let _displaced = self.lock().push(name.clone(), file.clone());
         // If it was removed meanwhile, the handle would keep its space taken.
-        if self.find(name).is_none() {
+        if !has_name(&file) {
             self.close(name);
         }
         Ok(file)

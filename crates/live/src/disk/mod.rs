@@ -10,6 +10,7 @@ mod inventory;
 mod probe;
 mod readers;
 mod reading;
+mod spares;
 mod spinning;
 mod stage;
 #[cfg(test)]
@@ -17,7 +18,7 @@ mod tests;
 
 pub use reading::open_waiting;
 
-use crate::folder::DataFolder;
+use crate::folder::{DataFolder, Replaced};
 use ballast::Ballast;
 use cached::CachedReads;
 use files::{Files, Switch, disk_error};
@@ -30,7 +31,7 @@ use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskReq
 use spinning::Spinning;
 use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -55,6 +56,7 @@ struct Shared {
     handles: Handles,
     readers: Readers,
     inventory: Mutex<Inventory>,
+    is_replaced: AtomicBool,
     finished: UnboundedSender<Finished>,
 }
 
@@ -66,8 +68,12 @@ impl Shared {
     /// Tells the core of deleted files, ahead of whatever any thread finishes next.
     fn take_stock(&self, suspects: &[SmolStr]) -> Result<(), DiskError> {
         let Some(folder) = self.folder.upgrade() else { return Ok(()) };
+        if self.is_replaced.load(SeqCst) {
+            return Err(DiskError::Failed(Replaced.to_string()));
+        }
         let mut inventory = self.inventory();
         let gone = inventory.check(&folder, suspects).map_err(|error| {
+            self.is_replaced.fetch_or(error.is::<Replaced>(), SeqCst);
             DiskError::Failed(format!("can't use {}: {error}", folder.path().display()))
         })?;
         gone.iter().for_each(|file| self.handles.close(file));
@@ -95,12 +101,14 @@ impl Shared {
 
     fn read(&self, op: &DiskOp, buffer: Vec<u8>) -> Result<DiskReply, DiskError> {
         let result = reading::run(&self.handles, op, buffer).map_err(disk_error);
-        if let (
-            Err(DiskError::NotFound),
-            DiskOp::Read { file, .. } | DiskOp::ReadUncached { file, .. },
-        ) = (&result, op)
+        if let (Err(error), DiskOp::Read { file, .. } | DiskOp::ReadUncached { file, .. }) =
+            (&result, op)
         {
-            self.take_stock(std::slice::from_ref(file))?;
+            // The fault may be the handle's alone.
+            self.handles.close(file);
+            if *error == DiskError::NotFound {
+                self.take_stock(std::slice::from_ref(file))?;
+            }
         }
         result
     }
@@ -122,6 +130,7 @@ impl Shared {
             self.list_folder();
         }
         let result = files.run(area, op);
+        self.is_replaced.fetch_or(files.is_replaced, SeqCst);
         if let DiskOp::Remove { file } = op {
             self.handles.close(file);
         }
@@ -193,6 +202,7 @@ impl Disk {
             handles: Handles::new(path),
             readers: Readers::default(),
             inventory,
+            is_replaced: AtomicBool::new(false),
             finished: sender,
         });
         let ballast = Arc::new(Ballast::new(path));
@@ -266,6 +276,11 @@ impl Disk {
         }
         self.cached.buffers.expire();
         self.delayed.pop_front_if(|(due, _)| *due <= Instant::now()).map(|(_, done)| done)
+    }
+
+    /// Whether it has met [`Replaced`]. No later change succeeds.
+    pub fn is_replaced(&self) -> bool {
+        self.shared.is_replaced.load(SeqCst)
     }
 
     /// When a delayed result is due.

@@ -31,7 +31,7 @@ pub fn run(folder: &Path, chosen: &mut Option<PathBuf>) -> io::Result<()> {
 /// Reads from some file, and gives it unless it is so small that it may lie in cached metadata.
 fn choose(folder: &Path) -> io::Result<Option<PathBuf>> {
     let mut files = Vec::new();
-    for entry in fs::read_dir(folder)?.take(LOOKED_AT) {
+    for entry in fs::read_dir(folder)?.take(LOOKED_AT + super::spares::SPARES) {
         let path = entry?.path();
         if let Ok(found) = fs::metadata(&path)
             && found.is_file()

@@ -88,6 +88,17 @@ async fn a_failed_sync_is_never_retried_into_a_success() {
     assert_eq!(run(disk, append("b", "x", true)).await, Ok(DiskReply::Done));
 }
 
+/// Markers are such files, and nothing but their own name will do.
+#[tokio::test]
+async fn the_failed_sync_of_an_empty_file_can_be_made_good() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = &mut start(&folder);
+    disk.set_faults(&PeerFaults { failing_sync_ppm: 1_000_000, ..PeerFaults::default() });
+    assert!(run(disk, append("a", "", true)).await.is_err());
+    disk.set_faults(&PeerFaults::default());
+    assert_eq!(run(disk, append("a", "", true)).await, Ok(DiskReply::Done));
+}
+
 #[test]
 fn the_switch_fails_its_share_of_the_syncs() {
     let (folder, switch) = (tempfile::tempdir().unwrap(), Arc::<Switch>::default());

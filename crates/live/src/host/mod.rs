@@ -8,7 +8,7 @@ mod switch;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
-use crate::restored::Mark;
+use crate::restored::{Mark, last_restore};
 use crate::watchdog;
 use anyhow::{Context, Result, ensure};
 use logbook::Logbook;
@@ -129,7 +129,11 @@ pub fn start(settings: Settings) -> Result<Running> {
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
     let keyring = Arc::new(ProcessKeyring::draw(&credentials)?);
-    let peer = selvedge_types::Hash::of(format!("{fabric}/{name}").as_bytes());
+    let mark = last_restore(folder.path())?;
+    // A restored folder begins another history, and so makes no other folder an old copy.
+    let peer =
+        if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
+    let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
     let restored = Mark::find(folder.path())?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
@@ -145,7 +149,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
     tuning.data_plane.total_memory_bytes = settings.memory_bytes;
     tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
-    let Credentials { may_act_alone, first_joiner, .. } = credentials;
+    let Credentials { may_act_alone, first_joiner, tokens, .. } = credentials;
     let sole = SoleRights { may_act_alone, first_joiner };
     let config = Config {
         identity: Identity {
@@ -167,9 +171,10 @@ pub fn start(settings: Settings) -> Result<Running> {
         boot_record: recorded,
     };
     let (clock, mut out) = (Clock::default(), Outputs::default());
-    let peer = Peer::boot(clock.now(), config, &mut out)
+    let mut peer = Peer::boot(clock.now(), config, &mut out)
         .with_build(crate::build::build())
         .with_keyring(keyring.clone());
+    peer.note_old_tokens(tokens.has_old());
     let fault_switch = settings.fault_switch;
     let mut host = Host {
         peer,
@@ -190,7 +195,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         fault_switch,
     };
     if let Some(stage) = host.restored.as_ref().and_then(Mark::stage) {
-        host.handle(Input::Restored(stage));
+        host.handle(Input::Restored { stage, mark });
     }
     host.read_faults()?;
     for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {
@@ -243,6 +248,7 @@ impl Host {
     pub fn renew(&mut self, credentials: Credentials) -> Result<()> {
         self.links.renew(&credentials)?;
         self.keyring.renew(&credentials);
+        self.peer.note_old_tokens(credentials.tokens.has_old());
         if let Some(name) = credentials.first_joiner.clone() {
             self.handle(Input::FirstJoiner(name));
         }

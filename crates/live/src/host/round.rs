@@ -2,6 +2,7 @@
 
 use super::resources::Resources;
 use super::{Host, PeerHandle, Removed};
+use crate::Replaced;
 use anyhow::{Result, anyhow};
 use selvedge_links::{Arrival, Command, Mailbox, Next};
 use selvedge_peer::{Inbox, Input, Pressure};
@@ -84,6 +85,10 @@ impl EventLoop {
             let view = view.cloned();
             links.reserve(move |at, name| Some(view.as_ref()?.rival_at(at, name)?.1.name.clone()));
         }
+        if disk.is_replaced() {
+            boot_record.erase();
+            self.ending.get_or_insert(Err(Replaced.into()));
+        }
         boot_record.keep(self.ending.is_some());
         if let Some(ending) = self.ending.take() {
             return Next::Exit(ending);
@@ -117,7 +122,8 @@ impl EventLoop {
                 },
                 Arrival::Link { to, event } => Input::Link { to, event },
                 Arrival::AddressTaken(cause) => Input::AddressTaken(cause),
-                Arrival::Removed => Input::Removed,
+                Arrival::Removed(history) if peer.shares(history) => Input::Removed,
+                Arrival::Removed(_) => continue,
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     continue;
@@ -147,7 +153,7 @@ impl EventLoop {
         self.read_sockets(cx);
         self.take_turn();
         let host = &mut self.host;
-        while let Some(done) = host.disk.poll(cx) {
+        while let Some(done) = host.disk.poll(cx).filter(|_| !host.disk.is_replaced()) {
             host.handle(Input::Disk(done));
         }
         let mut commands = 0;
@@ -234,6 +240,7 @@ impl EventLoop {
                         .filter(|view| view.version() == *version)
                         .for_each(|view| logbook.describe(view));
                     view.iter().for_each(|view| links.locate(view.clone()));
+                    links.set_history(peer.history());
                     links.ban(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
                 }
                 _ => {}

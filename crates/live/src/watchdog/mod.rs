@@ -96,6 +96,11 @@ pub fn start(settings: &Settings, limit: Duration) -> Result<Registry> {
     Ok(settings.registry.clone().with_guard(guard).with_sandbox(sandbox::run))
 }
 
+/// Starts the process again in place, which closes all its handles. The next one logs the `cause`.
+pub fn start_again(cause: &str) -> Result<std::convert::Infallible> {
+    Restart::prepare()?.run(cause, &lock(&WATCHED).known.1)
+}
+
 /// Tells it whom to report to.
 pub fn on_view(view: Option<Arc<View>>) {
     if INNER.get().is_some() {

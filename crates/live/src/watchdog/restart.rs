@@ -9,7 +9,8 @@ use std::io::Write;
 use std::os::unix::ffi::OsStringExt;
 use std::ptr::null;
 
-/// Has lines of JSON: the report that ended the process or `null`, and then those that it knew of.
+/// Has lines of JSON: why the process ended, and then the reports that it knew of. The first is a
+/// report too, or else `null` for reads that ran away, or a sentence.
 const VARIABLE: &str = "SELVEDGE_PEER_RUNAWAY";
 /// Half of what Linux allows a variable.
 const VARIABLE_BYTES: usize = 64 << 10;
@@ -32,7 +33,10 @@ pub fn inherited() -> Vec<Runaway> {
         Some(Runaway { role, method, cause, .. }) => tracing::error!(
             "this peer has started again because of the method {method:?} of {role}: {cause}"
         ),
-        None => tracing::error!("this peer has started again to be rid of reads that ran away"),
+        None => match variable.lines().next().map(serde_json::from_str::<String>) {
+            Some(Ok(cause)) => tracing::warn!("this peer has started again because {cause}"),
+            _ => tracing::error!("this peer has started again to be rid of reads that ran away"),
+        },
     }
     reports.flatten().rev().chain(last).collect()
 }
@@ -58,7 +62,7 @@ impl Restart {
 
     /// Hands on `last`, and as many of the `known` lines as fit.
     #[expect(unsafe_code, reason = "every safe form of `exec` allocates")]
-    pub fn run(&mut self, last: Option<&Runaway>, known: &str) -> ! {
+    pub fn run(&mut self, last: impl serde::Serialize, known: &str) -> ! {
         // The last byte stays 0. A line that is cut short is passed over by its reader.
         let mut room = &mut self.variable[..VARIABLE_BYTES - 1];
         let _ = (write!(room, "{VARIABLE}="), serde_json::to_writer(&mut room, &last));

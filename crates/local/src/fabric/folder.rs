@@ -2,7 +2,7 @@
 
 use super::ports::Ports;
 use anyhow::{Context, Result, bail, ensure};
-use selvedge_live::{Authority, found_folder};
+use selvedge_live::{Authority, Credentials, found_folder};
 use selvedge_scenario::{Fabric, Scenario, Topology, peer_name, site_name};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, Rng, SmolStr};
@@ -83,28 +83,17 @@ impl Folder {
                 let scenario = plan(Some(&layout.fabric))?;
                 let reclaim = || Ports::reclaim(&layout.port_blocks, layout.fabric.peers);
                 let cause = "can't have its ports back; is one of its peers still running?";
-                (scenario, once_released(reclaim).context(cause)?)
+                let ports = once_released(reclaim).context(cause)?;
+                renew(&content, layout.fabric.peers)?;
+                (scenario, ports)
             } else {
                 let scenario = plan(None)?;
                 let ports = found(&content, &scenario, kinds)?;
                 (scenario, ports)
             };
-            let mut authority = Authority::load_from(&content)?;
-            // An earlier release's credentials don't say that a peer may act alone.
-            if scenario.fabric.peers == 1
-                && authority.sole_peer().is_none()
-                && !authority.has_grown()
-            {
-                let name = peer_name(0);
-                authority.let_act_alone(&name);
-                authority
-                    .issue(&name)?
-                    .save(content.join(name.as_str()).join("credentials.toml"))?;
-                authority.save_in(&content)?;
-            }
             anyhow::Ok(Folder {
                 program: std::env::current_exe()?,
-                authority,
+                authority: Authority::load_from(&content)?,
                 topology: Topology::new(&scenario, 0),
                 fabric: scenario.fabric,
                 content,
@@ -190,6 +179,24 @@ fn read_layout(path: &Path) -> Result<Layout> {
     read().with_context(|| format!("can't read {}", path.display()))
 }
 
+/// Issues new credentials where a rotation or a growth has outdated a founder's.
+fn renew(content: &Path, founders: usize) -> Result<()> {
+    let mut authority = Authority::load_from(content)?;
+    // An earlier release's credentials don't say that a peer may act alone.
+    if founders == 1 && authority.sole_peer().is_none() && !authority.has_grown() {
+        authority.let_act_alone(&peer_name(0));
+        authority.save_in(content)?;
+    }
+    for name in (0..founders).map(peer_name) {
+        let file = content.join(name.as_str()).join("credentials.toml");
+        let due = authority.issue(&name)?;
+        if !Credentials::load(&file).is_ok_and(|held| held.grants_as(&due)) {
+            due.save(file)?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes the credentials of everyone who will ever run, and the founders' first data.
 fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports> {
     scenario.fabric.sizes.iter().try_for_each(|size| selvedge_live::check_size(size.0))?;
@@ -261,5 +268,25 @@ mod tests {
             assert_eq!(open().authority.sole_peer(), None);
             let _ = authority.finish_rotation();
         }
+    }
+
+    #[test]
+    fn peers_start_with_the_credentials_of_the_last_rotation() {
+        let scratch = tempfile::tempdir().unwrap();
+        let text =
+            "name = 'x'\nduration = '1s'\nfabric = { peers = 3, sites = 1, slots = 1, roles = 0 }";
+        let open = || Folder::open(scratch.path(), &[], |_| Ok(Scenario::parse(text)?)).unwrap();
+        let Folder { mut authority, content, .. } = { open() };
+        let old = authority.clone();
+        let accepted = |new: &Authority| {
+            new.save_in(&content).unwrap();
+            let held = Credentials::load(open().of_peer(2, "credentials.toml")).unwrap();
+            let admin = selvedge_types::net::Access::Admin;
+            [&old, new].map(|it| held.tokens.access(it.token(admin).as_bytes()).is_some())
+        };
+        authority.begin_rotation().unwrap();
+        assert_eq!(accepted(&authority), [true, true]);
+        authority.finish_rotation().unwrap();
+        assert_eq!(accepted(&authority), [false, true]);
     }
 }

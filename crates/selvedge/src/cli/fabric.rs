@@ -1,7 +1,8 @@
 //! Finds a fabric, connects to it, and turns a command's end into an exit code.
 
 use super::output::Output;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use clap::{ArgMatches, Command, FromArgMatches, parser::ValueSource};
 use selvedge_client::{Client, ClientCredentials, Options};
 use selvedge_dataset::Error as DatasetError;
 use selvedge_role::CallError;
@@ -25,6 +26,9 @@ const INSPECTION: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Fabric", about = None, long_about = None)]
 pub struct Fabric {
+    // First, since clap takes each value out of the matches as it fills the fields.
+    #[command(flatten)]
+    sources: Sources,
     /// The folder of a fabric that `up` started
     #[arg(long, env = "SELVEDGE_DIR", default_value = selvedge_local::DEFAULT_DIR)]
     dir: PathBuf,
@@ -43,6 +47,34 @@ pub struct Fabric {
     // gain is not measured, and has no journal entry.
     #[arg(long, help_heading = None)]
     json: bool,
+}
+
+/// Where each value that names the fabric came from.
+struct Sources {
+    dir: Option<ValueSource>,
+    client: Option<ValueSource>,
+    seeds: Option<ValueSource>,
+}
+
+impl FromArgMatches for Sources {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Sources, clap::Error> {
+        let [dir, client, seeds] = ["dir", "client", "seeds"].map(|it| matches.value_source(it));
+        Ok(Sources { dir, client, seeds })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Sources::from_arg_matches(matches).map(|new| *self = new)
+    }
+}
+
+impl clap::Args for Sources {
+    fn augment_args(command: Command) -> Command {
+        command
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        command
+    }
 }
 
 /// A connection, and where to print.
@@ -96,11 +128,17 @@ impl Fabric {
     }
 
     fn options(&self) -> Result<Options> {
-        let (credentials, found) = match &self.client {
+        // A flag outranks the environment, and that the default.
+        let Sources { dir, client, seeds } = self.sources;
+        ensure!(
+            dir != client,
+            "two fabrics are named: give --dir (SELVEDGE_DIR) or --client (SELVEDGE_CLIENT), not both"
+        );
+        let (credentials, found) = match self.client.as_ref().filter(|_| client > dir) {
             Some(file) => (ClientCredentials::load(file)?, Vec::new()),
             None => read_local(&self.dir.join("fabric.json"))?,
         };
-        let (given, failures) = super::resolve_seeds(&self.seeds);
+        let (given, failures) = super::resolve_seeds(if seeds >= dir { &self.seeds } else { &[] });
         let seeds = match failures.into_iter().next() {
             _ if !given.is_empty() => given,
             Some(failure) => return Err(failure),
@@ -150,8 +188,11 @@ fn read_local(path: &Path) -> Result<(ClientCredentials, Vec<SocketAddr>)> {
             path.display()
         )
     })?;
-    let LocalFabric { credentials, peers } = serde_json::from_slice(&text)
-        .with_context(|| format!("{} is malformed", path.display()))?;
+    // The parser's error may quote the token.
+    let LocalFabric { credentials, peers } = serde_json::from_slice(&text).map_err(|error| {
+        let (line, column) = (error.line(), error.column());
+        anyhow::anyhow!("{} is malformed at line {line}, column {column}", path.display())
+    })?;
     let spread = peers.iter().step_by(peers.len().div_ceil(SEEDS).max(1));
     Ok((credentials, spread.map(|peer| peer.address).collect()))
 }

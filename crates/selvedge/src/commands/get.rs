@@ -73,7 +73,8 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
         return fetch(client, list, sink).await;
     }
     let path = path.canonicalize().or_else(|_| std::path::absolute(path)).with_context(cannot)?;
-    let mode = existing.map_or(PermissionsExt::from_mode(0o666), |old| old.permissions());
+    let kept = existing.map(|old| old.permissions());
+    let mode = kept.clone().unwrap_or(PermissionsExt::from_mode(0o666));
     let folder = path.parent().with_context(cannot)?;
     // From here on a signal ends the command through its error, which deletes the draft.
     let (mut interrupt, mut terminate) =
@@ -81,6 +82,8 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
     let draft =
         tempfile::Builder::new().permissions(mode).tempfile_in(folder).with_context(cannot)?;
     let mut file = tokio::fs::File::from_std(draft.reopen()?);
+    // The umask applies only to a new file.
+    kept.map_or(Ok(()), |it| draft.as_file().set_permissions(it)).with_context(cannot)?;
     tokio::select! {
         fetched = fetch(client, list, &mut file) => fetched?,
         _ = interrupt.recv() => return Err(Session::failed("interrupted")),

@@ -5,6 +5,7 @@ use crate::Program;
 use crate::cli::{is_name, resolve, resolve_peer};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use selvedge_live::Credentials;
 use selvedge_scenario::Capacity;
 use serde_json::json;
 use std::ffi::OsString;
@@ -120,11 +121,23 @@ fn default_listen(advertise: &str) -> Result<String> {
     })
 }
 
+/// A copy of a peer's credentials under another name would start it again, on a new folder. A file
+/// that can't be read, and is not hidden, is left to its peer, which says why.
+fn is_own_file(bundle: &Bundle, name: &str) -> bool {
+    let path = bundle.credentials(name);
+    let is_own = Credentials::load(&path).map_or(!name.starts_with('.'), |it| it.name == name);
+    if !is_own {
+        warn(format!("{} starts no peer, since it is not named after one", path.display()));
+    }
+    is_own
+}
+
 fn start(args: &Args) -> Result<Peers> {
     let bundle = Bundle(std::path::absolute(&args.dir)?);
     let (advertise, http) = (resolve_peer(&args.advertise)?[0], resolve(&args.http)?);
     let listen = &args.listen.clone().map_or_else(|| default_listen(&args.advertise), Ok)?;
-    let names = bundle.peers()?;
+    let mut names = bundle.peers()?;
+    names.retain(|(_, name)| is_own_file(&bundle, name));
     ensure!(!names.is_empty(), "{} has no credentials", args.dir.display());
     let (mut peers, mut listing) = (Peers::default(), Vec::new());
     let sharing = format!("--one-of={}", names.len());

@@ -159,7 +159,11 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     )?;
     writeln!(stdout(), "Move each folder under hosts/ to its host, and start it there:")?;
     let program = crate::cli::wording::program();
-    let seeds: Vec<_> = firsts.iter().take(5).map(SocketAddr::to_string).collect();
+    let mut seeds: Vec<_> = firsts.iter().take(5).map(SocketAddr::to_string).collect();
+    // On an empty folder, the first peer needs a seed besides itself.
+    if matches!(&args.hosts[..], [only] if only.peers > 1) {
+        seeds.push(Bundle::peer_address(firsts[0], 1)?.to_string());
+    }
     for FoundingHost { name, site, address, size, .. } in &args.hosts {
         let (site, seeds) = (shlex::try_quote(site)?, seeds.join(","));
         let size = size.map_or(String::new(), |size| format!(" --size {size}"));

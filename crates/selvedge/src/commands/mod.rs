@@ -33,6 +33,7 @@ mod sweep;
 mod takedown;
 mod trace;
 mod up;
+mod vacate;
 
 use crate::Program;
 use lifecycle::{delete_role, resume, suspend};
@@ -74,6 +75,7 @@ commands! {
     Issue => issue,
     Rotate => rotate,
     Restore => restore,
+    Vacate => vacate,
     Host => host,
     Peer => peer,
     Put => put,

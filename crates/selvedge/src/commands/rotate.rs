@@ -22,14 +22,14 @@ pub struct Args {
 
 pub fn run(Args { dir, finish }: Args, _: &Program) -> Result<ExitCode> {
     let mut authority = Authority::load_from(&dir)?;
-    match finish {
-        false => authority.begin_rotation()?,
-        true => authority.finish_rotation()?,
-    }
+    let changed = if finish { authority.finish_rotation() } else { authority.begin_rotation() };
+    // A repeat writes everything again, since the first try may have been cut short.
     authority.save_in(&dir)?;
+    changed?;
     writeln!(
         stdout(),
-        "For each host in turn: run `issue`, copy its credentials there, and restart it."
+        "For each host in turn: run `issue`, copy its credentials there, and restart it. \
+         A fabric of `up` needs only the restart."
     )?;
     if finish {
         writeln!(stdout(), "Each peer then refuses the old tokens and certificates.")?;

@@ -52,6 +52,8 @@ struct Report {
     /// Whether any peer asked has a fresh proof that a majority is in reach.
     majority: bool,
     redundant: bool,
+    /// Those asked that still accept the tokens that a rotation replaces.
+    peers_with_old_tokens: BTreeSet<String>,
     declared: BTreeMap<SmolStr, u32>,
     slots: Slots,
     exposure: Exposure,
@@ -129,6 +131,10 @@ async fn survey(session: &Session, all: bool) -> Report {
         peers_ready: count("ready"),
         majority: count("majority") > 0,
         redundant: view.is_redundant(),
+        peers_with_old_tokens: (answers.iter())
+            .filter(|(_, it)| it.as_ref().is_some_and(|it| it["accepts_old_tokens"] == true))
+            .map(|(peer, _)| wording::name(&view, *peer).to_string())
+            .collect(),
         declared: view.declared().iter().cloned().collect(),
         slots,
         exposure: view.exposure().clone(),
@@ -235,6 +241,9 @@ impl Report {
         if !self.redundant {
             rows.push(("Warning", "not redundant: some slots have fewer than 3 holders".into()));
         }
+        let unfinished = |peer| format!("not finished: {peer} still accepts the old tokens");
+        let rotating = Vec::from_iter(self.peers_with_old_tokens.iter().map(unfinished));
+        list(&mut rows, "Rotation", rotating.iter(), 0);
         let risks = self.exposure.site.iter().chain(&self.exposure.host);
         rows.extend(risks.map(|risk| ("Risk", risk.text.clone())));
         rows.extend(unusable(self.unusable).map(|text| ("Unusable", text)));
@@ -248,7 +257,7 @@ impl Report {
             if health.unlisted_effects > 0 {
                 rows.push(("", format!("and {} more", health.unlisted_effects)));
             }
-            if !health.refused_effects.is_empty() {
+            if health.refused_effects.iter().any(|it| it.role.kind() != "dataset-catalog") {
                 rows.push(("", AFTER_A_RESTORE.into()));
             }
         }

@@ -1,7 +1,7 @@
 //! `selvedge dataset`, on folders with all that Linux allows in them.
 
 use crate::support::{Fabric, assert_refused, eventually, noise};
-use selvedge::dataset::Options;
+use selvedge::dataset::{Kind, Options};
 use std::fs;
 use std::process::Command;
 
@@ -43,7 +43,8 @@ fn a_tree_comes_back_as_it_was_also_over_an_older_copy() {
         ln -s ../outside was-link; ln -s /no/where dangling; touch -d 1969-07-20 none"#,
     );
     fs::write(fabric.path("tree/2026/large"), noise(9_000_000)).unwrap();
-    assert_eq!(fabric.run(&["dataset", "publish", "obs", "./tree"]).stdout, b"obs@1\n");
+    let published = fabric.run(&["dataset", "publish", "obs", "./tree"]);
+    assert_eq!(published.stdout, b"obs@1\n", "{published:?}");
     dataset(&fabric, "fetch obs ./copy");
     let first = describe(&fabric, "tree");
     assert_eq!(describe(&fabric, "copy"), first);
@@ -129,5 +130,66 @@ fn a_file_that_no_version_has_does_not_give_way_to_a_folder() {
     assert!(!fabric.run(&["dataset", "fetch", "obs", "copy"]).status.success());
     assert_eq!(shell(&fabric, "cat copy/notes"), r"mine\n");
     dataset(&fabric, "fetch obs copy --delete");
+    assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
+}
+
+#[test]
+fn a_fetch_replaces_no_pipe_and_changes_no_other_name_of_a_file() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir tree; echo a > tree/a; touch -d 2020-01-01 tree/a; mkfifo pipe");
+    dataset(&fabric, "publish obs tree");
+    dataset(&fabric, "fetch obs copy");
+    shell(&fabric, "cp -al copy snapshot; touch tree/a");
+    let before = describe(&fabric, "snapshot");
+    dataset(&fabric, "publish obs tree");
+    dataset(&fabric, "fetch obs copy");
+    assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
+    assert_eq!(describe(&fabric, "snapshot"), before);
+    assert_refused(&mut fabric.command(&["dataset", "fetch", "obs/a", "pipe"]), "special file");
+    shell(&fabric, "test -p pipe");
+}
+
+#[test]
+fn a_copy_that_has_a_file_hears_of_its_takedown() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir -p tree/deep; echo a > tree/deep/banned; echo b > tree/deep/other");
+    dataset(&fabric, "publish obs tree");
+    dataset(&fabric, "fetch obs copy");
+    dataset(&fabric, "takedown obs/deep/banned --for-good");
+    shell(&fabric, "chmod +x copy/deep/banned");
+    let exact = (Some("--delete"), r"other\n");
+    for (flag, left) in [(None, r"banned\nother\n"), exact, exact] {
+        let output = fabric.command(&["dataset", "fetch", "obs", "copy"]).args(flag).output();
+        assert_eq!(output.unwrap().status.code(), Some(1));
+        assert_eq!(shell(&fabric, "ls copy/deep"), left);
+    }
+}
+
+#[tokio::test]
+async fn an_idle_client_does_not_read_a_file_that_was_taken_down_meanwhile() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir tree; echo a > tree/banned");
+    dataset(&fabric, "publish obs tree");
+    let (datasets, address) = (fabric.client().await.datasets(), "obs/banned".parse().unwrap());
+    let Kind::File(file) = datasets.open(&address).await.unwrap().1.kind else { panic!() };
+    fabric.json(&["pin", "create", "the-last-view-that-it-hears-of"]);
+    dataset(&fabric, "takedown obs/banned --for-good");
+    assert!(datasets.bytes(&file).await.unwrap_err().to_string().contains("taken down"));
+}
+
+#[tokio::test]
+async fn the_fetch_of_one_file_clears_what_an_earlier_one_left() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir tree copy");
+    fs::write(fabric.path("tree/grid"), noise(9_000_000)).unwrap();
+    dataset(&fabric, "publish obs tree");
+    let (client, moved) = (fabric.client().await, tokio::sync::Notify::new());
+    let (address, copy) = ("obs/grid".parse().unwrap(), fabric.path("copy"));
+    tokio::select! {
+        biased;
+        () = moved.notified() => {}
+        _ = client.fetch(&address, &copy, Default::default(), |_, _| moved.notify_one()) => {}
+    }
+    dataset(&fabric, "fetch obs/grid copy");
     assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
 }

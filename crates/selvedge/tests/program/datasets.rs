@@ -75,9 +75,13 @@ fn a_fetch_follows_no_link_and_removes_the_users_files_only_if_told_to() {
     ["copy", "outside"].iter().for_each(|it| fs::create_dir(fabric.path(it)).unwrap());
     symlink("../outside", fabric.path("copy/deep")).unwrap();
     fs::write(fabric.path("copy/notes"), "mine").unwrap();
+    assert_refused(&mut fabric.command(&["dataset", "fetch", "obs", "copy"]), "the link copy/deep");
+    fs::remove_file(fabric.path("copy/deep")).unwrap();
     assert!(fetch(&fabric, "obs", "copy").join("notes").exists());
-    assert!(contents(&fabric.path("outside")).is_empty());
+    fs::remove_dir_all(fabric.path("copy/deep")).unwrap();
+    symlink("../outside", fabric.path("copy/deep")).unwrap();
     fabric.json(&["dataset", "fetch", "obs", "copy", "--delete"]);
+    assert!(contents(&fabric.path("outside")).is_empty());
     assert!(contents(&fabric.path("copy")) == contents(&fabric.path("tree")));
 }
 

@@ -16,6 +16,12 @@ fn ask(fabric: &Fabric, path: &str, header: &str) -> (String, Vec<u8>) {
     (String::from_utf8(answer).unwrap().to_lowercase(), body)
 }
 
+fn token(fabric: &Fabric) -> String {
+    let manifest = fs::read(fabric.path("fabric/fabric.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    format!("Authorization: Bearer {}", manifest["token"].as_str().unwrap())
+}
+
 #[test]
 fn strangers_read_a_dataset_only_while_it_is_public() {
     let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
@@ -50,7 +56,12 @@ fn strangers_read_a_dataset_only_while_it_is_public() {
 
     fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
     let hash = Hash::of(&large);
-    let lines = ["text/csv", "last-modified", "public, max-age", &format!("etag: \"{hash}\"")];
+    let lines = [
+        "text/csv; charset=utf-8",
+        "last-modified",
+        "public, max-age=5, must-revalidate",
+        &format!("etag: \"{hash}\""),
+    ];
     assert!(get("/d/obs/1/large.csv", &lines) == large);
     let lines = ["206 partial", "public, no-cache", "selvedge-version: 2"];
     assert!(expect("/d/obs/latest/large.csv", "Range: bytes=700000-", &lines) == large[700_000..]);
@@ -59,7 +70,7 @@ fn strangers_read_a_dataset_only_while_it_is_public() {
     let page = String::from_utf8(get("/d/obs/latest/", &["text/html"])).unwrap();
     assert!(page.contains(r#"<a href="%3Cb%3E%25.html">&lt;b>%.html</a>"#), "{page}");
     get("/d/obs/1/many", &["location: ./many/"]);
-    get("/d/obs/1/near", &["location: ./many/7"]);
+    get("/d/obs/1/near", &[&format!("etag: \"{}\"", Hash::of(b""))]);
     assert_eq!(get("/d/obs/1/many/7", &["200 ok"]), b"");
     ["/d/obs/1/far", "/d/obs/1/x", "/d/obs/9/"].iter().for_each(|it| _ = get(it, &["404 not"]));
     let next = json("/d/obs/1/many/")["next"].take();
@@ -94,9 +105,7 @@ fn no_cache_with_a_token_reads_past_what_other_readers_share() {
     fs::create_dir(fabric.path("tree")).unwrap();
     fs::write(fabric.path("tree/file"), &bytes).unwrap();
     fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
-    let manifest = fs::read(fabric.path("fabric/fabric.json")).unwrap();
-    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
-    let token = format!("Authorization: Bearer {}", manifest["token"].as_str().unwrap());
+    let token = token(&fabric);
 
     // Reads are shared for as long as any request for a dataset is open.
     let mut open = std::net::TcpStream::connect(fabric.peer(0)["http"].as_str().unwrap()).unwrap();
@@ -114,4 +123,71 @@ fn no_cache_with_a_token_reads_past_what_other_readers_share() {
     assert!(ask(&fabric, "/d/obs/1/file", "Cache-Control: no-cache").1 == bytes);
     let (head, _) = ask(&fabric, "/d/obs/1/file", &format!("{token}\r\nCache-Control: no-cache"));
     assert!(head.contains("503 service"), "{head}");
+}
+
+#[test]
+fn links_lead_where_they_do_on_a_disk() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "1"]);
+    let tree = fabric.path("tree");
+    fs::create_dir_all(tree.join("2026/june")).unwrap();
+    ["notes.txt", "2026/notes.txt", "2026/june/1"]
+        .iter()
+        .for_each(|it| fs::write(tree.join(it), it).unwrap());
+    let links = [
+        ("current", "2026/june/"),
+        ("notes", "./current/../notes.txt"),
+        ("2026/readme", "notes.txt"),
+        ("2026/top", ".."),
+        ("out", "2026/top/../1/notes.txt"),
+        ("round", "round"),
+    ];
+    links.iter().for_each(|(path, to)| std::os::unix::fs::symlink(to, tree.join(path)).unwrap());
+    fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
+    for (path, file) in [
+        ("notes", "2026/notes.txt"),
+        ("2026%2Freadme", "2026/notes.txt"),
+        ("current/1", "2026/june/1"),
+    ] {
+        assert_eq!(ask(&fabric, &format!("/d/obs/1/{path}"), "Accept: */*").1, file.as_bytes());
+    }
+    for (path, line) in [
+        ("2026%2Ftop", "location: ./"),
+        ("current", "location: ./2026/june/"),
+        ("2026/top", "location: ./../"),
+        ("out", "http/1.0 404 not found"),
+        ("round", "http/1.0 404 not found"),
+    ] {
+        let (head, _) = ask(&fabric, &format!("/d/obs/1/{path}"), "Accept: */*");
+        assert!(head.lines().any(|it| it == line), "{path}: {head}");
+    }
+}
+
+#[test]
+fn a_long_download_ends_at_a_takedown_or_when_its_dataset_turns_private() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "1"]);
+    let size = 40_000_000;
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/large"), noise(size)).unwrap();
+    let name = fabric.json(&["put", "tree/large"])["hash"].take();
+    let (name, latest) = (name.as_str().unwrap(), "/d/obs/latest/large");
+    for (path, change) in [
+        (latest, ["dataset", "set", "obs", "--private"]),
+        (latest, ["dataset", "takedown", "obs/large", "--for-good"]),
+        (&format!("/v1/files/{name}"), ["takedown", name, "--name-only", "--for-good"]),
+    ] {
+        if path == latest {
+            fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
+        }
+        let mut socket =
+            std::net::TcpStream::connect(fabric.peer(0)["http"].as_str().unwrap()).unwrap();
+        let header = if path == latest { "Accept: */*".into() } else { token(&fabric) };
+        write!(socket, "GET {path} HTTP/1.0\r\n{header}\r\n\r\n").unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap();
+        assert_eq!(&status, b"HTTP/1.0 200");
+        fabric.json(&change);
+        std::thread::sleep(std::time::Duration::from_millis(2100));
+        let sent = socket.read_to_end(&mut Vec::new()).unwrap_or(0);
+        assert!(sent < size, "{change:?}");
+    }
 }

@@ -196,7 +196,7 @@ fn a_rotation_fails_no_call_and_shuts_out_the_old_credentials() {
     assert_refused(&mut selvedge(dir, "rotate --dir f --finish"), "no rotation");
     succeed(dir, "rotate --dir f");
     let begun = std::fs::read(dir.join("f/write.toml")).unwrap();
-    succeed(dir, "rotate --dir f");
+    assert_refused(&mut selvedge(dir, "rotate --dir f"), "nothing was replaced");
     assert_eq!(std::fs::read(dir.join("f/write.toml")).unwrap(), begun, "a repeat changes nothing");
     renew_under_load("f/retiring/write.toml");
     succeed(dir, "rotate --dir f --finish");

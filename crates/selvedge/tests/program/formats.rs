@@ -3,12 +3,13 @@
 use crate::support::sample::{Host, Sample};
 use crate::support::{eventually, noise};
 use selvedge::Hash;
+use selvedge::client::{Client, ClientCredentials, Options};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each folder of samples, from `crates/`, with a hash of its files. A line here never changes.
-const FROZEN: [(&str, &str); 5] = [
+const FROZEN: [(&str, &str); 6] = [
     (
         "core/dataset/tests/fixtures/format-1",
         "89b2d5b4f3849edaed309b643bbef369d99512c10bdbf3d5015dde7bdffa56b8",
@@ -30,6 +31,10 @@ const FROZEN: [(&str, &str); 5] = [
         "selvedge/tests/fixtures/rules-3",
         "a5b462cd804730697d6cc6542f07d6536f0bea95499e37d2749e0d20f725ec6b",
     ),
+    (
+        "selvedge/tests/fixtures/rules-4",
+        "9db9b3dc482545d4552a7024c8ca6d324d7483d07fd294ba51f6b14f607bfc3d",
+    ),
 ];
 
 const LONE: [Host; 1] = [["a", "one", "127.78.0.1:17000"]];
@@ -45,6 +50,12 @@ const PUBLISHERS: [Host; 4] = [
     ["b", "site-b", "127.78.2.2:17000"],
     ["c", "site-c", "127.78.2.3:17000"],
     ["d", "site-d", "127.78.2.4:17000"],
+];
+
+const ARCHIVISTS: [Host; 3] = [
+    ["a", "site-a", "127.78.4.1:17000"],
+    ["b", "site-b", "127.78.4.2:17000"],
+    ["c", "site-c", "127.78.4.3:17000"],
 ];
 
 const CHUNK_SIZES: [usize; 3] = [1, 100, 5000];
@@ -163,4 +174,42 @@ fn a_fabric_with_drops_and_forgotten_takedowns_opens_whole() {
             text.is_ok_and(|text| !text.contains("early chunk") && !text.contains("late chunk"))
         })
     });
+}
+
+/// Three peers stored 1,200 chunks with so little memory that each wrote an index of most of them.
+/// After a restart they took three calls and two datasets, and retired a version. In the end a was
+/// stopped, and b and c killed.
+#[tokio::test]
+async fn a_fabric_with_stored_indexes_and_datasets_opens_whole() {
+    let folders = ARCHIVISTS.map(|[host, ..]| fixtures().join(format!("rules-4/{host}-0")));
+    let fabric = start(&ARCHIVISTS, &folders);
+    fabric.json(r#"call list/3 append {"value":3} --key k3"#);
+    fabric.json(r#"call list/3 append {"value":4}"#);
+    assert_eq!(fabric.values("list/3"), json!([1, 2, 3, 4]));
+
+    let listed = fabric.json("dataset list")["datasets"].take();
+    let fields = ["name", "version", "kept_versions", "public", "quota_bytes"];
+    assert_eq!(
+        json!([0, 1].map(|at| fields.map(|field| &listed[at][field]))),
+        json!([["obs", 3, 2, true, null], ["private", 1, 1, false, 10_000_000]])
+    );
+    let home = fabric.home.path();
+    let fetch = |name: &str, version: u32| {
+        fabric.output(&format!("dataset fetch {name} {name}"));
+        let read = |path| fs::read_to_string(home.join(name).join(path)).unwrap();
+        assert_eq!(read("own"), format!("version {version} ").repeat(20));
+        assert_eq!(["deep/shared", "link"].map(read), [&*"shared ".repeat(100); 2]);
+    };
+    fetch("obs@2", 2);
+    fetch("obs@3", 3);
+    fetch("private@1", 3);
+    fabric.output("dataset publish obs obs@2");
+    fetch("obs@4", 2);
+
+    let credentials = ClientCredentials::load(home.join("f/read.toml")).unwrap();
+    let seeds = vec![ARCHIVISTS[0][2].parse().unwrap()];
+    let client = Client::connect(Options::new(credentials, seeds)).await.unwrap();
+    for chunk in (0..1200).map(|number| format!("chunk {number}")) {
+        assert_eq!(client.get(Hash::of(chunk.as_bytes())).await.unwrap().unwrap(), chunk);
+    }
 }

@@ -231,6 +231,26 @@ fn a_host_runs_its_peers_though_its_listing_and_its_log_have_no_room() {
 }
 
 #[test]
+fn a_host_starts_no_peer_for_a_copy_of_credentials_and_each_has_another_for_a_seed() {
+    let home = tempfile::tempdir().unwrap();
+    let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 5, host], 0))).unwrap();
+    let [address, http] = [1, 2].map(|n| free(n).local_addr().unwrap());
+    let said =
+        shell(home.path(), &format!("selvedge init --dir f --slots 64 --host a,s,{address},2"));
+    let (hosts, line) = (home.path().join("f/hosts"), said.lines().last().unwrap());
+    shell(&hosts.join("a/credentials"), "cp a-0.toml a-0-2027-01-02.toml; echo >._a-1.toml");
+    let mut host = Command::new(SELVEDGE);
+    host.current_dir(&hosts).args(line.split_whitespace().skip(1)).arg(format!("--http={http}"));
+    let _host = Peer(host.stderr(Stdio::null()).spawn().unwrap());
+    let listed = || {
+        let text = fs::read(hosts.join("a/host.json")).ok()?;
+        Some(serde_json::from_slice::<serde_json::Value>(&text).ok()?["peers"].as_array()?.len())
+    };
+    eventually("host.json", || listed().is_some());
+    assert_eq!((listed(), line.split(',').count()), (Some(2), 2));
+}
+
+#[test]
 fn status_names_the_order_that_ends_the_wait_for_a_late_host_without_an_archive() {
     let home = tempfile::tempdir().unwrap();
     let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 0, host], 0))).unwrap();

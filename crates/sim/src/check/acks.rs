@@ -4,7 +4,7 @@ use super::held_reads::HeldReads;
 use super::receipts::Receipts;
 use super::role_messages::{RoleMessage, RoleMessages};
 use super::{Checked, Promise};
-use crate::world::{Disk, Nanos};
+use crate::world::{Disk, Files, Nanos};
 use selvedge_flow::Assembly;
 use selvedge_net::PathMessage;
 use selvedge_peer::{Pos, ReplicationMessage, Step};
@@ -173,7 +173,13 @@ impl Acks {
     }
 
     /// `view` is the one that the process holds now.
-    pub fn answered(&mut self, send: &Outgoing, disk: &Disk, view: Option<&View>) -> Checked {
+    pub fn answered(
+        &mut self,
+        send: &Outgoing,
+        disk: &Disk,
+        before_damage: &[Files],
+        view: Option<&View>,
+    ) -> Checked {
         if let Some(op) = self.repeated.take() {
             let detail = format!("write {op} arrived twice, so a refusal of it proves nothing");
             return Err((Promise::RightAnswers, detail));
@@ -188,7 +194,7 @@ impl Acks {
             // What it passes on for others is not its own word.
             let is_own = frame.open().is_ok_and(|inner| inner.sender.peer == envelope.sender.peer);
             return if is_own {
-                self.answered(&Outgoing { to, lane, frame }, disk, view)
+                self.answered(&Outgoing { to, lane, frame }, disk, before_damage, view)
             } else {
                 Ok(())
             };
@@ -197,8 +203,10 @@ impl Acks {
         let is_dropped = |pin| view.is_some_and(|view| view.dropped().contains(pin));
         let unsynced = |what: String| {
             let detail = format!("it acknowledged {what}, which is not in its synced bytes");
-            if disk.rotten { Ok(()) } else { Err((Promise::Durability, detail)) }
+            Err((Promise::Durability, detail))
         };
+        let has_rotted =
+            |body: &[u8]| disk.rotten && before_damage.iter().any(|it| it.has_durably(body));
         if is_storing && envelope.protocol == Protocol::Request {
             if let Ok(Request { op, kind: RequestKind::Put { hash, .. }, .. }) = envelope.message()
             {
@@ -213,7 +221,9 @@ impl Acks {
             }
             match (self.open.remove(&(asker(send.to), op)), response) {
                 (Some(Question::Put(hash, body, pin)), Response::Stored)
-                    if !(pin.is_some_and(is_dropped) || disk.has_synced(&body)) =>
+                    if !(pin.is_some_and(is_dropped)
+                        || disk.has_synced(&body)
+                        || has_rotted(&body)) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
                 }

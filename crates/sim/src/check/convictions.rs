@@ -58,8 +58,8 @@ impl Convictions {
         before: &View,
         view: &View,
     ) -> Checked {
-        let (net, host) = (&world.shared.net, &world.shared.settings.host);
-        if !self.is_lossy && network.is_none_or(is_ordinary) && host.queue_ms.is_none() {
+        let net = &world.shared.net;
+        if !self.is_lossy && network.is_none_or(is_ordinary) {
             self.judge(before, view)?;
         }
         if world.now > self.last_fault + nanos(SETTLE) {

@@ -39,8 +39,7 @@ pub fn on_view(before: &View, view: &View) -> Checked {
     let Some((slot, kept)) = changed.filter_map(costs_a_site).min_by_key(|it| it.1) else {
         return Ok(());
     };
-    let have_room = before.members().all(|(_, member)| member.disk.space.is_none());
-    if have_room && sites_due(before).is_some_and(|due| kept < due) {
+    if sites_due(before).filter(|_| sites_due(view).is_some()).is_some_and(|due| kept < due) {
         let detail = format!("view {} moves slot {slot} into {kept} sites", view.version());
         return Err((Promise::Durability, detail));
     }

@@ -38,6 +38,8 @@ pub struct Aftermath {
     roomy: BTreeSet<NodeId>,
     pub leaving: BTreeSet<NodeId>,
     pub orders: u64,
+    /// The peers whose removals the operator repeats, and when each was last given.
+    pub removals: BTreeMap<NodeId, Nanos>,
     /// Peers whose machines have gone to sleep since they last resumed.
     pub sleepers: BTreeSet<NodeId>,
 }
@@ -85,7 +87,7 @@ impl Runner<'_> {
             }
             Action::Corrupt { peer, amount } => self.corrupt(peer as NodeId, amount),
             Action::LoseFiles { peer, ppm } => {
-                self.checkers.chunks.damaged.push(peer as NodeId);
+                self.note_damage(peer as NodeId);
                 self.aftermath.replaced.remove(&(peer as NodeId));
                 self.world.with(peer as NodeId, |node, local, _| {
                     node.disk.lose_files(&mut local.rng, ppm, node.process.is_some());
@@ -175,8 +177,8 @@ impl Runner<'_> {
         if disk != Disk::Kept {
             let copy = self.aftermath.copies.get(&id).filter(|_| disk == Disk::Old);
             let files = copy.cloned().unwrap_or_default();
+            self.note_damage(id);
             self.world.with(id, |node, _, _| node.disk.files = files);
-            self.checkers.chunks.damaged.push(id);
             self.aftermath.replaced.insert(id, None);
         }
         self.aftermath.restarted.insert(id);
@@ -294,8 +296,14 @@ impl Runner<'_> {
         });
     }
 
-    fn corrupt(&mut self, id: NodeId, amount: Amount) {
+    /// Call it just before a disk loses what it has synced.
+    fn note_damage(&mut self, id: NodeId) {
         self.checkers.chunks.damaged.push(id);
+        self.world.with(id, |node, _, _| node.before_damage.push(node.disk.files.clone()));
+    }
+
+    fn corrupt(&mut self, id: NodeId, amount: Amount) {
+        self.note_damage(id);
         self.world.with(id, |node, local, _| {
             node.disk.rotten = true;
             node.disk.files.rot(&mut local.rng, |blocks| match amount {

@@ -34,6 +34,7 @@ fn waits_for(status: &Status, name: &str) -> bool {
 
 impl Runner<'_> {
     pub(super) fn operate(&mut self) {
+        self.repeat_removals();
         let world = &self.world;
         let Some(operator) = self.operator.as_mut().filter(|it| it.next_look <= world.now) else {
             return;
@@ -48,6 +49,18 @@ impl Runner<'_> {
         if is_stuck && !unaided().is_whole(self.checkers.chain.newest()) {
             self.trace.announce(world.now, format!("the operator declares {name} lost"));
             self.order(lost, &Order::DeclareLost(peer_name(lost as usize)));
+        }
+    }
+
+    fn repeat_removals(&mut self) {
+        let now = self.world.now;
+        let timed_out =
+            self.aftermath.removals.extract_if(.., |_, given| *given + 2 * TIMEOUT <= now);
+        for (node, _) in Vec::from_iter(timed_out) {
+            let order = Order::Remove(peer_name(node as usize));
+            if self.checkers.chain.newest().has_order(&order) == Ok(false) {
+                self.order(node, &order);
+            }
         }
     }
 
@@ -83,6 +96,9 @@ impl Runner<'_> {
     }
 
     pub(super) fn order(&mut self, about: NodeId, order: &Order) {
+        if self.world.shared.settings.repeats_removals && matches!(order, Order::Remove(_)) {
+            self.aftermath.removals.insert(about, self.world.now);
+        }
         let runs = |&peer: &NodeId| peer != about && self.world.node(peer).process.is_some();
         let peers: Vec<_> =
             (0..self.world.shared.net.peers).filter(runs).take(PEERS_TOLD).collect();

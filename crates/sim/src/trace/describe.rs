@@ -149,7 +149,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Moved(address) => format!("moved to {address}"),
         Input::Seeds(_) => "new seeds".into(),
         Input::FirstJoiner(name) => format!("credentials that let {name} join"),
-        Input::Restored(_) => "a restored folder".into(),
+        Input::Restored { .. } => "a restored folder".into(),
     }
 }
 

@@ -42,6 +42,8 @@ pub struct Disk {
     pub failing_reads: u64,
     /// The files that the process has appended to, and so still has open if they are deleted.
     opened: BTreeSet<SmolStr>,
+    /// Those that had bytes when a sync failed, so that every later one fails too.
+    poisoned: BTreeSet<SmolStr>,
     /// The files that were deleted under the process, and those that it has yet to hear of.
     vanished: Files,
     unreported: Vec<SmolStr>,
@@ -208,7 +210,7 @@ impl Disk {
                 unfinished.push(op);
             }
         }
-        (self.opened, self.vanished, self.unreported) = Default::default();
+        (self.opened, self.poisoned, self.vanished, self.unreported) = Default::default();
     }
 
     fn apply(
@@ -237,9 +239,9 @@ impl Disk {
             DiskOp::Read { .. } | DiskOp::ReadUncached { .. } => return Err(DiskError::NotFound),
             DiskOp::Append { file, .. }
                 if self.opened.contains(&file) && !files.contains_key(&file) => {}
-            DiskOp::Append { file, parts, sync } => {
-                self.opened.insert(file.clone());
-                let file = files.entry(file).or_default();
+            DiskOp::Append { file: name, parts, sync } => {
+                self.opened.insert(name.clone());
+                let file = files.entry(name.clone()).or_default();
                 let before = file.len();
                 for part in parts {
                     file.append(part, area == Area::Chunks);
@@ -253,7 +255,9 @@ impl Disk {
                     file.truncate(before + free);
                     return Err(DiskError::Full);
                 }
-                if sync && self.failing > 0 && rng.below(1_000_000) < self.failing {
+                let mut fails = || self.failing > 0 && rng.below(1_000_000) < self.failing;
+                if sync && (fails() || self.poisoned.contains(&name)) {
+                    self.poisoned.extend((before + added > 0).then_some(name));
                     file.fail_sync();
                     return Err(DiskError::Failed("the sync failed: input/output error".into()));
                 }
@@ -267,6 +271,7 @@ impl Disk {
             DiskOp::Remove { file } => {
                 files.remove(&file);
                 self.opened.remove(&file);
+                self.poisoned.remove(&file);
             }
         }
         Ok(DiskReply::Done)

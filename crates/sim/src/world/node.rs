@@ -9,7 +9,7 @@ use super::links::{Wire, wire_size};
 use super::mailer::Happening;
 use super::process::{Machine, Process};
 use super::site::{Local, Seen};
-use super::{Shared, datagrams, panics, probes};
+use super::{Files, Shared, datagrams, panics, probes};
 use crate::check::Promise;
 use selvedge_net::transport::Quality;
 use selvedge_peer::{Input, Peer, Pressure};
@@ -40,6 +40,8 @@ pub struct Node {
     pub boot: u32,
     pub clock: Clock,
     pub disk: Disk,
+    /// What that disk held just before each time that it was damaged or replaced.
+    pub before_damage: Vec<Files>,
     /// It outlasts a process, but not a loss of power.
     pub boot_record: Vec<u8>,
     /// Its host's place among those of its site.
@@ -66,12 +68,13 @@ impl Local {
 
 impl Node {
     pub fn new(id: NodeId, clock: Clock, hardware: usize) -> Node {
-        let (disk, boot_record, process) = Default::default();
+        let (disk, before_damage, boot_record, process) = Default::default();
         Node {
             id,
             boot: 0,
             clock,
             disk,
+            before_damage,
             boot_record,
             hardware,
             process,
@@ -475,7 +478,9 @@ impl Node {
         }
         for send in out.frames() {
             let view = process.machine.view().map(|view| &**view);
-            if let Err((promise, detail)) = process.acks.answered(send, &self.disk, view) {
+            if let Err((promise, detail)) =
+                process.acks.answered(send, &self.disk, &self.before_damage, view)
+            {
                 local.see(id, Seen::Broken(promise, detail));
             }
             for (op, epoch, progress) in process.acks.progress.drain(..) {

@@ -2,8 +2,9 @@
 
 use crate::support::each_seed;
 use selvedge_dataset::{Catalog, Cuts, Datasets, Files, Options};
-use selvedge_role::{Flow, Registry, Result, role, stored};
+use selvedge_role::{Context, Flow, Map, Registry, Result, role, stored};
 use selvedge_sim::{Scenario, Simulator, User, Verdict, Workload};
+use selvedge_types::operation::{Operation, Order};
 use selvedge_types::{Duration, Rng};
 
 fn noise(seed: u64, bytes: usize) -> Vec<u8> {
@@ -33,6 +34,16 @@ struct Mirror {}
 
 #[role(kind = "mirror", crate = selvedge_role)]
 impl Mirror {
+    pub async fn note(flow: Flow<'_, Self>) -> Result {
+        Datasets(flow).publish("notes", one_file(Cuts::TINY, vec![1]), Options::default()).await?;
+        Ok(())
+    }
+
+    pub fn hoard(&mut self, cx: &mut Context) {
+        let key = cx.rng().u64();
+        Map::<u64, String>::new("hoard").insert(cx, &key, &"x".repeat(5000));
+    }
+
     pub async fn reverse(flow: Flow<'_, Self>) -> Result {
         let mut bytes = Datasets(flow).read_all(&"source/data".parse()?).await?;
         bytes.reverse();
@@ -116,4 +127,77 @@ fn a_full_fabric_frees_a_retired_version() {
         duration = '1s'
         fabric = { peers = 3, sites = 3, roles = 1, slots = 8, sizes = ['24MiB'] }";
     assert_passes(Filling, scenario);
+}
+
+/// Fills the fabric with small folders and then with a role, and retires the first version.
+struct Crowding;
+
+impl Workload for Crowding {
+    type Record = ();
+
+    async fn run(&self, _: User) -> Verdict {
+        Ok(())
+    }
+
+    async fn check(&self, user: User, _: Vec<()>) -> Verdict {
+        let (datasets, mut last) = (user.datasets(), 1);
+        let large = |seed, bytes| one_file(Cuts::STANDARD, noise(seed, bytes));
+        let small = |version: u64| {
+            let mut files = Files::cut(Cuts::STANDARD);
+            for folder in 0..1000 {
+                files.file(format!("{folder}/data"), noise(version << 20 | folder, 400)).unwrap();
+            }
+            files
+        };
+        datasets.publish("obs", large(0, 3 << 20), Options::default()).await?;
+        while datasets.publish("obs", small(last + 1), Options::default()).await.is_ok() {
+            last += 1;
+        }
+        while user.call(Mirror::at(0).hoard()).await.is_ok() {}
+        datasets.retire("obs", 1).await?;
+        datasets.free().await?;
+        user.sleep(Duration::from_secs(180)).await;
+        user.call(Mirror::at(0).hoard()).await?;
+        datasets.publish("obs", large(1, 1 << 19), Options::default()).await?;
+        for version in 2..=last {
+            let read = datasets.read_all(&format!("obs@{version}/7/data").parse()?).await?;
+            assert!(read == noise(version << 20 | 7, 400));
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_fabric_that_small_folders_and_a_role_have_filled_frees_a_retired_version() {
+    let scenario = "name = 'crowded'
+        duration = '1s'
+        fabric = { peers = 3, sites = 3, roles = 1, slots = 8, sizes = ['12MiB'] }";
+    assert_passes(Crowding, scenario);
+}
+
+struct Unpinned;
+
+impl Workload for Unpinned {
+    type Record = ();
+
+    async fn run(&self, _: User) -> Verdict {
+        Ok(())
+    }
+
+    async fn check(&self, user: User, _: Vec<()>) -> Verdict {
+        let pin = user.call(Catalog::of("notes").begin("notes".into())).await?.pin;
+        user.execute(Operation::Order(Order::DropPin { pin, fence: None })).await.unwrap();
+        user.sleep(Duration::from_secs(3)).await;
+        assert!(user.call(Mirror::at(0).note()).await.is_err());
+        user.sleep(Duration::from_secs(3)).await;
+        Ok(user.call(Mirror::at(0).note()).await?)
+    }
+}
+
+#[test]
+fn a_role_publishes_again_after_its_catalogs_pin_was_dropped() {
+    let scenario = "name = 'unpinned'
+        duration = '1s'
+        fabric = { peers = 3, sites = 3, roles = 1, slots = 8 }";
+    assert_passes(Unpinned, scenario);
 }

@@ -24,3 +24,15 @@ fn reads_are_served_beside_four_dead_peers_of_nine_under_a_drawn_tuning() {
 fn known_issue_repair_and_reads_crawl_over_lossy_tcp_under_a_drawn_tuning() {
     assert_ok(include_str!("drawn/lossy-tcp.toml"), 6608849);
 }
+
+#[test]
+#[should_panic(expected = ", and the newest is")]
+fn known_issue_a_saturated_machine_takes_over_a_minute_to_mark_its_dead_down() {
+    let text = include_str!("../../../../scenarios/regressions/upkeep-feeds-an-overload.toml");
+    let mut scenario = Scenario::parse(text).unwrap();
+    scenario.faults.retain(|fault| fault.kind != selvedge_scenario::FaultKind::Remove);
+    crate::support::each_seed(1..100, |seed| {
+        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+        assert!(!report.to_string().contains("holds view"), "{report}");
+    });
+}

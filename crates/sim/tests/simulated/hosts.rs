@@ -119,10 +119,11 @@ fn misses_go_round_the_cache_only_while_its_site_is_short_of_cpu() {
         let log = String::from_utf8(log).unwrap();
         let load = log.split("stage: ").find(|stage| stage.starts_with("load")).unwrap();
         assert_eq!(all.served + load.matches("router-window-refuses").count() as u64, all.sent);
-        assert!(all.served * 3 > all.sent, "only {} of {} were served", all.served, all.sent);
+        assert!(all.served * 2 > all.sent, "only {} of {} were served", all.served, all.sent);
         (marks.contains_key("router-spares-busy-cache"), refused.is_some())
     };
     assert!(on(60_000).0 && on(1000) == (false, false));
+    assert!(!on(40_000).1, "hosts that can carry the load refused some of it");
 }
 
 #[test]
@@ -185,6 +186,6 @@ fn roles_on_a_saturated_machine_get_owners_in_time() {
     // The time varies twofold from seed to seed.
     crate::support::each_seed(1..9, |seed| {
         let report = run_seed(&scenario, seed, 1).report;
-        assert!(report.longest_role_gap_ms <= 30_000.0, "seed {seed}: {report}");
+        assert!(report.longest_role_gap_ms <= 22_000.0, "seed {seed}: {report}");
     });
 }

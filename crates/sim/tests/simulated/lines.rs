@@ -4,6 +4,7 @@ use crate::support::each_seed;
 use rayon::prelude::*;
 use selvedge_role::Registry;
 use selvedge_sim::{Run, Scenario, Simulator};
+use std::ops::RangeInclusive;
 
 fn run(text: &str) -> Run {
     run_seed(text, 1)
@@ -39,11 +40,11 @@ fn a_line_that_is_offered_twice_its_speed_stays_useful_and_refuses_the_rest_earl
 /// The share of its line that a wiped site's repair takes, on each of many seeds.
 /// It varies twofold between them.
 fn shares_of_repair(network: &str) -> Vec<f64> {
-    shares_of_repair_by(3, network, 32)
+    shares_of_repair_by(3, network, 1..=32)
 }
 
-/// The same with so many `peers` in the three sites, on so many `seeds`.
-fn shares_of_repair_by(peers: u32, network: &str, seeds: u64) -> Vec<f64> {
+/// The same with so many `peers` in the three sites, on these `seeds`.
+fn shares_of_repair_by(peers: u32, network: &str, seeds: RangeInclusive<u64>) -> Vec<f64> {
     let text = format!(
         "name = 'x'
         duration = '2s'
@@ -61,7 +62,7 @@ fn shares_of_repair_by(peers: u32, network: &str, seeds: u64) -> Vec<f64> {
         let Run { report, load_began_s, .. } = run_seed(&text, seed);
         f64::from(80 << 23) / 20e6 / (report.simulated_s.unwrap() - load_began_s)
     };
-    (1..=seeds).into_par_iter().map(share).collect()
+    seeds.into_par_iter().map(share).collect()
 }
 
 /// The run's own reading back shares the line, and takes about a quarter of that time.
@@ -79,8 +80,18 @@ fn repair_yields_to_a_download_that_came_first_and_not_to_jitter() {
 /// With a least rate each, they would take a third of this line.
 #[test]
 fn eight_peers_behind_one_line_yield_to_a_download() {
-    let shares = shares_of_repair_by(24, "site = [{ sites = [0], download = true }]", 3);
+    let shares = shares_of_repair_by(24, "site = [{ sites = [0], download = true }]", 1..=3);
     assert!(shares.iter().sum::<f64>() / 3.0 < 0.25, "repair crowded the download: {shares:?}");
+}
+
+#[test]
+#[should_panic(expected = "one run crowded the download")]
+fn known_issue_eight_peers_behind_one_line_take_over_a_quarter_of_it_on_some_seeds() {
+    each_seed(1..=64, |seed| {
+        let share =
+            shares_of_repair_by(24, "site = [{ sites = [0], download = true }]", seed..=seed)[0];
+        assert!(share < 0.25, "one run crowded the download: {share} on seed {seed}");
+    });
 }
 
 /// The steady path is as long as the other is at its worst.

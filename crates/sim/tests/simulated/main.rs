@@ -21,6 +21,7 @@ mod replay;
 mod sizes;
 mod sleep;
 mod spinning;
+mod strain;
 mod support;
 mod sweeps;
 mod takedowns;

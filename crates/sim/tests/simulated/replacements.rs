@@ -106,23 +106,36 @@ fn a_survivor_that_has_found_rot_stands_for_nobody() {
 }
 
 /// The role takes 32 s on the line, which is longer than the least time to settle.
-/// With three sites the slow cards would be measured, and the role could move for that too.
-#[test]
-fn a_peer_that_returns_takes_a_large_role_back_only_once_it_has_it() {
-    let handbacks = (0..3).filter(|peer| {
+/// Gives how often an owner began, for each peer that may be the one wiped.
+fn owners_of_a_large_role(sites: u32) -> [u64; 3] {
+    [0, 1, 2].map(|peer| {
         let text = format!(
             "name = 'x'
             duration = '120s'
-            fabric = {{ peers = 3, sites = 2, roles = 0, slots = 4, wan_rtt = '40ms' }}
+            fabric = {{ peers = 3, sites = {sites}, roles = 0, slots = 4, wan_rtt = '40ms' }}
             fault = [{{ at = '1s', kind = 'wipe', who = 'peer:{peer}', lasts = '1s' }}]
             sim = {{ hoard_kb = 4000, hoard_kb_s = 10, hoard_keeps_up = true, host = {{ card_mbit_s = 1 }} }}"
         );
         let scenario = Scenario::parse(&text).unwrap();
         let Run { report, marks, .. } = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap();
         assert!(report.ok && !marks.contains_key("owner-yields-to-sound-copy"), "{report}");
-        marks["owner-seals"] == 3
-    });
-    assert_eq!(handbacks.count(), 1);
+        marks["owner-seals"]
+    })
+}
+
+#[test]
+fn a_peer_that_returns_takes_a_large_role_back_only_once_it_has_it() {
+    assert_eq!(owners_of_a_large_role(2).iter().filter(|&&owners| owners == 3).count(), 1);
+}
+
+/// Three sites measure their lines. These are alike, so only the wiped owner's role need move.
+#[test]
+#[should_panic(expected = "the role moves between equal lines")]
+fn known_issue_measuring_equal_lines_moves_a_large_role() {
+    let mut owners = owners_of_a_large_role(3);
+    owners.sort();
+    assert!(owners[2] >= 3, "the role was not taken back: {owners:?}");
+    assert!(owners[1] < 3 && owners[2] == 3, "the role moves between equal lines: {owners:?}");
 }
 
 #[test]

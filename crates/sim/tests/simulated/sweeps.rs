@@ -127,3 +127,33 @@ fn a_wrong_key_in_the_sim_table_is_named() {
         assert!(error.to_string().contains(cause), "{error}");
     }
 }
+
+/// A returning holder that has just the survivor's names hears it, and the stand-ins then catch up
+/// from that one. In about one run of eight it has taken their names first, and nobody ever does.
+#[test]
+#[should_panic(expected = "nobody has heard the dead survivor")]
+fn known_issue_a_refilled_slot_waits_for_a_survivor_that_cannot_list_its_names() {
+    let scenario = "
+        name = 'only-a-returning-holder-hears-the-survivor'
+        duration = '20000ms'
+        fabric = { peers = 6, sites = 1, roles = 1, slots = 16, grace = '2s' }
+        load = { rate = 17, preload_chunks = 0, read_recent = 0.9, mix = { chunk_put = 4, chunk_get = 4, role_read = 1, role_write = 0 }, chunk_sizes = { 600B = 1 } }
+        fault = [
+            { at = '4770ms', kind = 'freeze', who = 'peer:0', lasts = '4013ms' },
+            { at = '4770ms', kind = 'pause', who = 'owner:hottest', lasts = '9755ms' },
+            { at = '4809ms', kind = 'pause', who = 'marked', lasts = '8733ms', on_mark = 'replica-installs-image' },
+            { at = '9983ms', kind = 'kill', who = 'peer:1', lasts = '12120ms' },
+            { at = '12286ms', kind = 'full_disk', who = 'peer:4', lasts = '6471ms' },
+            { at = '12683ms', kind = 'dead_disk', who = 'peer:5' },
+        ]
+        sim = { seed = 750773167, operator = true, misses = 0, tuning = 1977868633, rare = 292512876, couriers = 2, flaky_reads = true }
+    ";
+    for seed in 750773167..750773367 {
+        let report = stock().run(&Scenario::parse(scenario).unwrap(), seed).unwrap().report;
+        if let Some(violation) = report.violations.first() {
+            let says = |words| violation.detail.contains(words);
+            assert!(says("has not caught up") && says("\"peer-5\""), "seed {seed}: {report}");
+            panic!("nobody has heard the dead survivor");
+        }
+    }
+}

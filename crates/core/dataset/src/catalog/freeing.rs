@@ -1,17 +1,14 @@
 //! Frees space: makes a new pin, carries every kept version to it, and drops the old one.
 //!
-//! The walk's stack is in the role's state, and each step is one turn, so any owner goes on with it.
+//! An [`Audit`](crate::Audit) carries one dataset at a time. The role only notes which have
+//! arrived, so a walk needs a few kilobytes of it however much is kept, and runs in a full fabric.
 
-use super::Catalog;
-use super::records::{BY_PIN, Batch, DRAFTS, OPENED, TO_CARRY, VERSIONS};
-use crate::page::{self, Child};
-use alloc::{collections::BTreeSet, format, vec::Vec};
-use selvedge_role::{Context, Error, Flow, Kept, Result, stored};
-use selvedge_types::{Duration, Hash, PinId};
-
-/// The most pages and pieces in one batch. Pages pass through the role's log, and pieces don't.
-const PAGES: usize = 4;
-const PIECES: usize = 64;
+use super::records::{BY_PIN, DATASETS, DRAFTS, VERSIONS};
+use super::{Catalog, former};
+use crate::audit::{Fault, Finding, Scope};
+use alloc::{format, string::String, vec::Vec};
+use selvedge_role::{Context, Flow, Result, reject, stored};
+use selvedge_types::{Duration, PinId};
 
 /// A walk takes work for all that is live. So it waits this long for each byte of that to a dead one,
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -22,18 +19,23 @@ const LATEST: Duration = Duration::from_secs(24 * 3600);
 /// The wait after a step that failed.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// How many opened pages one turn forgets.
-const FORGOTTEN: usize = 4096;
+/// A full role remembers each request for a walk, so it takes only one in this long.
+const ASKED_MS: u64 = 5000;
+
+/// How many versions one turn records as carried.
+const ARRIVALS: usize = 128;
 
 #[stored(crate = selvedge_role)]
 enum Next {
     Nothing,
     MakePin(u64),
-    Carry(PinId, u64, Batch),
+    /// Counts a dataset's versions up to this one, and may carry them to a pin.
+    Audit(String, u64, Option<PinId>),
 }
 
-fn slot_of(page: &Hash) -> u16 {
-    u16::from_be_bytes([page.0[0], page.0[1]])
+pub(super) async fn audit(flow: Flow<'_, Catalog>, scope: &Scope) -> Result<Finding> {
+    let found = flow.audit(postcard::to_allocvec(scope).map_err(reject)?.into()).await?;
+    postcard::from_bytes(&found).map_err(reject)
 }
 
 /// Makes the pin that follows the catalog's first `had`, unless another call does.
@@ -45,116 +47,51 @@ pub(super) async fn make_pin(flow: Flow<'_, Catalog>, had: u64) -> Result {
             assert!(!me.old.contains(&pin), "the current pin is never dropped");
             (me.pins, me.dead, me.wants_pin) = (had + 1, 0, false);
             // What was carried so far went to a pin that is now old.
-            me.moving.clear();
+            me.carried = None;
+            me.is_recounted |= had == 0;
             cx.cancel_timer("free");
         }
         Ok(())
     })
 }
 
-/// Takes one step of the walk. It holds no chunk itself, so a full role can't fail its last turn.
-pub(super) async fn step(flow: Flow<'_, Catalog>) -> Result {
+/// Takes one step of a walk, or counts one dataset.
+pub(super) async fn advance(flow: Flow<'_, Catalog>) -> Result {
     let done = match flow.step("plan", Catalog::plan)? {
         Next::Nothing => return Ok(()),
         Next::MakePin(had) => make_pin(flow, had).await,
-        Next::Carry(pin, place, batch) => {
-            flow.call(Catalog::at(flow.name()).carry(pin, place, batch)).await
+        Next::Audit(name, last, carry) => {
+            let scope = Scope { name, after: 0, last, carry, new: None };
+            let found = audit(flow, &scope).await;
+            flow.step("audited", |me, cx| me.on_audited(cx, scope, found?))
         }
     };
     flow.step("end", |me, cx| {
-        me.is_stepping = false;
+        me.is_advancing = false;
         me.go_on(cx, if done.is_ok() { Duration::ZERO } else { RETRY });
-        if matches!(done, Err(Error::TooLarge(_))) { make_room(cx) } else { Ok(()) }
+        Ok(())
     })
-}
-
-/// Pins the batch at `place` on the stack, and replaces it with what its pages name.
-pub(super) async fn carry(flow: Flow<'_, Catalog>, pin: PinId, place: u64, batch: Batch) -> Result {
-    let chunks = batch.pages.iter().chain(&batch.pieces);
-    let keeps: Vec<_> = chunks.map(|&hash| (hash, flow.keep(pin, hash))).collect();
-    let reads: Vec<_> = batch.pages.iter().map(|&hash| flow.get(hash)).collect();
-    let (mut is_whole, mut children) = (true, Vec::new());
-    for (hash, kept) in keeps {
-        match kept.await {
-            Ok(Kept::Stored) => {}
-            Ok(Kept::TakenDown) => is_whole = false,
-            Ok(Kept::NeedsBody) => match flow.get(hash).await? {
-                Some(body) => drop(flow.put_pinned(pin, body).await?),
-                None => is_whole = false,
-            },
-            Err(Error::Rejected(_)) => {
-                return flow.step("dropped", |me, cx| {
-                    me.replace_pin(cx, pin);
-                    Ok(())
-                });
-            }
-            Err(error) => return Err(error),
-        }
-    }
-    for read in reads {
-        let named = read.await?.and_then(|chunk| page::children(&chunk));
-        is_whole &= named.is_some();
-        children.extend(named.unwrap_or_default());
-    }
-    flow.step("carried", |me, cx| {
-        assert_eq!(me.pin, Some(pin), "the pin changes only between steps");
-        me.met_hole |= !is_whole;
-        TO_CARRY.remove(cx, &place);
-        batch.pages.iter().for_each(|page| OPENED.insert(cx, &slot_of(page), &(pin, *page)));
-        push(cx, pin, &children)
-    })
-}
-
-/// Puts chunks on the stack, but for pages whose children have been on it.
-fn push(cx: &mut Context, pin: PinId, chunks: &[Child]) -> Result {
-    let (mut pages, mut pieces) = (BTreeSet::new(), BTreeSet::new());
-    for &Child { hash, is_piece } in chunks {
-        if is_piece {
-            pieces.insert(hash);
-        } else if OPENED.get(cx, &slot_of(&hash))? != Some((pin, hash)) {
-            pages.insert(hash);
-        }
-    }
-    let take =
-        |from: &mut BTreeSet<Hash>, most| (0..most).map_while(|_| from.pop_first()).collect();
-    while !pages.is_empty() || !pieces.is_empty() {
-        stack(cx, &Batch { pages: take(&mut pages, PAGES), pieces: take(&mut pieces, PIECES) })?;
-    }
-    Ok(())
-}
-
-fn stack(cx: &mut Context, batch: &Batch) -> Result {
-    let place = TO_CARRY.last_key(cx)?.map_or(0, |last| last + 1);
-    TO_CARRY.insert(cx, &place, batch);
-    Ok(())
-}
-
-/// Has the next step need less of a role that can't grow.
-fn make_room(cx: &mut Context) -> Result {
-    if let Some((place, mut batch)) = TO_CARRY.last(cx)?.filter(|(_, it)| it.pages.len() > 1) {
-        let pages = batch.pages.split_off(batch.pages.len() / 2);
-        TO_CARRY.insert(cx, &place, &batch);
-        stack(cx, &Batch { pages, pieces: Vec::new() })?;
-    }
-    forget_opened(cx).map(drop)
-}
-
-/// Says whether there was anything to forget.
-fn forget_opened(cx: &mut Context) -> Result<bool> {
-    let some: Vec<_> = OPENED.iter(cx).take(FORGOTTEN).collect::<Result<_>>()?;
-    some.iter().for_each(|(slot, _)| _ = OPENED.remove(cx, slot));
-    Ok(!some.is_empty())
 }
 
 impl Catalog {
     /// Has a walk begin in time, now that about `bytes` more are of no use.
     pub(super) fn note_dead(&mut self, cx: &mut Context, bytes: u64) {
+        cx.use_reserve();
         self.dead = self.dead.saturating_add(bytes);
         let ratio = self.live.checked_div(self.dead).and_then(|it| u32::try_from(it).ok());
         let wait = ratio.map_or(LATEST, |ratio| (PATIENCE * ratio).clamp(SOONEST, LATEST));
         if cx.timer("free").is_none_or(|due| due > cx.now_ms() + wait.as_millis() as u64) {
-            cx.set_timer("free", wait, Catalog::at(cx.name()).free_now());
+            cx.set_timer("free", wait, Catalog::at(cx.name()).free_when_due());
         }
+    }
+
+    /// Takes a caller's request for a walk.
+    pub(super) fn on_asked(&mut self, cx: &mut Context) {
+        if cx.now_ms().abs_diff(self.asked_ms) >= ASKED_MS {
+            self.asked_ms = cx.now_ms();
+            cx.use_reserve();
+        }
+        self.ask_for_walk(cx);
     }
 
     pub(super) fn ask_for_walk(&mut self, cx: &mut Context) {
@@ -163,74 +100,73 @@ impl Catalog {
             self.go_on(cx, Duration::ZERO);
         } else {
             // To begin again would keep a busy catalog from ever dropping a pin.
-            cx.set_timer("free", SOONEST, Catalog::at(cx.name()).free_now());
+            cx.set_timer("free", SOONEST, Catalog::at(cx.name()).free_when_due());
         }
     }
 
-    /// Has the walk take its next step, if one is under way.
+    /// Has the next step taken, if there is a walk or a count to do.
     pub(super) fn go_on(&self, cx: &mut Context, wait: Duration) {
-        if self.is_freeing() && !self.is_stepping {
-            cx.set_timer("step", wait, Catalog::at(cx.name()).step());
+        if (self.is_freeing() || self.has_uncounted(cx)) && !self.is_advancing {
+            cx.set_timer("step", wait, Catalog::at(cx.name()).advance());
         }
     }
 
     fn plan(&mut self, cx: &mut Context) -> Result<Next> {
-        let Some(pin) = self.pin.filter(|_| self.is_freeing() && !self.is_stepping) else {
-            return Ok(Next::Nothing);
-        };
-        if self.wants_pin {
-            self.is_stepping = true;
-            return Ok(Next::MakePin(self.pins));
-        }
-        if TO_CARRY.last_key(cx)?.is_none() {
-            // A later version may have filled the hole under an old pin, so it skips no page.
-            self.met_hole = self.met_hole && forget_opened(cx)?;
-            if self.met_hole {
-                self.go_on(cx, Duration::ZERO);
-                return Ok(Next::Nothing);
-            }
-            self.take_next_versions(cx, pin)?;
-        }
-        if let Some((place, batch)) = TO_CARRY.last(cx)? {
-            self.is_stepping = true;
-            return Ok(Next::Carry(pin, place, batch));
-        }
-        if !self.moving.is_empty() {
+        cx.use_reserve();
+        let Some(pin) = self.pin.filter(|_| !self.is_advancing) else { return Ok(Next::Nothing) };
+        if former::forget_walk(cx)? || self.note_arrivals(cx, pin)? {
             self.go_on(cx, Duration::ZERO);
-        } else if DRAFTS.iter(cx).all(|draft| draft.is_ok_and(|(_, needs)| needs == pin)) {
-            // Otherwise the end of that draft brings the next step.
-            match forget_opened(cx)? {
-                true => self.go_on(cx, Duration::ZERO),
-                false => self.drop_old_pins(cx),
-            }
+            return Ok(Next::Nothing);
         }
-        Ok(Next::Nothing)
+        let behind = self.old.iter().flat_map(|old| BY_PIN.under(cx, &old.0)).next().transpose()?;
+        let (name, carry) = match behind {
+            _ if self.wants_pin => {
+                self.is_advancing = true;
+                return Ok(Next::MakePin(self.pins));
+            }
+            Some(((_, (name, _)), ())) => (name, Some(pin)),
+            None => {
+                // Otherwise the end of that draft brings the next step.
+                if DRAFTS.iter(cx).all(|draft| draft.is_ok_and(|(_, needs)| needs == pin)) {
+                    self.old.drain(..).for_each(|old| cx.drop_pin(old));
+                }
+                let Some(name) = self.next_uncounted(cx)? else { return Ok(Next::Nothing) };
+                (name, None)
+            }
+        };
+        self.is_advancing = true;
+        let last = DATASETS.get(cx, &name)?.map_or(0, |it| it.last);
+        Ok(Next::Audit(name, last, carry))
     }
 
-    /// Records that the versions that were moving have arrived, and starts on some more.
-    fn take_next_versions(&mut self, cx: &mut Context, pin: PinId) -> Result {
-        for key in core::mem::take(&mut self.moving) {
-            if let Some(mut held) = VERSIONS.get(cx, &key)? {
-                BY_PIN.remove(cx, &(held.pin.0, key.clone()));
-                held.pin = pin;
-                VERSIONS.insert(cx, &key, &held);
-                BY_PIN.insert(cx, &(pin.0, key), &());
+    fn on_audited(&mut self, cx: &mut Context, scope: Scope, found: Finding) -> Result {
+        match found {
+            Ok(count) => {
+                self.take_count(cx, &scope, &count, None)?;
+                if scope.carry == self.pin {
+                    self.carried = Some((scope.name, scope.last));
+                }
             }
+            Err(Fault::Dropped(_)) => self.wants_pin |= scope.carry == self.pin,
+            Err(Fault::Broken(cause) | Fault::Unheard(cause)) => return Err(reject(cause)),
         }
-        let mut roots = Vec::new();
-        for entry in self.old.iter().flat_map(|old| BY_PIN.under(cx, &old.0)).take(4 * PAGES) {
-            let ((_, key), ()) = entry?;
-            let held = VERSIONS.get(cx, &key)?.expect("only kept versions are listed by pin");
-            roots.push(Child { hash: held.version.root.hash, is_piece: false });
-            self.moving.push(key);
-        }
-        push(cx, pin, &roots)
+        Ok(())
     }
 
-    fn drop_old_pins(&mut self, cx: &mut Context) {
-        for old in self.old.drain(..) {
-            assert!(BY_PIN.under(cx, &old.0).next().is_none(), "no version needs a dropped pin");
-            cx.drop_pin(old);
+    /// Records that some of the versions that have been carried have `pin`, and says whether any did.
+    fn note_arrivals(&mut self, cx: &mut Context, pin: PinId) -> Result<bool> {
+        let Some((name, last)) = &self.carried else { return Ok(false) };
+        let under = |old: &PinId| (old.0, (name.clone(), 0))..=(old.0, (name.clone(), *last));
+        let arrived = self.old.iter().flat_map(|old| BY_PIN.range(cx, under(old)));
+        let arrived: Vec<_> = arrived.take(ARRIVALS).collect::<Result<_>>()?;
+        for (listed @ (_, key), ()) in &arrived {
+            let mut held = VERSIONS.get(cx, key)?.expect("only kept versions are listed by pin");
+            held.pin = pin;
+            VERSIONS.insert(cx, key, &held);
+            BY_PIN.remove(cx, listed);
+            BY_PIN.insert(cx, &(pin.0, key.clone()), &());
         }
+        self.carried.take_if(|_| arrived.len() < ARRIVALS);
+        Ok(!arrived.is_empty())
     }
 }

@@ -1,17 +1,24 @@
 //! The role that has datasets' versions, and the pin that keeps their chunks.
 //!
 //! **Every chunk of a kept version has a pin that the catalog has not dropped.** A version records
-//! the pin that all its chunks have, those that were not sent included. A commit is refused
+//! the pin that all its chunks have, as their holders say at its commit. A commit is refused
 //! once that pin is dropped, and no pin is dropped while a version records it.
 
+mod basis;
+mod committing;
+mod counting;
+mod former;
 mod freeing;
 mod records;
 mod versions;
 
+pub use basis::{Basis, OUTDATED};
+pub(crate) use committing::TRY_AGAIN;
 pub use records::{Base, Commit, Dataset, Draft, Settings, Version};
 
 use alloc::{format, string::String, vec::Vec};
-use records::{Batch, CUT_SHORT, DATASETS, DRAFTS, VERSIONS};
+use former::Batch;
+use records::{CUT_SHORT, DATASETS, DRAFTS, PROVEN, VERSIONS};
 use selvedge_role::{Context, Flow, Result, ensure, reject, role, stored};
 use selvedge_types::{Duration, Hash, PinId};
 
@@ -40,15 +47,22 @@ pub struct Catalog {
     live: u64,
     /// About how many bytes under `pin` no version needs.
     dead: u64,
-    /// The versions that are under `pin` once the walk's stack is empty.
-    moving: Vec<(String, u64)>,
+    /// A dataset whose versions up to this one have `pin`, though their records may not say so yet.
+    #[serde(default)]
+    carried: Option<(String, u64)>,
     /// Whether the next step of the walk is to make a new pin.
     wants_pin: bool,
     /// Whether a step is under way.
-    is_stepping: bool,
-    /// Whether a page that the walk has opened may have a hole under it.
     #[serde(default)]
-    met_hole: bool,
+    is_advancing: bool,
+    /// The dataset that was counted last, and whether all that earlier releases left have been.
+    #[serde(default)]
+    counted: String,
+    #[serde(default)]
+    is_recounted: bool,
+    /// When a request for a walk last had the use of the reserve.
+    #[serde(default)]
+    asked_ms: u64,
 }
 
 pub(crate) fn check_quota(name: &str, used: u64, quota: u64) -> Result {
@@ -83,9 +97,17 @@ impl Catalog {
 
     /// Says whether it was open.
     fn close_draft(&mut self, cx: &mut Context, name: &str, id: u64) -> bool {
-        cx.cancel_timer(&format!("draft-{id}"));
+        cx.cancel_timer(&lease_of(id));
         self.go_on(cx, Duration::ZERO);
+        PROVEN.remove(cx, &(name.into(), id));
         DRAFTS.remove(cx, &(name.into(), id))
+    }
+
+    fn end_draft(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
+        self.check_draft(cx, &commit.draft)?;
+        self.close_draft(cx, &commit.draft.name, commit.draft.id);
+        CUT_SHORT.remove(cx, &commit.draft.name);
+        self.add_version(cx, commit)
     }
 
     fn check_draft(&self, cx: &Context, draft: &Draft) -> Result {
@@ -104,6 +126,11 @@ impl Catalog {
         );
         Ok(())
     }
+}
+
+/// The timer that ends a draft.
+fn lease_of(draft: u64) -> String {
+    format!("draft-{draft}")
 }
 
 fn check_home(cx: &Context, name: &str) -> Result {
@@ -129,7 +156,7 @@ impl Catalog {
         if versions::made_from(cx, &draft)?.is_none() {
             DRAFTS.insert(cx, &(draft.name.clone(), draft.id), &draft.pin);
             let lapse = Catalog::at(cx.name()).abandon(draft.name, draft.id, 0);
-            cx.set_timer(&format!("draft-{}", draft.id), LEASE, lapse);
+            cx.set_timer(&lease_of(draft.id), LEASE, lapse);
         }
         Ok(())
     }
@@ -142,35 +169,67 @@ impl Catalog {
         }
     }
 
-    /// Makes a draft the next version. A repeat gives the same version while that is kept, and is
-    /// refused after that.
-    pub fn commit(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
-        if let Some(version) = versions::made_from(cx, &commit.draft)? {
-            ensure!(version.root == commit.root, "that publication has ended with another tree");
-            return Ok(version);
-        }
-        self.check_draft(cx, &commit.draft)?;
-        self.close_draft(cx, &commit.draft.name, commit.draft.id);
-        CUT_SHORT.remove(cx, &commit.draft.name);
-        self.add_version(cx, commit)
+    /// Makes a draft the next version, once the holders have each of its chunks under the draft's pin.
+    /// A repeat gives the same version while that is kept, and is refused after that.
+    pub async fn commit(flow: Flow<'_, Self>, commit: Commit) -> Result<Version> {
+        committing::commit(flow, commit).await
+    }
+
+    /// Whether a commit of this draft is still asking the holders.
+    pub fn is_committing(&self, cx: &Context, name: String, id: u64) -> bool {
+        DRAFTS.contains(cx, &(name, id)) && cx.timer(&lease_of(id)).is_none()
     }
 
     /// Ends a version. One that has been retired already is left so.
-    pub fn retire(&mut self, cx: &mut Context, name: String, version: u64) -> Result {
+    pub fn retire(
+        &mut self,
+        cx: &mut Context,
+        name: String,
+        version: u64,
+        basis: Option<Basis>,
+    ) -> Result {
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
         ensure!((1..=record.last).contains(&version), "{name}@{version} was never published");
+        if !VERSIONS.contains(cx, &(name.clone(), version)) {
+            return Ok(());
+        }
+        basis::check_age(cx, basis)?;
+        record.revise(basis)?;
         self.remove_version(cx, &name, &mut record, version)?;
         DATASETS.insert(cx, &name, &record);
         Ok(())
     }
 
-    /// Changes a dataset's settings.
-    pub fn set(&mut self, cx: &mut Context, name: String, settings: Settings) -> Result {
+    /// Changes a dataset's settings. An outdated change succeeds only if it would change nothing.
+    pub fn set(
+        &mut self,
+        cx: &mut Context,
+        name: String,
+        settings: Settings,
+        basis: Option<Basis>,
+    ) -> Result {
         let record = DATASETS.get(cx, &name)?.filter(|it| it.versions > 0);
         let mut record = record.ok_or(reject("there is no such dataset"))?;
+        let before = (record.is_public, record.quota);
         record.apply(settings);
-        DATASETS.insert(cx, &name, &record);
-        Ok(())
+        match basis::check_age(cx, basis).and_then(|()| record.revise(basis)) {
+            Err(_) if before == (record.is_public, record.quota) => Ok(()),
+            revised => revised.map(|()| DATASETS.insert(cx, &name, &record)),
+        }
+    }
+
+    /// What a change to a dataset would rest on now. The dataset need not exist.
+    pub fn basis(&self, cx: &Context, name: String) -> Result<Basis> {
+        let revision = DATASETS.get(cx, &name)?.map_or(0, |it| it.revision);
+        Ok(Basis { revision, at_ms: cx.now_ms() })
+    }
+
+    /// The version that a draft has become, or `None` if it may yet become one.
+    pub fn made_from(&self, cx: &Context, draft: Draft) -> Result<Option<Version>> {
+        match versions::made_from(cx, &draft)? {
+            None => self.check_draft(cx, &draft).map(|()| None),
+            made => Ok(made),
+        }
     }
 
     /// A dataset at one version, or at its latest.
@@ -212,7 +271,7 @@ impl Catalog {
 
     /// Begins a walk, or has another follow the one that is under way.
     pub fn free_now(&mut self, cx: &mut Context) {
-        self.ask_for_walk(cx);
+        self.on_asked(cx);
     }
 
     /// Moves on from a pin that an operator has dropped.
@@ -223,11 +282,26 @@ impl Catalog {
         }
     }
 
+    fn on_start(&mut self, cx: &mut Context) {
+        if !self.is_recounted {
+            self.go_on(cx, Duration::ZERO);
+        }
+    }
+
+    fn free_when_due(&mut self, cx: &mut Context) {
+        cx.use_reserve();
+        self.ask_for_walk(cx);
+    }
+
+    async fn advance(flow: Flow<'_, Self>) -> Result {
+        freeing::advance(flow).await
+    }
+
     async fn step(flow: Flow<'_, Self>) -> Result {
-        freeing::step(flow).await
+        former::step(flow).await
     }
 
     async fn carry(flow: Flow<'_, Self>, pin: PinId, place: u64, batch: Batch) -> Result {
-        freeing::carry(flow, pin, place, batch).await
+        former::carry(flow, pin, place, batch).await
     }
 }

@@ -1,7 +1,8 @@
 //! What a catalog stores, and what it is told and answers. The names of fields and maps are stored.
 
-use crate::{Entry, Kind, Modified, Node};
-use alloc::{string::String, vec::Vec};
+use super::Basis;
+use crate::{Dates, Entry, Kind, Modified, Node};
+use alloc::string::String;
 use selvedge_role::{Map, stored};
 use selvedge_types::{Bytes, Hash, PinId};
 
@@ -14,10 +15,10 @@ pub(super) const BY_PIN: Map<(u64, (String, u64)), ()> = Map::new("p");
 pub(super) const DRAFTS: Map<(String, u64), PinId> = Map::new("o");
 /// The datasets for which a publication that was cut short may have left chunks.
 pub(super) const CUT_SHORT: Map<String, ()> = Map::new("c");
-/// The stack of what the walk has yet to carry to the current pin.
-pub(super) const TO_CARRY: Map<u64, Batch> = Map::new("w");
-/// Some of the pages that a walk to this pin has opened, by their first two bytes.
-pub(super) const OPENED: Map<u16, (PinId, Hash)> = Map::new("s");
+/// The drafts whose trees an audit has found whole, each with its root.
+pub(super) const PROVEN: Map<(String, u64), Hash> = Map::new("a");
+/// The datasets whose use is only guessed.
+pub(super) const UNCOUNTED: Map<String, ()> = Map::new("u");
 
 /// One immutable tree of a dataset.
 #[stored(closed, crate = selvedge_role)]
@@ -29,8 +30,11 @@ pub struct Version {
     pub root: Node,
     /// When it was committed, in milliseconds since 1970.
     pub published_ms: u64,
-    /// At least the size of the chunks that no earlier kept version has. Quotas count this.
+    /// The size of its distinct chunks that no earlier kept version has. Just after a change it may be a guess.
     pub added: u64,
+    /// See [`Version::date_of`]. Earlier releases recorded none.
+    #[serde(default)]
+    pub dates: Option<Dates>,
 }
 
 impl Version {
@@ -97,7 +101,7 @@ pub struct Base {
     pub root: Hash,
 }
 
-/// A publisher's word that the holders have each chunk of `root`'s tree under the draft's pin.
+/// A tree whose chunks are all stored, to be the draft's version.
 #[stored(closed, crate = selvedge_role)]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
@@ -111,6 +115,12 @@ pub struct Commit {
     pub keep: Option<u64>,
     /// Changes to the dataset.
     pub settings: Settings,
+    /// What it rests on, if its sender may give it up.
+    #[serde(default)]
+    pub basis: Option<Basis>,
+    /// The earliest time of a file that differs from the base's, in seconds, if it is known.
+    #[serde(default)]
+    pub oldest_change: Option<i64>,
 }
 
 #[stored(crate = selvedge_role)]
@@ -125,6 +135,12 @@ pub(super) struct Record {
     /// The highest draft whose version has been retired.
     #[serde(default)]
     pub spent: u64,
+    /// See [`Basis::revision`].
+    #[serde(default)]
+    pub revision: u64,
+    /// Those of the version with the highest number.
+    #[serde(default)]
+    pub dates: Option<Dates>,
 }
 
 impl Record {
@@ -149,12 +165,4 @@ pub(super) struct Held {
     pub draft: u64,
     /// The last draft that had begun when it was committed.
     pub drafts: u64,
-}
-
-/// What one step of the walk carries.
-#[stored(closed, crate = selvedge_role)]
-#[derive(Clone, Debug, Default)]
-pub struct Batch {
-    pub(super) pages: Vec<Hash>,
-    pub(super) pieces: Vec<Hash>,
 }

@@ -1,15 +1,17 @@
-//! Adds and removes versions, and counts the space that they use.
+//! Adds and removes versions, and guesses the space that they use.
 
 use super::records::{BY_PIN, DATASETS, Held, Record, VERSIONS};
-use super::{Catalog, Commit, Draft, Version, check_quota};
+use super::{Catalog, Commit, Draft, Version};
+use crate::distinct::MOST_BYTES;
+use crate::{Dates, Modified};
 use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
 
+/// A restore skips so many of a dataset's numbers with each view, and so thousands for each second.
+const NUMBERS_PER_VIEW: u64 = 1000;
+
 /// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
 const MOST_RETIRED: u64 = 4096;
-
-/// No version counts for more, so that no publisher's word can overflow a sum.
-const MOST_ADDED: u64 = 1 << 50;
 
 fn newest_first<'c>(
     cx: &'c Context<'c>,
@@ -27,6 +29,22 @@ fn first_after(cx: &Context, name: &str, number: u64) -> Result<Option<Held>> {
     Ok(later.next().transpose()?.map(|(_, held)| held))
 }
 
+/// The newest version that `keep` retires of so many `versions`, or 0.
+pub(super) fn last_retired(
+    cx: &Context,
+    name: &str,
+    versions: u64,
+    keep: Option<u64>,
+) -> Result<u64> {
+    let retired =
+        VERSIONS.under(cx, &String::from(name)).take(surplus(versions, keep) as usize).last();
+    Ok(retired.transpose()?.map_or(0, |((_, number), _)| number))
+}
+
+fn surplus(versions: u64, keep: Option<u64>) -> u64 {
+    versions.saturating_sub(keep.unwrap_or(u64::MAX)).min(MOST_RETIRED)
+}
+
 /// The kept version that `draft` became.
 pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Version>> {
     for entry in newest_first(cx, &draft.name) {
@@ -41,29 +59,34 @@ pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Version>> 
 
 impl Catalog {
     pub(super) fn add_version(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
-        let Commit { draft, root, added, keep, settings } = commit;
+        let Commit { draft, root, added, keep, settings, basis, oldest_change } = commit;
         ensure!(keep != Some(0), "keep at least 1 version");
         let name = &draft.name;
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
+        record.revise(basis)?;
         record.apply(settings);
-        let lost_base =
-            draft.base.is_some_and(|it| !VERSIONS.contains(cx, &(name.clone(), it.number)));
-        let added = if lost_base { root.totals.stored } else { added }.min(MOST_ADDED);
+        let added = added.min(MOST_BYTES);
+        record.last = record.last.max(cx.restored_in() * NUMBERS_PER_VIEW);
         (record.last, record.versions) = (record.last + 1, record.versions + 1);
         self.recount(&mut record, 0, added);
 
-        let version = Version { number: record.last, root, published_ms: cx.now_ms(), added };
+        let (number, published_ms) = (record.last, cx.now_ms());
+        let follows_base = draft.base.is_some_and(|it| it.number == number - 1);
+        let (oldest, now) =
+            (oldest_change.filter(|_| follows_base), Modified::from_ms(published_ms));
+        record.dates = Some(Dates::next(record.dates, number, oldest, now));
+        let version = Version { number, root, published_ms, added, dates: record.dates };
         let pin = draft.pin;
         let key = (name.clone(), version.number);
         let held = Held { version, pin, draft: draft.id, drafts: self.drafts, rest: Rest::NONE };
         VERSIONS.insert(cx, &key, &held);
         BY_PIN.insert(cx, &(pin.0, key), &());
 
-        for _ in 0..record.versions.saturating_sub(keep.unwrap_or(u64::MAX)).min(MOST_RETIRED) {
+        for _ in 0..surplus(record.versions, keep) {
             let oldest = first_after(cx, name, 0)?.expect("the record counts its versions");
             self.remove_version(cx, name, &mut record, oldest.version.number)?;
         }
-        check_quota(name, record.used, record.quota)?;
+        self.doubt_count(cx, name);
         DATASETS.insert(cx, name, &record);
         Ok(version)
     }
@@ -86,8 +109,7 @@ impl Catalog {
         // The next version may share what this one added, and so takes over as much as it can hold.
         if let Some(mut next) = first_after(cx, name, number)? {
             let Version { added: own, root, number, .. } = next.version;
-            let inherited =
-                version.added.min(root.totals.stored.min(MOST_ADDED).saturating_sub(own));
+            let inherited = version.added.min(root.totals.stored.saturating_sub(own));
             dead = (version.added - inherited).max(own.min(version.added));
             next.version.added += inherited;
             self.recount(record, 0, inherited);
@@ -98,10 +120,11 @@ impl Catalog {
             record.is_public = false;
         }
         self.note_dead(cx, dead);
+        self.doubt_count(cx, name);
         Ok(())
     }
 
-    fn recount(&mut self, record: &mut Record, less: u64, more: u64) {
+    pub(super) fn recount(&mut self, record: &mut Record, less: u64, more: u64) {
         for count in [&mut record.used, &mut self.live] {
             *count = count.saturating_sub(less).saturating_add(more);
         }

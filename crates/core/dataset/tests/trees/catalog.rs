@@ -4,6 +4,7 @@ use crate::memory::{Contents, Memory, chunks_of, draw, files, noise, now};
 use selvedge_dataset::catalog::{Commit, LEASE};
 use selvedge_dataset::{Catalog, Cuts, Error, Kind, Options, Settings, Store};
 use selvedge_types::Hash;
+use selvedge_types::operation::{Failure, Operation, Outcome};
 
 /// Version 2 leaves out what version 1 has. Before it commits, version 1 is retired and `seconds` pass.
 fn retire_the_base_before_the_commit(seconds: u64) -> (Memory, Contents, Result<u64, Error>) {
@@ -154,7 +155,45 @@ fn begin_again(fabric: &Memory, keep: Option<u64>) -> Commit {
     let root = now(fabric.datasets().resolve("obs", None)).unwrap().version.root;
     let mut draft = now(fabric.call(Catalog::of("obs").begin("obs".into()))).unwrap();
     draft.base = None;
-    Commit { draft, root, added: 0, keep, settings: Settings::default() }
+    Commit {
+        draft,
+        root,
+        added: 0,
+        keep,
+        settings: Settings::default(),
+        basis: None,
+        oldest_change: None,
+    }
+}
+
+#[test]
+fn a_change_that_waited_acts_only_if_nothing_has_changed_and_its_time_is_not_up() {
+    let (fabric, catalog) = (Memory::default(), Catalog::of("obs"));
+    fabric.publish("obs", &draw(1, 20), None).unwrap();
+    let [public, private] = [true, false].map(|it| Settings { is_public: Some(it), quota: None });
+    let basis = || now(fabric.basis("obs")).unwrap().unwrap();
+    let are_refused = |basis: selvedge_dataset::Basis| {
+        let commit = Commit { basis: Some(basis), ..begin_again(&fabric, Some(1)) };
+        [
+            now(fabric.call(catalog.set("obs".into(), public, Some(basis)))),
+            now(fabric.call(catalog.commit(commit))).map(drop),
+            now(fabric.call(catalog.retire("obs".into(), 1, Some(basis)))),
+        ]
+        .map(|it| it.is_err_and(|error| error.is_outdated()))
+    };
+    // A setting that changes nothing ends an earlier one too.
+    let held = basis();
+    now(fabric.datasets().set("obs", private)).unwrap();
+    assert_eq!(are_refused(held), [true; 3]);
+    let held = basis();
+    fabric.publish("obs", &draw(2, 20), None).unwrap();
+    assert_eq!(are_refused(held), [true; 3]);
+    let held = basis();
+    fabric.world().pass(10);
+    assert_eq!(are_refused(held), [true; 3]);
+    let dataset = now(fabric.datasets().resolve("obs", None)).unwrap();
+    assert_eq!((dataset.is_public, dataset.versions, dataset.version.number), (false, 2, 2));
+    assert_eq!(are_refused(basis()), [false, true, true]);
 }
 
 #[test]
@@ -209,4 +248,75 @@ fn a_new_version_does_not_inherit_what_its_base_has_lost() {
     let (fabric, tree) = lose_a_piece();
     fabric.publish("obs", &tree, None).unwrap();
     assert_eq!(fabric.read("obs@2").unwrap(), tree);
+}
+
+#[test]
+fn a_commit_is_refused_whichever_chunk_of_its_tree_is_missing() {
+    let tree = draw(1, 12);
+    for (place, hash) in chunks_of(&[&tree]).into_iter().enumerate() {
+        let fabric = Memory::default();
+        fabric.publish("obs", &tree, None).unwrap();
+        let commit = begin_again(&fabric, Some(1));
+        fabric.world().chunks.remove(&hash);
+        fabric.world().lists_losses = place % 2 == 0;
+        let error = now(fabric.call(Catalog::of("obs").commit(commit))).unwrap_err().to_string();
+        assert!(error.contains(&format!("{hash} is not stored")), "{error}");
+        assert_eq!(now(fabric.datasets().resolve("obs", None)).unwrap().version.number, 1);
+    }
+}
+
+#[test]
+fn a_commit_pins_a_tree_that_only_another_pin_keeps() {
+    let (fabric, tree) = (Memory::default(), draw(2, 30));
+    fabric.publish("obs", &draw(1, 3), None).unwrap();
+    let root = fabric.publish("other", &tree, None).unwrap().root;
+    assert_eq!(fabric.world().pins.len(), 2);
+    let commit = Commit { root, ..begin_again(&fabric, None) };
+    now(fabric.call(Catalog::of("obs").commit(commit))).unwrap();
+    now(fabric.datasets().retire("other", 1)).unwrap();
+    fabric.world().pass(5);
+    assert_eq!(fabric.read("obs").unwrap(), tree);
+}
+
+/// Loses the first commit, whose caller waits out its time.
+#[derive(Clone)]
+struct Lossy(Memory);
+
+impl selvedge_dataset::Fabric for Lossy {
+    async fn execute(&self, operation: Operation) -> Outcome {
+        let is_commit = matches!(&operation, Operation::Call { invocation, .. } if invocation.method == "commit");
+        if is_commit && self.0.world().now_ms == 0 {
+            self.0.world().pass(10);
+            return Err(Failure::Unknown("no answer".into()));
+        }
+        self.0.execute(operation).await
+    }
+
+    async fn sleep(&self, span: selvedge_types::Duration) {
+        self.0.sleep(span).await
+    }
+
+    fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
+        self.0.lists_takedown(hash)
+    }
+}
+
+#[test]
+fn a_commit_that_timed_out_is_sent_again_with_a_new_basis() {
+    let (fabric, tree) = (Memory::default(), files(Cuts::TINY, &draw(1, 20)));
+    let datasets = selvedge_dataset::Datasets(Lossy(fabric.clone()));
+    assert_eq!(now(datasets.publish("obs", tree, Default::default())).unwrap().number, 1);
+    assert_eq!(fabric.world().now_ms, 10_000);
+}
+
+#[test]
+#[should_panic(expected = "it has acted a minute after it was sent")]
+fn known_issue_a_commit_acts_after_a_long_audit_though_its_publisher_may_have_gone() {
+    let (fabric, catalog) = (Memory::default(), Catalog::of("obs"));
+    fabric.publish("obs", &draw(1, 12), None).unwrap();
+    let basis = Some(now(fabric.call(catalog.basis("obs".into()))).unwrap());
+    let commit = Commit { basis, ..begin_again(&fabric, Some(1)) };
+    fabric.world().audit_ms = 60_000;
+    let made = now(fabric.call(catalog.commit(commit)));
+    assert!(made.is_err(), "it has acted a minute after it was sent");
 }

@@ -3,6 +3,7 @@
 mod catalog;
 mod keys;
 mod memory;
+mod quotas;
 mod reading;
 mod released;
 mod sharing;

@@ -1,11 +1,13 @@
 //! Chunks and pins in memory, and catalogs on the real engine.
 
 use futures_util::FutureExt;
-use selvedge_dataset::{Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Version};
+use selvedge_dataset::{
+    Audit, Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Version,
+};
 use selvedge_role::{Effect, Env, Input, Registry, State, Turn, outbox, reject};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{CallId, Refusal};
-use selvedge_types::{Bytes, Duration, Generation, Hash, PinId, Probe, Rng, RoleId};
+use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, OpId, PinId, Probe, Rng, RoleId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -30,6 +32,8 @@ pub struct World {
     pub lists_losses: bool,
     pub taken_down: BTreeSet<Hash>,
     pub before_commit: Option<Box<dyn FnOnce() + Send>>,
+    /// How long each audit takes.
+    pub audit_ms: u64,
     generation: Generation,
     resolved: Vec<(CallId, Generation, selvedge_role::Result<Bytes>)>,
 }
@@ -135,6 +139,24 @@ impl World {
         self.chunks.retain(|_, (_, pins)| !pins.is_disjoint(&self.pins));
     }
 
+    /// Runs an audit to its end. Its requests are no client's.
+    fn audit(&mut self, role: &RoleId, scope: &[u8]) -> Bytes {
+        let fence = Fence { role: role.clone(), generation: self.generation };
+        let (mut audit, counts) = (Audit::new(scope, fence).unwrap(), (self.requests, self.keeps));
+        let mut asked = Vec::new();
+        while audit.advance(|operation| {
+            asked.push(operation);
+            OpId(asked.len() as u64)
+        }) {
+            for (op, operation) in (1..).zip(asked.drain(..)) {
+                audit.on_outcome(OpId(op), self.execute(operation), |_, _| false);
+            }
+        }
+        (self.requests, self.keeps) = counts;
+        self.now_ms += self.audit_ms;
+        audit.result().expect("nothing here fails for a while")
+    }
+
     /// Does a role's first effect, and says whether it had one.
     fn perform(&mut self, role: &RoleId) -> bool {
         let Some((number, effect)) = outbox(&self.roles[role], 0).next() else { return false };
@@ -143,6 +165,7 @@ impl World {
             Effect::Keep(pin, hash) => self.keep(pin, hash),
             Effect::PutPinned(pin, bytes) => self.put(pin, bytes),
             Effect::Get(hash) => self.get(hash),
+            Effect::Audit(scope) => Ok(Done::Chunk(self.audit(role, &scope))),
             Effect::CreatePin(_) => {
                 self.pins.insert(PinId(self.serial));
                 Ok(Done::Chunk(self.serial.to_le_bytes().to_vec().into()))
@@ -152,8 +175,7 @@ impl World {
                 Ok(Done::Chunk(Bytes::new()))
             }
             Effect::Message { invocation: to, seq } => {
-                let from =
-                    selvedge_types::Fence { role: role.clone(), generation: self.generation };
+                let from = Fence { role: role.clone(), generation: self.generation };
                 let id = &CallId::Message { from, seq, backlog: 0 };
                 let turn =
                     self.turn(&to.role, Input::Call { id, method: &to.method, args: &to.args });
@@ -196,7 +218,7 @@ impl World {
         (self.requests, self.serial) = (self.requests + 1, self.serial + 1);
         self.keeps += u64::from(matches!(operation, Operation::Keep { .. }));
         match operation {
-            Operation::Get(hash) => self.get(hash),
+            Operation::Get(hash) | Operation::GetHeld(hash) => self.get(hash),
             Operation::Keep { hash, pin, .. } => self.keep(pin, hash),
             Operation::PutPinned { .. } if self.cut_at.is_some_and(|most| self.sent >= most) => {
                 Err(Failure::Unknown("the line is cut".into()))

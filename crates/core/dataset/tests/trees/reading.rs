@@ -87,9 +87,12 @@ fn a_malformed_page_is_an_error_for_readers_and_does_not_stop_freeing() {
     let page = fabric.world().chunks[&root].0.to_vec();
     let at = page.windows(2).position(|it| it == b"AA").unwrap();
     for name in [&b".."[..], b"/a", b"A\0", b"ZZ", b"zz", b"AAA"] {
-        let forged = Raw([&page[..at], name, &page[at + 2..]].concat());
+        let forged = [&page[..at], name, &page[at + 2..]].concat();
         let options = Options { keep: Some(1), ..Options::default() };
-        now(fabric.datasets().publish("obs", forged, options)).unwrap();
+        let refusal = now(fabric.datasets().publish("obs", Raw(forged.clone()), options));
+        assert!(refusal.unwrap_err().to_string().contains("is no page"));
+        // An earlier release took such a version.
+        fabric.world().chunks.get_mut(&root).unwrap().0 = forged.into();
         assert!(matches!(fabric.read("obs"), Err(Error::Broken(_))));
         fabric.world().pass(5);
         assert_eq!(fabric.stored().len(), 1);

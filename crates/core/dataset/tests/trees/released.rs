@@ -53,6 +53,8 @@ fn the_sample_opens_whole_and_goes_on() {
     assert_eq!(format!("{:.16}", news.ban()), "bd5a77a0ba77ccb6");
     let dataset = now(datasets.resolve("obs", None)).unwrap();
     assert_eq!((dataset.is_public, dataset.quota, dataset.versions), (true, 1 << 20, 2));
+    let stored = fabric.world().chunks.values().map(|(bytes, _)| bytes.len() as u64).sum::<u64>();
+    assert_eq!(dataset.used, stored);
     let options = Options { keep: Some(1), settings: Settings::default() };
     let same = now(datasets.publish("obs", tree(3), options)).unwrap();
     assert_eq!((same.number, same.root), (4, dataset.version.root));

@@ -34,6 +34,8 @@ pub struct Budget {
     pub is_copying: bool,
     /// What the journal of views grows by before it is compacted, besides what the floor covers.
     pub views: u64,
+    /// What roles need to move their chunks to new pins, which is how they free the others.
+    pub repinning: u64,
     /// The size of a role's copy that has just found no room.
     pub refused: Option<u64>,
 }
@@ -52,6 +54,7 @@ impl Default for Budget {
             segment: 0,
             is_copying: false,
             views: 0,
+            repinning: 0,
             refused: None,
         }
     }
@@ -60,7 +63,7 @@ impl Default for Budget {
 impl Budget {
     /// The part of the reserve that does not depend on the roles.
     pub fn base(&self) -> u64 {
-        (self.total / 16).clamp(MIB, 128 * MIB).min(self.total / 2)
+        selvedge_types::disk::base_reserve(self.total)
     }
 
     /// What only seals and votes may use.
@@ -92,7 +95,7 @@ impl Budget {
     /// What chunks must leave free.
     pub fn reserve(&self) -> u64 {
         let base = self.base() + self.segment.saturating_sub(self.base() / 2);
-        let usual = base + self.views + self.checkpoint / 4 + self.left_to_write();
+        let usual = base + self.views + self.repinning + self.checkpoint / 4 + self.left_to_write();
         if self.is_exceeded { usual.max(self.free) } else { usual }
     }
 
@@ -111,15 +114,17 @@ impl Budget {
             false => unclaimed.saturating_sub(self.floor() * 3 / 2),
         };
         // The same chunks take a little more room on one holder than on another.
-        let leeway = if self.is_exceeded { 0 } else { self.base() / 16 };
+        let leeway = if self.is_exceeded { 0 } else { self.base() / 16 + self.repinning };
         Space {
             for_bodies: self.free.saturating_sub(self.reserve()),
             for_repair: self.free.saturating_sub(self.reserve() - leeway),
             for_names,
+            for_pins: for_names.saturating_sub(if self.is_copying { self.segment } else { 0 }),
             for_copies: self.free.saturating_sub(self.left_to_write() + 2 * self.floor()),
             for_deletion: self.free.saturating_sub(self.promised() + self.bottom() / 2),
             is_measured,
             is_short,
+            is_cramped: !self.lets_roles_grow(),
             segment_bytes: self.base() / 2,
         }
     }
@@ -172,6 +177,13 @@ impl Budget {
         self.spare() > bytes + self.floor() + self.promised()
     }
 
+    /// The room that the copy of one more role needs. Unless the next checkpoint fits beside it, no
+    /// deletion could ever free the journal.
+    pub fn cost_of_new_role(&self, bytes: u64) -> u64 {
+        let checkpoint = (self.checkpoint + bytes).saturating_sub(self.free - self.spare());
+        if bytes <= SMALL_RECORD { bytes } else { bytes + checkpoint }
+    }
+
     /// Whether ordinary role records must wait for space.
     pub fn is_exhausted(&self) -> bool {
         !self.takes_records(SMALL_RECORD + 1)
@@ -198,4 +210,13 @@ fn names_leave_room_for_a_compaction_or_a_checkpoint_but_not_for_both() {
         assert!(after.for_chunks(true, true).for_deletion >= segment);
         assert_eq!(Budget { rewritten: Some(0), ..full }.for_chunks(true, true).for_names, 0);
     }
+}
+
+#[test]
+fn copies_of_new_roles_leave_room_for_a_checkpoint() {
+    let mut budget = Budget { total: 100 * MIB, free: 100 * MIB, ..Budget::default() };
+    while budget.takes_records(budget.cost_of_new_role(6 * MIB)) {
+        (budget.free, budget.checkpoint) = (budget.free - 6 * MIB, budget.checkpoint + 6 * MIB);
+    }
+    assert!(budget.fits_checkpoint(0) && budget.checkpoint == 48 * MIB);
 }

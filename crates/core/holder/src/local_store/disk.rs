@@ -109,6 +109,9 @@ impl LocalStore {
             + self.view.takedowns() * VIEW_BYTES_PER_TAKEDOWN
             + self.view.pins().len() as u64 * VIEW_BYTES_PER_PIN
             + self.view.lost_chunks().len() as u64 * VIEW_BYTES_PER_LOST_CHUNK;
+        if core::mem::take(&mut self.gauge.is_fresh) {
+            budget.repinning = self.chunks.store().room_to_repin(|pin| self.view.is_of_a_role(pin));
+        }
         let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
         let shelves = self.replicas.shelves.traffic();
         let (chunk_bytes, removed_segments) = (
@@ -143,7 +146,7 @@ impl LocalStore {
         }
         self.closed = None;
         self.replicas.bereft.extend(self.me.iter().flat_map(|&me| self.view.slots_needing(me)));
-        self.replicas.bereft.iter().for_each(|&slot| self.chunks.mark_bereft(slot));
+        self.replicas.bereft_slots().for_each(|slot| self.chunks.mark_bereft(slot));
         self.replicas.forget_caught_up(false);
         self.blank_at = Some(self.replicas.journal.last());
         self.trust.on_lost_names();

@@ -27,7 +27,8 @@ pub enum Entry<'a> {
     /// The disk had everything that the slot acknowledged before `epoch`, if `chunks` is intact.
     CaughtUp { slot: SlotId, epoch: ViewVersion, chunks: Extent },
     /// Replaces every `CaughtUp`. With `blank`, a slot that has none is known to have lost data.
-    /// The record's tail has the slots that lost segments and have no later `CaughtUp`, if any did.
+    /// The record's tail has the slots that lost segments and have no later `CaughtUp`, if any did,
+    /// and then what `Bereft` has said.
     Marks { blank: bool, caught_up_in: Vec<(SlotId, ViewVersion)>, chunks: Extent },
     /// Ends the orderly stop of the process `by`, with the slots that were trusted and complete.
     /// The record's tail has those of them whose chunks were still in doubt, if there were any.
@@ -38,7 +39,8 @@ pub enum Entry<'a> {
     Copy { role: RoleId, page: Page },
     /// It holds if `chunks` is intact, and until the next `Marks`.
     Takedowns { heeded: Heeded, chunks: Extent },
-    /// The peer has taken the place of a holder that had lost segments, and counts as one.
+    /// The peer has taken the place of a holder that had lost segments, and counts as that one.
+    /// The record's tail says whose they were.
     Bereft(SlotId),
     /// The slot refuses chunks from lower generations of any role. It replaces the fences up to it.
     Floor { slot: SlotId, generation: Generation },

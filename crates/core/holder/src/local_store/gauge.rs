@@ -49,6 +49,8 @@ pub struct Gauge {
     pub is_short: bool,
     /// Whether their index has come up to its budget.
     pub lacks_memory: bool,
+    /// Whether a survey has ended since the figures that are costly to make were last made.
+    pub is_fresh: bool,
     /// Since when there has been room for the largest chunk.
     roomy_since: Option<Time>,
     survey_failure: Option<DiskError>,
@@ -80,7 +82,7 @@ impl Gauge {
 
     pub fn on_surveyed(&mut self, cx: &mut Cx, done: DiskDone) {
         let baseline = self.running.take().expect("a survey was running");
-        self.surveyed_at = Some(cx.now);
+        (self.surveyed_at, self.is_fresh) = (Some(cx.now), true);
         if let Ok(DiskReply::Space { free, total }) = done.result {
             (self.surveyed, self.health.total) = (Some((baseline, free)), total);
             self.budget.rewritten.take_if(|_| !baseline.traffic.is_compacting);

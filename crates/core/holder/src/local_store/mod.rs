@@ -15,6 +15,7 @@ mod fences;
 mod gated;
 mod gauge;
 mod log;
+mod losers;
 mod memory;
 mod partial;
 mod pinned;
@@ -28,6 +29,7 @@ mod slots;
 mod trust;
 
 use crate::DataPlaneTuning;
+use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
@@ -37,6 +39,7 @@ pub use entry::Heeded;
 pub use gated::Gated;
 use gauge::Gauge;
 pub use log::{Log, LogSummary};
+pub use losers::Losers;
 pub use memory::RoleMemory;
 pub use partial::{Added, Cursor, Page, Partial};
 pub use pinned::Pinned;
@@ -64,6 +67,8 @@ pub struct Admitted {
     pub stopped_by: Option<Incarnation>,
     /// From the boot record of the last process that used the folder.
     pub remembered: Option<Remembered>,
+    /// A boot record that the journal of views does not match. It vouches for nothing.
+    pub refuted: Option<Box<Remembered>>,
 }
 
 impl Admitted {
@@ -286,6 +291,11 @@ impl LocalStore {
         // names.
         let mut is_void = self.chunks.was_torn_within(self.replicas.caught_up_chunks);
         let recorded = admitted.remembered.as_ref().map(|it| it.ends.last_segment);
+        let is_older = admitted
+            .remembered
+            .iter()
+            .chain(admitted.refuted.as_deref())
+            .any(|it| !self.has_segments(it));
         let noted = Some(self.replicas.caught_up_chunks);
         let noted = noted.filter(|it| self.chunks.store().found_all(&[it.segment()]));
         let left = self.recovery.ends.iter().flatten().copied().chain(recorded).chain(noted).max();
@@ -307,7 +317,6 @@ impl LocalStore {
         if is_cut || lacks_listed || lacks_recorded && !self.is_restored {
             self.replicas.bereft.extend(self.view.slots_needing(me));
         }
-        self.replicas.bereft.iter().for_each(|&slot| self.chunks.mark_bereft(slot));
         if lacks_listed {
             cx.mark("slots-lack-segments");
             cx.warn(
@@ -331,6 +340,9 @@ impl LocalStore {
         let member = self.view.member(me);
         let (since, wiped) = member.map(|it| (it.admitted, it.wiped)).unwrap_or_default();
         self.replicas.wiped = wiped;
+        if (is_void || is_older) && !self.is_restored {
+            self.replicas.note_lost_bodies(self.view.slots_needing(me));
+        }
         if trust_level == TrustLevel::Blank {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
@@ -338,6 +350,9 @@ impl LocalStore {
         } else if is_void {
             self.replicas.forget_caught_up(false);
         }
+        let has_lost =
+            |&slot: &SlotId| self.replicas.is_blank(slot) || self.replicas.is_bereft(slot);
+        self.view.slots_needing(me).filter(has_lost).for_each(|slot| self.chunks.mark_bereft(slot));
         if is_void || self.chunks_opened == Some(TrustLevel::Blank) {
             self.blank_at = Some(self.replicas.journal.last());
         } else {
@@ -520,8 +535,13 @@ impl LocalStore {
     }
 
     /// Whether the disk has room for so much of a role's copy. If not, a checkpoint may make some.
-    pub fn takes_copy(&mut self, bytes: u64) -> bool {
+    pub fn takes_copy(&mut self, role: &RoleId, bytes: u64) -> bool {
         let budget = &mut self.gauge.budget;
+        // A role that is here must be kept up to date, or it could not be shrunk or deleted.
+        let is_new = self.replicas.last_of(role).index == 0;
+        // Other copies may have ended since the budget was made.
+        let since = self.checkpoint.size(&self.replicas).saturating_sub(budget.checkpoint);
+        let bytes = if is_new { budget.cost_of_new_role(bytes + since) } else { bytes };
         let fits = budget.takes_records(bytes);
         budget.refused = budget.refused.or((!fits).then_some(bytes));
         fits

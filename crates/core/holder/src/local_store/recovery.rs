@@ -101,7 +101,10 @@ impl Recovery {
             }
             Entry::Fence { slot, fence } => _ = replicas.set_fence(slot, &fence),
             Entry::Floor { slot, generation } => _ = replicas.set_floor(slot, generation),
-            Entry::Bereft(slot) => _ = replicas.bereft.insert(slot),
+            Entry::Bereft(slot) => match Entry::tail(record) {
+                Some(losers) => _ = replicas.inherited.insert(slot, losers),
+                None => _ = replicas.bereft.insert(slot),
+            },
             Entry::Dropped(slot) => {
                 replicas.forget(slot);
             }
@@ -109,7 +112,9 @@ impl Recovery {
                 _ = replicas.set_caught_up(slot, epoch, chunks)
             }
             Entry::Marks { blank, caught_up_in, chunks } => {
-                replicas.bereft = Entry::tail(record).unwrap_or_default();
+                let own_only = || (Entry::tail(record).unwrap_or_default(), Default::default());
+                (replicas.bereft, replicas.inherited) =
+                    Entry::tail(record).unwrap_or_else(own_only);
                 replicas.set_marks(blank, caught_up_in, chunks)
             }
             Entry::Closed { by, trusted } => {

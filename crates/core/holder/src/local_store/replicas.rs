@@ -2,6 +2,7 @@
 //!
 //! A change shows in memory at once. Whoever acknowledges it first waits for its [`Lsn`].
 
+use super::Losers;
 use super::by_point::ByPoint;
 use super::carried::Carried;
 use super::copying::Copying;
@@ -74,6 +75,9 @@ pub struct Replicas {
     pub(super) blank: bool,
     /// The slots that needed it when a start missed segments, until each is recorded as caught up.
     pub(super) bereft: BTreeSet<SlotId>,
+    /// The losses of the holders whose places it has taken, for as long. An entry that names nobody
+    /// is for a disk that was found to be older, which may have had any body.
+    pub(super) inherited: BTreeMap<SlotId, Losers>,
     /// The last view that admitted this peer with a blank disk, which no crash can erase.
     pub(super) wiped: ViewVersion,
     /// What was durable of the open segment when a slot's catching up was last recorded.
@@ -110,6 +114,7 @@ impl Replicas {
             slots,
             blank: false,
             bereft: BTreeSet::new(),
+            inherited: BTreeMap::new(),
             wiped: ViewVersion(0),
             caught_up_chunks: Extent::default(),
             takedowns: Heeded::default(),
@@ -181,12 +186,34 @@ impl Replicas {
 
     /// Whether segments went missing that may have had the slot's chunks, names and all.
     pub fn is_bereft(&self, slot: SlotId) -> bool {
-        self.bereft.contains(&slot)
+        self.bereft.contains(&slot) || self.inherited.contains_key(&slot)
+    }
+
+    pub(super) fn bereft_slots(&self) -> impl Iterator<Item = SlotId> {
+        self.bereft.iter().chain(self.inherited.keys()).copied()
+    }
+
+    /// Whose segments those were, if this peer is `me`.
+    pub fn losers(&self, slot: SlotId, me: PeerId) -> Losers {
+        let own = if self.bereft.contains(&slot) { Losers::One(me) } else { Losers::Nobody };
+        own.and(self.inherited.get(&slot).copied().unwrap_or_default())
+    }
+
+    /// Records that the disk may have had bodies of `slots` that it now lacks.
+    pub(super) fn note_lost_bodies(&mut self, slots: impl Iterator<Item = SlotId>) {
+        for slot in slots {
+            if !self.is_bereft(slot) && !self.is_blank(slot) {
+                self.inherited.insert(slot, Losers::Nobody);
+                self.write(&Entry::Bereft(slot));
+            }
+        }
     }
 
     /// Records that this holds of the holder whose place the peer takes.
-    pub fn inherit_bereft(&mut self, slot: SlotId) {
-        if self.bereft.insert(slot) {
+    pub fn inherit_bereft(&mut self, slot: SlotId, losers: Losers) {
+        let known = self.inherited.get(&slot).copied().unwrap_or_default();
+        if known.and(losers) != known {
+            self.inherited.insert(slot, known.and(losers));
             self.write(&Entry::Bereft(slot));
         }
     }
@@ -265,7 +292,10 @@ impl Replicas {
         self.carried.note(entry);
         self.copying = Copying::follow(self.copying.take(), entry, self.slot_count);
         self.journal.append(match entry {
-            Entry::Marks { .. } if !self.bereft.is_empty() => entry.encode_with(&self.bereft),
+            Entry::Marks { .. } if self.bereft_slots().next().is_some() => {
+                entry.encode_with((&self.bereft, &self.inherited))
+            }
+            Entry::Bereft(slot) => entry.encode_with(self.inherited[slot]),
             _ => entry.encode(),
         })
     }
@@ -400,6 +430,7 @@ impl Replicas {
         self.slots.entry(slot).or_default().caught_up_in = epoch;
         self.caught_up_chunks = chunks;
         self.bereft.remove(&slot);
+        self.inherited.remove(&slot);
         Entry::CaughtUp { slot, epoch, chunks }
     }
 

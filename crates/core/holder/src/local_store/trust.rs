@@ -151,7 +151,7 @@ impl LocalStore {
         Contents { trusted, earlier_segments, unsure, unvouched }
     }
 
-    fn has_segments(&self, Remembered { ends, contents }: &Remembered) -> bool {
+    pub(super) fn has_segments(&self, Remembered { ends, contents }: &Remembered) -> bool {
         let mut segments = contents.earlier_segments.iter().chain([&ends.last_segment]);
         segments.all(|&end| self.chunks.store().was_found_to(end))
     }

@@ -292,7 +292,8 @@ impl Pulls {
             return drop(self.stop(role));
         }
         // A copy is written all at once, when it is whole.
-        if !store.takes_copy(pull.partial.bytes() + slice.bytes.len() as u64) {
+        let bytes = pull.partial.bytes() + pull.stream.assembler.bytes() + slice.bytes.len() as u64;
+        if !store.takes_copy(role, bytes) {
             cx.mark("replica-copy-waits-for-room");
             let pull = self.stop(role).expect("it is running");
             return self.orphan(cx, store, role, pull.partial);

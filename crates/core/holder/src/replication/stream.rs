@@ -78,6 +78,11 @@ pub struct Assembler {
 }
 
 impl Assembler {
+    /// How much it has of a part that is not whole yet.
+    pub fn bytes(&self) -> u64 {
+        self.unparsed.len() as u64
+    }
+
     /// The parts that `slice` completes, or `None` if it does not fit the slices before it.
     pub fn push(&mut self, slice: &Slice) -> Option<Vec<Part>> {
         if *self.edition.get_or_insert(slice.edition) != slice.edition {

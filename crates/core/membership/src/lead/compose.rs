@@ -68,14 +68,16 @@ fn takeover(pcx: &ProposerCx) -> Option<Edit> {
 }
 
 /// The change that meets as many requests as the view allows, with at most `room` joiners.
+/// Orders with a deadline wait for a ballot that `is_announced`.
 pub(super) fn compose(
     cx: &mut Cx,
     pcx: &mut ProposerCx,
     planned: &[Edit],
     mut room: usize,
+    is_announced: bool,
 ) -> Option<Change> {
     let ProposerCx { view, tuning, me, sole, pending, duplicate_checks, addresses, .. } = pcx;
-    pending.sweep(cx.now);
+    pending.sweep_for_proposal(cx.now);
     pending.arrivals = None;
     // If that many were down no quorum could say so, so the observers are the ones cut off.
     let convictions =
@@ -110,6 +112,7 @@ pub(super) fn compose(
             _ if rival.is_some() && ousting.is_none() => false,
             _ if !claim.is_none_or(&mut is_first) => false,
             _ if dated.is_stale_from(view, *me) => false,
+            request if pending.has_deadline(request) => is_announced,
             ChangeRequest::Down { peer, .. } => is_plausible && Some(*peer) != *me,
             request if request.is_restart() => {
                 request.displaced(view).is_none_or(|(address, listed)| {

@@ -24,6 +24,7 @@ impl Membership {
             return;
         };
         self.follower.start_from(view.clone());
+        self.follower.set_history(self.history());
         self.adopt(cx, view, true);
         self.adopted_at = None;
         self.view
@@ -58,6 +59,7 @@ impl Membership {
                 }
                 Followed::View { view, change } => {
                     let skipped = change.is_none();
+                    self.view_log.lineage.history = self.follower.history();
                     if !self.presence.is_closing() {
                         self.view_log.record_view(cx, &view, change);
                     }
@@ -87,7 +89,7 @@ impl Membership {
         let was_stuck = self.missing_voters(cx.now).next().is_some();
         self.pending.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view, was_stuck);
         let me = self.me();
-        cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
+        cx.sender = Sender { peer: me, view: view.version(), history: self.history(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
         (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
         (self.voter, self.delegate, self.lead) =

@@ -2,6 +2,7 @@
 
 use super::Membership;
 use crate::Sighting;
+use crate::paxos::Phase;
 use crate::presence::Ending;
 use crate::requests::{Began, ChangeRequest, DatedRequest, Origin};
 use crate::tree::pass_on;
@@ -43,7 +44,7 @@ impl Membership {
             return Ok(());
         }
         match (envelope.protocol, from) {
-            (Protocol::Follow, _) => self.follower.on_frame(cx, from, envelope, body)?,
+            (Protocol::Follow, _) => self.on_follow(cx, from, envelope, body)?,
             (Protocol::Detector, Endpoint::Peer(_)) => {
                 self.detector.on_frame(cx, from, envelope)?
             }
@@ -102,7 +103,7 @@ impl Membership {
                     dating::decode(&body).unwrap_or_default();
                 self.proposer_client.on_taken(cx.now, id, missing, is_majority_stuck);
                 if let Some((stamp, help)) = redate {
-                    let requests = self.pending.losses_to_submit(help);
+                    let requests = self.pending.orders_to_date(help);
                     let dates = self.pending.dates(cx.now, &requests, Some(stamp));
                     Message::Submit { id: 0, help, requests }.send_with(cx, from, &dates);
                 }
@@ -187,10 +188,14 @@ impl Membership {
         for dated in requests.into_iter().filter(|dated| !dated.is_stale_from(view, carrier)) {
             let mut began =
                 Began::from(if dated.request.is_restart() { next_start() } else { cx.now });
-            if dated.request.declared_loss().is_some() {
-                match datings.next().map(|dating| (dating.on(stamp), dating.ids)) {
-                    Some((Some(at), ids)) => began = Began { at, ids },
-                    Some((None, ids)) if cx.bug("order-dated-on-arrival") => began.ids = ids,
+            if dated.request.is_order() {
+                let is_loss = dated.request.declared_loss().is_some();
+                match datings.next().map(|dating| (dating.on(stamp), dating)) {
+                    Some((Some(at), Dating { ids, deadline, .. })) => {
+                        began = Began { at, ids, deadline }
+                    }
+                    Some((None, Dating { deadline: Time::NEVER, .. })) if !is_loss => {}
+                    Some((None, it)) if cx.bug("order-dated-on-arrival") => began.ids = it.ids,
                     Some((None, _)) => {
                         redate = Some((stamp, help));
                         continue;
@@ -252,6 +257,9 @@ impl Membership {
             trust_level => trust_level,
         };
         self.presence.has_helped_decide = true;
+        if paxos_call.topic.phase == Phase::Prepare && !paxos_call.value.is_empty() {
+            self.detector.on_vote(version);
+        }
         self.voter.hear(cx, &mut self.view_log, paxos_call, id, trust_level);
     }
 

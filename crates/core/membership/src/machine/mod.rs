@@ -5,6 +5,7 @@ mod forgetting;
 mod frames;
 mod grace;
 mod greeting;
+mod histories;
 mod moving;
 mod own_address;
 mod proposing;
@@ -28,6 +29,7 @@ use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use forgetting::Forgetting;
 use greeting::Greetings;
+use histories::Strangers;
 use own_address::OwnAddress;
 use selvedge_detector::Detector;
 use selvedge_types::dating::{OrderId, Stamp};
@@ -88,6 +90,7 @@ pub struct Membership {
     /// How long a quorum took when this peer last called all groups at once.
     brisk_time: Option<Duration>,
     greetings: Greetings,
+    strangers: Strangers,
     forgetting: Forgetting,
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
@@ -147,6 +150,7 @@ impl Membership {
             laggard_at: None,
             brisk_time: None,
             greetings: Greetings::NOT_BEGUN,
+            strangers: Strangers::default(),
             forgetting: Forgetting::default(),
             nudged_at: Time(0),
             reported_at: Time(0),
@@ -225,14 +229,14 @@ impl Membership {
     /// before each input.
     pub fn check_clocks(&mut self, cx: &mut Cx) -> Option<Duration> {
         if self.waking.on_input(cx.now, cx.wall_ms) {
-            self.pending.forget_losses(cx.now);
+            self.pending.forget_orders(cx.now);
         }
         if self.is_halted { None } else { self.detector.check_clocks(cx) }
     }
 
-    /// Whether an input may have waited through a pause, so that a declared loss must not be taken.
-    pub fn has_just_woken(&self, now: Time) -> bool {
-        self.waking.has_just_woken(now)
+    /// The length of a pause that an input may have waited through.
+    pub fn recent_pause(&self, now: Time) -> Option<Duration> {
+        self.waking.recent_pause(now)
     }
 
     /// What this machine's overload may add to an exchange with another peer.
@@ -317,9 +321,13 @@ impl Membership {
         self.pending.declared.of_order(id)
     }
 
-    /// What another process needs to date an order on this one's clock.
+    /// What another process needs to date an order on this one's clock. A clock that may have stood
+    /// still counts as another.
     pub fn stamp(&self, now: Time) -> Stamp {
-        Stamp { clock: self.presence.incarnation, at: now }
+        Stamp {
+            clock: Incarnation(self.presence.incarnation.0.wrapping_add(self.waking.sleeps)),
+            at: now,
+        }
     }
 
     /// Asks for an order that a caller gave no sooner than `given`, for as long as a caller waits.

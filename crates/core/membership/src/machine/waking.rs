@@ -12,6 +12,10 @@ pub(super) struct Waking {
     /// When the process meant to run next.
     due: Option<Time>,
     until: Time,
+    /// How long the last pause may have been.
+    pause: Duration,
+    /// How often the machine may have slept.
+    pub sleeps: u64,
     /// Both clocks at the last input.
     clocks: Option<(Time, u64)>,
 }
@@ -23,16 +27,18 @@ impl Waking {
 
     /// Returns whether the machine may have slept while its monotonic clock stood still.
     pub fn on_input(&mut self, now: Time, wall_ms: u64) -> bool {
-        let has_slept = self.clocks.replace((now, wall_ms)).is_some_and(|(then, wall_then)| {
-            Duration::from_millis(wall_ms.saturating_sub(wall_then)) >= now - then + PAUSE
-        });
+        let (then, wall_then) = self.clocks.replace((now, wall_ms)).unwrap_or((now, wall_ms));
+        let by_wall = Duration::from_millis(wall_ms.saturating_sub(wall_then));
+        let has_slept = by_wall >= now - then + PAUSE;
         if self.due.take().is_some_and(|due| now - due >= PAUSE) || has_slept {
+            self.pause = by_wall.max(now - then);
             self.until = now + BACKLOG;
         }
+        self.sleeps += u64::from(has_slept);
         has_slept
     }
 
-    pub fn has_just_woken(&self, now: Time) -> bool {
-        now < self.until
+    pub fn recent_pause(&self, now: Time) -> Option<Duration> {
+        (now < self.until).then_some(self.pause)
     }
 }

@@ -16,18 +16,21 @@ pub struct Began {
     pub at: Time,
     /// For a declared loss: the callers' orders that it stands for.
     pub ids: Vec<OrderId>,
+    /// For any other order of a person: when its caller gives it up. Otherwise never.
+    pub deadline: Time,
 }
 
 impl From<Time> for Began {
     fn from(at: Time) -> Began {
-        Began { at, ids: Vec::new() }
+        Began { at, ids: Vec::new(), deadline: Time::NEVER }
     }
 }
 
 impl Began {
-    /// Joins two orders for one peer. The later one does all that the earlier would have.
+    /// Joins two like orders. The later one does all that the earlier would have.
     pub(super) fn join(mut self, other: &Began) -> Began {
         self.at = self.at.max(other.at);
+        self.deadline = self.deadline.max(other.deadline);
         for id in &other.ids {
             if !self.ids.contains(id) {
                 self.ids.push(*id);

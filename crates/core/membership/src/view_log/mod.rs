@@ -1,5 +1,6 @@
 //! What a peer keeps on disk about its identity, its view and its votes.
 
+mod lineage;
 mod record;
 mod start_marks;
 
@@ -9,6 +10,7 @@ pub use record::founding_files;
 use crate::paxos::Acceptor;
 use crate::{Identity, Tuning};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
+use lineage::Lineage;
 use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone, DiskError};
@@ -43,6 +45,7 @@ pub(crate) struct Recovered {
 /// The journal, and what it says about the processes that used this folder before.
 pub(crate) struct ViewLog {
     pub journal: Journal,
+    pub lineage: Lineage,
     fabric: FabricId,
     name: SmolStr,
     incarnation: Incarnation,
@@ -80,6 +83,7 @@ impl ViewLog {
     pub fn open(cx: &mut Cx, me: &Identity, incarnation: Incarnation, tuning: &Tuning) -> ViewLog {
         ViewLog {
             journal: Journal::open(cx, Area::Views, PREFIX, tuning.journal.clone()),
+            lineage: Lineage::default(),
             fabric: me.fabric,
             name: me.name.clone(),
             incarnation,
@@ -165,6 +169,7 @@ impl ViewLog {
                 None => recovered.vote = Some((version, acceptor.clone())),
             },
             Record::Closed(incarnation, token) => self.closed = Some((incarnation, token)),
+            Record::Lineage(stored) => self.lineage.replay(stored),
             Record::Clocks(clocks) => (recovered.clocks, self.clocks) = (clocks, Some(bytes)),
         }
         Ok(())
@@ -239,7 +244,8 @@ impl ViewLog {
         let recovered = self.recovered.take().expect("a folder opens once");
         self.has_view = recovered.view.is_some();
         let has_risen = recovered.view.as_ref().map(|view| view.rules()) > self.snapshot_rules;
-        if self.is_blank || has_risen || self.journal.needs_checkpoint() {
+        let is_restored = self.lineage.begin(recovered.view.as_deref());
+        if self.is_blank || has_risen || is_restored || self.journal.needs_checkpoint() {
             let vote = recovered.vote.as_ref().map(|(version, acceptor)| (*version, acceptor));
             self.checkpoint(recovered.view.as_deref(), vote);
         } else {
@@ -285,6 +291,11 @@ impl ViewLog {
     /// Whether the folder is known to have all that `process` wrote, and nothing of another's since.
     fn resumes(&self, process: Incarnation) -> bool {
         self.bookmark.is_some_and(|bookmark| bookmark.by == process)
+    }
+
+    /// Whether `process` has started on this folder.
+    pub fn was_used_by(&self, process: Incarnation) -> bool {
+        self.starts.contains(&process)
     }
 
     /// Where this process has got to.
@@ -385,7 +396,10 @@ impl ViewLog {
 
         let about = [owner].into_iter().chain(starts).chain(closed).map(|record| record.encode());
         self.journal.begin_checkpoint();
-        for record in about.chain(view.map(View::snapshot)).chain(self.clocks.clone()) {
+        // On both sides, so that no one bad spot leaves the view without its history.
+        let lineage = self.lineage.record();
+        let rest = [lineage.clone(), view.map(View::snapshot), lineage, self.clocks.clone()];
+        for record in about.chain(rest.into_iter().flatten()) {
             self.journal.append(record);
         }
         if let Some((version, acceptor)) = vote {

@@ -1,5 +1,6 @@
 //! The format of the journal of views.
 
+use super::lineage::Lineage;
 use crate::paxos::Acceptor;
 use crate::wire::encode;
 use alloc::{format, string::String, vec, vec::Vec};
@@ -31,6 +32,7 @@ pub(super) enum Record {
     Voted(ViewVersion, Acceptor),
     Closed(Incarnation, Token),
     Clocks(Clocks),
+    Lineage(Lineage),
 }
 
 impl Record {

@@ -568,8 +568,7 @@ fn one_folder_left_behind_decides_no_view_again_whoever_was_down() {
 
 #[test]
 #[should_panic(expected = "the chain forks")]
-fn outside_the_assumptions_a_folder_left_behind_forks_the_views_with_a_peer_that_was_declared_lost()
-{
+fn known_issue_an_unvacated_folder_forks_the_views_with_a_peer_that_was_declared_lost() {
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1]);
     world.kill(1);
@@ -597,7 +596,7 @@ fn outside_the_assumptions_one_machine_that_is_cloned_with_its_memory_forks_the_
 
 #[test]
 #[should_panic(expected = "the chain forks")]
-fn outside_the_assumptions_two_folders_that_were_left_behind_together_fork_the_views() {
+fn known_issue_two_unvacated_folders_that_were_left_together_fork_the_views() {
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1]);
     (0..2).for_each(|host| move_away(&mut world, host));

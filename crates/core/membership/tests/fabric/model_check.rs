@@ -233,7 +233,6 @@ fn a_view_that_was_decided_under_an_order_outlasts_a_wipe() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn larger_configurations_never_fork() {
     assert!(!forks(2, &[0, 1, 1], None, Quorum::of(2)));
     assert!(!forks(3, &[0, 1], Some(2), Quorum::of(3)));

@@ -26,6 +26,8 @@ const BULK_LEAD: Duration = Duration::from_millis(20);
 const LONGEST_BUFFER: Duration = Duration::from_millis(300);
 /// On a line that stays full, repair takes one part in so many.
 const REPAIR_SHARE: u32 = 8;
+/// Short bookings that are no frames pass the chunks only within one part in so many of a cap.
+const SHORT_SHARE: u32 = 4;
 /// Beyond this much, frames are dropped, as by a link that overflows.
 const MOST_HELD_BYTES: usize = 64 << 20;
 
@@ -95,6 +97,8 @@ pub struct Budget {
     line: Account,
     /// For all that this peer sends.
     cap: Account,
+    /// The share of the cap for short bookings that are no frames.
+    short: RateLimit,
     small: VecDeque<Held>,
     bulk: VecDeque<Held>,
     repair: VecDeque<Held>,
@@ -155,7 +159,9 @@ impl Budget {
 
     /// Books bytes of unknown destination, and says how long they should wait.
     pub fn book(&mut self, now: Time, bytes: u32) -> Duration {
-        let class = if bytes > SMALL_BYTES { Class::Bulk } else { Class::Small };
+        let is_small = bytes <= SMALL_BYTES && self.short.debt(now) <= SMALL_LEAD;
+        self.short.charge(now, self.cap.time_for(bytes) * SHORT_SHARE * is_small.into());
+        let class = if is_small { Class::Small } else { Class::Bulk };
         let wait = self.cap.wait(now, class);
         self.cap.charge(now, class.spends(bytes));
         wait
@@ -259,5 +265,20 @@ fn class_of(send: &Outgoing, bytes: u32) -> Class {
         }
         (Lane::Data, _) => Class::Small,
         (Lane::Bulk, _) => Class::Bulk,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloc::vec::Vec;
+
+    #[test]
+    fn no_flood_of_short_bookings_delays_a_small_frame() {
+        let mut budget = Budget::default();
+        budget.set(Uplink { line: None, cap: Some(Speed::of_bits(5_000_000)) });
+        let waits = Vec::from_iter((0..2000).map(|_| budget.book(Time(0), 3000)));
+        assert!(waits[0].is_zero() && waits[1999] > Duration::from_secs(9));
+        assert_eq!(budget.queued(Time(0)), Duration::ZERO);
     }
 }

@@ -43,6 +43,8 @@ pub struct Activation {
     pub process: Incarnation,
     /// The version that the role needs, if this build has a lower one.
     pub outgrown: Option<Box<Outgrown>>,
+    /// Why the role may not rise to this build's version.
+    pub held_back: Option<Box<str>>,
     pub phase: Phase,
     pub gate: Gate,
     pub outbox: Outbox,
@@ -98,6 +100,7 @@ impl Activation {
             unload_at: Time::NEVER,
             process: Incarnation(0),
             outgrown: None,
+            held_back: None,
             short: Vec::new(),
             crowded: Vec::new(),
             resend_at: Time::NEVER,
@@ -245,8 +248,14 @@ impl Activation {
                     && ocx.quorum_check.proven_since >= Some(called)
                     && !shared.runaways.awaits_verdict(cx.now, role)
                 {
-                    self.phase = Phase::Running;
-                    self.start(cx, ocx, shared);
+                    self.held_back = self.held_back(store, shared);
+                    if self.held_back.is_none() {
+                        self.phase = Phase::Running;
+                        self.start(cx, ocx, shared);
+                    }
+                    for (_, caller, work) in core::mem::take(&mut self.queued) {
+                        self.serve(cx, ocx, shared, caller, work);
+                    }
                 } else {
                     shared.unproven.insert(role.clone());
                 }

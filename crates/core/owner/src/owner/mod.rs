@@ -1,6 +1,7 @@
 //! The roles that the peer owns: activating them, running their turns and gating their outputs.
 
 mod activation;
+mod audits;
 mod batches;
 mod gate;
 mod intake;
@@ -282,7 +283,13 @@ impl Owners {
     /// An effect was refused, since its generation is below `least`. If this peer lacks that view,
     /// the effect is sent again, by when it has the view or has lost the role.
     pub fn on_fenced(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, op: OpId, least: Generation) {
-        if let Some((role, generation, Target::Chunks(_))) = self.shared.effects.get(&op).cloned()
+        self.heed_fence(cx, ocx, op, least);
+        self.on_effect(cx, ocx, op, None);
+    }
+
+    fn heed_fence(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, op: OpId, least: Generation) {
+        if let Some((role, generation, Target::Chunks(_) | Target::Audit(_))) =
+            self.shared.effects.get(&op).cloned()
             && generation < least
             && least.view() <= ocx.store.view.version()
         {
@@ -292,7 +299,6 @@ impl Owners {
                 }
             });
         }
-        self.on_effect(cx, ocx, op, None);
     }
 
     /// An outside resource answered an effect. After an error it is sent again.

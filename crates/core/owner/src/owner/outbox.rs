@@ -6,8 +6,9 @@
 use super::activation::Activation;
 use super::{OwnerCx, Shared, batches};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::format;
+use alloc::{boxed::Box, format};
 use core::ops::ControlFlow;
+use selvedge_dataset::Audit;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::{Effect, Input, Lift, State};
 use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
@@ -31,6 +32,8 @@ pub enum Target {
     Resource(SmolStr),
     Chunks(u64),
     Pins,
+    /// Each has a queue of its own, since it may take long.
+    Audit(u64),
 }
 
 #[derive(Default)]
@@ -46,6 +49,8 @@ struct Queue {
     sent: Option<Time>,
     /// How many went then, if they went as a batch.
     batch: Option<usize>,
+    /// How far the first effect has come, if it is an audit.
+    audit: Option<Box<Audit>>,
 }
 
 /// Each queue is under way, or in one of the three lists. So no input visits a queue that it does
@@ -96,6 +101,7 @@ impl Outbox {
                     idle.unwrap_or(Target::Chunks(number % CHUNK_QUEUES))
                 }
                 Effect::CreatePin(_) | Effect::DropPin(_) => Target::Pins,
+                Effect::Audit(_) => Target::Audit(number),
             };
             if !skip {
                 self.backlog += 1;
@@ -105,6 +111,16 @@ impl Outbox {
                 self.queues.entry(target).or_default().effects.push_back((index, number, effect));
             }
         }
+    }
+
+    pub fn take_audit(&mut self, target: &Target) -> Option<Box<Audit>> {
+        self.queues.get_mut(target)?.audit.take()
+    }
+
+    /// One that is getting on rests only briefly.
+    pub fn keep_audit(&mut self, target: &Target, audit: Box<Audit>) {
+        let queue = self.queues.get_mut(target).expect("a queue outlives its effects");
+        (queue.failures, queue.audit) = (audit.rests().saturating_sub(1), Some(audit));
     }
 
     /// When it next has something to send without any input.
@@ -203,9 +219,9 @@ fn send_outside(cx: &mut Cx, ocx: &mut OwnerCx, mut effect: OutsideEffect) -> Op
 
 impl Activation {
     pub fn send_effects(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
-        let (outbox, commit) = (&mut self.outbox, self.gate.commit);
-        let mut moved = outbox.wake(cx.now, commit);
-        while let Some((target, effect)) = outbox.next(cx.now, commit, ocx.store.tuning.resend) {
+        let (commit, resend) = (self.gate.commit, ocx.store.tuning.resend);
+        let mut moved = self.outbox.wake(cx.now, commit);
+        while let Some((target, effect)) = self.outbox.next(cx.now, commit, resend) {
             moved += 1;
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect {
@@ -213,8 +229,12 @@ impl Activation {
                     if !ocx.store.view.runs_kind(invocation.role.kind()) {
                         cx.mark("outbox-awaits-kind");
                     }
-                    let backlog = outbox.backlog;
+                    let backlog = self.outbox.backlog;
                     ocx.upcalls.submit(Operation::Deliver { invocation, from: fence, seq, backlog })
+                }
+                Effect::Audit(scope) => {
+                    self.resume_audit(cx, ocx, shared, &target, &scope, fence);
+                    continue;
                 }
                 Effect::Put(bytes) => {
                     ocx.upcalls.submit(Operation::Put { bytes, fence: Some(fence) })
@@ -247,6 +267,7 @@ impl Activation {
             };
             shared.effects.insert(op, (self.role.clone(), self.generation, target));
         }
+        let outbox = &self.outbox;
         let waiting = outbox.committing.len() + outbox.resting.len() + outbox.ready.len();
         assert_eq!(outbox.queues.len(), waiting + outbox.under_way, "each queue is in one place");
         let mut visited = moved;

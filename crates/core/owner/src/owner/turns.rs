@@ -94,7 +94,7 @@ fn rests_on_state(refusal: &Refusal) -> bool {
 }
 
 impl Activation {
-    /// Writes the generation's first record, then serves those who waited for it.
+    /// Writes the generation's first record.
     pub fn start(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         self.gate.sent = ocx.store.replicas.last_of(&self.role).index;
         let listed = ocx.store.me().and_then(|me| ocx.store.view.member(me)?.incarnation);
@@ -105,9 +105,6 @@ impl Activation {
         self.turn(cx, ocx.store, shared, Input::Start);
         self.revive_if_declared(cx, ocx.store, shared);
         self.check_version(ocx, shared);
-        for (_, caller, work) in core::mem::take(&mut self.queued) {
-            self.serve(cx, ocx, shared, caller, work);
-        }
     }
 
     pub fn serve(
@@ -188,6 +185,8 @@ impl Activation {
             Some(Refusal::NoQuorum)
         } else if self.awaits_heir(store) {
             Some(Refusal::CatchingUp)
+        } else if let Some(why) = &self.held_back {
+            Some(Refusal::NeedsOperator(why.clone().into()))
         } else if writes && store.refuses_records() {
             Some(Refusal::Disk)
         } else if waiting >= store.tuning.waiting_calls
@@ -259,7 +258,8 @@ impl Activation {
             self.ask_about_memory(cx, store);
         }
         let steady_ms = (cx.now - Time(0)).as_millis() as u64;
-        let machine = Machine { steady_ms, has_memory, process: self.process };
+        let history = cx.sender.history;
+        let machine = Machine { steady_ms, has_memory, history, process: self.process };
         let (state, env) = self.prepare(cx, store);
         shared.registry.turn_on(machine, &state, &env, input)
     }

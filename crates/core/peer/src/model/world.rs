@@ -282,7 +282,8 @@ impl World {
             let mut data_plane = DataPlane::open(cx, it.view.clone(), registry, &tuning);
             data_plane.quorum_check =
                 QuorumCheck { majority: true, proven_since: Some(Time::NEVER) };
-            let admitted = Some(Admitted { trust_level, stopped_by: None, remembered });
+            let admitted =
+                Some(Admitted { trust_level, stopped_by: None, remembered, refuted: None });
             it.machine = Machine::Peer(Box::new(data_plane), admitted);
         });
     }

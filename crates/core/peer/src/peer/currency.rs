@@ -36,7 +36,13 @@ impl PeerState {
                     && self.membership.has_majority(cx.now);
                 !store.view.knows_pin(*pin) || is_back && self.heard_of > store.view.version()
             }
-            RequestKind::Order(order) => orders::rests_on_view(&store.view, order),
+            // One that lacks its date is only sent a stamp.
+            RequestKind::Order(order) => {
+                orders::rests_on_view(&store.view, order)
+                    && self.date_of(cx, arrival, order).is_some()
+                    && !(store.view.has_order(order) == Ok(false)
+                        && cx.bug("order-meets-past-view"))
+            }
             RequestKind::Call { id: CallId::Message { .. }, .. } => false,
             // These are denied with no turn, whose commit would show that the owner is current.
             RequestKind::Call { invocation: Invocation { role, method, .. }, .. } => {

@@ -57,6 +57,7 @@ pub struct Fabric {
     pub tuning: Tuning,
     /// Planted in the processes that start from now on.
     pub bug: Option<&'static str>,
+    pub scale: Scale,
     pub registry: Registry,
     ops: u64,
     deliveries: usize,
@@ -119,6 +120,7 @@ impl Fabric {
             tuning: Tuning::draw(&mut rng),
             sites,
             bug: None,
+            scale: Probe::default().scale,
             registry: Registry::stock(),
             rng,
             first_wall_ms: 1_900_000_000_000,
@@ -182,8 +184,11 @@ impl Fabric {
     /// Starts a process, in place of any that runs there.
     pub fn start(&mut self, node: usize) {
         let (now, seed, mut out) = (self.now_at(node), self.rng.u64(), Outputs::default());
-        let (views, probe, tuning) =
-            (Arc::new(Unshared), Probe { bug: self.bug, ..Probe::default() }, self.tuning.clone());
+        let (views, probe, tuning) = (
+            Arc::new(Unshared),
+            Probe { bug: self.bug, scale: self.scale, ..Probe::default() },
+            self.tuning.clone(),
+        );
         self.requests.retain(|(owner, _)| *owner != node);
         if node == CLIENT {
             let (seeds, tuning) = (identity(node, self.sites).seeds, tuning.router);
@@ -191,7 +196,7 @@ impl Fabric {
             self.client = Some(Client::new(now, config, &mut out));
         } else {
             let (mut identity, registry) = (identity(node, self.sites), self.registry.clone());
-            identity.versions = registry.versions();
+            (identity.kinds, identity.versions) = (registry.kinds(), registry.versions());
             identity.sole.first_joiner = Some("p1".into());
             identity.sole.may_act_alone = node == 0;
             if self.renamed == Some(node) {

@@ -368,3 +368,25 @@ fn a_peer_at_an_absent_members_address_does_not_report_for_it() {
     fabric.wait(20);
     assert!(asked.iter().all(|&op| fabric.outcome(op).unwrap().is_err()));
 }
+
+/// In a large roster, a new peer's first comparisons begin one by one.
+#[test]
+fn a_late_founder_is_not_healthy_before_its_first_comparisons_have_begun() {
+    let mut fabric = Fabric::new(1);
+    fabric.scale.sparse_links = 0;
+    fabric.peers[2] = None;
+    fabric.wait(20);
+    fabric.submit(Operation::Call { invocation: list("append", r#"{"value":1}"#), key: None });
+    fabric.wait(5);
+    let copies = [Protocol::AntiEntropy, Protocol::Replication];
+    fabric.net.loses = Box::new(move |it| is_for(it, 2, &copies));
+    fabric.start(2);
+    let mut is_named = false;
+    for _ in 0..250 {
+        fabric.step(&mut |_, _| {});
+        let mut troubles = verdicts(&fabric).flat_map(|it| it.troubles);
+        is_named |= troubles.any(|it| it.peer == "p2" && it.cause == Cause::Uncompared);
+        assert!(verdicts(&fabric).all(|it| it.condition != Condition::Healthy));
+    }
+    assert!(is_named);
+}

@@ -66,7 +66,7 @@ pub fn find(fabric: &Fabric, node: usize) -> Option<(String, usize)> {
     })
 }
 
-fn rot(fabric: &mut Fabric, node: usize) {
+pub fn rot(fabric: &mut Fabric, node: usize) {
     let (file, at) = find(fabric, node).unwrap();
     fabric.disks[node].flip(&file, at + 100);
 }
@@ -152,6 +152,32 @@ fn an_accepted_loss_stays_accepted_and_covers_only_what_was_seen() {
 }
 
 #[test]
+fn a_bad_sector_on_every_holder_is_a_loss_that_ends_in_each_way() {
+    for end in 0..4 {
+        let (mut fabric, holders) = stocked();
+        for node in holders {
+            fabric.disks[node].bad_sector = find(&fabric, node).map(|it| (it.0.into(), it.1 + 100));
+        }
+        for _ in 0..30 {
+            assert!(read(&mut fabric).is_err());
+            fabric.wait(1);
+        }
+        let health = peer(&fabric, 0).health(fabric.now());
+        assert_eq!((health.condition, health.lost_chunks), (Condition::Unavailable, 1));
+        let seen = peer(&fabric, 0).view().unwrap().version();
+        match end {
+            0 => fabric.disks[holders[1]].bad_sector = None,
+            1 => put(&mut fabric, PIN),
+            2 => order(&mut fabric, Order::AcceptLoss { chunk: None, seen }),
+            _ => order(&mut fabric, Order::DropPin { pin: PIN, fence: None }),
+        }
+        assert_healthy(&mut fabric);
+        assert_eq!(read(&mut fabric), Ok(if end < 2 { Done::Chunk(CHUNK) } else { Done::Absent }));
+        assert_healthy(&mut fabric);
+    }
+}
+
+#[test]
 fn a_chunk_that_is_stored_again_gets_its_pins_back() {
     let (mut fabric, _) = lost();
     put(&mut fabric, PinId(2));
@@ -159,6 +185,21 @@ fn a_chunk_that_is_stored_again_gets_its_pins_back() {
     order(&mut fabric, Order::DropPin { pin: PinId(2), fence: None });
     assert_healthy(&mut fabric);
     assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+}
+
+#[test]
+fn a_chunk_that_is_stored_again_has_its_pins_when_that_is_acknowledged() {
+    for accepts in [false, true] {
+        let (mut fabric, _) = lost();
+        let seen = peer(&fabric, 0).view().unwrap().version();
+        run(&mut fabric, Operation::put(CHUNK, PinId(2))).unwrap();
+        if accepts {
+            order(&mut fabric, Order::AcceptLoss { chunk: None, seen });
+        }
+        order(&mut fabric, Order::DropPin { pin: PinId(2), fence: None });
+        assert_healthy(&mut fabric);
+        assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+    }
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Seeded fuzzing of running peers and clients, with frames of every protocol.
 
 mod batches;
+mod damage_in_turn;
+mod datasets;
 mod disks;
 mod fabric;
 mod forgotten_effects;
@@ -9,6 +11,7 @@ mod full_slots;
 mod healing;
 mod health;
 mod late_answers;
+mod late_orders;
 mod leftovers;
 mod limits;
 mod lost_chunks;
@@ -23,9 +26,11 @@ mod shelves;
 mod space;
 mod starts;
 mod stops;
+mod strays;
 mod stuck_effects;
 mod takedowns;
 mod transfers;
+mod unread_files;
 mod vanished;
 mod versions;
 

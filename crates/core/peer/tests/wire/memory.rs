@@ -171,8 +171,7 @@ fn a_role_reads_as_much_of_a_full_role_as_it_did_before() {
 }
 
 #[test]
-#[should_panic(expected = "the read waits")]
-fn known_issue_a_call_that_is_under_way_can_time_out_when_every_disk_fills() {
+fn a_role_reads_as_much_as_before_when_every_disk_fills_and_both_roles_move() {
     (1..=12).for_each(|seed| read_a_full_role(seed, 1 << 20, 20_000));
 }
 

@@ -1,11 +1,13 @@
 //! Orders that meet a peer whose view is older than the caller's last order.
 
 use super::fabric::{CLIENT, Fabric, PEERS, endpoint};
+use super::late_orders::membership_message;
 use selvedge_membership::MembershipMessage;
 use selvedge_peer::Input;
 
 use selvedge_store::testing::Disk;
 use selvedge_testkit::Packet;
+use selvedge_types::dating::{self, Dating};
 use selvedge_types::net::{Access, Frame, Protocol};
 use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::request::{Request, RequestKind};
@@ -64,10 +66,15 @@ fn a_peer_that_hears_nothing_does_not_have_its_order_applied_again_after_a_rever
     let declared =
         |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().declared()[0].1;
     fabric.wait(5);
-    // Its caller's request gets through, and so does all that it asks of the proposer.
+    // It goes deaf once it has dated its order for the proposer. All that it asks of that gets through.
+    let is_deaf = Cell::new(false);
     fabric.net.loses = Box::new(move |packet| {
         let is_request = packet.frame.open().unwrap().protocol == Protocol::Request;
-        packet.from != packet.to && (packet.to == deaf || packet.from == deaf && is_request)
+        let is_dated =
+            matches!(membership_message(packet), Some(MembershipMessage::Submit { id: 0, .. }));
+        is_deaf.set(is_deaf.get() || packet.from == deaf && is_dated);
+        packet.from != packet.to
+            && (packet.to == deaf && is_deaf.get() || packet.from == deaf && is_request)
     });
     fabric.give(deaf, Input::Submit { op: OpId(1000), operation: declare(3) });
     fabric.wait(12);
@@ -82,7 +89,7 @@ fn a_peer_that_hears_nothing_does_not_have_its_order_applied_again_after_a_rever
     assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
 }
 
-/// Runs `steps`. The first one's first attempt reaches its peer only after the last has been answered.
+/// Runs `steps`. The first one's first dated attempt reaches its peer only after the last is answered.
 fn hold_an_attempt_through(fabric: &mut Fabric, steps: &[Order]) -> Vec<bool> {
     let held = Rc::<RefCell<Option<Packet>>>::default();
     let slot = held.clone();
@@ -90,7 +97,9 @@ fn hold_an_attempt_through(fabric: &mut Fabric, steps: &[Order]) -> Vec<bool> {
         let envelope = packet.frame.open().unwrap();
         let is_order = envelope.protocol == Protocol::Request
             && matches!(envelope.message(), Ok(Request { kind: RequestKind::Order(_), .. }));
-        let is_first = is_order && slot.borrow().is_none();
+        let is_dated =
+            dating::decode(&packet.frame.body).is_some_and(|it: Dating| it.date.is_some());
+        let is_first = is_order && is_dated && slot.borrow().is_none();
         is_first && slot.replace(Some(packet.clone())).is_none()
     });
     let mut outcomes = Vec::new();
@@ -160,8 +169,13 @@ fn nor_does_an_older_clients_bring_back_a_dropped_pin() {
         let create = Order::CreatePin { name: "a".into(), fence: None };
         let request = Request::new(OpId(1), RequestKind::Order(create));
         let request = Request { epoch: view(&fabric).version(), ..request };
-        let frame = Frame::new(Default::default(), &request, Bytes::new());
-        fabric.receive(1, endpoint(CLIENT), Access::Admin, frame.clone());
+        let [first, frame] = [1, 2].map(|node| {
+            let stamp = fabric.peers[node].as_ref().unwrap().stamp(fabric.now().time);
+            let deadline = stamp.at + Duration::from_secs(10);
+            let dating = Dating { ids: Vec::new(), date: Some(stamp), deadline };
+            Frame::new(Default::default(), &request, dating::encode(&[], &dating))
+        });
+        fabric.receive(1, endpoint(CLIENT), Access::Admin, first);
         fabric.wait(2);
         let pin = view(&fabric).find_pin(None, "a").unwrap();
         fabric.submit(Operation::Order(Order::DropPin { pin, fence: None }));
@@ -266,7 +280,7 @@ fn is_p3_lost(fabric: &Fabric) -> bool {
     fabric.peers[0].as_ref().unwrap().view().unwrap().member(PeerId(3)).unwrap().lost
 }
 
-fn running(bug: Option<&'static str>) -> Fabric {
+pub fn running(bug: Option<&'static str>) -> Fabric {
     let mut fabric = Fabric::new(1);
     (fabric.bug, fabric.most_deliveries) = (bug, usize::MAX);
     (0..4).for_each(|node| fabric.start(node));

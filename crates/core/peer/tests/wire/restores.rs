@@ -8,10 +8,10 @@ use selvedge_types::operation::{Done, Operation, Order, Outcome};
 use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::{Bytes, Hash, OpId};
 
-const CHUNK: Bytes = Bytes::from_static(b"a chunk that must not be lost");
-const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
+pub const CHUNK: Bytes = Bytes::from_static(b"a chunk that must not be lost");
+pub const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
 
-fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
+pub fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
     let op = fabric.submit(operation);
     while fabric.outcome(op).is_none() {
         fabric.wait(1);
@@ -20,7 +20,7 @@ fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
 }
 
 /// A settled fabric, and the holders of the chunk's slot.
-fn settled() -> (Fabric, [usize; 3]) {
+pub fn settled() -> (Fabric, [usize; 3]) {
     let mut fabric = Fabric::new(1);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     FOUNDERS.for_each(|node| fabric.start(node));
@@ -32,7 +32,7 @@ fn settled() -> (Fabric, [usize; 3]) {
 
 fn start(fabric: &mut Fabric, node: usize, stage: Option<Restoring>) {
     fabric.start(node);
-    stage.into_iter().for_each(|stage| _ = fabric.give(node, Input::Restored(stage)));
+    stage.into_iter().for_each(|stage| _ = fabric.give(node, Input::Restored { stage, mark: 1 }));
 }
 
 fn stage(fabric: &Fabric, node: usize) -> Option<Restoring> {

@@ -395,3 +395,20 @@ fn the_fences_of_dropped_chunks_fill_no_disk() {
     let mut states = full.0.peers.iter().flatten().map(|peer| &peer.disk_health().unwrap().state);
     assert!(states.all(|state| *state == DiskState::Sound), "the disks stay full");
 }
+
+#[test]
+fn a_disk_that_is_too_small_for_its_roles_keeps_room_to_compact_them() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    let args = format!(r#"{{"value":"{}"}}"#, "x".repeat(200_000));
+    for number in 0..40 {
+        let mut invocation = list("append", &args);
+        invocation.role = format!("list/{number}").parse().unwrap();
+        full.run(Operation::Call { invocation, key: None }).unwrap();
+    }
+    full.0.disks[1] = Disk::new(1);
+    full.0.disks[1].size = SIZE;
+    full.0.start(1);
+    full.0.wait(10);
+    let used = full.0.disks[1].bytes();
+    assert!((SIZE / 4..SIZE / 2).contains(&used), "it holds {used} bytes");
+}

@@ -314,3 +314,44 @@ fn a_holder_that_returned_without_segments_counts_though_it_has_left_again() {
         assert_eq!(view.may_have_lost(&Hash::of(&CHUNK)), both_lose);
     }
 }
+
+#[test]
+fn an_order_ends_the_wait_for_names_that_a_dead_disk_cannot_list() {
+    let (mut fabric, [dead, doubted, _]) = unstocked();
+    let store = &mut fabric.tuning.chunks.store;
+    store.segment_names = 3;
+    store.index = IndexTuning { table_names: 2, cached_names: 1, ..IndexTuning::default() };
+    restart_all(&mut fabric);
+    fabric.wait(30);
+    let slots = peer(&fabric, 0).view().unwrap().slot_count();
+    let is_beside = |it: &Vec<u8>| Hash::of(it).slot(slots) == Hash::of(&CHUNK).slot(slots);
+    let bodies =
+        Vec::from_iter((0_u64..).map(|it| it.to_le_bytes().into()).filter(is_beside).take(20));
+    for (number, body) in bodies.iter().enumerate() {
+        if number == 19 {
+            fabric.wait(30);
+            fabric.stalled = Some((dead, selvedge_types::disk::Area::Chunks));
+        }
+        run(&mut fabric, Operation::Put { bytes: body.clone().into(), fence: None }).unwrap();
+    }
+    (fabric.disks[dead].is_dead, fabric.disks[dead].failing_syncs) = (true, u32::MAX);
+    fabric.stalled = None;
+    fabric.boot_records.as_mut().unwrap()[doubted].clear();
+    fabric.disks[doubted].crash();
+    fabric.start(doubted);
+    let is_needed = |fabric: &Fabric| {
+        let view = peer(fabric, doubted).view().unwrap();
+        view.slots_needing(view.find(&format!("p{dead}")).unwrap()).count() > 0
+    };
+    fabric.wait(40);
+    assert!(is_needed(&fabric), "it may have the only name of something");
+    order(&mut fabric, Order::DeclareLost(format!("p{dead}").into()));
+    fabric.wait(30);
+    assert!(!is_needed(&fabric));
+    for body in bodies {
+        assert_eq!(
+            run(&mut fabric, Operation::GetHeld(Hash::of(&body))),
+            Ok(Done::Chunk(body.into()))
+        );
+    }
+}

@@ -175,3 +175,44 @@ fn a_migrated_role_goes_on_when_a_new_holders_place_moves_to_an_old_peer() {
     assert_eq!(world.view().slots_of(PeerId(holders[0] as u32)).len(), 0);
     assert_eq!(world.view().owner(&role(0)), Some(PeerId(holders[1] as u32)));
 }
+
+/// Upgrades two holders of a slot, migrates so many of its roles, and rolls one holder back. Gives
+/// the other, and roles of that slot that have not migrated: old ones, and ones that don't exist.
+fn half_rolled_back(migrated: usize) -> (World, usize, Vec<u32>) {
+    let mut world = World::new(0);
+    let (holders, slots) = (world.holders(0), world.view().slot_count());
+    let mut neighbours = (0..).filter(|&it| role(it).slot(slots) == role(0).slot(slots));
+    let untouched = Vec::from_iter(neighbours.by_ref().take(ROLES as usize));
+    let migrated = Vec::from_iter(neighbours.take(migrated));
+    for (count, changes) in [(1, &[(0, 2), (1, 2)][..]), (2, &[(1, 1)])] {
+        for &(holder, version) in changes {
+            world.start(holders[holder], version);
+            world.fabric.wait(20);
+        }
+        migrated.iter().for_each(|&it| assert_eq!(world.ask(it, "add"), Ok((count, 2))));
+    }
+    // A declared role has an owner at all times, so it has migrated.
+    let is_declared = |it: &u32| world.view().declared().iter().any(|(_, count)| it < count);
+    let untouched = untouched.into_iter().filter(|it| !is_declared(it)).collect();
+    (world, holders[0], untouched)
+}
+
+#[test]
+fn the_last_new_holder_of_a_rollback_gets_only_the_roles_that_need_it() {
+    let (mut world, _, untouched) = half_rolled_back(1);
+    for number in untouched {
+        assert_eq!(world.ask(number, "add").unwrap().1, 1, "{number}");
+    }
+}
+
+#[test]
+fn the_last_new_holder_migrates_nothing_when_too_many_roles_need_it_to_list_them() {
+    let (mut world, last, untouched) = half_rolled_back(2100);
+    for &number in &untouched {
+        let refusal = world.ask(number, "add").unwrap_err().to_string();
+        assert!(refusal.contains("waits until a second holder has version 2"), "{refusal}");
+    }
+    world.start(last, 1);
+    world.fabric.wait(20);
+    untouched.into_iter().for_each(|it| assert_eq!(world.ask(it, "add").unwrap().1, 1));
+}

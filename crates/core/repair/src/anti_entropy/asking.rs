@@ -3,7 +3,7 @@
 use super::flow::BatchNumber;
 use super::initial_rounds::InitialRounds;
 use super::report::{AntiEntropyMessage, Question};
-use super::{AntiEntropy, Progress, Round, is_moving, must_catch_up};
+use super::{AntiEntropy, Progress, Round, is_ending_move, is_moving, must_catch_up};
 use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
 use arrayvec::ArrayVec;
 use selvedge_holder::local_store::LocalStore;
@@ -78,6 +78,7 @@ impl AntiEntropy {
             is_urgent,
             has_heard_all: false,
             copying_since: None,
+            unlearned: Default::default(),
         };
         self.rounds.insert(slot, Box::new(round));
         self.dispatch(cx, slot);
@@ -258,7 +259,9 @@ impl AntiEntropy {
         if cx.now >= self.begin_at {
             for _ in 0..ROUNDS_PER_MEMBER * store.view.roster_len() {
                 match self.unbegun.pop_first() {
-                    Some(slot) if self.rounds.contains_key(&slot) => {
+                    Some(slot)
+                        if self.rounds.contains_key(&slot) || is_ending_move(store, slot) =>
+                    {
                         self.audit_later(cx, store, slot)
                     }
                     Some(slot) => self.begin(cx, store, slot),
@@ -289,8 +292,9 @@ impl AntiEntropy {
         round.retries += u32::from(!round.sources.iter().any(is_listed));
         round.retry_at = cx.now + retry_wait(store, round.retries);
         // If every answer is in and they aren't enough, only different answers can help.
-        let stuck =
-            round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));
+        let stuck = round.sources.iter().all(|(peer, progress)| {
+            matches!(progress, Progress::Taken(_)) || round.unlearned.contains(peer)
+        });
         for (peer, progress) in &mut round.sources {
             let probes = match delays.covers(cx.now, &store.view, *peer) {
                 true => LATE_PROBES,

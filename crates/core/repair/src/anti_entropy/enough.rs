@@ -1,6 +1,6 @@
 //! When a member has heard from enough others to have everything that a slot ever acknowledged.
 
-use selvedge_holder::local_store::{LocalStore, Slot};
+use selvedge_holder::local_store::{LocalStore, Losers, Slot};
 use selvedge_types::{Cx, PeerId, SlotConfig, SlotId, TrustLevel, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,8 @@ pub struct CopyState {
     /// The last epoch in which it was caught up. A doubted member gives the last that its disk
     /// records, which counts only beside another member's.
     pub caught_up_in: ViewVersion,
-    /// Whether it has lost segments, and may not have all their names back.
-    pub is_bereft: bool,
+    /// Who has lost segments whose names it may not have back: itself, or holders that it replaced.
+    pub losers: Losers,
     /// How often its process has lost names. That begins no epoch, but voids what it said before.
     pub name_losses: u32,
 }
@@ -28,9 +28,14 @@ impl CopyState {
         };
         // Trust that is earned in an incomplete slot says nothing of what the missing holders had.
         let has_names = held.is_wholly_trusted() && held.config.missing.is_empty();
-        let is_bereft = !has_names && store.replicas.is_bereft(slot);
+        let me = store.me().filter(|_| !has_names);
+        let losers = me.map_or(Losers::Nobody, |me| store.replicas.losers(slot, me));
         let name_losses = store.chunks.name_losses();
-        CopyState { trust_level: held.trust_in_all(), caught_up_in, is_bereft, name_losses }
+        CopyState { trust_level: held.trust_in_all(), caught_up_in, losers, name_losses }
+    }
+
+    fn is_bereft(&self) -> bool {
+        self.losers != Losers::Nobody
     }
 
     /// What holds of a copy whose parts were taken under these two claims.
@@ -38,7 +43,7 @@ impl CopyState {
         CopyState {
             trust_level: self.trust_level.min(other.trust_level),
             caught_up_in: self.caught_up_in.min(other.caught_up_in),
-            is_bereft: self.is_bereft || other.is_bereft,
+            losers: self.losers.and(other.losers),
             name_losses: self.name_losses.max(other.name_losses),
         }
     }
@@ -60,24 +65,58 @@ pub fn is_quorum_bereft(
     is_vouched: bool,
 ) -> bool {
     let was_holder = |peer| config.holders.contains(peer) || config.missing.contains(peer);
-    let copies = || copies.iter().filter(|(peer, _)| was_holder(peer)).map(|(_, copy)| copy);
-    let has_lost =
-        |it: &&CopyState| it.is_bereft || is_vouched && it.trust_level == TrustLevel::Blank;
-    copies().any(|it| it.is_bereft) && copies().filter(has_lost).count() * 2 > config.holders.len()
+    let copies = || copies.iter().filter(|(peer, _)| was_holder(peer));
+    let losers = |&(peer, copy): &(PeerId, CopyState)| match copy.trust_level {
+        TrustLevel::Blank if is_vouched => copy.losers.and(Losers::One(peer)),
+        _ => copy.losers,
+    };
+    let losses = || copies().map(losers).filter(|&it| it != Losers::Nobody);
+    // A holder and its heir can both end up as holders, and one disk's loss counts once.
+    let lost = match losses().fold(Losers::Nobody, Losers::and) {
+        Losers::One(_) => 1,
+        _ => losses().count(),
+    };
+    copies().any(|it| it.1.is_bereft()) && lost * 2 > config.holders.len()
 }
 
-/// Whether a move puts `peer` in the place of a bereft holder, which must still count if a missing
-/// one returns bereft too.
-pub fn replaces_bereft(config: &SlotConfig, peer: PeerId, copies: &[(PeerId, CopyState)]) -> bool {
-    let Some(next) = config.next.as_ref().filter(|_| !config.missing.is_empty()) else {
-        return false;
-    };
+/// The losses of the holder in whose place a move puts `peer`. They must still count if a missing
+/// holder returns bereft too.
+pub fn inherited(config: &SlotConfig, peer: PeerId, copies: &[(PeerId, CopyState)]) -> Losers {
+    let is_heir = !config.missing.is_empty() && !config.holders.contains(&peer);
+    let Some(next) = config.next.as_ref().filter(|_| is_heir) else { return Losers::Nobody };
     let leaves = |other| !next.contains(other) && !config.missing.contains(other);
-    !config.holders.contains(&peer) && copies.iter().any(|it| it.1.is_bereft && leaves(&it.0))
+    copies.iter().find(|it| leaves(&it.0)).map_or(Losers::Nobody, |it| it.1.losers)
+}
+
+/// Whether `copies`, of all the other members that are up, will do without the names that the disk
+/// of `mute` can't list.
+///
+/// An order gives those up, as if the peer were down. In an incomplete slot, a member that has
+/// caught up since the refill took what `mute` had then. Every later write has a second holder,
+/// which still has it if it is trusted or has run since.
+pub fn can_do_without(
+    view: &View,
+    slot: SlotId,
+    mute: PeerId,
+    copies: &[(PeerId, CopyState)],
+) -> bool {
+    let holders = view.slot(slot).holders;
+    let is_trusted = |copy: &CopyState| copy.trust_level == TrustLevel::Trusted;
+    let trusted = copies.iter().map(|it| it.1).filter(is_trusted);
+    let heard_in = trusted.map(|it| it.caught_up_in).max().unwrap_or_default();
+    let remembers = |&peer: &PeerId| {
+        let has_run = view.member(peer).is_some_and(|it| it.admitted <= heard_in);
+        let copy = copies.iter().find(|it| it.0 == peer);
+        copy.is_some_and(|(_, it)| is_trusted(it) || has_run && it.name_losses == 0)
+    };
+    view.is_given_up(mute)
+        || holders.contains(&mute)
+            && view.incomplete_since(slot).is_some_and(|refilled| refilled <= heard_in)
+            && holders.iter().filter(|&&peer| peer != mute).all(remembers)
 }
 
 /// `copies` are those of the members whose data the peer has taken, itself included. `heard_all`
-/// says that they are all the members that are up.
+/// says that they are all the members that are up, but for those that it [`can_do_without`].
 pub fn is_enough(
     cx: &mut Cx,
     view: &View,
@@ -85,7 +124,8 @@ pub fn is_enough(
     copies: &[(PeerId, CopyState)],
     heard_all: bool,
 ) -> bool {
-    let lost = |peer| !view.is_up(peer) && view.member(peer).is_some_and(|member| member.lost);
+    let is_mute = |peer| !view.is_up(peer) || heard_all && copies.iter().all(|it| it.0 != peer);
+    let lost = |peer| is_mute(peer) && view.member(peer).is_some_and(|member| member.lost);
     // Nothing more can be learned. A holder that is merely down may have the only copy of something.
     let exhausted = heard_all && config.holders.iter().all(|&peer| view.is_up(peer) || lost(peer));
     if !config.missing.is_empty() {
@@ -116,7 +156,7 @@ pub fn is_enough(
             || made_good > ViewVersion(0) && cx.bug("level-forgives-later-loss")
     };
     let answer = |peer| match copies.iter().find(|(from, _)| *from == peer) {
-        Some((_, copy)) if copy.is_bereft && copy.name_losses > 0 => Some(copy.trust_level),
+        Some((_, copy)) if copy.is_bereft() && copy.name_losses > 0 => Some(copy.trust_level),
         Some(_) if is_made_good(peer) => Some(TrustLevel::Trusted),
         Some((_, copy)) => Some(copy.trust_level),
         None => is_excused(view, peer, caught_up_in).then_some(TrustLevel::Trusted),

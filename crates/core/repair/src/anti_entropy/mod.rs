@@ -24,7 +24,7 @@ use alloc::{boxed::Box, vec::Vec};
 use answering::Unanswered;
 use arrayvec::ArrayVec;
 pub use enough::CopyState;
-use enough::{is_enough, is_quorum_bereft, replaces_bereft};
+use enough::{can_do_without, inherited, is_enough, is_quorum_bereft};
 use flow::{BatchNumber, Flow};
 use initial_rounds::InitialRounds;
 use logs::Unread;
@@ -39,7 +39,7 @@ use selvedge_types::net::Lane;
 use selvedge_types::{
     Cx, Duration, Generation, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion,
 };
-use selvedge_view::MemberRequest;
+use selvedge_view::{Member, MemberRequest};
 pub use sparing::Sparing;
 use survivor::Survivors;
 use written::Written;
@@ -83,6 +83,8 @@ struct Round {
     has_heard_all: bool,
     /// Since when it has been copying role logs, if it had to.
     copying_since: Option<Time>,
+    /// The sources that have said that they can't read their names.
+    unlearned: BTreeSet<PeerId>,
 }
 
 /// Compares each slot with its other holders' copies, and fetches what is lacking.
@@ -388,12 +390,19 @@ impl AntiEntropy {
         }
     }
 
+    /// Notes that a source can't read the names that it was asked for.
+    pub fn on_unlisted(&mut self, asked: u64) {
+        let Some(round) = self.rounds.get_mut(&SlotId(asked as u32)) else { return };
+        let is_asked =
+            |it: &Progress| matches!(it, Progress::Taking { ticket, .. } if *ticket == Some(asked));
+        round.unlearned.extend(round.sources.iter().filter(|it| is_asked(&it.1)).map(|it| it.0));
+    }
+
     /// Notes that the names of a slot's chunks have been learned, or could not be.
     pub fn on_learned(&mut self, cx: &mut Cx, store: &mut LocalStore, learned: u64, ok: bool) {
         let slot = SlotId(learned as u32);
-        for (_, progress) in
-            self.rounds.get_mut(&slot).into_iter().flat_map(|round| &mut round.sources)
-        {
+        let Some(round) = self.rounds.get_mut(&slot) else { return };
+        for (_, progress) in &mut round.sources {
             match progress {
                 Progress::Taking { ticket, .. } if *ticket == Some(learned) && ok => *ticket = None,
                 Progress::Taking { ticket, .. } if *ticket == Some(learned) => {
@@ -433,6 +442,9 @@ impl AntiEntropy {
         }
         let heard_all = copies.len() == round.sources.len();
         round.has_heard_all |= heard_all;
+        let is_mute = |peer: &&PeerId| copies.iter().all(|it| it.0 != **peer);
+        let mute: ArrayVec<_, 3> = round.unlearned.iter().filter(is_mute).copied().collect();
+        let heard_or_mute = copies.len() + mute.len() == round.sources.len();
         self.compared.extend(heard_all.then_some(slot));
         let is_fresh = round.copying_since.is_none_or(|since| cx.now - since <= BRIEF_COPY);
         if turns_page {
@@ -452,16 +464,16 @@ impl AntiEntropy {
         assert!(copies.iter().all(is_fellow), "a round counts only its own epoch's members");
         let hasty = cx.bug("level-from-any-one") && !copies.is_empty();
         copies.push((me, CopyState::own(store, slot, held)));
+        let heard_rest =
+            heard_or_mute && mute.iter().all(|&it| can_do_without(&store.view, slot, it, &copies));
         let is_vouched = store.is_restored && crate::restore::is_vouched_for(&held.config, &copies);
         // A fellow that has caught up vouches only for earlier epochs.
         let has_enough = !held.is_caught_up()
-            && (heard_all || held.lost_names_in < held.config.epoch)
-            && (is_enough(cx, &store.view, held, &copies, heard_all) || is_vouched || hasty);
-        let has_merged = heard_all && !held.config.missing.is_empty() && !held.has_gathered();
+            && (heard_rest || held.lost_names_in < held.config.epoch)
+            && (is_enough(cx, &store.view, held, &copies, heard_rest) || is_vouched || hasty);
+        let has_merged = heard_rest && !held.config.missing.is_empty() && !held.has_gathered();
         let is_filled = store.chunks.is_filled(slot);
-        if replaces_bereft(&held.config, me, &copies) {
-            store.replicas.inherit_bereft(slot);
-        }
+        store.replicas.inherit_bereft(slot, inherited(&held.config, me, &copies));
         if (has_enough || has_merged)
             && self.census.holds_up(&store.view, (slot, &held.config), &copies, is_filled)
             && !cx.bug("level-ignores-leftovers")
@@ -586,13 +598,15 @@ impl AntiEntropy {
         let came_late = move |held: &Slot| {
             held.config.is_quorum(|peer| since(peer) < store.me().and_then(since))
         };
+        let is_new =
+            |held: &Slot| self.initial_rounds.is_some() && held.caught_up_in == ViewVersion(0);
         let slots = store.slots.iter().filter(|(_, held)| !held.has_gathered());
         let slots = slots.filter(move |(slot, held)| match self.rounds.get(slot) {
             Some(round) => {
                 (held.has_loss() || round.retries > 0 || came_late(held))
                     && round.sources.iter().any(is_open)
             }
-            None => held.has_loss(),
+            None => held.has_loss() || is_new(held) && came_late(held),
         });
         let is_holder =
             |held: &Slot| store.me().is_some_and(|me| held.config.holders.contains(&me));
@@ -664,6 +678,18 @@ impl AntiEntropy {
 
 fn is_moving(store: &LocalStore, slot: SlotId) -> bool {
     store.slots.get(slot).is_some_and(|held| held.config.next.is_some())
+}
+
+/// Whether a move away from a failing disk waits only for this peer's searches. Such a disk can't
+/// forget the names of unfinished writes, so each audit would bring back those that were given up.
+fn is_ending_move(store: &LocalStore, slot: SlotId) -> bool {
+    let is_failing = |&peer: &PeerId| store.view.member(peer).is_some_and(Member::is_out_of_reach);
+    is_moving(store, slot)
+        && !must_catch_up(store, slot)
+        && store.slots.get(slot).is_some_and(|held| held.config.up.iter().any(is_failing))
+        && !store.chunks.is_filled(slot)
+        && !store.chunks.store().is_short()
+        && store.chunks.waits_for(slot).is_empty()
 }
 
 /// The member that a move took away may have been the only one to know that another missed a write.

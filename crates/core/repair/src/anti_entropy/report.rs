@@ -29,6 +29,8 @@ pub enum AntiEntropyMessage {
         admitted: ViewVersion,
         /// The sender's view, if it can.
         view: Option<ViewVersion>,
+        /// The same if it has all of every slot that it holds, as far as it knows.
+        whole_in: Option<ViewVersion>,
     },
     /// From a peer that has left these slots. Which of this do you have? Fetch the rest.
     Offers(Vec<Offer>),
@@ -172,7 +174,7 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
     let copy = CopyState {
         trust_level: TrustLevel::Blank,
         caught_up_in: ViewVersion(0),
-        is_bereft: false,
+        losers: Default::default(),
         name_losses: 0,
     };
     let report = |Question { slot, epoch, first, .. }| {

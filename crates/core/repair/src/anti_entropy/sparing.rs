@@ -4,14 +4,18 @@
 //! if two other holders of each slot have all of it, and only they can know that. The start
 //! acknowledges nothing meanwhile, so what they have said stays true. It does without a holder's
 //! word only if an operator has given up both disks.
+//!
+//! The file may also have leftovers of any slot that has moved. So the start waits for whatever
+//! the removal of a dead peer would.
 
 use super::AntiEntropyMessage;
 use alloc::collections::{BTreeMap, BTreeSet};
-use selvedge_holder::local_store::LocalStore;
+use selvedge_holder::local_store::{LocalStore, Slot};
 use selvedge_store::Lsn;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time, ViewVersion};
+use selvedge_view::CopyReports;
 
 const ASK_EVERY: Duration = Duration::from_secs(5);
 
@@ -20,6 +24,8 @@ const ASK_EVERY: Duration = Duration::from_secs(5);
 pub struct Sparing {
     /// The fellows that can do without this process's disk, each with the view in which it said so.
     fellows: BTreeMap<PeerId, ViewVersion>,
+    /// The members that lack nothing of their own slots, in the same way.
+    whole: BTreeMap<PeerId, ViewVersion>,
     ask_at: Time,
 }
 
@@ -34,12 +40,11 @@ impl Sparing {
         let Some((me, member)) = me.and_then(|me| Some((me, view.member(me)?))) else {
             return store.may_skip_unreadable(false);
         };
+        let is_given_up = view.is_given_up(me) || cx.bug("file-skipped-beside-one-copy");
         let mut is_spare = view.unusual_slots().all(|slot| !view.slot(slot).missing.contains(&me));
-        let mut fellows = BTreeSet::new();
         for config in view.slots_of(me).map(|slot| view.slot(slot)) {
             // One other copy is not enough, since it may have rotted unseen or be lost next.
-            let fewest =
-                if view.is_given_up(me) || cx.bug("file-skipped-beside-one-copy") { 2 } else { 3 };
+            let fewest = if is_given_up { 2 } else { 3 };
             is_spare &= config.holders.len() >= fewest && config.missing.is_empty();
             for &peer in config.holders.iter().filter(|&&peer| peer != me) {
                 // Its word is for the process that gave it, and the slots that it held then.
@@ -47,12 +52,17 @@ impl Sparing {
                 let has_said = self.fellows.get(&peer).copied() >= since;
                 let are_given_up = view.is_given_up(me) && view.is_given_up(peer);
                 is_spare &= view.is_up(peer) && has_said || are_given_up;
-                fellows.insert(peer);
             }
         }
+        // Each word is used once, so that none is older than one round of questions.
+        let whole = core::mem::take(&mut self.whole);
+        let others = || view.members().map(|(peer, _)| peer);
+        let lacking = BTreeSet::from_iter(others().filter(|peer| !whole.contains_key(peer)));
+        let reports = CopyReports { seen: whole.into_values().min().unwrap_or_default(), lacking };
+        is_spare &= is_given_up || member.owes.is_none() && view.need_of_slots(&reports).is_none();
         store.may_skip_unreadable(is_spare);
         let question = AntiEntropyMessage::CanSpare(member.admitted);
-        for peer in fellows {
+        for peer in others().filter(|&peer| peer != me && view.is_up(peer)) {
             store.send(cx, peer, Lane::Data, &question);
         }
     }
@@ -63,10 +73,11 @@ impl Sparing {
         store: &LocalStore,
         (me, from): (PeerId, PeerId),
         admitted: ViewVersion,
-        view: Option<ViewVersion>,
+        (view, whole_in): (Option<ViewVersion>, Option<ViewVersion>),
     ) {
         if store.view.member(me).is_some_and(|member| member.admitted == admitted) {
             self.fellows.insert(from, view.unwrap_or_default());
+            self.whole.extend(whole_in.map(|view| (from, view)));
         }
     }
 }
@@ -85,7 +96,13 @@ pub fn answer(cx: &mut Cx, store: &mut LocalStore, from: PeerId, admitted: ViewV
     };
     let is_failing = matches!(store.disk_health().state, DiskState::Failing(_));
     let can = !is_failing && store.view.slots_of(from).all(has_all);
-    let answer = AntiEntropyMessage::Spares { admitted, view: can.then(|| store.view.version()) };
+    let is_whole = |(slot, held): (SlotId, &Slot)| {
+        held.is_wholly_trusted() && store.chunks.is_filled(slot)
+            || !store.me().is_some_and(|me| held.config.holders.contains(&me))
+    };
+    let [view, whole_in] = [can, !is_failing && store.slots.iter().all(is_whole)]
+        .map(|holds| holds.then(|| store.view.version()));
+    let answer = AntiEntropyMessage::Spares { admitted, view, whole_in };
     // The logs and seals that it has caught up on may be only in memory so far.
     let lsn = if can && !cx.bug("file-spared-before-sync") {
         store.replicas.journal().last()

@@ -59,8 +59,6 @@ pub struct Handover {
     in_flight: usize,
     /// The view in which the peer has said that its removal need not wait.
     cleared_in: Option<ViewVersion>,
-    /// The last view that it was given.
-    seen: ViewVersion,
     /// The handover that it last said it no longer owes.
     repaid: Option<ViewVersion>,
 }
@@ -69,10 +67,6 @@ impl Handover {
     /// Call it once the peer's slots follow the view.
     pub fn on_view(&mut self, cx: &Cx, store: &mut LocalStore) {
         let Some(me) = store.me() else { return *self = Handover::default() };
-        // A view that it has missed may have given it a slot, which voids its word.
-        if core::mem::replace(&mut self.seen, store.view.version()).0 + 1 < self.seen.0 {
-            self.cleared_in = None;
-        }
         // A missing holder hands over by a move, which the slot waits for.
         let is_left = |slot: &SlotId| !store.view.slot(*slot).missing.contains(&me);
         let left: BTreeSet<_> = store.slots.leftovers().filter(is_left).collect();
@@ -204,11 +198,11 @@ impl Handover {
             store.send(cx, to, Lane::Data, &AntiEntropyMessage::Offers(offers));
         }
         let request = |since| MemberRequest::HandedOver { since };
-        self.cleared_in.take_if(|since| store.view.reflects(me, &request(*since)));
+        // It says so again in each view, since a new proposer believes no earlier word.
         let since = store.view.version();
-        if self.cleared_in.is_none()
+        if self.cleared_in != Some(since)
             && !store.view.reflects(me, &request(since))
-            && store.slots.leftovers().next().is_none()
+            && has_nothing_left(store)
         {
             self.cleared_in = Some(since);
             upcalls.member_requests.push(request(since));
@@ -220,7 +214,7 @@ impl Handover {
     fn repay(&mut self, store: &LocalStore, me: PeerId) -> Option<MemberRequest> {
         let since = store.view.member(me)?.owes.filter(|&since| self.repaid != Some(since))?;
         // A slot that is moving back here is no leftover, though its holders may still lack something.
-        if store.slots.leftovers().next().is_some()
+        if !has_nothing_left(store)
             || store.slots.iter().any(|(_, held)| !held.config.holders.contains(&me))
         {
             return None;
@@ -239,6 +233,13 @@ impl Handover {
     pub fn count_late(&self) -> usize {
         self.leftovers.values().filter(|it| it.passes >= PASSES_TO_REPORT).count()
     }
+}
+
+/// A segment that the start could not read may have any chunk that has been lost since.
+fn has_nothing_left(store: &LocalStore) -> bool {
+    let losses = store.view.lost_chunks().len() + store.view.slots_with_unnamed_losses().len();
+    store.slots.leftovers().next().is_none()
+        && !(losses > 0 && store.chunks.store().has_unread_segment())
 }
 
 impl Leftover {

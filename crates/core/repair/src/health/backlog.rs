@@ -71,7 +71,9 @@ impl Backlog {
         let lacking = self.unfilled.iter().filter(|&&slot| {
             before.binary_search(&slot).is_ok() || store.slots.get(slot).is_some_and(Slot::has_loss)
         });
-        (self.behind.len(), lacking.count())
+        // A start that met the damage would have to catch up on every slot.
+        let is_damaged = store.chunks.store().is_replacing_damage() && self.unfilled.is_empty();
+        (if is_damaged { store.slots.count() } else { self.behind.len() }, lacking.count())
     }
 
     /// Counts the other slots that have a role whose log has been pulled for a while.

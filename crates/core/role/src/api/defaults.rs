@@ -1,58 +1,46 @@
 //! Fields that an older build did not write.
 
 use super::json;
-use crate::Result;
+use crate::{Result, Stored};
 use alloc::{boxed::Box, collections::BTreeMap, string::String};
-use serde::{Serialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
 
 /// Raw text keeps numbers exactly as the other build wrote them.
 type Object = BTreeMap<String, Box<RawValue>>;
 
-/// Reads a role's value. Fields that an older build did not write take the default's values.
-pub(crate) fn decode_with_defaults<T>(stored: &[u8]) -> Result<T>
-where
-    T: Default + Serialize + DeserializeOwned,
-{
-    let fields_of =
-        |value: &T| serde_json::from_str::<Object>(to_raw_value(value).ok()?.get()).ok();
-    let read = |fields: &Object| serde_json::from_str::<T>(to_raw_value(fields).ok()?.get()).ok();
+/// Reads a role's value. A field that an older build did not write takes the default's value, unless
+/// an attribute says what its absence means.
+pub(crate) fn decode_with_defaults<T: Default + Stored>(stored: &[u8]) -> Result<T> {
+    let plain = json::decode("the role's value", stored);
     // serde reads an absent `Option` as `None`, whatever the type's default has there.
-    let fill_options = |value: &T| {
-        let written = to_raw_value(value).ok()?;
-        (written.get().as_bytes() != stored && written.get().contains("null")).then_some(())?;
-        let (mut fields, mut filled) = (serde_json::from_slice::<Object>(stored).ok()?, None);
-        let mut absent = fields_of(value)?;
-        absent.retain(|name, it| it.get() == "null" && !fields.contains_key(name));
-        let mut defaults = (!absent.is_empty()).then(|| fields_of(&T::default()))??;
-        defaults.retain(|name, it| it.get() != "null" && absent.contains_key(name));
-        for (name, default) in defaults {
-            fields.insert(name.clone(), default);
-            // It may be there under an alias.
-            match read(&fields) {
-                Some(value) => filled = Some(value),
-                None => drop(fields.remove(&name)),
+    let may_lack_options = |value: &T| {
+        to_raw_value(value)
+            .is_ok_and(|it| it.get().as_bytes() != stored && it.get().contains("null"))
+    };
+    match plain.as_ref().map_or(true, may_lack_options) {
+        true => filled(stored).map_or(plain, Ok),
+        false => plain,
+    }
+}
+
+fn filled<T: Default + Stored>(stored: &[u8]) -> Option<T> {
+    let read = |fields: &Object| serde_json::from_str::<T>(to_raw_value(fields).ok()?.get()).ok();
+    let mut fields: Object = serde_json::from_slice(stored).ok()?;
+    let mut absent: Object = serde_json::from_str(to_raw_value(&T::default()).ok()?.get()).ok()?;
+    absent.retain(|name, _| !fields.contains_key(name));
+    if let Some(unmarked) = T::UNMARKED {
+        let is_absent = |names: &[&str]| !names.iter().any(|name| fields.contains_key(*name));
+        absent.retain(|name, _| unmarked.iter().any(|it| it.contains(&&**name) && is_absent(it)));
+        fields.extend(absent);
+    } else {
+        // Only the type's reader knows the attributes, so it gets just what it can't do without.
+        fields.extend(absent.clone());
+        for (name, default) in absent {
+            fields.remove(&name);
+            if read(&fields).is_none() {
+                fields.insert(name, default);
             }
         }
-        filled
-    };
-    let plain = json::decode("the role's value", stored);
-    plain.map(|value| fill_options(&value).unwrap_or(value)).or_else(|error| {
-        let filled = || {
-            let mut fields: Object = serde_json::from_slice(stored).ok()?;
-            let mut absent = fields_of(&T::default())?;
-            absent.retain(|name, _| !fields.contains_key(name));
-            fields.extend(absent.clone());
-            // A field may also be absent because `skip_serializing_if` left it out.
-            for (name, default) in absent {
-                fields.remove(&name);
-                let written = read(&fields).and_then(|value| fields_of(&value));
-                if written.is_none_or(|written| written.contains_key(&name)) {
-                    fields.insert(name, default);
-                }
-            }
-            read(&fields)
-        };
-        filled().ok_or(error)
-    })
+    }
+    read(&fields)
 }

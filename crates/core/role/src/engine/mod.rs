@@ -14,6 +14,7 @@ mod lost_replies;
 pub(crate) mod messages;
 pub(crate) mod outbox;
 pub(crate) mod overlay;
+mod parking;
 pub(crate) mod port;
 pub(crate) mod pressure;
 pub(crate) mod registry;

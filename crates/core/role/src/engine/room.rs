@@ -37,6 +37,13 @@ impl Allowance {
 }
 
 impl Context<'_> {
+    /// Lets this turn add a little to a role that can't grow. It is for the catalog of datasets, whose
+    /// steps free the space that is short, and leave nothing behind.
+    #[doc(hidden)]
+    pub fn use_reserve(&mut self) {
+        self.uses_reserve = true;
+    }
+
     pub(crate) fn check_turn(&self) -> Result<(), Stop> {
         let Allowance { unwritten, has_passed, .. } = self.allowance;
         let allowed = |limit: usize| limit + usize::from(has_passed) * limit / RESERVE_PART;
@@ -60,7 +67,8 @@ impl Context<'_> {
         if self.ledger.timers > limits::TIMERS.max(start.timers).max(self.before.timers) {
             return Err(Stop::Full(too_many(limits::TIMERS, "timers in one role")));
         }
-        let least = if self.allowance.held.is_some() { GROWTH_UNDER_WAY } else { 0 };
+        let must_go_on = self.allowance.held.is_some() || self.uses_reserve;
+        let least = if must_go_on { GROWTH_UNDER_WAY } else { 0 };
         let outgrows = |room: u64| {
             self.store.bytes() as u64 > room.max(least) && self.store.growth() > room.max(least)
         };

@@ -130,6 +130,14 @@ impl Context<'_> {
         self.arm(name, due, &timer);
     }
 
+    /// Makes a timer due now, and gives its size.
+    pub(crate) fn hasten(&mut self, name: &[u8]) -> Option<usize> {
+        let record = self.store.get(&Space::Timers.key(&[self.due(name)?], name))?;
+        let (bytes, timer) = (record.len(), self.decode(record)?);
+        self.arm(name, self.env.wall_ms, &timer);
+        Some(bytes)
+    }
+
     /// Whether any async call waits on a timer.
     pub(crate) fn has_sleeping_flow(&self) -> bool {
         let names = Span::of_prefix(Space::TimerNames.key(&[], &[FLOW_TIMER]).into());

@@ -2,6 +2,7 @@
 
 extern crate selvedge_role as selvedge;
 
+mod absence;
 mod answers;
 mod attributes;
 mod between_builds;
@@ -27,6 +28,7 @@ mod replaced;
 mod rest;
 mod shuffled;
 mod skew;
+mod standing;
 mod timers;
 mod upgrades;
 mod values;

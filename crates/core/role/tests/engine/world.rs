@@ -77,8 +77,12 @@ impl World {
             probe: &Probe::default(),
         };
         let World { now, has_memory, .. } = *self;
-        let machine =
-            Machine { steady_ms: now, has_memory, process: selvedge_types::Incarnation(7) };
+        let machine = Machine {
+            steady_ms: now,
+            has_memory,
+            history: Default::default(),
+            process: selvedge_types::Incarnation(7),
+        };
         let registry = self.builds.get(role).unwrap_or(&self.registry);
         let turn = registry.turn_on(machine, &owned.state, &env, input);
         for (key, value) in turn.writes.clone() {
@@ -190,7 +194,7 @@ impl World {
                     Err(refusal) => panic!("a message was refused: {refusal}"),
                 }
             }
-            Effect::CreatePin(_) | Effect::DropPin(_) | Effect::Keep(..) => {
+            Effect::CreatePin(_) | Effect::DropPin(_) | Effect::Keep(..) | Effect::Audit(_) => {
                 Err(selvedge_role::reject("no views here"))
             }
             Effect::Put(bytes) | Effect::PutPinned(_, bytes) => {

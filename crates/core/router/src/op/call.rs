@@ -1,9 +1,11 @@
 //! Calling a role: the same id to whoever owns it, until one replies.
 
-use super::{Run, order::ask_anyone};
+use super::Run;
+use super::order::{Given, ask_anyone};
+use alloc::boxed::Box;
 use selvedge_types::operation::{Failure, Invocation, Outcome};
 use selvedge_types::request::{CallId, Refusal, RequestKind};
-use selvedge_types::{Bytes, PeerId, RoleId, SlotConfig};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, RoleId, SlotConfig};
 
 /// A new stamp is this far past what the role has forgotten, which may rise meanwhile.
 const RESTAMP_MARGIN_MS: u64 = 5000;
@@ -12,15 +14,24 @@ const RESTAMP_MARGIN_MS: u64 = 5000;
 pub(crate) struct Call {
     pub invocation: Invocation,
     pub id: CallId,
+    /// Set for an operator's call, such as a deletion, which is dated like an order.
+    pub given: Option<Box<Given>>,
 }
 
 impl Call {
+    pub fn new(cx: &Cx, invocation: Invocation, id: CallId) -> Call {
+        let given = invocation.is_control().then(|| Box::new(Given::new(cx, None, Duration::ZERO)));
+        Call { invocation, id, given }
+    }
+
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let (owner, config) = match locate(run, &self.invocation.role) {
             Ok(found) => found?,
             Err(failure) => return Some(Err(failure)),
         };
-        if !run.may_write() || run.consign(owner, &config, &self.invocation, Some(&self.id)) {
+        if !run.may_write()
+            || self.given.is_none() && run.consign(owner, &config, &self.invocation, Some(&self.id))
+        {
             return None;
         }
         if run.may_ask(owner, config.epoch) {
@@ -31,7 +42,8 @@ impl Call {
             }
             let (invocation, id) = (self.invocation.clone(), self.id.clone());
             let kind = RequestKind::Call { invocation, id, round_trips: run.round_trips(&config) };
-            run.ask(owner, run.view.version(), kind, Bytes::new());
+            let dating = self.given.as_ref().map(|given| given.dating(owner));
+            run.ask(owner, run.view.version(), kind, dating.unwrap_or_default());
         } else {
             run.is_awaited(owner);
         }

@@ -3,7 +3,7 @@
 use super::{Op, Standing, Task};
 use crate::health::Health;
 use alloc::{format, string::String, vec::Vec};
-use selvedge_types::operation::Failure;
+use selvedge_types::operation::{Failure, Order};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, PeerId, SlotConfig, Time};
 use selvedge_view::{Condition, View};
@@ -36,7 +36,7 @@ impl Op {
     fn cause(&self, now: Time, view: &View, health: &Health) -> String {
         let Some(Obstacle { refusal, peer }) = &self.contacts.obstacle else {
             // A peer that has taken it is silent until a view has.
-            if matches!(self.task, Task::Loss(_)) {
+            if matches!(self.task, Task::Order(Order::DeclareLost(_), _)) {
                 return "no view has the order yet; the status names any voters that views wait for".into();
             }
             let cause = if self.contacts.has_moved() {

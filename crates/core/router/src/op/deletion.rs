@@ -8,15 +8,17 @@
 //! acknowledge another caller's write under the pin.
 
 use super::canvass::Canvass;
-use super::{Run, order};
+use super::{Run, order::Given};
 use alloc::format;
+use selvedge_types::dating::Stamp;
 use selvedge_types::operation::{Done, Failure, Order, Outcome};
 use selvedge_types::request::{Refusal, RequestKind};
-use selvedge_types::{Bytes, Hash, PeerId, ViewVersion};
+use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, ViewVersion};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Deletion {
     pub order: Order,
+    given: Given,
     /// A view that has the order.
     pub decided: Option<ViewVersion>,
     /// Whether a quorum of holders has the takedown on disk.
@@ -26,8 +28,8 @@ pub(crate) struct Deletion {
 }
 
 impl Deletion {
-    pub fn new(order: Order) -> Deletion {
-        Deletion { order, decided: None, is_recorded: false, canvass: Canvass::default() }
+    pub fn new(order: Order, given: Given) -> Deletion {
+        Deletion { order, given, decided: None, is_recorded: false, canvass: Canvass::default() }
     }
 
     /// Whether it is a drop that only waits for peers to hear of it.
@@ -43,7 +45,7 @@ impl Deletion {
     }
 
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
-        let Some(decided) = self.decided else { return self.give(run) };
+        let Some(decided) = self.decided else { return self.given.drive(&self.as_sent(run), run) };
         if run.view.version() < decided {
             run.blocked(Refusal::CatchingUp);
             return None;
@@ -61,7 +63,7 @@ impl Deletion {
                 }
                 self.decided.take_if(|_| self.is_recorded)?;
                 forget_members(*hash, run);
-                order::drive(&self.order, run)
+                self.given.drive(&self.order, run)
             }
             Order::DropPin { .. } if !self.canvass.binds_every_slot(run) => {
                 // No cache has this chunk, so each only says when it has the view.
@@ -72,12 +74,21 @@ impl Deletion {
         }
     }
 
-    fn give(&self, run: &mut Run) -> Option<Outcome> {
+    fn as_sent(&self, run: &Run) -> Order {
         match self.order.clone() {
             Order::CreatePin { name, fence } => {
-                order::drive(&Order::CreatePinSince { name, fence, seen: run.view.version() }, run)
+                Order::CreatePinSince { name, fence, seen: run.view.version() }
             }
-            order => order::drive(&order, run),
+            order => order,
+        }
+    }
+
+    /// Takes the answer of a peer that wants a date.
+    pub fn on_stamp(&mut self, run: &mut Run, peer: PeerId, op: OpId, stamp: Stamp) {
+        if self.decided.is_some() {
+            run.retry_later(peer, op, Duration::ZERO);
+        } else if self.given.on_stamp(run, peer, op, stamp) {
+            self.given.ask(&self.as_sent(run), run, peer);
         }
     }
 

@@ -1,11 +1,11 @@
 //! Giving an order: to any peer, and to another if that one is slow.
 
 use super::Run;
-use alloc::{collections::BTreeMap, vec};
+use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::dating::{self, Dating, OrderId, Stamp};
-use selvedge_types::operation::{Order, Outcome};
+use selvedge_types::operation::{Failure, Order, Outcome};
 use selvedge_types::request::RequestKind;
-use selvedge_types::{Bytes, Cx, Duration, Now, OpId, PeerId, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Now, OpId, PeerId, Time, ViewVersion};
 
 /// So many operations in a row choose the same peers. Scattered over the roster, a run of orders
 /// would open a link for each, and another from each of those peers to the proposer.
@@ -15,59 +15,71 @@ const SHARING: u64 = 1024;
 const AT_ONCE: usize = 4;
 const TURN: Duration = Duration::from_secs(2);
 
-pub(super) fn drive(order: &Order, run: &mut Run) -> Option<Outcome> {
-    let (draw, newest) = (run.id / SHARING, run.view.version().max(*run.ordered));
-    ask_anyone(run, None, draw, newest, RequestKind::Order(order.clone()), Bytes::new());
-    None
-}
-
-/// An order to declare a peer lost. It covers only what had happened when it was given, however
-/// often and however late it is sent.
+/// When an order was given. However often and however late it is sent, it ends with its caller's
+/// wait, and a declared loss covers only what had happened by then.
 #[derive(Clone, Debug)]
-pub(crate) struct Loss {
-    order: Order,
-    id: OrderId,
+pub(crate) struct Given {
+    /// Only a declared loss has one.
+    id: Option<OrderId>,
     submitted: Now,
     /// How old it was by then.
     waited: Duration,
-    /// When it was given, on the clock of each peer that has sent a stamp.
-    dates: BTreeMap<PeerId, Stamp>,
+    /// Its date and its deadline, on the clock of each peer that has sent a stamp.
+    dates: BTreeMap<PeerId, (Stamp, Time)>,
 }
 
-impl Loss {
-    pub fn new(cx: &mut Cx, order: Order, waited: Duration) -> Loss {
-        let (id, submitted) = (OrderId(cx.rng.u64()), Now { time: cx.now, wall_ms: cx.wall_ms });
-        Loss { order, id, submitted, waited, dates: BTreeMap::new() }
+impl Given {
+    pub fn new(cx: &Cx, id: Option<OrderId>, waited: Duration) -> Given {
+        let submitted = Now { time: cx.now, wall_ms: cx.wall_ms };
+        Given { id, submitted, waited, dates: BTreeMap::new() }
     }
 
-    pub(super) fn drive(&self, run: &mut Run) -> Option<Outcome> {
-        let kind = RequestKind::Order(self.order.clone());
-        if let Some(peer) = choose(run, None, run.id, &kind) {
-            self.ask(run, peer);
+    pub(super) fn drive(&self, order: &Order, run: &mut Run) -> Option<Outcome> {
+        let deadline = self.submitted.time + run.tuning.budget.saturating_sub(self.waited);
+        if self.id.is_none() && !self.waited.is_zero() && run.reached(deadline) {
+            let cause = "the order's time was up before a view had it".into();
+            return Some(Err(match run.contacts.nothing_can_have_run() {
+                true => Failure::Refused { cause, retry_after: Duration::ZERO },
+                false => Failure::Unknown(cause),
+            }));
+        }
+        let draw = if self.id.is_some() { run.id } else { run.id / SHARING };
+        if let Some(peer) = choose(run, None, draw, &RequestKind::Order(order.clone())) {
+            self.ask(order, run, peer);
         }
         None
     }
 
-    fn ask(&self, run: &mut Run, peer: PeerId) {
-        let dating = Dating { ids: vec![self.id], date: self.dates.get(&peer).copied() };
-        let (kind, body) = (RequestKind::Order(self.order.clone()), dating::encode(&[], &dating));
-        run.ask(peer, run.view.version().max(*run.ordered), kind, body);
+    /// The body of a request to `peer`.
+    pub(super) fn dating(&self, peer: PeerId) -> Bytes {
+        let (date, deadline) = self.dates.get(&peer).copied().unzip();
+        let (ids, deadline) = (Vec::from_iter(self.id), deadline.unwrap_or_default());
+        dating::encode(&[], &Dating { ids, date, deadline })
     }
 
-    /// Takes the answer of a peer that wants a date.
-    pub(super) fn on_stamp(&mut self, run: &mut Run, peer: PeerId, op: OpId, stamp: Stamp) {
+    pub(super) fn ask(&self, order: &Order, run: &mut Run, peer: PeerId) {
+        let newest = run.view.version().max(*run.ordered);
+        run.ask(peer, newest, RequestKind::Order(order.clone()), self.dating(peer));
+    }
+
+    /// Takes the answer of a peer that wants a date, and says whether to ask it again at once.
+    pub(super) fn on_stamp(&mut self, run: &mut Run, peer: PeerId, op: OpId, stamp: Stamp) -> bool {
         // Only the wall clock runs while the machine sleeps. It is read in whole milliseconds.
         let by_wall = run.cx.wall_ms.saturating_sub(self.submitted.wall_ms).saturating_sub(1);
         let age = (run.cx.now - self.submitted.time).max(Duration::from_millis(by_wall));
-        let mut date = stamp.before(age.saturating_add(self.waited));
-        let known = self.dates.get(&peer).copied().filter(|it| it.clock == date.clock);
-        date.at = known.map_or(date.at, |known| known.at.max(date.at));
-        self.dates.insert(peer, date);
-        run.contacts.rule_out(op);
-        match known {
-            None => self.ask(run, peer),
-            Some(_) => run.retry_later(peer, op, Duration::ZERO),
+        let age = age.saturating_add(self.waited);
+        let (mut date, mut deadline) =
+            (stamp.before(age), stamp.at + run.tuning.budget.saturating_sub(age));
+        let known = self.dates.get(&peer).copied().filter(|it| it.0.clock == date.clock);
+        if let Some(known) = known {
+            (date.at, deadline) = (date.at.max(known.0.at), deadline.max(known.1));
         }
+        self.dates.insert(peer, (date, deadline));
+        run.contacts.rule_out(op);
+        if known.is_some() {
+            run.retry_later(peer, op, Duration::ZERO);
+        }
+        known.is_none()
     }
 }
 

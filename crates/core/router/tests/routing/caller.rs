@@ -164,6 +164,7 @@ impl Caller {
             shed_below: self.shed_below,
             send_interval_ms: self.send_interval_ms,
             delay_ms: self.delay_ms,
+            ..Sender::default()
         };
         let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, response };
         self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));

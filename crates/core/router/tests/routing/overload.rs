@@ -68,6 +68,20 @@ fn requests_below_the_threshold_wait_while_few_do_or_it_is_brief_and_are_otherwi
     assert!(caller.router.in_flight() <= room + 200, "the others are refused at once");
 }
 
+/// The test above holds the 4 s that it takes today.
+#[test]
+#[should_panic(expected = "refusals begin late")]
+fn known_issue_a_lasting_excess_is_not_refused_after_a_second() {
+    let (mut caller, mut numbers) = (told(3 << 14), 1..);
+    for _ in 0..=20 {
+        numbers.by_ref().take(200).for_each(|number| caller.submit(put(number)));
+        caller.drain().iter().for_each(|sent| caller.answer(sent, Response::Stored));
+        caller.wait(50);
+    }
+    let mut outcomes = std::iter::from_fn(|| caller.outcome());
+    assert!(outcomes.any(|it| matches!(it, Err(Failure::Refused { .. }))), "refusals begin late");
+}
+
 #[test]
 fn a_backlog_is_repeated_sparingly_and_drains_as_fast_as_it_is_served() {
     let mut caller = Caller::warm(3, 3, 1);
@@ -175,13 +189,13 @@ fn a_silent_owner_is_tried_ever_more_seldom_and_the_backlog_follows_its_answer()
 }
 
 /// Answers every write 600 ms late from peers that say so, while `offers` adds to the number in
-/// flight. Gives how many were refused in the second of two runs of 10 s.
-fn refused_by_late_peers(offers: impl Fn(usize) -> usize) -> usize {
+/// flight. Gives how many were refused in each of two runs of 10 s.
+fn refused_by_late_peers(offers: impl Fn(usize) -> usize) -> [usize; 2] {
     let (mut caller, mut numbers) = (Caller::warm(3, 3, 1), 0..);
-    let (mut on_their_way, mut refused) = (std::collections::VecDeque::from(vec![vec![]; 60]), 0);
+    let (mut on_their_way, mut refused) =
+        (std::collections::VecDeque::from(vec![vec![]; 60]), [0; 2]);
     caller.delay_ms = 600;
     for step in 0..2000 {
-        refused *= usize::from(step != 1000);
         let count = offers(caller.router.in_flight());
         numbers.by_ref().take(count).for_each(|number| caller.submit(put(number)));
         on_their_way.push_back(caller.drain());
@@ -191,7 +205,8 @@ fn refused_by_late_peers(offers: impl Fn(usize) -> usize) -> usize {
             .iter()
             .flatten()
             .for_each(|it| caller.answer(it, Response::Stored));
-        refused += std::iter::from_fn(|| caller.outcome()).filter(Result::is_err).count();
+        refused[step / 1000] +=
+            std::iter::from_fn(|| caller.outcome()).filter(Result::is_err).count();
     }
     refused
 }
@@ -199,8 +214,8 @@ fn refused_by_late_peers(offers: impl Fn(usize) -> usize) -> usize {
 #[test]
 fn the_window_refuses_only_a_caller_that_does_not_limit_itself() {
     let limit = Tuning::default().max_queued;
-    assert_eq!(refused_by_late_peers(|in_flight| (limit - in_flight).min(3)), 0);
-    assert!(refused_by_late_peers(|_| 3) > 2000);
+    assert_eq!(refused_by_late_peers(|in_flight| (limit - in_flight).min(3)), [0, 0]);
+    assert!(refused_by_late_peers(|_| 3).iter().all(|&refused| refused > 2000));
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub(super) struct Segment {
     /// The names whose place or pins are here, and the space that they take.
     pub names: u64,
     pub live: u64,
+    /// What `live` would be if nothing had died since it was written, or else since the start.
+    pub charged: u64,
     pub finalising: Finalising,
     /// The names that may have left bytes here which nothing points at.
     pub dead: Vec<Fingerprint>,
@@ -58,6 +60,11 @@ pub(super) struct Segment {
 }
 
 impl Segment {
+    /// About how much of its size is still needed. Records take more or less than they are counted as.
+    pub fn needed(&self) -> u64 {
+        (self.size * self.live).checked_div(self.charged.max(self.live)).unwrap_or(0)
+    }
+
     /// How far a later start must find it, which it can do by a scan if the index is lost.
     pub fn durable_end(&self) -> u64 {
         let is_all_listed = self.sound == u32::MAX && self.size > 0 && !self.has_unlisted_bytes;

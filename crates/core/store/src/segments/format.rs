@@ -72,6 +72,11 @@ impl Listed {
         self.real_body().is_some_and(|it| u64::from(it.offset) + u64::from(it.len) > size)
     }
 
+    /// The space that it is counted as taking.
+    pub fn cost(&self) -> u64 {
+        OVERHEAD + cost_of_pins(&self.pins) + self.body.map_or(0, |body| u64::from(body.len))
+    }
+
     /// Its body, unless that is only such a mark.
     pub fn real_body(&self) -> Option<BodyRange> {
         self.body.filter(|_| !self.is_spoiled())

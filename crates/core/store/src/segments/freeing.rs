@@ -4,7 +4,7 @@ use super::counts::fingerprint;
 use super::holdings::Holdings;
 use super::index::{Entry, Index, LabelId, first_name};
 use super::upkeep::BREATH;
-use super::{Segments, Span};
+use super::{Presence, Segments, Span};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::pin::{Dropped, PinUse};
 use selvedge_types::{Cx, Hash, PinId, Pins, SlotId, Time};
@@ -30,6 +30,23 @@ impl<T> Segments<T> {
         if self.has_dropped_pins() {
             self.freeing.due = now;
         }
+    }
+
+    /// Says which chunks are listed as lost, and with which pins. One that has come back here keeps
+    /// them when it leaves the list.
+    pub fn set_listed(&mut self, listed: impl IntoIterator<Item = (Hash, Pins)>) {
+        let mut all = core::mem::take(&mut self.holdings.listed);
+        all.retain(|name, pins| {
+            (self.lookup(name) != Presence::Absent || self.is_writing(name))
+                && self.covers(name, pins) != Ok(true)
+        });
+        all.extend(listed);
+        self.holdings.listed = all;
+    }
+
+    /// Those chunks, and the former ones whose pins may have no record here yet.
+    pub fn listed(&self) -> &BTreeMap<Hash, Pins> {
+        &self.holdings.listed
     }
 
     /// How many pins it knows to be dropped.
@@ -76,8 +93,9 @@ impl<T> Segments<T> {
             found.iter().map(|it| (it.name, it.place(), index.label_of(it).clone())),
         );
         for (name, place, label) in found {
-            let is_unpinned = self.holdings.dropped.strip(label.pins.clone()).is_none()
-                || cx.bug("drop-frees-shared-chunks");
+            let pins = self.holdings.with_listed(&name, label.pins.clone());
+            let is_unpinned =
+                self.holdings.dropped.strip(pins).is_none() || cx.bug("drop-frees-shared-chunks");
             if is_unpinned && may_free(name.slot(slots)) {
                 cx.mark("segment-frees-chunk");
                 self.holdings.remove(&name);
@@ -97,6 +115,11 @@ impl<T> Segments<T> {
     /// Rewrites the segments that may have dead bytes of a chunk that has been taken down.
     pub fn erase(&mut self, name: &Hash) {
         self.holdings.erasing.insert(fingerprint(name));
+    }
+
+    /// Stops trying to read a body that could not be.
+    pub fn abandon(&mut self, name: Hash) {
+        self.holdings.stop_salvaging(name, |place| place.body.is_some());
     }
 
     /// Rewrites every segment that has dead bytes, when it is not known what has been taken down.

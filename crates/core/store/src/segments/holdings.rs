@@ -8,7 +8,7 @@
 use super::counts::{Counts, Fingerprint, fingerprint};
 use super::format::Place;
 use super::index::{Entry, Finding, Index, Known, Label, Loading, Recorded, combine};
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{vec, vec::Vec};
 use selvedge_types::pin::Dropped;
 use selvedge_types::{Hash, Pins};
@@ -28,6 +28,8 @@ pub(super) struct Holdings {
     /// The segments that were deleted, until no entry is left that does not show it.
     pub gone: BTreeSet<u32>,
     pub dropped: Dropped,
+    /// The pins that lost chunks had. They count as the names' own, with or without a record here.
+    pub listed: BTreeMap<Hash, Pins>,
     /// The takedowns whose dead bytes have yet to be looked for.
     pub erasing: BTreeSet<Fingerprint>,
 }
@@ -71,7 +73,8 @@ impl Holdings {
         self.index.set(new);
         let Some(old) = old else { return };
         self.counts.count(&old, &self.index.labels, -1);
-        if old.size().is_some() && old.place() != new.place() {
+        // A record that says that a body went bad counts as its bytes do.
+        if (old.size().is_some() || old.was_held()) && old.place() != new.place() {
             self.counts.bury(&old.name, old.place().segment);
         }
         // A rebuilt entry that has yet to be counted may have it.
@@ -146,6 +149,11 @@ impl Holdings {
         self.index.find(name).map(|(_, label)| &label.pins)
     }
 
+    /// `pins`, and those that the name had if it was lost.
+    pub fn with_listed(&self, name: &Hash, pins: Pins) -> Pins {
+        self.listed.get(name).map(|listed| pins.join(listed)).unwrap_or(pins)
+    }
+
     /// Whether the name has those of `pins` that are live.
     pub fn covers(&self, name: &Hash, pins: &Pins) -> bool {
         let pins = self.dropped.strip(pins.clone());
@@ -168,7 +176,7 @@ impl Holdings {
         from.take_while(move |(other, _)| *other == name).map(|&(_, place)| place)
     }
 
-    fn stop_salvaging(&mut self, name: Hash, is_needless: impl Fn(&Place) -> bool) {
+    pub fn stop_salvaging(&mut self, name: Hash, is_needless: impl Fn(&Place) -> bool) {
         for place in self.salvaged(name).filter(is_needless).collect::<Vec<_>>() {
             self.salvage.remove(&(name, place));
         }

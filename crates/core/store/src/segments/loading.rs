@@ -10,9 +10,9 @@ use super::storing::Stored;
 use super::writing::Write;
 use super::{Job, SegmentNotice, Segments};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_disk::queue::Need;
+use selvedge_disk::{READ_TRIES, queue::Need};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
+use selvedge_types::{Backoff, Bytes, Cx, Duration, Hash, Time};
 
 /// What has been used stays in memory for at least this long.
 pub(super) const LINGER: Duration = Duration::from_millis(250);
@@ -54,6 +54,8 @@ struct Gathering {
     parts: Vec<(Blocks, Option<Bytes>)>,
     /// The entries of the runs that have been made since it began.
     newer: Vec<Entry>,
+    /// How many of its reads have failed since one succeeded.
+    failures: usize,
 }
 
 /// What waits for names.
@@ -79,7 +81,9 @@ pub(super) struct Loads<T> {
     unawaited: usize,
     /// When one of those last brought anything, or began with none under way.
     progress_at: Time,
-    rests_until: Time,
+    pub rests_until: Time,
+    /// How many gatherings in a row have failed.
+    failures: u32,
     swept_at: Time,
     /// Since when the blocks at each offset of a run have failed to read.
     failing: BTreeMap<(u32, usize), Time>,
@@ -97,6 +101,7 @@ impl<T> Loads<T> {
             unawaited,
             progress_at,
             rests_until,
+            failures: 0,
             swept_at,
             failing,
         }
@@ -230,23 +235,26 @@ impl<T> Segments<T> {
             let bytes = resident.map(|(bytes, _)| bytes.slice(blocks.range.clone()));
             if bytes.is_none() {
                 cx.mark("index-reads");
-                self.jobs.start(cx, Job::Blocks(number, parts.len(), 1, need), read(&blocks));
+                self.jobs.start(cx, Job::Blocks(number, parts.len(), need), read(&blocks));
             }
             parts.push((blocks, bytes));
         }
-        self.loads
-            .gatherings
-            .insert(number, Gathering { goal, need, span, parts, newer: Vec::new() });
+        let gathering = Gathering { goal, need, span, parts, newer: Vec::new(), failures: 0 };
+        self.loads.gatherings.insert(number, gathering);
         self.end_if_whole(cx, number);
     }
 
     pub(super) fn on_blocks(
         &mut self,
         cx: &mut Cx,
-        (number, part, tries): (u64, usize, u8),
+        (number, part): (u64, usize),
         result: Result<DiskReply, DiskError>,
     ) {
         let Some(gathering) = self.loads.gatherings.get_mut(&number) else { return };
+        // It goes on while any read succeeds. On a flaky disk, one of many would always run out of tries.
+        let unread = gathering.parts.iter().filter(|it| it.1.is_none());
+        let tries = result.is_err().then(|| unread.count() * usize::from(READ_TRIES));
+        gathering.failures += 1;
         let (span, (blocks, bytes)) = (gathering.span, &mut gathering.parts[part]);
         let place @ (run, _) = (blocks.run, blocks.range.start);
         let is_bad = match result {
@@ -254,16 +262,13 @@ impl<T> Segments<T> {
                 if blocks.are(&data)
                     || data.len() == blocks.range.len() && cx.bug("index-skips-checksum") =>
             {
-                *bytes = Some(data);
+                (*bytes, gathering.failures) = (Some(data), 0);
                 self.loads.failing.remove(&place);
                 return self.end_if_whole(cx, number);
             }
-            Err(DiskError::Failed(_)) if tries < selvedge_disk::READ_TRIES => {
-                return self.jobs.start(
-                    cx,
-                    Job::Blocks(number, part, tries + 1, gathering.need),
-                    read(blocks),
-                );
+            Err(DiskError::Failed(_)) if Some(gathering.failures) < tries => {
+                let job = Job::Blocks(number, part, gathering.need);
+                return self.jobs.start(cx, job, read(blocks));
             }
             Err(DiskError::Failed(why)) => {
                 self.unreadable.fail(&why);
@@ -282,13 +287,15 @@ impl<T> Segments<T> {
             self.lose_runs(cx, &[run].into(), span);
         }
         self.rest(cx.now, true);
+        self.loads.failures = if is_bad { 0 } else { self.loads.failures.saturating_add(1) };
         self.conclude_gathering(cx, gathering.goal, span, None);
     }
 
     /// Keeps those who ask again from spinning on what can't be read.
     fn rest(&mut self, now: Time, is_needed: bool) {
         if is_needed {
-            self.loads.rests_until = now + self.tuning.retry;
+            self.loads.rests_until =
+                now + Backoff::new(self.tuning.retry, 5).wait(self.loads.failures);
         }
     }
 
@@ -296,6 +303,7 @@ impl<T> Segments<T> {
         let is_whole = |_: &u64, it: &mut Gathering| it.parts.iter().all(|it| it.1.is_some());
         let whole = self.loads.gatherings.extract_if(number..=number, is_whole).next();
         if let Some((_, Gathering { goal, span, parts, newer, .. })) = whole {
+            self.loads.failures = 0;
             let parts = parts.into_iter().filter_map(|(blocks, bytes)| Some((blocks, bytes?)));
             self.conclude_gathering(cx, goal, span, Some(entries_of(parts, span, newer)));
         }

@@ -70,6 +70,8 @@ pub(super) struct Mending {
     /// Whether a segment has been found to lack records, and whether one was known to.
     pub is_damaged: bool,
     misses_segments: bool,
+    /// Whether a body that the lost index may have had as held is not where its list says.
+    misses_bodies: bool,
 }
 
 impl Mending {
@@ -292,6 +294,9 @@ impl<T> Segments<T> {
                         .extend(places.map(|it| (listed.name, it)).iter().filter(|_| is_lost));
                 }
             }
+            let is_cut =
+                |it: &Listed| it.real_body().is_some() && it.ends_after(data_size.unwrap_or(0));
+            mending.misses_bodies |= !scan.last.is_empty() || scan.proven.iter().any(is_cut);
             // A last batch that is bad leaves its names.
             let last = scan.last.drain(..).filter(|_| scan.proves_last);
             scan.proven.extend(last.map(|listed| Listed { body: None, ..listed }));
@@ -460,9 +465,10 @@ impl<T> Segments<T> {
         if !is_fresh {
             let has_lost_names = (mending.is_damaged || mending.misses_segments)
                 && !cx.bug("index-hides-lost-names");
+            let has_lost_bodies = has_lost_names || mending.misses_bodies;
             self.keeps_evidence |= has_lost_names;
             self.has_torn_body = true;
-            self.notices.push_back(SegmentNotice::Mended { has_lost_names });
+            self.notices.push_back(SegmentNotice::Mended { has_lost_names, has_lost_bodies });
             self.storing.on_change();
             self.upkeep.salvage_by(cx.now);
             self.upkeep.review_by(cx.now);

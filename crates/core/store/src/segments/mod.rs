@@ -6,6 +6,8 @@
 
 mod cells;
 mod counts;
+mod damage;
+mod folding;
 mod foresight;
 mod format;
 mod freeing;
@@ -37,6 +39,7 @@ pub use format::Place;
 pub use format::segment_files;
 pub use index::{Known, Loading};
 pub use memory::IndexBudget;
+pub use scan::bodies_in;
 pub use span::{Span, Summary};
 pub use vanishing::has_segment;
 
@@ -115,7 +118,7 @@ pub enum SegmentNotice<T> {
     /// A lost part of the index has been made again. Forgotten names may be back, and bodies may
     /// have become wanted with no notice. If segments were lost too, so may names be, and then no
     /// space is reclaimed until [`Segments::accept_damage`].
-    Mended { has_lost_names: bool },
+    Mended { has_lost_names: bool, has_lost_bodies: bool },
 }
 
 /// The first `size` bytes of a segment, and all earlier segments.
@@ -164,8 +167,8 @@ enum Job<T> {
     Run(u32, Vec<Read<T>>),
     /// A read for a start, and how often it has been tried.
     Opening(Box<(opening::Part, DiskOp, u8)>),
-    /// The same for one part of a gathering.
-    Blocks(u64, usize, u8, Option<Need>),
+    /// One part of a gathering.
+    Blocks(u64, usize, Option<Need>),
     Storing,
     /// A write to a mending's scratch file, or a read of these parts of it.
     Spill(u32, Option<core::ops::Range<usize>>),
@@ -241,6 +244,8 @@ pub struct Segments<T> {
     /// No file is finalised or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
     keeps_segments: bool,
+    /// The segments in which something has been found bad, until their files are gone.
+    damaged: BTreeSet<u32>,
     /// Nothing is written until it is known which numbers are free.
     awaits_numbers: bool,
     holdings: Holdings,
@@ -295,6 +300,7 @@ impl<T> Segments<T> {
             unmarked: Unmarked::default(),
             keeps_evidence: false,
             keeps_segments: false,
+            damaged: BTreeSet::new(),
             awaits_numbers: false,
             holdings,
             loads: Loads::new(),
@@ -523,10 +529,7 @@ impl<T> Segments<T> {
         ticket: T,
     ) -> Result<(), Refusal> {
         self.admit(cx.now)?;
-        let deletes = names.iter().all(|(_, pins)| *pins == Pins::TakenDown);
-        let room = if deletes { self.space.for_deletion } else { self.space.for_names };
-        let bytes = names.iter().map(|(name, pins)| self.cost_of_record(name, pins)).sum();
-        self.check_fit(cx, bytes, room)?;
+        self.admit_names(cx, &names)?;
         let is_new = |(name, pins): &&_| {
             *pins != Pins::TakenDown
                 && self.holdings.index.knows(name)
@@ -667,9 +670,7 @@ impl<T> Segments<T> {
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Run(offset, reads), result) => self.on_run(cx, offset, reads, result),
-            (Job::Blocks(number, part, tries, _), result) => {
-                self.on_blocks(cx, (number, part, tries), result);
-            }
+            (Job::Blocks(number, part, _), result) => self.on_blocks(cx, (number, part), result),
             (Job::Spill(run, parts), result) => self.on_spill(cx, run, parts, result),
             (Job::Storing, result) => self.on_stored(cx, result.err()),
             (Job::Begin, Ok(_)) => {
@@ -694,7 +695,8 @@ impl<T> Segments<T> {
                 self.holdings.counts.segments.entry(segment).or_default().is_condemned = true;
                 self.upkeep.review_by(cx.now + self.tuning.retry * 32);
             }
-            (Job::RemoveData(_), Ok(_)) => {
+            (Job::RemoveData(segment), Ok(_)) => {
+                self.damaged.remove(&segment);
                 self.upkeep.on_removed();
                 self.removed += 1;
             }

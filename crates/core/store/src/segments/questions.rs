@@ -60,7 +60,8 @@ impl<T> Segments<T> {
     /// What forgetting `name` would lose: the live pins of a body that is here or may be, or a
     /// takedown.
     pub fn owed(&self, name: &Hash) -> Known<Option<Pins>> {
-        let pins = self.pins(name)?.map(|pins| self.holdings.dropped.strip(pins.clone()));
+        let pins = self.pins(name)?.map(|pins| self.holdings.with_listed(name, pins.clone()));
+        let pins = pins.map(|pins| self.holdings.dropped.strip(pins));
         let has_body = self.holdings.readable(name).is_some() || self.is_writing(name);
         Ok(pins.filter(|pins| *pins == Pins::TakenDown || has_body && !pins.is_none()))
     }

@@ -1,6 +1,7 @@
 //! Reading bodies, and what follows when one is bad.
 
 use super::cells::Cell;
+use super::damage::Damage;
 use super::format::{File, Place};
 use super::index::{Entry, Known, Loading};
 use super::loading::Then;
@@ -213,7 +214,7 @@ impl<T> Segments<T> {
         let body = match result {
             Ok(DiskReply::Data(bytes)) if is_good(&bytes) => Some((place, bytes)),
             result if is_own() => {
-                self.on_bad(cx, name, place, result.err());
+                self.on_bad(cx, name, place, result);
                 None
             }
             // Compaction moved it and removed the file while the read waited, or its name had not
@@ -235,7 +236,19 @@ impl<T> Segments<T> {
         }
     }
 
-    fn on_bad(&mut self, cx: &mut Cx, name: Hash, place: Place, error: Option<DiskError>) {
+    fn on_bad(
+        &mut self,
+        cx: &mut Cx,
+        name: Hash,
+        place: Place,
+        result: Result<DiskReply, DiskError>,
+    ) {
+        let damage = match &result {
+            Ok(DiskReply::Data(bytes)) if bytes.len() < place.range().len() => Damage::Exposed,
+            Ok(_) => Damage::Rot,
+            Err(_) => Damage::Unreadable,
+        };
+        let error = result.err();
         let held = self.holdings.index.get(&name) == Some(place);
         self.holdings.lose(name, place);
         match &error {
@@ -263,6 +276,7 @@ impl<T> Segments<T> {
         }
         if held {
             cx.mark("segment-rot");
+            self.on_damaged(cx.now, place.segment, damage);
             self.rotten += 1;
             if self.rotten.is_power_of_two() {
                 let why = error.unwrap_or(DiskError::Failed("it does not match its name".into()));

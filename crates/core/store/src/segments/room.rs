@@ -5,7 +5,7 @@ use super::counts::{Finalising, Segment};
 use super::format::{OVERHEAD, cost_of_pins};
 use crate::Space;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Cx, Hash, Pins, Time};
+use selvedge_types::{Cx, Hash, PinId, Pins, Time};
 
 /// The most that a name adds to its segment's index.
 const INDEX_BYTES: u64 = 44;
@@ -29,6 +29,7 @@ impl<T> Segments<T> {
     /// Limits what it writes from now on.
     pub fn set_space(&mut self, space: Space) {
         let is_news = space.is_short && !self.space.is_short
+            || space.is_cramped && !self.space.is_cramped
             || space.segment_bytes < self.space.segment_bytes / 2;
         if is_news && self.is_open() {
             self.upkeep.review_by(Time(0));
@@ -57,6 +58,37 @@ impl<T> Segments<T> {
         }
         self.check_memory(cx, 1, self.budget.for_new)?;
         self.check_fit(cx, self.cost_of_record(name, pins), self.space.for_bodies)
+    }
+
+    /// Refuses names from other holders, unless their records fit.
+    pub(super) fn admit_names(
+        &mut self,
+        cx: &mut Cx,
+        names: &[(Hash, Pins)],
+    ) -> Result<(), Refusal> {
+        let index = &self.holdings.index;
+        let is_held =
+            |name| index.knows(name) && index.get(name).is_some_and(|it| it.body.is_some());
+        let bytes = names.iter().map(|(name, pins)| self.cost_of_record(name, pins)).sum();
+        if names.iter().all(|(_, pins)| *pins == Pins::TakenDown) {
+            self.check_fit(cx, bytes, self.space.for_deletion)
+        } else if names.iter().any(|(name, _)| is_held(name)) {
+            self.admit_pins(cx, bytes)
+        } else {
+            self.plan_folding(cx);
+            self.check_fit(cx, bytes, self.space.for_names)
+        }
+    }
+
+    /// The room that it takes to add another pin to each chunk with a pin that `moves`. A chunk whose
+    /// pins lie with its body counts twice, since the next move writes a record before this one's goes.
+    pub fn room_to_repin(&self, moves: impl Fn(PinId) -> bool) -> u64 {
+        let records = self.holdings.counts.tally.uses().map(|(id, it)| {
+            let label = self.holdings.index.labels.get(id);
+            let moves = label.pins.listed().iter().any(|&pin| moves(pin));
+            it.names * u64::from(moves) * if label.segment.is_some() { 1 } else { 2 }
+        });
+        records.sum::<u64>() * OVERHEAD
     }
 
     /// What a record with no body takes, which lists the name's earlier pins too.

@@ -232,3 +232,28 @@ impl Scan {
         if self.offset < size { Step::Read } else { Step::End }
     }
 }
+
+/// The good bodies in the `bytes` of a file of a data folder, of the names that are `is_wanted`.
+pub fn bodies_in<'a>(
+    file: &str,
+    bytes: &'a [u8],
+    is_wanted: impl Fn(&Hash) -> bool,
+) -> Vec<(Hash, &'a [u8])> {
+    let (mut bodies, mut offset) = (Vec::new(), 0);
+    let Some((segment, File::Data)) = File::parse(file) else { return bodies };
+    while let Some(rest) = bytes.get(offset..)
+        && let Some((skipped, header)) =
+            Header::find(rest, File::Data.location(segment, offset as u64))
+    {
+        offset += skipped + HEADER + header.len as usize;
+        let list = header.payload(&rest[skipped..]).and_then(|it| Batch::decode(it, offset as u64));
+        for listed in list.into_iter().flatten().filter(|it| is_wanted(&it.name)) {
+            let range = Place { segment, body: listed.real_body() }.range();
+            let body = bytes.get(range.start as usize..range.end as usize);
+            bodies
+                .extend(body.filter(|it| Hash::of(it) == listed.name).map(|it| (listed.name, it)));
+        }
+        offset = offset.saturating_add(header.words[0] as usize);
+    }
+    bodies
+}

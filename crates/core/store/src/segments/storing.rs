@@ -329,7 +329,7 @@ impl<T> Segments<T> {
     pub(super) fn on_merged(&mut self, cx: &mut Cx, span: Span, entries: Option<Vec<Entry>>) {
         self.storing.task = None;
         let Some(mut entries) = entries else {
-            return self.storing.due = cx.now + self.tuning.retry * 8;
+            return self.storing.due = self.loads.rests_until.max(cx.now + self.tuning.retry * 8);
         };
         entries.retain(Entry::is_live);
         self.keep_names_in_use();

@@ -35,6 +35,8 @@ enum Stage {
 pub(super) struct Tour {
     visitor: Visitor,
     pub segment: u32,
+    /// The last that had no index file at its visit. Most have one by the next.
+    last_open: Option<u32>,
     stage: Stage,
     due: Time,
     places: VecDeque<(Place, Hash)>,
@@ -42,7 +44,14 @@ pub(super) struct Tour {
 
 impl Tour {
     pub fn new(visitor: Visitor) -> Tour {
-        Tour { visitor, segment: 0, stage: Stage::Ready, due: Time::NEVER, places: VecDeque::new() }
+        Tour {
+            visitor,
+            segment: 0,
+            last_open: None,
+            stage: Stage::Ready,
+            due: Time::NEVER,
+            places: VecDeque::new(),
+        }
     }
 
     pub fn is_over(&self) -> bool {
@@ -72,7 +81,15 @@ impl Tour {
         let Some(it) = holdings.counts.segments.get(&segment).filter(|it| it.names > 0) else {
             return;
         };
-        if let Finalising::Due(listed) | Finalising::Writing(listed) = &it.finalising {
+        let is_open = self.visitor == Visitor::Scrub && matches!(it.finalising, Finalising::Due(_));
+        if is_open && self.last_open.replace(segment) == Some(segment) && it.size > 0 {
+            // Its names are in memory, but a start would have to find them on the disk.
+            let mut scan = it.scan(self.visitor, segment, tuning);
+            (scan.proves_last, scan.index_size, scan.data_size) =
+                (false, None, Some(it.size.min(it.sound.into())));
+            scan.read(cx, jobs);
+            self.stage = Stage::Reading;
+        } else if let Finalising::Due(listed) | Finalising::Writing(listed) = &it.finalising {
             self.stage = Stage::Listed(listed.clone(), false);
         } else if it.size > 0 || self.visitor != Visitor::Scrub {
             it.scan(self.visitor, segment, tuning).read(cx, jobs);

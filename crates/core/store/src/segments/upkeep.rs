@@ -1,6 +1,7 @@
 //! Background work: finalising, removing, compacting and salvaging. It also drives the scrubber.
 
 use super::counts::Finalising;
+use super::damage::Damage;
 use super::format::{self, File, Place};
 use super::reading::Purpose;
 use super::scan::{Scan, Visitor};
@@ -84,6 +85,11 @@ pub(super) struct Upkeep {
     compacts_until: Time,
     /// The most that compacting one segment could take, at the last review.
     pub largest: u64,
+    /// When the next search for a segment to fold may begin, and where.
+    pub folds_at: Time,
+    pub folds_from: Hash,
+    /// Whether the last added pin found no room.
+    pub refuses_pins: bool,
     pub scrub: Scrub,
 }
 
@@ -105,6 +111,9 @@ impl Upkeep {
             copy_bytes: 0,
             compacts_until: Time(0),
             largest: 0,
+            refuses_pins: false,
+            folds_at: Time(0),
+            folds_from: Hash::default(),
             scrub: Scrub::new(),
         }
     }
@@ -199,6 +208,9 @@ impl<T> Segments<T> {
 
     /// Takes the list of a segment that is to be scrubbed or compacted.
     pub(super) fn on_toured(&mut self, cx: &mut Cx, scan: Scan, ok: bool) {
+        if scan.visitor == Visitor::Scrub && !scan.proves_last {
+            return self.on_lists_checked(cx.now, scan, ok);
+        }
         let segment = self.holdings.counts.segments.get(&scan.segment);
         let has_all =
             scan.index_size.is_some() || segment.is_some_and(|it| it.is_covered_by(&scan));
@@ -215,7 +227,21 @@ impl<T> Segments<T> {
             segment.finalising = Finalising::Due(scan.proven.clone());
             upkeep.review_by(cx.now);
         }
+        let number = scan.segment;
         upkeep.scrub.tour.on_scanned(scan, is_whole);
+        if ok && !has_all {
+            self.on_damaged(cx.now, number, Damage::Exposed);
+        }
+    }
+
+    /// Takes the scrubber's scan of a segment that had no index file.
+    fn on_lists_checked(&mut self, now: Time, scan: Scan, ok: bool) {
+        let is_whole = ok && !scan.is_damaged && Some(scan.sound) >= scan.data_size;
+        if !is_whole {
+            self.on_damaged(now, scan.segment, if ok { Damage::Rot } else { Damage::Unreadable });
+        }
+        self.upkeep.stirred = true;
+        self.upkeep.scrub.tour.on_scanned(scan, is_whole);
     }
 
     /// Whether compaction is using the [room](Segments::room_to_compact) that is kept for it.
@@ -224,6 +250,8 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn measure_segments(&mut self) {
+        let found = self.holdings.counts.segments.values_mut().filter(|it| it.charged == 0);
+        found.for_each(|it| it.charged = it.size.max(it.live));
         let segments = self.holdings.counts.segments.values();
         self.upkeep.largest = segments.map(|it| it.copy_bytes(&self.space)).max().unwrap_or(0);
     }
@@ -244,22 +272,32 @@ impl<T> Segments<T> {
         // Copying the records of wanted names takes a seek for each, and their bodies soon replace them.
         let is_refilling = self.wanted_count() >= REFILLING && !space.is_short;
         let most_in_records = self.tuning.segment_names as u64 * 2 * format::OVERHEAD;
+        let folded =
+            matches!(self.upkeep.pass, Pass::Idle).then(|| self.segment_to_fold(cx)).flatten();
+        // Folding leaves dead records, which may be thinly spread.
+        let needs_every_byte = self.upkeep.refuses_pins && space.for_names < LEAST_GAIN / 4;
+        let needs_every_byte = needs_every_byte && space.is_cramped && folded.is_none();
+        let replaces_damaged = self.replaces_damaged(cx.now);
         let counts = &mut self.holdings.counts;
         counts.segments.retain(|&number, segment| {
             let waits = is_refilling && segment.size < segment.live + most_in_records;
-            let is_below = |sixteenths| !waits && segment.live * 16 < segment.size * sixteenths;
+            let needed = segment.needed();
+            let is_below = |sixteenths| !waits && needed * 16 < segment.size * sixteenths;
             let busy = if self.space.is_short { 14 } else { 8 };
             // One that was written when the disk was larger is split, while there is room for that.
             let is_sparse = segment.is_condemned
+                || replaces_damaged && self.damaged.contains(&number)
                 || is_below(if self.upkeep.is_quiet { 15 } else { busy })
-                || is_starved && segment.live + LEAST_GAIN.max(segment.size / 64) < segment.size
-                || lacks_room && segment.live + LEAST_GAIN < segment.size
+                || folded == Some(number)
+                || needs_every_byte && needed < segment.size
+                || is_starved && needed + LEAST_GAIN.max(segment.size / 64) < segment.size
+                || lacks_room && needed + LEAST_GAIN < segment.size
                 || segment.copy_bytes(&space).min(segment.size) / 2 > space.segment_bytes;
             if !is_sparse && is_below(15) {
                 self.upkeep.review_by(cx.now + self.tuning.compact_after.max(QUIET_AGAIN));
             }
             if number == self.writer.segment {
-                if !is_sparse {
+                if !is_sparse && !self.damaged.contains(&number) {
                     return true;
                 } else if self.writer.since.is_some() {
                     self.writer.ends_segment = true;
@@ -269,7 +307,8 @@ impl<T> Segments<T> {
             }
             if salvaged.contains(&number)
                 || matches!(segment.finalising, Finalising::Writing(_))
-                || matches!(segment.finalising, Finalising::Unreadable) && !segment.is_condemned
+                || matches!(segment.finalising, Finalising::Unreadable)
+                    && !(segment.is_condemned && self.holdings.listed.is_empty())
             {
                 return true;
             }
@@ -337,7 +376,7 @@ impl<T> Segments<T> {
         // Reviews have passed it over meanwhile.
         if !ok
             || segment.is_condemned
-            || segment.live * 16 < segment.size * 15
+            || segment.needed() * 16 < segment.size * 15
             || segment.names == 0
         {
             self.upkeep.review_by(cx.now + self.tuning.retry * 32);

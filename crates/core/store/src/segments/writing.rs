@@ -289,6 +289,7 @@ impl<T> Segments<T> {
             segment.finalising = Finalising::Due(Vec::new());
         }
         segment.size = self.writer.end.into();
+        segment.charged += if ok { listed.iter().map(Listed::cost).sum() } else { added };
         segment.has_unlisted_bytes |= !ok;
         if ok {
             (segment.sound, segment.synced) = (self.writer.end, self.writer.end);
@@ -326,12 +327,13 @@ impl<T> Segments<T> {
     }
 
     /// Ends a wait for a body that has just been written or checked, once its pins are durable too.
-    pub(super) fn confirm(&mut self, cx: &mut Cx, name: Hash, waiter: Waiter<T>) {
+    pub(super) fn confirm(&mut self, cx: &mut Cx, name: Hash, mut waiter: Waiter<T>) {
+        waiter.pins = self.holdings.with_listed(&name, waiter.pins);
         let mut ok = self.lookup(&name) == Presence::Held;
         if ok && !self.holdings.has_recorded(&name, &waiter.pins) && !cx.bug("pin-not-recorded") {
             // Many pins may have been let in at once, each of which would have fitted alone.
             let bytes = self.cost_of_record(&name, &waiter.pins);
-            ok = self.check_fit(cx, bytes, self.space.for_names).is_ok();
+            ok = self.admit_pins(cx, bytes).is_ok();
             if ok {
                 cx.mark("segment-adds-pin");
                 return self.writer.push(Write::Pin(name, waiter));

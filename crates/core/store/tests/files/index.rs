@@ -223,7 +223,10 @@ fn a_bad_block_makes_only_its_own_shard_wait() {
     assert!(unread.iter().all(|&it| rig.store.lookup(&chunk(it).0) == Presence::Loading));
     assert!((201..=300).filter(|&number| rig.put(number)).count() > 95);
     rig.wait(MINUTE / 6);
-    assert!(rig.notices.contains(&SegmentNotice::Mended { has_lost_names: false }));
+    assert!(
+        rig.notices
+            .contains(&SegmentNotice::Mended { has_lost_names: false, has_lost_bodies: false })
+    );
     assert!((1..=200).all(|number| rig.reads_at_once(number)));
 }
 
@@ -234,7 +237,12 @@ fn a_store_that_loses_segments_with_their_index_says_so() {
         let gone = lost.iter().flat_map(|part| delete(&mut rig, part)).collect();
         rig.report_vanished(gone);
         rig.wait(MINUTE);
-        assert!(rig.notices.contains(&SegmentNotice::Mended { has_lost_names }));
+        assert!(
+            rig.notices.contains(&SegmentNotice::Mended {
+                has_lost_names,
+                has_lost_bodies: has_lost_names
+            })
+        );
         assert_eq!((1..=100).any(|it| rig.lookup(it) == Presence::Absent), has_lost_names);
     }
 }
@@ -392,7 +400,10 @@ fn no_manifest_hides_lost_names_from_the_next_start() {
             rig.restart()
         }
         rig.wait(MINUTE);
-        assert!(rig.notices.contains(&SegmentNotice::Mended { has_lost_names: true }));
+        assert!(
+            rig.notices
+                .contains(&SegmentNotice::Mended { has_lost_names: true, has_lost_bodies: true })
+        );
         assert_eq!(rig.lookup(21), Presence::Absent);
         assert!(rig.reopen(), "nobody has accepted the damage");
     }
@@ -491,4 +502,35 @@ fn runs_that_go_bad_at_any_step_of_any_work_leave_its_names_known() {
         }
         assert!((8..=60).chain(70..75).all(|it| rig.reads_back(it) == (it != 35)), "{fault}, {at}");
     });
+}
+
+/// Asks for every name for up to `span`, while so many of ten reads fail. Gives the number of reads.
+fn list_on_a_flaky_disk(rig: &mut Rig, failing: u64, span: Duration) -> usize {
+    let (end, mut rng, mut reads) = (rig.bench.now + span, Rng::new(1), 0);
+    while rig.bench.now < end && rig.store.pinned(Span::ALL).is_err() {
+        rig.store.flush(&mut rig.bench.cx());
+        for request in std::mem::take(&mut rig.bench.out.disk) {
+            rig.bench.disk.failing_reads = (rng.below(10) < failing).into();
+            let done = rig.bench.disk.run(request);
+            rig.store.on_disk(&mut rig.bench.cx(), done);
+            reads += 1;
+        }
+        rig.bench.now = rig.bench.now + Duration::from_millis(1);
+    }
+    reads
+}
+
+#[test]
+fn a_shard_of_many_pieces_is_read_from_a_flaky_disk_and_seldom_from_a_dead_one() {
+    let index = IndexTuning { table_names: 2, shard_names: 1000, tables_per_merge: 40, ..TINY };
+    let mut rig = Rig::new(1, Tuning { index, ..Tuning::default() });
+    assert!((1..2000).any(|it| rig.keep(it) && it > 300 && files(&rig, ".run").len() >= 30));
+    rig.wait(MINUTE / 6);
+    let reads = list_on_a_flaky_disk(&mut rig, 10, MINUTE / 12);
+    assert!((90..1500).contains(&reads), "{reads} reads of a dead disk");
+    let reads = list_on_a_flaky_disk(&mut rig, 0, MINUTE);
+    assert!(reads >= 20, "it has only {reads} pieces");
+    (0..3).for_each(|_| _ = rig.wait(MINUTE / 60));
+    let reads = list_on_a_flaky_disk(&mut rig, 7, MINUTE / 12);
+    assert!(rig.store.pinned(Span::ALL).is_ok() && (20..1000).contains(&reads), "{reads} reads");
 }

@@ -8,3 +8,4 @@ mod journal;
 mod large;
 mod pins;
 mod segments;
+mod small;

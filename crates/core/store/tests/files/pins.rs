@@ -6,7 +6,7 @@ use selvedge_types::disk::{DiskDone, DiskError, DiskOp};
 use selvedge_types::pin::PinUse;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, Hash, PinId, Pins, Rng};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const CHUNKS: u64 = 24;
@@ -26,6 +26,10 @@ fn pins_of(rig: &Rig, number: u64) -> Option<Pins> {
 fn is_on_disk(rig: &Rig, number: u64) -> bool {
     let body = chunk(number).1;
     rig.bench.disk.files().any(|(_, bytes)| bytes.windows(body.len()).any(|bytes| body == bytes))
+}
+
+fn manifests(rig: &Rig) -> BTreeSet<String> {
+    rig.bench.disk.files().map(|it| it.0.to_string()).filter(|it| it.ends_with(".top")).collect()
 }
 
 fn store(rig: &mut Rig, number: u64, pin: u64) {
@@ -99,14 +103,15 @@ fn no_crash_failure_or_compaction_loses_a_live_pin_or_undoes_a_drop_or_a_takedow
         let mut rig = Rig::new(seed, Tuning::draw(&mut Rng::new(seed)));
         (rig.dropped.last, rig.dropped.live) = (PinId(3), [1, 2, 3].map(PinId).into());
         let mut model = Model::default();
+        // For each dropped pin, the manifests that there were when a start first found it gone.
+        let mut stale = BTreeMap::new();
         for _ in 0..8 {
             model.churn(&mut rig);
             if rig.bench.rng.one_in(2) {
                 rig.bench.crash();
             }
             // A manifest may be older than a drop, which is then carried out as in a running store.
-            let has_manifest = |rig: &Rig| rig.bench.disk.files().any(|it| it.0.ends_with(".top"));
-            let had_manifest = has_manifest(&rig);
+            let before = manifests(&rig);
             assert!(!rig.reopen(), "seed {seed} reported damage");
             rig.store.accept_damage(&mut rig.bench.cx());
             for &(number, pin) in &model.kept {
@@ -114,9 +119,16 @@ fn no_crash_failure_or_compaction_loses_a_live_pin_or_undoes_a_drop_or_a_takedow
                 let entries = rig.entries(Span::at(&chunk(number).0)).unwrap();
                 assert!(entries[0].2.covers(&pins), "seed {seed}: {number}, {pin}");
             }
-            for (.., pins) in rig.entries(Span::ALL).unwrap() {
-                let is_stripped = had_manifest || has_manifest(&rig) || !rig.dropped.touches(&pins);
-                assert!(pins != Pins::Permanent && is_stripped, "seed {seed}");
+            let (entries, manifests) =
+                (rig.entries(Span::ALL).unwrap(), &before | &manifests(&rig));
+            assert!(entries.iter().all(|it| it.2 != Pins::Permanent), "seed {seed}");
+            for pin in (1..=rig.dropped.last.0).map(PinId).filter(|&it| rig.dropped.contains(it)) {
+                if entries.iter().any(|it| rig.dropped.touches(&it.2) && it.2.covers(&pin.into())) {
+                    let stale = stale.get(&pin).unwrap_or(&manifests);
+                    assert!(!manifests.is_disjoint(stale), "seed {seed}: pin {pin} is back");
+                } else {
+                    stale.entry(pin).or_insert_with(|| manifests.clone());
+                }
             }
         }
         rig.bench.disk.failing_reads = 0;
@@ -384,4 +396,20 @@ fn no_pin_comes_to_rest_on_a_record_that_only_an_index_has() {
             .iter()
             .all(|&number| rig.store.covers(&chunk(number).0, &PinId(2).into()) == Ok(true))
     );
+}
+
+#[test]
+fn a_chunk_that_came_before_its_loss_was_known_is_kept_by_its_listed_pins() {
+    let (mut rig, name) = (Rig::new(1, Tuning::default()), chunk(1).0);
+    (rig.dropped.last, rig.dropped.live) = (PinId(2), [1, 2].map(PinId).into());
+    store(&mut rig, 1, 2);
+    rig.store.set_listed([(name, PinId(1).into())]);
+    rig.store.set_listed([]);
+    rig.drop_pin(2);
+    rig.wait(MINUTE);
+    assert_eq!(rig.store.owed(&name), Ok(Some(PinId(1).into())));
+    assert!(rig.reads_back(1));
+    rig.drop_pin(1);
+    rig.wait(MINUTE);
+    assert_eq!(rig.lookup(1), Presence::Absent);
 }

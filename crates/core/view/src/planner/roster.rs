@@ -21,7 +21,7 @@ pub(super) struct Roster {
     parting: BTreeMap<PeerId, Time>,
     /// Those that have said that they have no leftovers, each with the view of that word.
     handed_over: BTreeMap<PeerId, ViewVersion>,
-    /// For each member that has been seen leaving, the last view in which it had a slot. A word from
+    /// For each member that has been seen leaving, the last view in which it may have had a slot. A word from
     /// before then may still be on its way.
     held_in: BTreeMap<PeerId, ViewVersion>,
     /// Those without such a word that were up while leaving, and from when on they count as having
@@ -63,6 +63,8 @@ impl Roster {
         self.held_in.retain(|&peer, held_in| {
             if view.slots_of(peer).len() > 0 {
                 *held_in = view.version();
+            } else if !is_next {
+                *held_in = ViewVersion(view.version().0 - 1);
             }
             view.member(peer).is_some_and(Member::is_listed)
         });

@@ -110,6 +110,12 @@ impl Deletions {
         self.pins.iter().find(|(_, pin)| pin.name == name && pin.role() == role).map(|(id, _)| *id)
     }
 
+    /// A catalog of datasets frees space by moving to a new pin, so it may always have two.
+    fn has_spare_pin(&self, role: Option<&RoleId>) -> bool {
+        role.is_some_and(|it| it.kind() == "dataset-catalog")
+            && self.pins.values().filter(|pin| pin.role() == role).count() < 2
+    }
+
     /// The highest generation of `role` that its pins have seen.
     fn generation(&self, role: &RoleId) -> Generation {
         let mut fences = self.pins.values().filter_map(|pin| pin.fence.as_ref());
@@ -138,6 +144,11 @@ impl View {
     /// The live pin with this name, among those of `role` or of people.
     pub fn find_pin(&self, role: Option<&RoleId>, name: &str) -> Option<PinId> {
         self.body.deletions.find(role, name)
+    }
+
+    /// Whether `pin` is live, and a role has made it.
+    pub fn is_of_a_role(&self, pin: PinId) -> bool {
+        self.body.deletions.pins.get(&pin).is_some_and(|it| it.fence.is_some())
     }
 
     /// Whether `pin` has been handed out by this view. It may have been dropped since.
@@ -250,7 +261,7 @@ impl Body {
             Order::CreatePin { name, .. } | Order::CreatePinSince { name, .. } => {
                 check_pin_name(name)?;
                 let exists = deletions.find(role, name).is_some();
-                if !exists && deletions.pins.len() >= MAX_PINS {
+                if !exists && deletions.pins.len() >= MAX_PINS && !deletions.has_spare_pin(role) {
                     return Err(format!("a fabric has at most {MAX_PINS} pins; drop one first"));
                 }
                 Ok(exists && !raises_fence)

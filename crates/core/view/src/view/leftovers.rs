@@ -43,7 +43,7 @@ impl View {
     }
 
     /// No view says who once held a slot, so any member may have a leftover of any that has moved.
-    fn need_of_slots(&self, CopyReports { seen, lacking }: &CopyReports) -> Option<Need> {
+    pub fn need_of_slots(&self, CopyReports { seen, lacking }: &CopyReports) -> Option<Need> {
         let has_moved = |slot| self.row(slot).is_some_and(|row| row.placed() > ViewVersion(1));
         let named = self.lost_chunks().map(|(name, _)| name.slot(self.slot_count()));
         let lost = named.chain(self.slots_with_unnamed_losses()).find(|&slot| has_moved(slot));

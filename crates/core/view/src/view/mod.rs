@@ -243,6 +243,12 @@ impl View {
         config
     }
 
+    /// The view of the slot's last refill, if it still misses holders.
+    pub fn incomplete_since(&self, slot: SlotId) -> Option<ViewVersion> {
+        let rare = self.row(slot)?.rare().filter(|rare| !rare.missing.is_empty())?;
+        Some(rare.refilled).filter(|&it| it > ViewVersion(0))
+    }
+
     /// Whether a refill may have given the slot to a holder since the view `seen`. That one has then
     /// missed what the slot acknowledged before, whatever its disk has kept.
     pub fn may_be_refilled(&self, slot: SlotId, seen: ViewVersion) -> bool {

@@ -64,6 +64,15 @@ fn a_role_drops_only_its_own_pins_and_only_in_its_latest_generation() {
 }
 
 #[test]
+fn a_catalog_gets_the_pin_that_freeing_needs_though_all_are_taken() {
+    let own = |name| create(name, fence("dataset-catalog/3", 1));
+    let others = (1..MAX_PINS).map(|number| create(&format!("p{number}"), None));
+    let full = after(&found(), [own("first")].into_iter().chain(others));
+    assert_eq!(full.has_order(&own("second")), Ok(false));
+    assert!(after(&full, [own("second")]).has_order(&own("third")).is_err());
+}
+
+#[test]
 fn bad_orders_name_their_cause() {
     let full = after(&found(), (0..MAX_PINS).map(|number| create(&format!("p{number}"), None)));
     for (order, cause) in [

@@ -156,6 +156,16 @@ impl Fabric {
         (0..600).map(|number| self.view.owner(&role(number))).collect()
     }
 
+    /// No two copies of any slot share a site or a host.
+    #[track_caller]
+    pub fn assert_copies_apart(&self) {
+        assert!(
+            self.slots()
+                .all(|(_, it)| it.holders.is_full() && self.view.crowding(&it.holders) == (0, 0))
+        );
+        assert_eq!(self.view.exposure().slots_avoidable, 0);
+    }
+
     #[track_caller]
     pub fn assert_at_target(&self) {
         for ((slot, mut config), mut goal) in self.slots().zip(self.view.target()) {

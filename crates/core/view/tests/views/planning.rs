@@ -573,6 +573,15 @@ fn a_leaver_that_may_have_a_sole_holders_second_copy_stays_until_it_is_declared_
 
 #[test]
 fn a_late_word_from_before_a_leaver_held_slots_again_does_not_remove_it() {
+    give_a_late_word(false);
+}
+
+#[test]
+fn nor_does_it_at_a_new_proposer() {
+    give_a_late_word(true);
+}
+
+fn give_a_late_word(is_planner_new: bool) {
     let (mut fabric, peer) = (Fabric::new(5, 5, 8), PeerId(4));
     fabric.order(Order::Drain, 4);
     fabric.run(60);
@@ -583,6 +592,10 @@ fn a_late_word_from_before_a_leaver_held_slots_again_does_not_remove_it() {
     fabric.slow.push(peer);
     fabric.order(Order::Remove, 4);
     fabric.run(60);
+    if is_planner_new {
+        fabric.planner = Planner::new(Tuning::default());
+        fabric.planner.on_view(fabric.now, &fabric.view);
+    }
     fabric.planner.request_edit(fabric.now, &fabric.view, peer, word);
     fabric.run(60);
     assert!(fabric.view.is_parting(peer));

@@ -101,7 +101,7 @@ fn a_large_host_gets_one_copy_of_a_slot_whatever_sites_it_claims() {
             fabric.assert_at_target();
             assert!((3..6).map(|it| fabric.slots_on(it)).sum::<u64>() > 900, "{claims:?}");
             assert_eq!(fabric.least_spread(), (3, 3), "{claims:?}");
-            assert_eq!(*fabric.view.exposure(), Exposure::default());
+            fabric.assert_copies_apart();
         }
     }
 }
@@ -131,9 +131,11 @@ fn with_fewer_than_three_sites_copies_keep_to_different_hosts() {
         fabric.run(120);
         assert_eq!(fabric.least_spread().1, 3);
         assert_eq!(fabric.least_spread(), (sites, 3));
-        let Exposure { site: Some(risk), host: None, .. } = fabric.view.exposure() else {
+        let Exposure { site: Some(risk), host: Some(host), .. } = fabric.view.exposure() else {
             panic!()
         };
+        // It has half of the roster.
+        assert_eq!(host.text, "the loss of host big would stop 1000 of 1000 slots");
         let cost = if sites == 1 { "lose" } else { "stop" };
         assert_eq!(risk.text, format!("the loss of site {site} would {cost} 1000 of 1000 slots"));
     }
@@ -157,7 +159,7 @@ fn uneven_sites_fill_their_disks_and_give_up_no_more_than_they_must() {
         assert!(fabric.store(gb) < 100, "{gb} GB");
         assert_eq!(fabric.at_risk().0, 0, "{gb} GB");
     }
-    assert!(fabric.at_risk().1 > 0);
+    assert_eq!(fabric.least_spread().1, 2);
     for gb in std::iter::successors(Some(1200), |gb| Some(gb * 11 / 10)).take_while(|&gb| gb < 7600)
     {
         assert!(fabric.store(gb) < 100, "{gb} GB");
@@ -167,7 +169,7 @@ fn uneven_sites_fill_their_disks_and_give_up_no_more_than_they_must() {
     }
     assert_eq!(View::decode(fabric.view.snapshot()).unwrap().target(), fabric.view.target());
     fabric.store(500);
-    assert_eq!(*fabric.view.exposure(), Exposure::default());
+    fabric.assert_copies_apart();
 }
 
 #[test]
@@ -278,7 +280,7 @@ fn slots_that_older_rules_put_on_one_host_are_mended() {
     let mut fabric = Fabric::of(old);
     fabric.decide(vec![Edit::Rules(RULES)]);
     fabric.run(120);
-    assert_eq!(*fabric.view.exposure(), Exposure::default());
+    fabric.assert_copies_apart();
 }
 
 fn candidate(id: u32, site: u64, size: u64) -> Candidate {
@@ -332,5 +334,30 @@ fn one_join_moves_few_slots_where_a_site_has_half_of_all_space() {
         let moved: usize = pairs.map(|(a, b)| b.iter().filter(|it| !a.contains(it)).count()).sum();
         println!("{slots_per_gb:?}: {moved} copies move");
         assert!(moved < 3 * DEFAULT_SLOTS as usize / 200, "{slots_per_gb:?}: {moved}");
+    }
+}
+
+#[test]
+fn a_host_without_which_no_majority_is_up_puts_every_slot_at_risk() {
+    let peers =
+        [("a-0", "a", 1), ("b-0", "b", 1), ("c-0", "c", 1), ("a-1", "a", 1), ("d-0", "d", 1)];
+    assert_eq!(fabric(&peers, 5).at_risk(), (0, 0));
+    let four = fabric(&peers[..4], 4);
+    let risk = four.view.exposure().host.as_ref().unwrap();
+    assert_eq!(risk.text, "the loss of host a would stop 1000 of 1000 slots");
+    assert_eq!(four.view.exposure().site.as_ref().unwrap().slots_stopped, SLOTS);
+}
+
+#[test]
+fn risk_counts_the_peers_that_are_down_already() {
+    let peers =
+        [("a-0", "a", 1), ("b-0", "b", 1), ("c-0", "c", 1), ("d-0", "d", 1), ("e-0", "e", 1)];
+    for (count, after_repair) in [(4, SLOTS), (5, 0)] {
+        let mut fabric = fabric(&peers[..count], count);
+        assert_eq!(fabric.at_risk(), (0, 0));
+        fabric.kill([3]);
+        assert!(fabric.at_risk().1 > 0);
+        fabric.run(3600);
+        assert_eq!((fabric.slots_on(3), fabric.at_risk()), (0, (0, after_repair)));
     }
 }

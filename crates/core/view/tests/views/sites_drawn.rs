@@ -268,7 +268,7 @@ fn peers_that_are_about_to_settle_count_as_room_elsewhere() {
     let mut fabric = after_a_long_fill();
     assert!(fabric.view.exposure().slots_avoidable > 0);
     fabric.run(600);
-    assert_eq!(*fabric.view.exposure(), Exposure::default());
+    fabric.assert_copies_apart();
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn a_stalled_holder_gives_way_to_a_higher_version_but_never_to_a_lower_one() {
 fn an_outgrown_owner_gives_way_while_a_holder_has_the_version_and_until_it_restarts() {
     let mut fabric = running([1, 1, 2]);
     let request = |slot, kind: &str, version| {
-        MemberRequest::Outgrown(Outgrown { slot: SlotId(slot), kind: kind.into(), version })
+        MemberRequest::Outgrown(Outgrown { slot: SlotId(slot), role: kind.into(), version })
     };
     for idle in [request(1, "list", 2), request(0, "other", 2), request(0, "list", 1)] {
         assert_eq!(fabric.view.edit_for(PeerId(0), &idle), None);

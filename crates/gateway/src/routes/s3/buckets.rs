@@ -65,14 +65,20 @@ impl Buckets {
         if encoding.is_some_and(|it| it.as_str() != EncodingType::URL) {
             return Err(invalid("encoding-type"));
         }
-        let retired = || s3_error!(InvalidArgument, "the version that was being listed is retired");
-        let dataset = open(&self.0, &asked.bucket, place.as_ref().map(|it| it.latest)).await?;
-        let latest = dataset.ok_or_else(retired)?.version;
+        let listed = place.as_ref().map(|it| it.latest);
         let after = place.map(|it| it.after).or(asked.start_after.clone());
         let [prefix, delimiter, after] =
             [&asked.prefix, &asked.delimiter, &after].map(|it| it.as_deref().unwrap_or_default());
         let query = KeyQuery { prefix, delimiter, after, most: most + 1 };
-        let mut keys = self.0.keys(&asked.bucket, latest, query).await.map_err(failed)?;
+        // Not 404, which some clients take for an empty folder.
+        let retired =
+            || s3_error!(InvalidArgument, "the version is retired, or was never published");
+        let dataset = open(&self.0, &asked.bucket, query.version().or(listed)).await?;
+        let latest = dataset.ok_or_else(retired)?.version;
+        let mut keys = match self.0.keys(&asked.bucket, latest, query).await {
+            Err(selvedge_dataset::Error::NotFound(_)) => return Err(retired()),
+            keys => keys.map_err(failed)?,
+        };
         let has_more = keys.len() > most;
         keys.truncate(most);
         let next = keys

@@ -26,6 +26,9 @@ use tracing::instrument::WithSubscriber;
 const IGNORED: [&str; 6] =
     ["x-amz-", "x-id", "awsaccesskeyid", "signature", "expires", "response-"];
 
+/// These ask for all of an object that has one part and no versions, as each here has.
+const WHOLE: [&str; 2] = ["partnumber=1", "versionid=null"];
+
 /// Answers one request.
 pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<Incoming>) -> Reply {
     let (mut exchange, (head, _)) = (gateway.metrics.begin(), request.into_parts());
@@ -47,16 +50,26 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
         Method::OPTIONS => return Ok(public::preflight()),
         _ => Err(s3_error!(AccessDenied, "S3 is read-only; use `selvedge dataset publish`"))?,
     }
-    let datasets = datasets::of(gateway).await.map_err(failed)?;
+    let mut datasets = datasets::of(gateway).await.map_err(failed)?;
+    datasets.0.is_for_stranger = true;
     let matters = |pair: &&str| {
         let pair = pair.to_ascii_lowercase();
-        !pair.is_empty() && !IGNORED.iter().any(|start| pair.starts_with(start))
+        !pair.is_empty()
+            && !IGNORED.iter().any(|start| pair.starts_with(start))
+            && !WHOLE.contains(&&*pair)
     };
     let query = Vec::from_iter(head.uri.query().unwrap_or_default().split('&').filter(matters));
     let mut parts = head.uri.path().splitn(3, '/').skip(1);
     let [bucket, key] = [(); 2].map(|()| parts.next().unwrap_or_default());
     if !key.is_empty() && query.is_empty() {
         return object(&datasets, head, bucket, &Vec::from_iter(percent_decode_str(key))).await;
+    }
+    // A list of buckets would pass for an empty list of keys.
+    if bucket.is_empty() && !query.iter().all(|pair| is_about_buckets(pair)) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "the path names no bucket; use path-style addresses"
+        ));
     }
     // It gets no header, and so no signature: all that is served here is public.
     let unsigned = Request::builder()
@@ -70,6 +83,13 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
     let answer = service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?);
     let answer = answer.with_subscriber(tracing::Dispatch::none()).await;
     answer.map(whole).map_err(|_| s3_error!(InternalError))
+}
+
+fn is_about_buckets(pair: &str) -> bool {
+    match pair.split_once('=').unwrap_or((pair, "")) {
+        ("prefix", start) => percent_decode_str(start).all(|byte| byte != b'/'),
+        (name, _) => matches!(name, "bucket-region" | "continuation-token" | "max-buckets"),
+    }
 }
 
 async fn object(
@@ -89,7 +109,13 @@ async fn object(
     let entry = datasets.find(&dataset.version, &address.path).await.map_err(failed)?;
     let entry = entry.ok_or_else(absent)?;
     let Kind::File(file) = &entry.kind else { return Err(absent()) };
-    let mut reply = datasets::file(datasets, head, &address, &entry, file).await.map_err(failed)?;
+    let mut reply =
+        datasets::file(datasets, head, &address, &dataset, &entry, file).await.map_err(failed)?;
+    if address.version.is_none() {
+        // aws takes a whole file for the range that it asked for. This has nginx cut the range, by
+        // keeping the answer as one that expired in 1970. It must come before `Cache-Control`.
+        reply.headers_mut().insert("x-accel-expires", reply::header("@1".into()));
+    }
     datasets::label(&mut reply, &address, &dataset);
     Ok(reply)
 }
@@ -100,20 +126,23 @@ async fn open(
     bucket: &str,
     version: Option<u64>,
 ) -> S3Result<Option<Dataset>> {
-    let public = async |version| match datasets.resolve(bucket, version).await {
-        Err(selvedge_dataset::Error::NotFound(_) | selvedge_dataset::Error::Invalid(_)) => Ok(None),
-        found => found.map(|it| it.is_public.then_some(it)).map_err(failed),
-    };
-    match public(version).await? {
-        None if version.is_none() || public(None).await?.is_none() => {
+    use selvedge_dataset::Error::{Invalid, NotFound};
+    match datasets.resolve_or_latest(bucket, version).await {
+        Ok(it) if it.is_public => Ok(datasets::at(it, version)),
+        Ok(_) | Err(NotFound(_) | Invalid(_)) => {
             Err(s3_error!(NoSuchBucket, "there is no public dataset of that name"))
         }
-        found => Ok(found),
+        Err(error) => Err(failed(error)),
     }
 }
 
+/// A parser of XML reads a bare carriage return in a key as a line feed.
 fn whole(answer: HttpResponse) -> Reply {
-    answer.map(|body| Either::Left(Full::new(body.bytes().expect("only objects are streamed"))))
+    answer.map(|body| {
+        let xml = body.bytes().expect("only objects are streamed");
+        let escaped = Vec::from_iter(xml.split(|&byte| byte == b'\r')).join(&b"&#13;"[..]);
+        Either::Left(Full::new(escaped.into()))
+    })
 }
 
 fn failed(error: impl Into<Error>) -> S3Error {

@@ -12,7 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_gateway::{Budgets, Gateway, Server};
-use selvedge_live::{Credentials, Host, Limits, Removed, Running, Settings};
+use selvedge_live::{Credentials, Host, Limits, Removed, Replaced, Running, Settings};
+use std::cell::Cell;
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -163,6 +164,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let mut reload = signal(SignalKind::hangup())?;
     let mut leave = signal(SignalKind::user_defined2())?;
 
+    let working_folder = std::env::current_dir();
     let addresses = Addresses::of(&args.options)?;
     let (settings, options) = (settings(&args, &addresses, program)?, &args.options);
     let http = resolve(options.http.as_deref().unwrap_or("127.0.0.1:8000"))?;
@@ -191,6 +193,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let budgets = Budgets::within(file_handles(), memory_bytes);
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone())
         .following(accepted)
+        .behind(options.proxies.clone().unwrap_or_default())
         .with_max_upload(options.max_upload.map(|rate| rate.0))
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
@@ -206,8 +209,10 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
             _ = interrupt.recv() => Instant::now(),
         }
     };
+    let is_stopping = Cell::new(false);
     let stop = async {
         let first = signalled().await;
+        is_stopping.set(true);
         tracing::info!("stopping in order, once the HTTP requests have ended");
         tokio::select! {
             () = server.close() => {}
@@ -232,6 +237,11 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
             }
         }
     };
+    if ending.as_ref().is_err_and(|error| error.is::<Replaced>()) && !is_stopping.get() {
+        // Relative paths must lead where they would for a new process.
+        let _ = working_folder.and_then(std::env::set_current_dir);
+        selvedge_live::start_again(&Replaced.to_string())?;
+    }
     let _ = tokio::time::timeout(Duration::from_millis(100), server.close()).await;
     Ok(ending.map_or_else(
         |error| {

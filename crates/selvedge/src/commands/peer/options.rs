@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use selvedge_scenario::{Capacity, Rate};
 use serde::Deserialize;
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
@@ -72,6 +73,9 @@ pub struct Options {
     // journal entry.
     #[arg(long, env = "SELVEDGE_PEER_PUBLIC_READS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub public_reads: Option<bool>,
+    /// The addresses of proxies whose X-Forwarded-For tells the gateway's clients apart.
+    #[arg(long, env = "SELVEDGE_PEER_PROXIES", value_name = "IP", value_delimiter = ',')]
+    pub proxies: Option<Vec<IpAddr>>,
     /// Beyond this many links, the quietest are closed [default: 512]
     #[arg(long, env = "SELVEDGE_PEER_MAX_LINKS", value_name = "N")]
     pub max_links: Option<usize>,
@@ -123,7 +127,8 @@ impl Options {
 
     /// Fills what is unset from the file at `path`, whose own paths are relative to its folder.
     pub fn or_file(self, path: &Path) -> Result<Options> {
-        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+        // It may be a file of credentials, given by mistake.
+        let read = || selvedge_live::parse_secret(&std::fs::read_to_string(path)?);
         let file: Options = read().with_context(|| format!("can't read {}", path.display()))?;
         let beside = |other: Option<PathBuf>| Some(path.parent()?.join(other?));
         Ok(Options {
@@ -142,6 +147,7 @@ impl Options {
             https_key: self.https_key.or(beside(file.https_key)),
             allow_plain_http: self.allow_plain_http.or(file.allow_plain_http),
             public_reads: self.public_reads.or(file.public_reads),
+            proxies: self.proxies.or(file.proxies),
             max_links: self.max_links.or(file.max_links),
             site_line: self.site_line.or(file.site_line),
             site_repair: self.site_repair.or(file.site_repair),

@@ -4,7 +4,7 @@ use super::bare::without_rest;
 use super::text::Text;
 use super::{Closed, Stored};
 use crate::api::tree::Node;
-use alloc::{collections::BTreeMap, format, string::String};
+use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
 use core::ops::{Deref, DerefMut};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -61,12 +61,10 @@ where
     let value: T = serde_json::from_str(read.get()).map_err(Error::custom)?;
     if read.get().contains('{') {
         let written = serde_json::to_string(&value).map_err(Error::custom)?;
-        if written != read.get() {
-            let kept = fields(&written);
-            let is_lost = |(path, count): &(String, usize)| kept.get(path) < Some(count);
-            if let Some((lost, _)) = fields(read.get()).into_iter().find(is_lost) {
-                return Err(unknown(&lost));
-            }
+        if written != read.get()
+            && let Some(lost) = lost_field(read.get(), &written)
+        {
+            return Err(unknown(&lost));
         }
     }
     Ok(value)
@@ -91,20 +89,57 @@ fn unknown<E: Error>(field: &str) -> E {
     E::custom(format_args!("unknown field {field}"))
 }
 
-/// How often each path leads to a field that is not `null`. An array's order does not count, as it
-/// may be a set.
-fn fields(json: &str) -> BTreeMap<String, usize> {
-    fn add(node: &Node, path: &str, all: &mut BTreeMap<String, usize>) {
+/// A path that leads to fewer fields in `written`, not counting those that are `null`. An array's
+/// order does not count, as it may be a set.
+fn lost_field(read: &str, written: &str) -> Option<String> {
+    let mut paths = Paths::default();
+    for (json, weight) in [(read, 1), (written, -1)] {
+        Node::parse(json.as_bytes()).inspect(|root| paths.add(root, None, weight));
+    }
+    let lost = paths.counts.iter().rposition(|&count| count > 0)?;
+    Some(paths.spell(Some(lost)))
+}
+
+/// Each path has a number, so that a long name is not copied for each field below it.
+#[derive(Default)]
+struct Paths {
+    /// By the path of the object, and the field's name.
+    numbers: BTreeMap<(Option<usize>, String), usize>,
+    counts: Vec<isize>,
+}
+
+impl Paths {
+    fn add(&mut self, node: &Node, path: Option<usize>, weight: isize) {
         for part in node.parts.iter().filter(|part| part.text != "null") {
-            let name: String = serde_json::from_str(part.name).unwrap_or_default();
-            let path = if node.is_object() { format!("{path}.{name}") } else { path.into() };
-            add(part, &path, all);
-            if node.is_object() {
-                *all.entry(path).or_default() += 1;
-            }
+            let own = node.is_object().then(|| {
+                let name = serde_json::from_str(part.name).unwrap_or_default();
+                let number = *self.numbers.entry((path, name)).or_insert(self.counts.len());
+                self.counts.resize(self.numbers.len(), 0);
+                self.counts[number] += weight;
+                number
+            });
+            self.add(part, own.or(path), weight);
         }
     }
-    let mut all = BTreeMap::new();
-    Node::parse(json.as_bytes()).inspect(|root| add(root, "", &mut all));
-    all
+
+    fn spell(&self, path: Option<usize>) -> String {
+        let last = self.numbers.iter().find(|(_, number)| Some(**number) == path);
+        last.map_or_else(String::new, |((above, name), _)| format!("{}.{name}", self.spell(*above)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    extern crate std;
+    use super::*;
+
+    #[test]
+    fn a_long_name_over_many_elements_is_read_in_time() {
+        type Rows = BTreeMap<String, Vec<BTreeMap<String, u8>>>;
+        let rows = r#"{"a":1},"#.repeat(200_000);
+        let json = format!(r#"{{ "{}": [{rows}{{}}] }}"#, "n".repeat(4_000_000));
+        let (done, read) = std::sync::mpsc::channel();
+        std::thread::spawn(move || done.send(serde_json::from_str::<Foreign<Rows>>(&json).is_ok()));
+        assert_eq!(read.recv_timeout(core::time::Duration::from_secs(30)), Ok(true));
+    }
 }

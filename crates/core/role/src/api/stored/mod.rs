@@ -29,6 +29,11 @@ pub trait Stored: Serialize + DeserializeOwned {
     #[doc(hidden)]
     const MAY_BE_NULL: bool = true;
 
+    /// The names of each field whose absence no attribute gives a meaning, if the macro has seen
+    /// the fields.
+    #[doc(hidden)]
+    const UNMARKED: Option<&'static [&'static [&'static str]]> = None;
+
     /// Whether it is sure to read back, has nothing in a [`Rest`](crate::Rest), and nests at most
     /// `depth` types. Such a value is written without a check.
     #[doc(hidden)]

@@ -1,0 +1,104 @@
+"""What publishing and fetching must know of the client's own disk."""
+
+import mmap
+import os
+import shutil
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+from selvedge_client import Client
+
+from .conftest import PROGRAM, Fabric, needs_root
+from .test_s3 import contents, run, selvedge
+
+
+@contextmanager
+def mounted(disk: Path) -> Iterator[Path]:
+    (place := disk.with_suffix(".mounted")).mkdir()
+    run("mount", "-o", "loop", disk, place)
+    try:
+        yield place
+    finally:
+        run("umount", place)
+
+
+@needs_root
+@pytest.mark.parametrize("tool", ["python", "command"])
+def test_a_fetched_folder_outlasts_a_power_cut(fabric: Fabric, tmp_path: Path, tool: str) -> None:
+    datasets = Client.local(fabric.folder).datasets
+    files = {f"deep/{size}": os.urandom(size) for size in [10, 50_000]}
+    datasets.publish("obs", files)
+    run("mkfs.ext4", "-q", tmp_path / "disk", "16M")
+    with mounted(tmp_path / "disk") as place:
+        if tool == "python":
+            datasets.fetch("obs", place / "copy")
+        else:
+            selvedge(fabric, "fetch", "obs", place / "copy")
+        shutil.copy(tmp_path / "disk", tmp_path / "after-the-cut")
+    with mounted(tmp_path / "after-the-cut") as place:
+        assert contents(place / "copy") == files
+
+
+@needs_root
+def test_a_disk_that_ignores_case_gets_the_version_or_an_error(
+    fabric: Fabric, tmp_path: Path
+) -> None:
+    datasets, data = Client.local(fabric.folder).datasets, os.urandom(50_000)
+    (drive := tmp_path / "drive").mkdir()
+    run("truncate", "--size=16M", tmp_path / "disk")
+    run("mkfs.exfat", tmp_path / "disk")
+    with ExitStack() as undo:
+        device = run("losetup", "--find", "--show", tmp_path / "disk").strip()
+        undo.callback(run, "losetup", "--detach", device)
+        run("mount.exfat-fuse", device, drive)
+        undo.callback(run, "umount", drive)
+        for path in ["Raw/Stations.csv", "Raw/stations.csv", "raw/stations.csv"]:
+            datasets.publish("obs", {path: data})
+            selvedge(fabric, "fetch", "obs", drive, "--delete")
+            assert contents(drive) == {path: data}
+        datasets.publish("obs", {"raw/stations.csv": data, "raw/STATIONS.csv": b"other"})
+        with pytest.raises(subprocess.CalledProcessError):
+            selvedge(fabric, "fetch", "obs", drive, "--delete")
+        assert contents(drive) == {"raw/stations.csv": data}
+
+
+@pytest.mark.parametrize("tool", ["python", "command"])
+def test_a_mapped_file_is_not_published_torn(fabric: Fabric, tmp_path: Path, tool: str) -> None:
+    datasets, tree = Client.local(fabric.folder).datasets, tmp_path / "tree"
+    tree.mkdir()
+    (tree / "grid").write_bytes(os.urandom(20_000_000))
+    with open(tree / "grid", "r+b") as file:
+        grid = mmap.mmap(file.fileno(), 0)
+    grid[:8] = grid[-8:] = bytes(8)
+    has_ended = threading.Event()
+
+    def count() -> None:
+        """The file's end is never ahead of its start."""
+        while not has_ended.wait(0.001):
+            grid[:8] = grid[-8:] = (int.from_bytes(grid[:8]) + 1).to_bytes(8)
+
+    threading.Thread(target=count).start()
+    try:
+        if tool == "python":
+            datasets.publish("obs", tree)
+        else:
+            words = [PROGRAM, "dataset", "publish", "obs", str(tree), f"--dir={fabric.folder}"]
+            subprocess.run(words, check=True, capture_output=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        assert "changed while it was read" in str(getattr(error, "stderr", error))
+        return
+    finally:
+        has_ended.set()
+    published = b"".join(datasets.read("obs/grid"))
+    assert published[-8:] <= published[:8]
+
+
+def test_get_keeps_the_mode_of_the_file_that_it_replaces(fabric: Fabric, tmp_path: Path) -> None:
+    (path := tmp_path / "shared").touch()
+    path.chmod(0o666)
+    run(PROGRAM, "get", Client.local(fabric.folder).put(b"new"), "-o", path, "--dir", fabric.folder)
+    assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"new", 0o666)

@@ -1,0 +1,202 @@
+"""The manual's commands for mirrors, as written: each gives one whole version, or fails."""
+
+import io
+import os
+import shlex
+import socket
+import subprocess
+import tarfile
+import time
+from collections.abc import Iterator, Mapping
+from importlib import import_module
+from pathlib import Path
+
+import pytest
+import urllib3
+from selvedge_client import Client
+
+from .conftest import LIMIT_S, ROOT, Fabric
+from .test_python_datasets import post
+from .test_s3 import contents, refused, run, selvedge
+
+pytestmark = pytest.mark.usefixtures("s3_user")
+
+
+def manual(tool: str, gateway: str, version: int) -> list[str]:
+    lines = (ROOT / "docs/datasets.md").read_text().splitlines()
+    [line] = [it for it in lines if it.startswith(f"{tool} ")]
+    line = line.replace("//GATEWAY", f"//{gateway}").replace("//S3", f"//{gateway}")
+    return shlex.split(line.replace("obs/1", f"obs/{version}"))
+
+
+def rclone(fabric: Fabric, version: int) -> list[str]:
+    remote = f":s3,provider=Other,endpoint='http://{fabric.peers[0]['s3']}':obs/{version}"
+    return ["rclone", "sync", remote, "copy"]
+
+
+def publish(fabric: Fabric, files: Mapping[str, bytes], keep: int | None = None) -> int:
+    return Client.local(fabric.folder).datasets.publish("obs", files, public=True, keep=keep)
+
+
+def test_wget_copies_a_wide_and_deep_tree(fabric: Fabric) -> None:
+    files = {f"{it}.csv": b"%d" % it for it in range(5100)} | {"d/" * 9 + "deep.csv": b"deep"}
+    publish(fabric, files)
+    run(*manual("wget", gateway := fabric.peers[0]["http"], 1), "-q")
+    copy = contents(Path(gateway, "d/obs/1"))
+    assert {path: data for path, data in copy.items() if "index.html" not in path} == files
+    run("wget", "-qr", "-np", "-nd", "-Pflat", f"{fabric.url(0)}/d/obs/1/", "-A*9.csv")
+    assert len(list(Path("flat").glob("[0-9]*.csv"))) == 510
+
+
+def test_wget_copies_what_links_lead_to(fabric: Fabric) -> None:
+    Path("tree/real").mkdir(parents=True)
+    Path("tree/real/data").write_text("data")
+    Path("tree/z").write_text("z")
+    for link, target in {"a": "z", "current": "real", "real/up": ".."}.items():
+        Path("tree", link).symlink_to(target)
+    selvedge(fabric, "publish", "obs", "tree", "--public")
+    run(*manual("wget", gateway := fabric.peers[0]["http"], 1), "-q")
+    wanted = {"a": b"z", "z": b"z", "real/data": b"data"}
+    assert contents(Path(gateway, "d/obs/1")).items() >= wanted.items()
+
+
+def test_wget_saves_no_listing_over_a_published_index(fabric: Fabric) -> None:
+    files = {"index.html": b'<a href="x/y/index.html">b</a>', "x/y/index.html": b"<p>b"}
+    publish(fabric, files)
+    run(*manual("wget", gateway := fabric.peers[0]["http"], 1), "-q")
+    assert contents(Path(gateway, "d/obs/1")).items() >= files.items()
+
+
+def test_a_retired_version_does_not_list_as_empty(fabric: Fabric) -> None:
+    endpoint, files = f"http://{fabric.peers[0]['s3']}", {"a": b"1", "b": b"2"}
+    s3 = import_module("botocore.session").Session().create_client("s3", endpoint_url=endpoint)
+    run(*rclone(fabric, publish(fabric, files)))
+    publish(fabric, files, keep=1)
+    assert subprocess.run(rclone(fabric, 1), check=False, timeout=LIMIT_S).returncode
+    assert contents(Path("copy")) == files
+    for prefix in ["", "1/"]:
+        with refused("InvalidArgument"):
+            s3.list_objects(Bucket="obs", Prefix=prefix, Marker="1/a")
+
+    publish(fabric, files)
+    token = s3.list_objects_v2(Bucket="obs", Prefix="2/", MaxKeys=1)["NextContinuationToken"]
+    selvedge(fabric, "retire", "obs@3")
+    assert s3.list_objects_v2(Bucket="obs", Prefix="2/", ContinuationToken=token)["KeyCount"] == 1
+
+
+@pytest.mark.parametrize("tool", ["aws", "rclone", "wget"])
+def test_a_sync_sees_other_bytes_of_the_same_size_and_time(fabric: Fabric, tool: str) -> None:
+    for version, text in enumerate([b"17", b"42", b"17"], 1):
+        with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
+            info = tarfile.TarInfo("gauge")
+            info.size, info.mtime = 2, 1_700_000_000
+            tar.addfile(info, io.BytesIO(text))
+        assert post(fabric, archive.getvalue()).status == 201
+        selvedge(fabric, "set", "obs", "--public")
+        commands = {
+            "aws": manual("aws", fabric.peers[0]["s3"], version),
+            "rclone": rclone(fabric, version),
+            "wget": ["wget", "-qN", "-Pcopy", f"{fabric.url(0)}/d/obs/{version}/gauge"],
+        }
+        run(*commands[tool])
+        assert contents(Path("copy")) == {"gauge": text}
+
+
+def test_a_file_keeps_its_date_while_changes_have_later_ones(fabric: Fabric) -> None:
+    Path("tree/deep").mkdir(parents=True)
+    for name, time_s in [("old", 1_700_000_000), ("new", 4_000_000_000)]:
+        Path("tree/deep", name).write_text(name)
+        os.utime(Path("tree/deep", name), (time_s, time_s))
+        selvedge(fabric, "publish", "obs", "tree", "--public")
+        answer = urllib3.request("GET", f"{fabric.url(0)}/d/obs/latest/deep/old", timeout=LIMIT_S)
+        assert answer.headers["Last-Modified"] == "Tue, 14 Nov 2023 22:13:20 GMT"
+
+
+@pytest.fixture
+def is_proxied() -> bool:
+    """Whether a plain proxy lies between the cache and the peer."""
+    return False
+
+
+@pytest.fixture
+def cache(fabric: Fabric, tmp_path: Path, door: str, is_proxied: bool) -> Iterator[str]:
+    """nginx in front of a peer's `door`. It keeps whatever does not forbid that."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{holder.getsockname()[1]}"
+        peer, proxy = fabric.peers[0][door], f"127.0.0.2:{holder.getsockname()[1]}"
+        kinds = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+        Path("nginx.conf").write_text(f"""daemon off; master_process off; pid pid; events {{}}
+            http {{ access_log off; {"".join(f"{it}_temp_path {it};" for it in kinds)}
+                proxy_cache_path kept keys_zone=kept:1m;
+                server {{ listen {proxy}; location / {{ proxy_pass http://{peer}; }} }}
+                server {{ listen {address}; location / {{
+                    proxy_pass http://{proxy if is_proxied else peer};
+                    proxy_cache kept; proxy_cache_valid any 10m; proxy_cache_revalidate on;
+            }} }} }}""")
+        command = ["nginx", "-p", str(tmp_path), "-c", "nginx.conf", "-e", "stderr"]
+        with subprocess.Popen(command) as nginx:
+            try:
+                urllib3.request(
+                    "GET", f"http://{address}/", retries=urllib3.Retry(10, backoff_factor=0.05)
+                )
+                yield address
+            finally:
+                nginx.kill()
+
+
+class WholeFileForRangeError(Exception):
+    """A copy is longer than its file."""
+
+
+@pytest.mark.parametrize("door", ["s3"])
+@pytest.mark.parametrize(
+    ("is_proxied", "is_latest"),
+    [
+        (False, True),
+        (True, False),
+        pytest.param(
+            True,
+            True,
+            id="known_issue_latest_behind_two_proxies",
+            marks=pytest.mark.xfail(strict=True, raises=WholeFileForRangeError),
+        ),
+    ],
+)
+def test_ranges_are_right_behind_a_cache(fabric: Fabric, cache: str, is_latest: bool) -> None:
+    for _ in range(2):
+        number = publish(fabric, {"large": (data := os.urandom(20 << 20))})
+        source = f"s3://obs/{'latest' if is_latest else number}/large"
+        run("aws", "s3", "cp", source, "copy", f"--endpoint-url=http://{cache}")
+        if Path("copy").stat().st_size > len(data):
+            raise WholeFileForRangeError
+        is_same = Path("copy").read_bytes() == data
+        assert is_same
+
+
+@pytest.mark.parametrize("door", ["http"])
+def test_latest_names_the_newest_version_behind_a_cache(fabric: Fabric, cache: str) -> None:
+    for _ in range(2):
+        number = publish(fabric, {"a": b"unchanged"})
+        answer = urllib3.request("GET", f"http://{cache}/d/obs/latest/a", timeout=LIMIT_S)
+        assert answer.headers["Selvedge-Version"] == str(number)
+
+
+@pytest.mark.parametrize("door", ["http"])
+def test_a_cache_serves_no_dataset_that_has_turned_private(fabric: Fabric, cache: str) -> None:
+    publish(fabric, {"a": b"1"})
+    for _ in range(2):
+        assert urllib3.request("GET", f"http://{cache}/d/obs/1/a").data == b"1"
+    selvedge(fabric, "set", "obs", "--private")
+    time.sleep(6)
+    assert urllib3.request("GET", f"http://{cache}/d/obs/1/a").status == 401
+
+
+@pytest.mark.parametrize("door", ["http"])
+def test_a_cache_keeps_no_absence_and_nothing_private(fabric: Fabric, cache: str) -> None:
+    client = Client([f"http://{cache}"], fabric.token)
+    assert client.get(import_module("blake3").blake3(b"hello").hexdigest()) is None
+    assert client.get(client.put(b"hello")) == b"hello"
+    client.pins()
+    assert urllib3.request("GET", f"http://{cache}/v1/pins").status == 401

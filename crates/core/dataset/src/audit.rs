@@ -1,0 +1,383 @@
+//! Goes through a dataset's trees on its catalog's behalf, to pin their chunks and to count them.
+//!
+//! The catalog's owner runs it as one effect, in its own memory. So it needs no room in the role,
+//! and another owner begins it again.
+
+use crate::catalog::PAGE;
+use crate::distinct::Distinct;
+use crate::page::{self, Child};
+use crate::{Catalog, Dataset, Version};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::string::{String, ToString};
+use alloc::{format, vec::Vec};
+use selvedge_role::{Call, Stored, reject};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
+use selvedge_types::request::Refusal;
+use selvedge_types::{Bytes, Fence, Hash, OpId, PinId};
+use serde::{Deserialize, Serialize};
+
+/// The most requests at once, and how many of them may be about pages or bodies.
+const WINDOW: usize = 128;
+const BODIES: usize = 32;
+
+/// A commit's audit gives up after so many rests with no progress between them.
+const RESTS: u32 = 6;
+
+/// How many pages it remembers, so that what versions share is gone through once.
+const REMEMBERED: usize = 1 << 19;
+
+/// The most wrong counts that one audit reports, so that mending them fits a full role.
+pub(crate) const CORRECTIONS: usize = 128;
+
+/// What an audit is to do. It is stored as postcard, as is its result, so change no field of either.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Scope {
+    pub name: String,
+    /// It counts the kept versions after this number, and up to the next.
+    pub after: u64,
+    pub last: u64,
+    /// The pin to carry those to.
+    pub carry: Option<PinId>,
+    /// A tree to count after them, and the pin under which it must be whole, unless that is known.
+    pub new: Option<(Hash, Option<PinId>)>,
+}
+
+/// What an audit that has come to its end has counted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Count {
+    /// How many kept versions it found.
+    pub versions: u64,
+    /// The size of all the distinct chunks, and the part of that which only the new tree has.
+    pub used: u64,
+    pub added: u64,
+    /// The first versions that add something else than is recorded, with what they add.
+    pub corrections: Vec<(u64, u64)>,
+}
+
+/// Why an audit has ended early.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Fault {
+    /// The pin has been dropped.
+    Dropped(String),
+    /// The new tree is not whole, or is no tree.
+    Broken(String),
+    /// Some holders can't be heard just now.
+    Unheard(String),
+}
+
+pub(crate) type Finding = Result<Count, Fault>;
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// Asks the catalog for the versions after this one.
+    List(u64),
+    /// Asks whether the version that holds the audit up is still kept.
+    Recheck(u64),
+    Chunk(Child, Stage),
+}
+
+#[derive(Clone, Debug)]
+enum Stage {
+    Pin(PinId),
+    Open,
+    /// Too few holders have it, as after one was replaced. One copy is enough to store it again.
+    Fetch(PinId),
+    Store(PinId, Bytes),
+}
+
+impl Step {
+    fn is_heavy(&self) -> bool {
+        matches!(self, Step::Chunk(it, stage) if !it.is_piece || !matches!(stage, Stage::Pin(_)))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Tree {
+    root: Hash,
+    pin: Option<PinId>,
+    /// Its number and what it is recorded to add, unless it is the new one.
+    kept: Option<(u64, u64)>,
+}
+
+/// One pass over some trees of a dataset, from the oldest.
+#[derive(Debug)]
+pub struct Audit {
+    scope: Scope,
+    fence: Fence,
+    trees: VecDeque<Tree>,
+    tree: Option<Tree>,
+    work: Work,
+    opened: BTreeSet<Hash>,
+    distinct: Distinct,
+    /// Whether this tree lacks a page, and what earlier ones were recorded to have under such pages.
+    is_hidden: bool,
+    hidden_bytes: u64,
+    count: Count,
+    fault: Option<Fault>,
+}
+
+#[derive(Debug, Default)]
+struct Work {
+    /// What needs no body goes first, which keeps both lists short.
+    light: Vec<Step>,
+    heavy: Vec<Step>,
+    running: BTreeMap<OpId, Step>,
+    bodies: usize,
+    /// What is tried again after a rest, and why the last of it failed. Until then it takes up the window.
+    failed: Vec<Step>,
+    cause: String,
+    /// How often it has rested since it last finished a chunk.
+    rests: u32,
+}
+
+impl Work {
+    fn push(&mut self, step: Step) {
+        if step.is_heavy() { self.heavy.push(step) } else { self.light.push(step) }
+    }
+
+    fn is_over(&self) -> bool {
+        self.light.len() + self.heavy.len() + self.running.len() + self.failed.len() == 0
+    }
+}
+
+fn question<T: Stored>(call: Call<T>) -> Operation {
+    call.into_operation().expect("a name that has been checked and a number fit a call")
+}
+
+impl Audit {
+    /// The audit that an effect of the role with this `fence` asks for.
+    pub fn new(effect: &[u8], fence: Fence) -> Result<Audit, RoleError> {
+        let scope: Scope = postcard::from_bytes(effect).map_err(reject)?;
+        crate::check_name(&scope.name)?;
+        let (trees, tree, work, opened, distinct, count, fault) = Default::default();
+        let mut audit = Audit {
+            scope,
+            fence,
+            trees,
+            tree,
+            work,
+            opened,
+            distinct,
+            is_hidden: false,
+            hidden_bytes: 0,
+            count,
+            fault,
+        };
+        if audit.scope.after < audit.scope.last {
+            audit.work.push(Step::List(audit.scope.after));
+        }
+        audit.take_next_tree();
+        if audit.work.is_over() { Err(reject("there is nothing to audit")) } else { Ok(audit) }
+    }
+
+    /// Begins, or goes on after a rest. [`advance`](Audit::advance) then has something to submit.
+    pub fn resume(&mut self) {
+        core::mem::take(&mut self.work.failed).into_iter().for_each(|it| self.work.push(it));
+        if let Some((number, _)) = self.tree.and_then(|it| it.kept) {
+            self.work.push(Step::Recheck(number));
+        }
+    }
+
+    /// Submits what it may, and says whether anything is under way. If not, and it has no
+    /// [`result`](Audit::result), it needs a rest.
+    pub fn advance(&mut self, mut submit: impl FnMut(Operation) -> OpId) -> bool {
+        let (work, name) = (&mut self.work, &self.scope.name);
+        // Only a role's writes may use the room that holders keep for freeing.
+        let fence = || self.scope.carry.map(|_| self.fence.clone());
+        while self.fault.is_none()
+            && work.running.len() + work.failed.len() < WINDOW
+            && let Some(step) =
+                work.light.pop().or_else(|| work.heavy.pop_if(|_| work.bodies < BODIES))
+        {
+            let op = submit(match step.clone() {
+                Step::List(after) => question(Catalog::of(name).versions(name.clone(), after)),
+                Step::Recheck(it) => question(Catalog::of(name).resolve(name.clone(), Some(it))),
+                Step::Chunk(Child { hash, .. }, stage) => match stage {
+                    Stage::Pin(pin) => Operation::Keep { hash, pin, fence: fence() },
+                    Stage::Open | Stage::Fetch(_) => Operation::GetHeld(hash),
+                    Stage::Store(pin, bytes) => Operation::PutPinned { bytes, pin, fence: fence() },
+                },
+            });
+            work.bodies += usize::from(step.is_heavy());
+            work.running.insert(op, step);
+        }
+        !work.running.is_empty()
+    }
+
+    /// Whether it still waits for `op`.
+    pub fn awaits(&self, op: OpId) -> bool {
+        self.work.running.contains_key(&op)
+    }
+
+    /// Takes the end of an operation. `is_listed` says whether a view has a chunk as lost, with a pin.
+    pub fn on_outcome(
+        &mut self,
+        op: OpId,
+        outcome: Outcome,
+        is_listed: impl Fn(&Hash, PinId) -> bool,
+    ) {
+        let Some(step) = self.work.running.remove(&op) else { return };
+        self.work.bodies -= usize::from(step.is_heavy());
+        match step {
+            Step::List(_) => match Call::decode_outcome(outcome) {
+                Ok(versions) => self.on_listed(versions),
+                Err(error) => self.put_off(step, error.to_string()),
+            },
+            Step::Recheck(_) => {
+                if let Ok(None::<Dataset>) = Call::decode_outcome(outcome) {
+                    // Later versions may share the pages that this leaves unfinished.
+                    (self.work, self.opened) = Default::default();
+                }
+            }
+            // A lost chunk gets its pins from the list when it comes back. What it names would not.
+            Step::Chunk(Child { hash, leaf_bytes: Some(bytes), .. }, Stage::Pin(pin))
+                if self.scope.carry.is_some() && is_listed(&hash, pin) =>
+            {
+                self.finish(&hash, bytes);
+            }
+            Step::Chunk(chunk, stage) => self.follow(chunk, stage, outcome),
+        }
+        self.take_next_tree();
+        if self.work.running.is_empty() && !self.work.failed.is_empty() && !self.can_go_on() {
+            self.work.rests += 1;
+            if self.work.rests > RESTS && self.scope.new.is_some() {
+                self.fault.get_or_insert(Fault::Unheard(self.work.cause.clone()));
+            }
+        }
+    }
+
+    /// How often it has needed a rest since it last got further.
+    pub fn rests(&self) -> u32 {
+        self.work.rests
+    }
+
+    /// Why it has got no further since its last rest, if so.
+    pub fn obstacle(&self) -> Option<String> {
+        let (number, _) = self.tree?.kept.filter(|_| self.work.rests > 1)?;
+        let (name, cause) = (&self.scope.name, &self.work.cause);
+        Some(format!("it frees nothing until it has gone through {name}@{number}: {cause}"))
+    }
+
+    /// The effect's result, once it has ended.
+    pub fn result(&self) -> Option<Bytes> {
+        let finding: Finding = match &self.fault {
+            Some(fault) => Err(fault.clone()),
+            None => Ok(self.work.is_over().then(|| self.count.clone())?),
+        };
+        Some(postcard::to_allocvec(&finding).expect("it has only encodable fields").into())
+    }
+
+    fn can_go_on(&self) -> bool {
+        self.work.failed.len() < WINDOW && self.work.light.len() + self.work.heavy.len() > 0
+    }
+
+    fn on_listed(&mut self, versions: Vec<Version>) {
+        for it in versions.iter().filter(|it| it.number <= self.scope.last) {
+            let kept = Some((it.number, it.added));
+            self.trees.push_back(Tree { root: it.root.hash, pin: self.scope.carry, kept });
+            self.count.versions += 1;
+        }
+        if let Some(last) = versions.get(PAGE - 1).filter(|it| it.number < self.scope.last) {
+            self.work.push(Step::List(last.number));
+        }
+    }
+
+    /// Trees go one at a time, so that a chunk counts for the first that has it.
+    fn take_next_tree(&mut self) {
+        while self.work.is_over() {
+            let (count, ended) = (&mut self.count, self.tree.map(|it| it.kept));
+            let mut added = (self.distinct.bytes() + self.hidden_bytes).saturating_sub(count.used);
+            if let (true, Some((_, recorded))) =
+                (core::mem::take(&mut self.is_hidden), ended.flatten())
+            {
+                self.hidden_bytes += recorded.saturating_sub(added);
+                added = added.max(recorded);
+            }
+            count.used += added;
+            match ended {
+                Some(None) => return count.added += added,
+                // A commit that retires those before the first changes what is recorded of it.
+                Some(Some((number, recorded))) if added != recorded || added == count.used => {
+                    count.corrections.push((number, added));
+                    count.corrections.truncate(CORRECTIONS);
+                }
+                _ => {}
+            }
+            let new = self.scope.new.map(|(root, pin)| Tree { root, pin, kept: None });
+            let before = core::mem::replace(&mut self.tree, self.trees.pop_front().or(new));
+            let Some(tree) = self.tree else { return };
+            if before.is_some_and(|it| it.pin != tree.pin) {
+                self.opened.clear();
+            }
+            self.visit(Child { hash: tree.root, is_piece: false, leaf_bytes: None });
+        }
+    }
+
+    fn visit(&mut self, chunk: Child) {
+        if self.opened.len() == REMEMBERED {
+            self.opened.clear();
+        }
+        match (self.tree.and_then(|it| it.pin), chunk.leaf_bytes) {
+            (None, Some(bytes)) => self.finish(&chunk.hash, bytes),
+            _ if !chunk.is_piece && !self.opened.insert(chunk.hash) => {}
+            (pin, _) => self.work.push(Step::Chunk(chunk, pin.map_or(Stage::Open, Stage::Pin))),
+        }
+    }
+
+    fn follow(&mut self, chunk: Child, stage: Stage, outcome: Outcome) {
+        let next = match (stage, outcome) {
+            (Stage::Pin(pin), Ok(Done::Absent)) => Stage::Fetch(pin),
+            (Stage::Fetch(pin), Ok(Done::Chunk(bytes))) => Stage::Store(pin, bytes),
+            (_, Ok(Done::Stored(_))) if !chunk.is_piece => Stage::Open,
+            (_, Ok(Done::Stored(_))) => {
+                return self.finish(&chunk.hash, chunk.leaf_bytes.unwrap_or(0));
+            }
+            (_, Ok(Done::Chunk(page))) => return self.open(chunk, &page),
+            (_, Ok(_)) => return self.on_hole(chunk, "is not stored"),
+            (_, Err(Failure::Gone(cause))) if Refusal::is_takedown(&cause) => {
+                return self.on_hole(chunk, "has been taken down");
+            }
+            (_, Err(Failure::Gone(cause))) => return self.fault = Some(Fault::Dropped(cause)),
+            (_, Err(Failure::Refused { retry_after: Failure::OPERATOR_WAIT, cause }))
+                if self.scope.carry.is_none() =>
+            {
+                return self.on_hole(chunk, &format!("is not stored ({cause})"));
+            }
+            (_, Err(failure)) => {
+                let first = self.tree.and_then(|it| it.pin).map_or(Stage::Open, Stage::Pin);
+                return self.put_off(Step::Chunk(chunk, first), failure.to_string());
+            }
+        };
+        self.work.push(Step::Chunk(chunk, next));
+    }
+
+    fn open(&mut self, chunk: Child, page: &[u8]) {
+        let Some(mut children) = page::children(page) else {
+            return self.on_hole(chunk, "is no page");
+        };
+        self.finish(&chunk.hash, page.len() as u64);
+        children.dedup();
+        children.into_iter().rev().for_each(|child| self.visit(child));
+    }
+
+    fn finish(&mut self, chunk: &Hash, bytes: u64) {
+        self.distinct.add(chunk, bytes);
+        self.work.rests = 0;
+    }
+
+    /// A kept version does without the chunk, but a new one must be whole.
+    fn on_hole(&mut self, chunk: Child, why: &str) {
+        if self.tree.is_some_and(|it| it.kept.is_none()) {
+            self.fault.get_or_insert(Fault::Broken(format!("its chunk {} {why}", chunk.hash)));
+        }
+        match chunk.leaf_bytes {
+            Some(bytes) => self.finish(&chunk.hash, bytes),
+            None => self.is_hidden = true,
+        }
+    }
+
+    fn put_off(&mut self, step: Step, cause: String) {
+        self.work.failed.push(step);
+        self.work.cause = cause;
+    }
+}

@@ -1,0 +1,38 @@
+//! What a change to a dataset rests on, so that one which its sender has given up can't act later.
+//!
+//! A sender that still waits takes a new basis, and sends the change again.
+
+use super::records::Record;
+use selvedge_role::{Context, Result, ensure, stored};
+
+/// As long as a caller waits for one call.
+const LIFE_MS: u64 = 10_000;
+
+/// The refusal of a change whose basis has passed.
+pub const OUTDATED: &str =
+    "the dataset has changed since this change was asked for, or it came too late";
+
+/// What the catalog last told the sender of a change.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Basis {
+    /// Rises with each of the dataset's publications, retirements and settings.
+    pub revision: u64,
+    /// The catalog's clock.
+    pub at_ms: u64,
+}
+
+/// Refuses a change that was long on its way.
+pub(super) fn check_age(cx: &Context, basis: Option<Basis>) -> Result {
+    ensure!(basis.is_none_or(|it| cx.now_ms().saturating_sub(it.at_ms) < LIFE_MS), "{OUTDATED}");
+    Ok(())
+}
+
+impl Record {
+    /// Counts a change, unless another has come since its basis.
+    pub fn revise(&mut self, basis: Option<Basis>) -> Result {
+        ensure!(basis.is_none_or(|it| it.revision == self.revision), "{OUTDATED}");
+        self.revision += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! Keeps a restored fabric apart from the processes and folders of its other histories.
+//!
+//! Every frame names its sender's history, and nothing is taken from another. The hosts of a restore
+//! are marked apart, so theirs gets its name only with the skip. One that has missed that view must
+//! tell it from the skip of an earlier restore. It must have taken part, or hear it from a majority's member.
+
+use super::Membership;
+use crate::wire::MembershipMessage as Message;
+use alloc::format;
+use selvedge_types::net::{Endpoint, Envelope, Protocol, SocketAddr, WireError};
+use selvedge_types::{Bytes, Cx, Duration, History, RateLimit, Time};
+use selvedge_view::View;
+
+const WARN_EVERY: Duration = Duration::from_secs(30);
+/// Processes of other histories are told of this one so often, and for up to a second's worth at once.
+const TELL_EVERY: Duration = Duration::from_millis(10);
+const TELL_BURST: Duration = Duration::from_secs(1);
+/// A peer gives way to a later history after so long without a majority. A rehearsal within reach must
+/// not end a fabric that serves.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A view that was refused is fetched again after so long, since its peers may have a majority by then.
+const REFUSAL: Duration = Duration::from_secs(2);
+
+/// What this process has met of other histories.
+#[derive(Default)]
+pub(super) struct Strangers {
+    /// The last whose view was refused, and until when.
+    refused: Option<(History, Time)>,
+    /// Since when it has had no majority, whenever it heard of a later one.
+    outlived_since: Option<Time>,
+    telling: RateLimit,
+    warn_at: Time,
+}
+
+impl Membership {
+    /// Takes the operator's word that the folder is from a backup, right after the boot. Each `mark`
+    /// begins one history, however many starts are given it.
+    pub fn restore(&mut self, mark: u64) {
+        assert!(!self.view_log.is_open(), "a mark is judged as the folder opens");
+        self.view_log.lineage.offer(mark);
+    }
+
+    /// Whether the word of a peer of `history` counts here.
+    pub fn shares(&self, history: History) -> bool {
+        self.view_log.is_open() && (self.view.is_none() || history == self.history())
+    }
+
+    /// Whether a peer's frame may be read. No machine may see one that is not.
+    #[inline]
+    pub fn admits(&mut self, cx: &mut Cx, from: Endpoint, envelope: &Envelope) -> bool {
+        let (own, theirs) = (self.history(), envelope.sender.history);
+        if own == theirs || self.view.is_none() || envelope.sender.view.0 == 0 {
+            return true;
+        }
+        let (Endpoint::Peer(address), false) = (from, self.is_halted) else { return false };
+        let is_refused = self.strangers.refused.is_some_and(|it| it.0 == theirs && cx.now < it.1);
+        let is_behind = own.may_become(theirs) && !is_refused;
+        let is_ahead = theirs.may_become(own);
+        let telling = &mut self.strangers.telling;
+        if (is_ahead || own.is_later_than(theirs)) && telling.debt(cx.now) < TELL_BURST {
+            telling.charge(cx.now, TELL_EVERY);
+            Message::Nudge.send(cx, address);
+        }
+        if is_behind {
+            self.heard(cx, from, envelope.sender);
+        } else if !is_ahead {
+            self.on_stranger(cx, address, theirs);
+        }
+        (is_behind || is_ahead) && matches!(envelope.protocol, Protocol::Follow | Protocol::Path)
+    }
+
+    pub(super) fn history(&self) -> History {
+        self.view_log.lineage.history
+    }
+
+    /// Takes a frame of the Follow protocol.
+    pub(super) fn on_follow(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        envelope: Envelope,
+        body: Bytes,
+    ) -> Result<(), WireError> {
+        let (own, sender, now, id) = (self.history(), envelope.sender, cx.now, cx.sender.peer);
+        // To a peer that has yet to skip, an id in the envelope stands for a majority.
+        if sender.history.may_become(own) && !self.has_majority(now) {
+            cx.sender.peer = None;
+        }
+        let Membership { follower, view, view_log, strangers, .. } = self;
+        let result = follower.on_vetted_frame(cx, from, envelope, body, &mut |offered| {
+            // A process that was admitted since the backup belongs to one restore alone.
+            let has_taken_part = |view: &View| {
+                offered.members().any(|(peer, member)| {
+                    let is_known = |process| {
+                        view_log.was_used_by(process)
+                            || view.member(peer).is_some_and(|it| it.incarnation == Some(process))
+                    };
+                    member.admitted > view_log.lineage.backed_up
+                        && member.incarnation.is_some_and(is_known)
+                })
+            };
+            let is_taken = sender.history == own
+                || sender.peer.is_some()
+                || view.as_deref().is_none_or(has_taken_part);
+            if !is_taken {
+                strangers.refused = Some((sender.history, now + REFUSAL));
+            }
+            is_taken
+        });
+        cx.sender.peer = id;
+        result
+    }
+
+    fn on_stranger(&mut self, cx: &mut Cx, address: SocketAddr, theirs: History) {
+        let own = self.history();
+        let found =
+            || format!("this folder belongs to {own}, and the peer at {address} to {theirs}");
+        // A restore that has decided nothing may be one folder that was marked by mistake.
+        let is_outlived =
+            !theirs.is_restoring() && theirs.is_later_than(own) && !self.has_majority(cx.now);
+        let since = self.strangers.outlived_since.unwrap_or(cx.now);
+        self.strangers.outlived_since = is_outlived.then_some(since);
+        if is_outlived && (!self.presence.was_admitted || cx.now - since >= PATIENCE) {
+            let advice = "To join that, start this peer on an empty folder, or on its own from \
+                that backup after `selvedge restore`";
+            self.halt(cx, format!("{}. {advice}", found()));
+        } else if cx.now >= self.strangers.warn_at {
+            self.strangers.warn_at = cx.now + WARN_EVERY;
+            let advice = match own.is_restoring() {
+                true => {
+                    ". Unless the whole fabric is being restored, start this peer on an empty folder"
+                }
+                false => "",
+            };
+            cx.warn(format!("{}, so each ignores the other{advice}", found()));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Freeing a retired version while a kept one has lost a chunk.
+
+use super::fabric::{Fabric, PEERS};
+use super::lost_chunks::{assert_healthy, order, peer, run};
+use selvedge_dataset::{Catalog, Chunk, Cuts, Files, Settings, Sink, catalog::Commit};
+use selvedge_role::{Call, Registry, Stored};
+use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::{Bytes, Hash};
+
+struct Chunks(Vec<Bytes>);
+
+impl Sink for Chunks {
+    fn chunk(&mut self, chunk: Chunk) -> selvedge_dataset::Result {
+        self.0.push(Bytes::copy_from_slice(chunk.bytes));
+        Ok(())
+    }
+}
+
+fn call<T: Stored>(fabric: &mut Fabric, call: Call<T>) -> T {
+    Call::decode_outcome(run(fabric, call.into_operation().unwrap())).unwrap()
+}
+
+/// Publishes one file, and gives its piece and its folder's page.
+fn publish(fabric: &mut Fabric, byte: u8) -> [Bytes; 2] {
+    let (mut files, mut chunks) = (Files::cut(Cuts::STANDARD), Chunks(Vec::new()));
+    files.file("data", vec![byte; 9000]).unwrap();
+    let root = files.write_to(&mut chunks).unwrap();
+    let draft = call(fabric, Catalog::of("obs").begin("obs".into()));
+    for chunk in &chunks.0 {
+        run(fabric, Operation::put(chunk.clone(), draft.pin)).unwrap();
+    }
+    let commit = Commit {
+        draft,
+        root,
+        added: 9000,
+        keep: None,
+        settings: Settings::default(),
+        basis: None,
+        oldest_change: None,
+    };
+    call(fabric, Catalog::of("obs").commit(commit));
+    chunks.0.try_into().unwrap()
+}
+
+/// Of two versions, the second loses one of its chunks, and the first is then retired.
+fn retire_beside_a_loss(lost: usize) -> (Fabric, Hash, Bytes) {
+    let mut fabric = Fabric::new(1);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    fabric.registry = Registry::stock().with_role::<Catalog>();
+    (0..PEERS).for_each(|node| fabric.start(node));
+    fabric.wait(60);
+    let retired = Hash::of(&publish(&mut fabric, 1)[0]);
+    let lost = publish(&mut fabric, 2)[lost].clone();
+    fabric.wait(5);
+    for disk in &mut fabric.disks {
+        let find = |file: &[u8]| file.windows(lost.len()).position(|it| *it == lost);
+        let found = disk.files().find_map(|(name, file)| Some((name.clone(), find(file)?)));
+        found.into_iter().for_each(|(name, at)| disk.flip(&name, at + 20));
+    }
+    assert!(run(&mut fabric, Operation::GetHeld(Hash::of(&lost))).is_err());
+    fabric.wait(20);
+    call(&mut fabric, Catalog::of("obs").retire("obs".into(), 1, None));
+    fabric.wait(60);
+    assert_eq!(peer(&fabric, 0).health(fabric.now()).lost_chunks, 1);
+    (fabric, retired, lost)
+}
+
+#[test]
+fn a_walk_passes_a_lost_piece_which_stays_listed_under_the_new_pin() {
+    let (mut fabric, retired, lost) = retire_beside_a_loss(0);
+    assert_eq!(run(&mut fabric, Operation::GetHeld(retired)), Ok(Done::Absent));
+    order(&mut fabric, Order::CreatePin { name: "rescue".into(), fence: None });
+    fabric.wait(1);
+    let pin = peer(&fabric, 0).view().unwrap().find_pin(None, "rescue").unwrap();
+    run(&mut fabric, Operation::put(lost.clone(), pin)).unwrap();
+    order(&mut fabric, Order::DropPin { pin, fence: None });
+    assert_healthy(&mut fabric);
+    assert_eq!(run(&mut fabric, Operation::GetHeld(Hash::of(&lost))), Ok(Done::Chunk(lost)));
+}
+
+#[test]
+fn health_names_a_walk_that_waits_for_a_lost_page_until_its_version_is_retired() {
+    let (mut fabric, retired, _) = retire_beside_a_loss(1);
+    let waits = peer(&fabric, 0).health(fabric.now()).refused_effects;
+    assert!(waits.iter().any(|it| it.text.contains("obs@2") && it.text.contains("good copy")));
+    let under_it = run(&mut fabric, Operation::GetHeld(Hash::of(&[2; 9000])));
+    assert!(matches!(under_it, Ok(Done::Chunk(_))));
+    call(&mut fabric, Catalog::of("obs").retire("obs".into(), 2, None));
+    assert_healthy(&mut fabric);
+    assert_eq!(peer(&fabric, 0).health(fabric.now()).refused_effects, []);
+    assert_eq!(run(&mut fabric, Operation::GetHeld(retired)), Ok(Done::Absent));
+}

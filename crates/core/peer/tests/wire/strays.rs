@@ -1,0 +1,208 @@
+//! Folders and processes of a history that a restore has abandoned.
+
+use super::fabric::{CLIENT, Fabric, PEERS};
+use super::restores::{CHUNK, FOUNDERS, run, settled};
+use selvedge_peer::{Input, Restoring};
+use selvedge_store::testing::Disk;
+use selvedge_types::Hash;
+use selvedge_types::operation::{Done, Operation, Order};
+
+const JOINER: usize = PEERS - 1;
+
+/// A fabric that has the chunk, and its backup.
+fn backed_up() -> (Fabric, Vec<Disk>) {
+    let (mut fabric, _) = settled();
+    run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
+    fabric.wait(5);
+    let backup = fabric.disks.clone();
+    (fabric, backup)
+}
+
+fn take_down_and_end(fabric: &mut Fabric) {
+    run(fabric, Operation::Order(Order::TakeDown(Hash::of(&CHUNK)))).unwrap();
+    fabric.wait(60);
+    fabric.peers.fill_with(|| None);
+    fabric.wait(1);
+}
+
+fn start_marked(fabric: &mut Fabric, node: usize, mark: u64) {
+    fabric.start(node);
+    fabric.give(node, Input::Restored { stage: Restoring::Skipping, mark });
+}
+
+fn restore(fabric: &mut Fabric, backup: &[Disk], nodes: impl IntoIterator<Item = usize>) {
+    for node in nodes {
+        let mark = fabric.rng.u64();
+        fabric.disks[node] = backup[node].clone();
+        start_marked(fabric, node, mark);
+    }
+}
+
+#[track_caller]
+fn assert_whole(fabric: &mut Fabric) {
+    fabric.start(CLIENT);
+    assert_eq!(run(fabric, Operation::Get(Hash::of(&CHUNK))), Ok(Done::Chunk(CHUNK)));
+    assert!(fabric.peers.iter().flatten().all(|peer| peer.status(fabric.now()).ready));
+}
+
+/// The stray is started again whenever it ends, as by a service manager.
+#[track_caller]
+fn assert_refused_until_wiped(fabric: &mut Fabric, stray: usize) {
+    let mut causes = Vec::new();
+    for step in 0..1500 {
+        if step % 250 == 0 && fabric.peers[stray].is_none() {
+            fabric.start(stray);
+        }
+        fabric.step(&mut |fabric, _| {
+            if let Some(cause) = fabric.fatal.pop() {
+                fabric.peers[stray] = None;
+                causes.push(cause);
+            }
+        });
+    }
+    fabric.fatal.clear();
+    fabric.disks[stray] = Disk::new(0);
+    fabric.start(stray);
+    fabric.wait(40);
+    assert_whole(fabric);
+    assert!(!causes.is_empty() && causes.iter().all(|it| it.contains("an empty folder")));
+    assert_eq!(fabric.fatal, [""; 0]);
+}
+
+#[test]
+fn a_host_that_joined_after_the_backup_undoes_no_restore() {
+    let (mut fabric, backup) = backed_up();
+    fabric.start(JOINER);
+    fabric.wait(60);
+    take_down_and_end(&mut fabric);
+    restore(&mut fabric, &backup, FOUNDERS);
+    fabric.wait(30);
+    assert_refused_until_wiped(&mut fabric, JOINER);
+}
+
+#[test]
+fn a_host_that_a_restore_has_missed_gives_it_no_view_whichever_history_it_is_of() {
+    let cases = [(false, false), (true, false), (false, true), (true, true)];
+    for (stray, (restored_before, restored_since)) in FOUNDERS.zip(cases) {
+        let (mut fabric, mut backup) = backed_up();
+        if restored_before {
+            restore(&mut fabric, &backup, FOUNDERS);
+            fabric.wait(60);
+            backup = fabric.disks.clone();
+        }
+        if restored_since {
+            fabric.peers.fill_with(|| None);
+            fabric.wait(1);
+            restore(&mut fabric, &backup, FOUNDERS);
+            fabric.wait(30);
+        }
+        take_down_and_end(&mut fabric);
+        fabric.start(stray);
+        restore(&mut fabric, &backup, FOUNDERS.filter(|&node| node != stray));
+        assert_refused_until_wiped(&mut fabric, stray);
+    }
+}
+
+#[test]
+fn a_restored_host_may_start_late() {
+    let (mut fabric, backup) = backed_up();
+    take_down_and_end(&mut fabric);
+    restore(&mut fabric, &backup, 1..4);
+    fabric.wait(30);
+    restore(&mut fabric, &backup, [0]);
+    fabric.wait(40);
+    assert_whole(&mut fabric);
+    assert_eq!(fabric.fatal, [""; 0]);
+}
+
+#[test]
+fn a_restore_stays_one_history_though_all_crash_at_any_frame_and_keep_their_marks() {
+    for crash_at in (1..400).step_by(13) {
+        let (mut fabric, _) = backed_up();
+        let start_all = |fabric: &mut Fabric| FOUNDERS.for_each(|it| start_marked(fabric, it, 7));
+        start_all(&mut fabric);
+        let mut frames = 0;
+        while frames < crash_at {
+            fabric.step(&mut |fabric, _| {
+                frames += 1;
+                if frames == crash_at {
+                    start_all(fabric);
+                }
+            });
+        }
+        fabric.wait(40);
+        assert_whole(&mut fabric);
+        assert_eq!(fabric.fatal, [""; 0], "{crash_at}");
+    }
+}
+
+#[test]
+fn a_folder_that_is_marked_by_mistake_ends_no_peer_that_serves_or_restarts() {
+    let (mut fabric, backup) = backed_up();
+    restore(&mut fabric, &backup, [0]);
+    fabric.wait(30);
+    fabric.start(1);
+    fabric.wait(30);
+    assert!(fabric.warnings.iter().any(|it| it.contains("each ignores the other")));
+    fabric.disks[0] = Disk::new(0);
+    fabric.start(0);
+    fabric.wait(40);
+    assert_whole(&mut fabric);
+    assert_eq!(fabric.fatal, [""; 0]);
+}
+
+#[test]
+fn a_folder_that_is_marked_by_mistake_ends_no_peer_that_lacks_a_majority() {
+    let (mut fabric, backup) = backed_up();
+    restore(&mut fabric, &backup, [0]);
+    fabric.peers[1] = None;
+    fabric.wait(40);
+    assert_eq!(fabric.fatal, [""; 0]);
+}
+
+#[test]
+fn an_archive_may_turn_up_after_its_host_has_started_without_it() {
+    let (mut fabric, backup) = backed_up();
+    take_down_and_end(&mut fabric);
+    restore(&mut fabric, &backup, 1..4);
+    fabric.disks[0] = Disk::new(0);
+    fabric.start(0);
+    fabric.wait(30);
+    restore(&mut fabric, &backup, [0]);
+    fabric.wait(40);
+    assert_whole(&mut fabric);
+}
+
+#[test]
+fn a_stray_of_an_earlier_restore_captures_no_host_that_was_away_then() {
+    for has_restarted in [true, false] {
+        let (mut fabric, backup) = backed_up();
+        take_down_and_end(&mut fabric);
+        restore(&mut fabric, &backup, 1..4);
+        fabric.wait(30);
+        fabric.peers[..3].fill_with(|| None);
+        if has_restarted {
+            fabric.start(3);
+        }
+        fabric.wait(10);
+        restore(&mut fabric, &backup, [0]);
+        fabric.wait(20);
+        assert!(fabric.peers[0].as_ref().unwrap().history().is_restoring());
+        restore(&mut fabric, &backup, 1..3);
+        assert_refused_until_wiped(&mut fabric, 3);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the empty folder follows the stray")]
+fn known_issue_a_host_without_an_archive_takes_its_first_view_from_a_stray() {
+    let (mut fabric, backup) = backed_up();
+    take_down_and_end(&mut fabric);
+    fabric.disks[0] = Disk::new(0);
+    [0, 3].into_iter().for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    restore(&mut fabric, &backup, 1..3);
+    fabric.wait(30);
+    let [empty, stray] = [0, 3].map(|node| fabric.peers[node].as_ref().unwrap().history());
+    assert_ne!(empty, stray, "the empty folder follows the stray");
+}

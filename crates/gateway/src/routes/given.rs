@@ -1,0 +1,112 @@
+//! When a request was given, so that a change which its sender has given up is not made later.
+//!
+//! It counts from its arrival. That misses a wait in a proxy or in the sender's kernel, so a sender
+//! may first get a stamp of any peer's clock, and then it counts from that.
+
+use super::Answer;
+use crate::connections::Connection;
+use crate::error::Error;
+use crate::{Gateway, reply};
+use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue};
+use hyper::{StatusCode, http::request::Parts};
+use selvedge_types::dating::Stamp;
+use selvedge_types::operation::{Done, Failure, Operation, Order, Topic};
+use selvedge_types::{Duration, Incarnation, Time};
+use serde_json::json;
+use std::{pin::pin, time::Instant};
+
+const STAMP: HeaderName = HeaderName::from_static("selvedge-stamp");
+
+/// How long a sender is taken to wait.
+const LIFE: Duration = Duration::from_secs(10);
+
+/// The last moment at which a request's sender is known to have waited for it.
+#[derive(Clone, Copy)]
+pub struct Given(Instant);
+
+impl Given {
+    pub fn now() -> Given {
+        Given(Instant::now())
+    }
+
+    /// Refuses a change that is too old.
+    pub async fn of(gateway: &Gateway, on: &Connection, head: &Parts) -> Result<Given, Error> {
+        let given = match head.headers.get(STAMP) {
+            _ if head.method.is_safe() => return Ok(Given::now()),
+            Some(stamp) => Box::pin(Given::by_stamp(gateway, stamp)).await?,
+            None => Given(on.arrived()),
+        };
+        Ok(given.check().map(|()| given)?)
+    }
+
+    async fn by_stamp(gateway: &Gateway, text: &HeaderValue) -> Result<Given, Error> {
+        let bad = || Error::invalid("Selvedge-Stamp is not one that GET /v1/stamp gives");
+        let ((stamp, name), asked) = (parse(text).ok_or_else(bad)?, Instant::now());
+        let mut present = Some(gateway.visit(|host| host.peer().stamp(host.now().time)).await?);
+        // A balancer may have sent the request for the stamp elsewhere.
+        if present.is_some_and(|own| own.clock != stamp.clock)
+            && let Some(peer) = gateway.view().await?.find(name)
+            && let Done::Report(json) =
+                gateway.peer.execute(Operation::Inspect { peer, topic: Topic::Stamp }).await?
+        {
+            present = serde_json::from_slice(&json).ok();
+        }
+        let present = present.filter(|it| it.clock == stamp.clock && it.at >= stamp.at);
+        Ok(Given(asked - present.map_or(LIFE, |it| LIFE.min(it.at - stamp.at))))
+    }
+
+    pub fn check(self) -> Result<(), Failure> {
+        if self.0.elapsed() < LIFE {
+            return Ok(());
+        }
+        let cause =
+            "the request or its stamp may be over 10 s old, so its sender may have given it up";
+        Err(Failure::Refused { cause: cause.into(), retry_after: Duration::ZERO })
+    }
+
+    /// The order, with the time that it has left.
+    pub fn order(self, order: Order) -> Operation {
+        Operation::LateOrder { order, waited: self.0.elapsed() }
+    }
+}
+
+fn parse(text: &HeaderValue) -> Option<(Stamp, &str)> {
+    let mut parts = str::from_utf8(text.as_bytes()).ok()?.splitn(3, '.');
+    let (clock, at) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+    Some((Stamp { clock: Incarnation(clock), at: Time(at) }, parts.next()?))
+}
+
+pub async fn stamp(gateway: &Gateway) -> Answer {
+    let stamp = gateway.visit(|host| {
+        let Stamp { clock, at } = host.peer().stamp(host.now().time);
+        format!("{}.{}.{}", clock.0, at.0, host.peer().name())
+    });
+    let mut reply = reply::json(&json!({ "stamp": stamp.await? }));
+    reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    Ok(reply)
+}
+
+/// Refuses a request that may have waited for any time before it arrived.
+pub fn require_stamp(head: &Parts) -> Result<(), Error> {
+    let cause =
+        "this order needs the header Selvedge-Stamp, with the stamp that GET /v1/stamp gives";
+    head.headers.contains_key(STAMP).then_some(()).ok_or_else(|| lacks_basis(cause))
+}
+
+pub fn lacks_basis(cause: &str) -> Error {
+    Error::new(StatusCode::PRECONDITION_REQUIRED, "precondition_required", cause)
+}
+
+/// Runs a change of many steps, and takes no more once the gateway has stood still for a sender's wait.
+pub async fn unless_paused(steps: impl Future<Output = Answer>) -> Answer {
+    let (mut steps, mut polled) = (pin!(steps), Given::now());
+    let mut beats = tokio::time::interval(LIFE / 10);
+    std::future::poll_fn(|cx| {
+        while beats.poll_tick(cx).is_ready() {}
+        match std::mem::replace(&mut polled, Given::now()).check() {
+            Ok(()) => steps.as_mut().poll(cx),
+            Err(late) => Err(Error::from(late).after("the gateway was paused")).into(),
+        }
+    })
+    .await
+}

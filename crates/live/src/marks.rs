@@ -1,0 +1,46 @@
+//! Files by which an operator's command tells the next start something about its folder.
+
+use crate::durable::sync_folder;
+use crate::folder::{LABEL, lock};
+use anyhow::{Context, Result, ensure};
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+/// Durably marks every data folder at or below `root`, and lists them. It marks none if one is in use.
+pub fn mark_all(root: &Path, write: impl Fn(&Path) -> io::Result<()>) -> Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name() {
+        let entry = match entry {
+            Err(error) if error.path().is_some_and(|path| path.ends_with("lost+found")) => continue,
+            entry => entry?,
+        };
+        if let Some(folder) = entry.path().parent().filter(|_| entry.file_name() == LABEL) {
+            let locked = lock(folder).with_context(|| format!("can't use {}", folder.display()))?;
+            found.push((folder.to_path_buf(), locked));
+        }
+    }
+    ensure!(!found.is_empty(), "{} has no peer's data folder", root.display());
+    let mark = |(folder, _locked): (PathBuf, File)| {
+        let written = write(&folder).and_then(|()| sync_folder(&folder));
+        written.with_context(|| format!("can't write to {}", folder.display())).map(|()| folder)
+    };
+    found.into_iter().map(mark).collect()
+}
+
+/// The peer must read and change the mark, whoever makes it and under whatever umask.
+pub fn write_mark(folder: &Path, name: &str, text: &[u8]) -> io::Result<()> {
+    let unless = |kind, result: io::Result<()>| match result {
+        Err(error) if error.kind() == kind => Ok(()),
+        result => result,
+    };
+    // Only a new file is given away, and never what a link of this name leads to.
+    unless(ErrorKind::NotFound, fs::remove_file(folder.join(name)))?;
+    let (mut mark, like) = (File::create_new(folder.join(name))?, folder.metadata()?);
+    // Some file systems have no modes, and only root may change an owner.
+    let mode = Permissions::from_mode(like.mode() & 0o666 | 0o644);
+    unless(ErrorKind::PermissionDenied, mark.set_permissions(mode))?;
+    unless(ErrorKind::PermissionDenied, fchown(&mark, Some(like.uid()), Some(like.gid())))?;
+    mark.write_all(text)
+}

@@ -1,0 +1,121 @@
+//! Restores and moves, with the folders that they leave behind.
+
+use crate::support::{Fabric, assert_refused, eventually};
+use std::fs;
+use std::process::Command;
+
+const SELVEDGE: &str = env!("CARGO_BIN_EXE_selvedge");
+
+fn folder(fabric: &Fabric, peer: usize) -> &str {
+    fabric.peer(peer)["dir"].as_str().unwrap()
+}
+
+/// Runs `script`, in which `$0` is the program and `$1` the peer's folder.
+fn shell(fabric: &Fabric, peer: usize, script: &str) {
+    let done = Command::new("sh").args(["-ec", script, SELVEDGE, folder(fabric, peer)]).output();
+    assert!(done.as_ref().unwrap().status.success(), "{script}: {done:?}");
+}
+
+const BACK_UP: &str = "cp -a $1 $1.backup";
+const RESTORE: &str = "mv $1 $1.old; cp -a $1.backup $1; $0 restore --dir $1";
+
+fn command_of(fabric: &Fabric, peer: usize) -> Command {
+    let words = fabric.peer(peer)["command"].as_array().unwrap();
+    fabric.command(&Vec::from_iter(words[1..].iter().map(|word| word.as_str().unwrap())))
+}
+
+fn start(fabric: &mut Fabric, peers: std::ops::Range<usize>) {
+    peers.clone().for_each(|peer| fabric.restart(peer));
+    await_ready(fabric, peers);
+}
+
+fn await_ready(fabric: &Fabric, peers: std::ops::Range<usize>) {
+    for peer in peers {
+        eventually("readiness", || fabric.status(peer).is_some_and(|it| it["ready"] == true));
+    }
+}
+
+#[test]
+fn a_vacated_folder_starts_no_peer_and_its_copy_does() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);
+    fabric.json(&["call", "list/0", "append", r#"{"value":1}"#]);
+    assert_refused(&mut fabric.command(&["vacate", "--dir", "fabric"]), "another process");
+    fabric.stop(0);
+    shell(&fabric, 0, "$0 vacate --dir $1; cp -a $1 $1.new");
+    assert_refused(&mut command_of(&fabric, 0), "has moved away");
+    shell(&fabric, 0, "diff -r $1 $1.new; mv $1 $1.old; mv $1.new $1; rm $1/VACATED");
+    start(&mut fabric, 0..1);
+    assert_eq!(fabric.json(&["call", "list/0", "read"])["result"]["length"], 1);
+}
+
+#[test]
+fn a_rehearsed_restore_leaves_the_real_boot_records_valid() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    (0..3).for_each(|peer| fabric.stop(peer));
+    (0..3).for_each(|peer| shell(&fabric, peer, &format!("{BACK_UP}; {RESTORE}")));
+    // The second start has no mark.
+    for _ in 0..2 {
+        start(&mut fabric, 0..3);
+        (0..3).for_each(|peer| fabric.stop(peer));
+    }
+    (0..3).for_each(|peer| shell(&fabric, peer, "rm -r $1; mv $1.old $1"));
+    // Two of three decide a view only with their records.
+    (0..2).for_each(|peer| fabric.restart(peer));
+    eventually("a view", || fabric.run(&["declare", "list", "3"]).status.success());
+}
+
+#[test]
+fn a_missed_host_is_refused_and_ends_no_peer_that_it_saw_removed() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "4"]);
+    (0..4).for_each(|peer| fabric.pause(peer));
+    (0..4).for_each(|peer| shell(&fabric, peer, BACK_UP));
+    (0..4).for_each(|peer| fabric.signal(peer, "CONT"));
+    fabric.json(&["remove", "peer-3", "--wait"]);
+    eventually("the removal", || !fabric.get(0, "/v1/peers").unwrap().contains("peer-3"));
+    let lock = fs::File::open(folder(&fabric, 3)).unwrap();
+    eventually("its end", || lock.try_lock().is_ok());
+    (0..3).for_each(|peer| fabric.stop(peer));
+    (1..4).for_each(|peer| shell(&fabric, peer, RESTORE));
+
+    fabric.restart(0);
+    eventually("the old view", || fabric.get(0, "/v1/peers").is_some_and(|it| it.contains("up")));
+    (1..4).for_each(|peer| fabric.restart(peer));
+    eventually("its end", || fabric.status(0).is_none());
+    let again = command_of(&fabric, 0).output().unwrap();
+    let said = String::from_utf8_lossy(&again.stderr);
+    assert!(again.status.code() == Some(1) && said.contains("was restored in view"), "{said}");
+    shell(&fabric, 0, "rm -r $1");
+    fabric.restart(0);
+    await_ready(&fabric, 0..4);
+}
+
+#[test]
+fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    let publish = |fabric: &Fabric, text: &str| -> u64 {
+        fs::write(fabric.path("tree/a"), text).unwrap();
+        let said = fabric.run(&["dataset", "publish", "obs", "tree"]).stdout;
+        let name = str::from_utf8(&said).unwrap().split_whitespace().next().unwrap();
+        assert!(fabric.run(&["dataset", "fetch", name, text]).status.success());
+        assert_eq!(fs::read_to_string(fabric.path(text).join("a")).unwrap(), text);
+        name.strip_prefix("obs@").unwrap().parse().unwrap()
+    };
+    assert_eq!(publish(&fabric, "first"), 1);
+    fabric.stop(0);
+    shell(&fabric, 0, BACK_UP);
+    start(&mut fabric, 0..1);
+    let mut forgotten = publish(&fabric, "second");
+    assert_eq!(forgotten, 2);
+    for text in ["third", "fourth"] {
+        fabric.stop(0);
+        shell(&fabric, 0, &format!("{RESTORE}; rm -r $1.old"));
+        // A skip counts quarters of a second.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        start(&mut fabric, 0..1);
+        let number = publish(&fabric, text);
+        assert!(number > forgotten, "{number} follows {forgotten}");
+        forgotten = publish(&fabric, &text.repeat(2));
+        assert_eq!(forgotten, number + 1);
+    }
+}

@@ -1,0 +1,36 @@
+//! Getting lost chunks back.
+
+use crate::support::{Fabric, eventually, noise};
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+#[test]
+fn a_lost_chunk_is_recovered_from_a_folder_that_is_no_longer_in_use() {
+    let (fabric, body) =
+        (Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]), noise(5000));
+    fs::write(fabric.path("file"), &body).unwrap();
+    let hash = fabric.json(&["put", "file"])["hash"].as_str().unwrap().to_owned();
+    let name = "chunks-000000001.seg";
+    let segment = |peer| fabric.path(&format!("fabric/fabric/peer-{peer}/data/{name}"));
+    let find = |peer| fs::read(segment(peer)).ok()?.windows(body.len()).position(|it| it == body);
+    eventually("three copies", || (0..3).all(|peer| find(peer).is_some()));
+    let keep = |folder| {
+        fs::create_dir(fabric.path(folder)).unwrap();
+        fs::copy(segment(0), fabric.path(folder).join(name)).unwrap();
+    };
+    keep("good");
+    for peer in 0..3 {
+        let file = fs::File::options().write(true).open(segment(peer)).unwrap();
+        file.write_all_at(&[0; 64], find(peer).unwrap() as u64).unwrap();
+    }
+    keep("bad");
+    eventually("a listed loss", || {
+        assert!(!fabric.run(&["get", &hash]).status.success());
+        fabric.json(&["lost-chunks"])["chunks"].as_array().unwrap().len() == 1
+    });
+    let recover = |folder| fabric.json(&["lost-chunks", "--recover-from", folder]);
+    assert_eq!(recover("bad"), serde_json::json!({ "recovered": 0, "left": 1 }));
+    assert_eq!(recover("good"), serde_json::json!({ "recovered": 1, "left": 0 }));
+    assert!(fabric.run(&["get", &hash]).stdout == body);
+    eventually("an empty list", || fabric.json(&["lost-chunks"])["chunks"][0].is_null());
+}

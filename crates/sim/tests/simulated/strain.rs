@@ -1,0 +1,64 @@
+//! Pauses, floods and the loss of a site, in large fabrics whose hosts or lines have little to spare.
+
+use selvedge_role::Registry;
+use selvedge_scenario::{Kind, Promise, Report, Violation};
+use selvedge_sim::{Options, Scenario, Simulator};
+
+/// Runs a scenario that may have no violations but the `known` ones.
+pub fn run(text: &str, seed: u64, known: impl Fn(&Violation) -> bool) -> Report {
+    let (scenario, options) =
+        (Scenario::parse(text).unwrap(), Options { threads: 1, ..Options::default() });
+    let report =
+        Simulator::new(Registry::stock()).run_with(&scenario, seed, options).unwrap().report;
+    println!("{report}");
+    assert!(report.violations.iter().all(known), "another promise is broken");
+    report
+}
+
+pub fn is_behind(violation: &Violation) -> bool {
+    violation.promise == Promise::Liveness && violation.detail.contains("has not caught up")
+}
+
+/// Picks the miss of the scenario's limit on this figure.
+fn misses(key: &str) -> impl Fn(&Violation) -> bool {
+    move |it| it.promise == Promise::Expectation && it.detail.starts_with(&format!("{key} is "))
+}
+
+#[test]
+#[should_panic(expected = "a slow host stays behind")]
+fn known_issue_a_slow_host_never_catches_up_after_a_sites_restart() {
+    let text = include_str!("../../../../scenarios/site-restart-feeds-itself.toml");
+    assert!(run(text, 1, is_behind).ok, "a slow host stays behind");
+}
+
+#[test]
+#[should_panic(expected = "roles wait for an owner")]
+fn known_issue_roles_wait_over_5_s_for_an_owner_when_homes_lose_their_hub() {
+    let text = include_str!("../../../../scenarios/homes-lose-their-hub.toml");
+    let gap = run(text, 1, misses("longest_role_gap_ms")).longest_role_gap_ms;
+    assert!(gap <= 30_000.0, "it has got worse: {gap} ms");
+    assert!(gap <= 5000.0, "roles wait for an owner for {gap} ms");
+}
+
+#[test]
+#[should_panic(expected = "reads outlast their deadline")]
+fn known_issue_reads_on_full_lines_wait_far_past_their_10_s() {
+    let text = include_str!("../../../../scenarios/full-lines-keep-requests-waiting.toml");
+    let p99 = run(text, 1, misses("chunk_get_p99_ms")).requests[&Kind::ChunkGet].p99_ms;
+    assert!(p99 <= 30_000.0, "it has got worse: {p99} ms");
+    assert!(p99 <= 12_000.0, "reads outlast their deadline: {p99} ms");
+}
+
+#[test]
+#[should_panic(expected = "pauses fail requests")]
+fn known_issue_pauses_of_busy_peers_have_chunks_refused() {
+    // About half of all seeds fail, and any change to the core shifts which.
+    for seed in 5107..5117 {
+        let report =
+            run(include_str!("../../../../scenarios/pause-busy.toml"), seed, misses("failed"));
+        let failed = report.failed();
+        assert!(failed <= 4000, "over 1% failed on seed {seed}");
+        assert!(report.failure_causes.keys().all(|cause| cause.contains("holders is full")));
+        assert!(failed == 0, "pauses fail requests: {failed} on seed {seed}");
+    }
+}
