@@ -10,7 +10,7 @@ use crate::{Catalog, Dataset, Version};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::string::{String, ToString};
 use alloc::{format, vec::Vec};
-use selvedge_role::{Call, Stored, reject};
+use selvedge_role::{Call, Stored, reject, stored};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Fence, Hash, OpId, PinId};
@@ -30,7 +30,8 @@ const REMEMBERED: usize = 1 << 19;
 pub(crate) const CORRECTIONS: usize = 128;
 
 /// What an audit is to do. It is stored as postcard, as is its result, so change no field of either.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug)]
 pub(crate) struct Scope {
     pub name: String,
     /// It counts the kept versions after this number, and up to the next.
@@ -43,7 +44,8 @@ pub(crate) struct Scope {
 }
 
 /// What an audit that has come to its end has counted.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Count {
     /// How many kept versions it found.
     pub versions: u64,

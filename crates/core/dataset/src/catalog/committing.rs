@@ -1,8 +1,9 @@
 //! Makes a version of a draft, once an audit has found its tree whole and within the quota.
 
+use super::basis::check_age;
 use super::counting::Used;
 use super::freeing::audit;
-use super::records::{DATASETS, DRAFTS, PROVEN};
+use super::records::{DATASETS, PROVEN};
 use super::{Catalog, Commit, Draft, Version, check_quota, lease_of, versions};
 use crate::audit::{Count, Fault, Scope};
 use alloc::format;
@@ -13,7 +14,7 @@ pub(crate) const TRY_AGAIN: &str = ", so nothing was published; publish it again
 
 /// How often a dataset near its quota is counted, while others publish or retire.
 const COUNTS: usize = 16;
-const OVERTAKEN: &str = "the dataset is near its quota, and kept changing while it was counted";
+const UNPROVEN: &str = "the dataset is near its quota, and kept changing while it was counted";
 
 /// The version that an earlier try has made.
 fn repeated(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
@@ -27,10 +28,8 @@ pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Ve
     let made = flow.step("check", |me, cx| {
         let made = repeated(cx, &commit)?;
         if made.is_none() {
-            super::basis::check_age(cx, commit.basis)?;
-            me.renew(cx, commit.draft.clone())?;
-            // The draft stays open for as long as the audit takes.
-            cx.cancel_timer(&lease_of(commit.draft.id));
+            check_age(cx, commit.basis)?;
+            me.hold_open(cx, &commit.draft)?;
         }
         Ok(made)
     })?;
@@ -45,45 +44,49 @@ pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Ve
 }
 
 async fn audit_and_add(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Version> {
-    let (Draft { name, id, pin, .. }, root) = (commit.draft.clone(), commit.root.hash);
-    let draft = (name.clone(), id);
-    for _ in 0..COUNTS {
-        let (after, last, is_proven) = flow.step("scope", |_, cx| {
-            let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
-            record.apply(commit.settings);
-            let retired = || versions::last_retired(cx, &name, record.versions + 1, commit.keep);
-            let is_proven =
-                PROVEN.get(cx, &draft)? == Some(root) || cx.bug("commit-trusts-dropped-pin");
-            Ok(((record.quota > 0).then(retired).transpose()?, record.last, is_proven))
-        })?;
-        let new = Some((root, (!is_proven).then_some(pin)));
-        let scope =
-            Scope { name: name.clone(), after: after.unwrap_or(last), last, carry: None, new };
-        let mut count = None;
-        if !is_proven || after.is_some() {
-            let found = audit(flow, &scope).await?;
-            flow.step("found", |me, cx| {
-                match found {
-                    // Another change may get ahead of the commit, which is then sent again.
-                    Ok(_) if DRAFTS.contains(cx, &draft) => PROVEN.insert(cx, &draft, &root),
-                    Err(Fault::Dropped(_)) => me.replace_pin(cx, pin),
-                    _ => {}
-                }
-                Ok(())
-            })?;
-            count = Some(found.map_err(refusal)?);
-        }
-        let added = flow.step("commit", |me, cx| match (repeated(cx, commit)?, count) {
-            (Some(version), _) => Ok(version),
-            (None, Some(count)) => me.add_counted(cx, commit, &scope, &count),
-            // It is still the turn that found no quota.
-            (None, None) => me.end_draft(cx, commit.clone()),
-        });
-        if !matches!(&added, Err(Error::Rejected(cause)) if cause == OVERTAKEN) {
+    for left in (0..=COUNTS).rev() {
+        let added = flow.step("commit", |me, cx| me.add_proven(cx, commit));
+        if !matches!(&added, Err(Error::Rejected(cause)) if cause == UNPROVEN) {
             return added;
+        } else if left > 0 {
+            prove(flow, commit).await?;
         }
     }
-    Err(reject(format!("{OVERTAKEN}{TRY_AGAIN}")))
+    Err(reject(format!("{UNPROVEN}{TRY_AGAIN}")))
+}
+
+/// Audits the draft's tree, and keeps the count. If the commit is outdated by then, its sender's
+/// next one needs no audit.
+async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result {
+    let (Draft { name, id, pin, .. }, root) = (commit.draft.clone(), commit.root.hash);
+    let scope = flow.step("scope", |_, cx| {
+        let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
+        record.apply(commit.settings);
+        let after = match record.quota {
+            0 => record.last,
+            _ => versions::last_retired(cx, &name, record.versions + 1, commit.keep)?,
+        };
+        let new = Some((root, proof_of(cx, commit)?.is_none().then_some(pin)));
+        Ok(Scope { name: name.clone(), after, last: record.last, carry: None, new })
+    })?;
+    let found = audit(flow, &scope).await?;
+    flow.step("found", |me, cx| {
+        match &found {
+            Ok(count) if repeated(cx, commit)?.is_none() => {
+                me.hold_open(cx, &commit.draft)?;
+                PROVEN.insert(cx, &(name, id), &(scope, count.clone()));
+            }
+            Err(Fault::Dropped(_)) => me.replace_pin(cx, pin),
+            _ => {}
+        }
+        Ok(())
+    })?;
+    found.map(drop).map_err(refusal)
+}
+
+fn proof_of(cx: &Context, Commit { draft, root, .. }: &Commit) -> Result<Option<(Scope, Count)>> {
+    let proof = PROVEN.get(cx, &(draft.name.clone(), draft.id))?;
+    Ok(proof.filter(|(scope, _)| scope.new.is_some_and(|(proven, _)| proven == root.hash)))
 }
 
 fn refusal(fault: Fault) -> Error {
@@ -94,20 +97,29 @@ fn refusal(fault: Fault) -> Error {
 }
 
 impl Catalog {
-    fn add_counted(
-        &mut self,
-        cx: &mut Context,
-        commit: &Commit,
-        scope: &Scope,
-        count: &Count,
-    ) -> Result<Version> {
+    /// Keeps a draft open for as long as its audit takes.
+    fn hold_open(&mut self, cx: &mut Context, draft: &Draft) -> Result {
+        self.renew(cx, draft.clone())?;
+        cx.cancel_timer(&lease_of(draft.id));
+        Ok(())
+    }
+
+    fn add_proven(&mut self, cx: &mut Context, commit: &Commit) -> Result<Version> {
+        if let Some(version) = repeated(cx, commit)? {
+            return Ok(version);
+        }
+        check_age(cx, commit.basis)?;
+        if cx.bug("commit-trusts-dropped-pin") {
+            return self.end_draft(cx, commit.clone());
+        }
+        let (scope, count) = &proof_of(cx, commit)?.ok_or(reject(UNPROVEN))?;
         let added = commit.added.min(count.added);
         let version = self.end_draft(cx, Commit { added, ..commit.clone() })?;
         let quota = DATASETS.get(cx, &scope.name)?.map_or(0, |it| it.quota);
         match self.take_count(cx, scope, count, Some(version.number))? {
             Used::Exactly(used) => check_quota(&scope.name, used, quota)?,
             Used::AtMost(most) => {
-                check_quota(&scope.name, most, quota).or(Err(reject(OVERTAKEN)))?
+                check_quota(&scope.name, most, quota).or(Err(reject(UNPROVEN)))?
             }
         }
         Ok(repeated(cx, commit)?.unwrap_or(version))

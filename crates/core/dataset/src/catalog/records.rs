@@ -1,6 +1,7 @@
 //! What a catalog stores, and what it is told and answers. The names of fields and maps are stored.
 
 use super::Basis;
+use crate::audit::{Count, Scope};
 use crate::{Dates, Entry, Kind, Modified, Node};
 use alloc::string::String;
 use selvedge_role::{Map, stored};
@@ -15,8 +16,8 @@ pub(super) const BY_PIN: Map<(u64, (String, u64)), ()> = Map::new("p");
 pub(super) const DRAFTS: Map<(String, u64), PinId> = Map::new("o");
 /// The datasets for which a publication that was cut short may have left chunks.
 pub(super) const CUT_SHORT: Map<String, ()> = Map::new("c");
-/// The drafts whose trees an audit has found whole, each with its root.
-pub(super) const PROVEN: Map<(String, u64), Hash> = Map::new("a");
+/// The drafts whose trees an audit has found whole, each with what that counted.
+pub(super) const PROVEN: Map<(String, u64), (Scope, Count)> = Map::new("a");
 /// The datasets whose use is only guessed.
 pub(super) const UNCOUNTED: Map<String, ()> = Map::new("u");
 

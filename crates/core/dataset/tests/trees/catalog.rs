@@ -310,8 +310,7 @@ fn a_commit_that_timed_out_is_sent_again_with_a_new_basis() {
 }
 
 #[test]
-#[should_panic(expected = "it has acted a minute after it was sent")]
-fn known_issue_a_commit_acts_after_a_long_audit_though_its_publisher_may_have_gone() {
+fn a_commit_whose_audit_outlasts_its_publisher_does_nothing() {
     let (fabric, catalog) = (Memory::default(), Catalog::of("obs"));
     fabric.publish("obs", &draw(1, 12), None).unwrap();
     let basis = Some(now(fabric.call(catalog.basis("obs".into()))).unwrap());
@@ -319,4 +318,21 @@ fn known_issue_a_commit_acts_after_a_long_audit_though_its_publisher_may_have_go
     fabric.world().audit_ms = 60_000;
     let made = now(fabric.call(catalog.commit(commit)));
     assert!(made.is_err(), "it has acted a minute after it was sent");
+    fabric.world().pass(2 * LEASE.as_secs());
+    assert_eq!(now(fabric.datasets().resolve("obs", None)).unwrap().version.number, 1);
+}
+
+#[test]
+fn a_publisher_that_waits_through_a_long_audit_needs_no_second_one() {
+    for quota in [0, 1 << 30] {
+        let (fabric, tree) = (Memory::default(), draw(2, 12));
+        fabric.publish("obs", &draw(1, 12), None).unwrap();
+        fabric.world().pass(1);
+        fabric.world().audit_ms = 30_000;
+        let settings = Settings { quota: Some(quota), ..Settings::default() };
+        let options = Options { keep: None, settings };
+        now(fabric.datasets().publish("obs", files(Cuts::TINY, &tree), options)).unwrap();
+        assert_eq!(fabric.world().now_ms, 31_000);
+        assert_eq!(fabric.read("obs@2").unwrap(), tree);
+    }
 }
