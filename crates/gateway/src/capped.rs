@@ -1,6 +1,6 @@
 //! Keeps answers to the peer's `--max-upload`, in the same budget as its frames.
 
-use crate::connections::lock;
+use crate::connections::{Connection, lock};
 use selvedge_live::PeerHandle;
 use selvedge_types::{Table, op_id::Patron};
 use std::io::{self, IoSlice};
@@ -65,15 +65,14 @@ impl Cap {
 pub struct Capped<'a, S> {
     socket: S,
     cap: Option<Cap>,
-    /// The client of its last request.
-    patron: &'a Mutex<Patron>,
+    connection: &'a Connection,
     booked: usize,
     booking: Option<Pin<Box<dyn Future<Output = usize> + Send>>>,
 }
 
 impl<S> Capped<'_, S> {
-    pub fn new(socket: S, cap: Option<Cap>, patron: &Mutex<Patron>) -> Capped<'_, S> {
-        Capped { socket, cap, patron, booked: 0, booking: None }
+    pub fn new(socket: S, cap: Option<Cap>, connection: &Connection) -> Capped<'_, S> {
+        Capped { socket, cap, connection, booked: 0, booking: None }
     }
 }
 
@@ -97,13 +96,13 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Capped<'_, S> {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let Capped { socket, cap, patron, booked, booking } = self.get_mut();
+        let Capped { socket, cap, connection, booked, booking } = self.get_mut();
         let Some(cap) = cap else { return Pin::new(socket).poll_write_vectored(cx, parts) };
         if *booked == 0 {
             let bytes = parts.iter().map(|part| part.len()).sum();
-            let pending =
-                booking.get_or_insert_with(|| Box::pin(cap.clone().book(*lock(patron), bytes)));
-            *booked = ready!(pending.as_mut().poll(cx));
+            let pending = booking
+                .get_or_insert_with(|| Box::pin(cap.clone().book(connection.client(), bytes)));
+            *booked = ready!(connection.note_booking(pending.as_mut().poll(cx)));
             *booking = None;
         }
         let mut left = *booked;

@@ -3,9 +3,9 @@
 use crate::{Gateway, connections::lock};
 use hyper::HeaderMap;
 use selvedge_live::PeerHandle;
-use selvedge_types::{Table, op_id::Patron};
+use selvedge_types::{Table, net::subscriber, op_id::Patron};
 use std::hash::{BuildHasher, RandomState};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::{LazyLock, Mutex};
 use tokio::sync::Semaphore;
 
@@ -33,14 +33,6 @@ fn origin(from: IpAddr, headers: &HeaderMap, proxies: &[IpAddr]) -> IpAddr {
         origin = before;
     }
     subscriber(origin)
-}
-
-/// One subscriber has a whole /64.
-fn subscriber(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
-    }
 }
 
 /// Lets the requests of floods in a few at a time. The connections share a thread with the peer, which
@@ -84,13 +76,6 @@ impl Gateway {
     /// The client that sent `headers` from this address.
     pub(crate) fn patron(&self, from: IpAddr, headers: &HeaderMap) -> Patron {
         Patron(HASHER.hash_one(origin(from, headers, &self.proxies)) as u16)
-    }
-
-    /// Whether the client that is being answered must give up this connection, since all are taken
-    /// and it has requests on over half.
-    pub(crate) fn is_hogged(&self) -> bool {
-        let open = || lock(&self.turnstile.open)[&PATRON.get()];
-        self.connections.is_full() && open() > self.connections.most() / 2
     }
 
     /// The peer, as the caller for the client whose request is being answered.

@@ -1,18 +1,21 @@
 //! Building responses.
 
-use crate::connections::Charge;
+use crate::connections::{Charge, Replying};
 use crate::error::Error;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Either, Full};
 use hyper::Response;
-use hyper::body::Body;
+use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
 use selvedge_types::Bytes;
 use serde::Serialize;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 /// A response, whole or streamed.
-pub type Reply = Response<Either<Full<Bytes>, UnsyncBoxBody<Bytes, std::io::Error>>>;
+pub type Reply = Response<Content>;
+type Content = Either<Full<Bytes>, UnsyncBoxBody<Bytes, std::io::Error>>;
 
 /// A reply up to this size fits the socket's buffer, and needs no budget.
 const SMALL_BYTES: u64 = 128 << 10;
@@ -73,5 +76,35 @@ struct Charged {
 impl AsRef<[u8]> for Charged {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+/// A reply's body, which keeps its connection from counting as idle.
+pub struct Outgoing {
+    body: Content,
+    _replying: Replying,
+}
+
+pub fn outgoing(reply: Reply, replying: Replying) -> Response<Outgoing> {
+    reply.map(|body| Outgoing { body, _replying: replying })
+}
+
+impl Body for Outgoing {
+    type Data = Bytes;
+    type Error = std::io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+    ) -> Poll<Option<std::io::Result<Frame<Bytes>>>> {
+        Pin::new(&mut self.body).poll_frame(cx).map_err(std::io::Error::other)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }

@@ -1,7 +1,7 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
 use crate::capped::Capped;
-use crate::connections::{Connection, Connections, Watched, lock};
+use crate::connections::{Connection, Connections, Watched};
 use crate::{Gateway, certificate, routes};
 use anyhow::Result;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -10,13 +10,12 @@ use hyper::service::service_fn;
 use hyper::{HeaderMap, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::ServerConfig;
-use selvedge_types::op_id::Patron;
 use socket2::SockRef;
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::path::Path;
 use std::pin::pin;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -36,6 +35,8 @@ const HANDSHAKE: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(30);
 /// Or until none has come for this long.
 const LINGER_PAUSE: Duration = Duration::from_secs(2);
+/// How long a client that has many connections may wait for one more.
+const QUEUED: Duration = Duration::from_secs(4);
 /// How often a server that is closing looks for clients that have stalled.
 const SWEEP: Duration = Duration::from_secs(1);
 
@@ -112,7 +113,9 @@ impl Acceptor {
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
-                    let connection = self.admit().await;
+                    let Some(connection) = self.admit(&listener, &socket, from.ip()).await else {
+                        continue;
+                    };
                     let (acceptor, connections) = (self.clone(), self.gateway.connections.clone());
                     tokio::spawn(async move {
                         tokio::select! {
@@ -135,26 +138,42 @@ impl Acceptor {
         }
     }
 
-    async fn admit(&self) -> Arc<Connection> {
+    /// Waits for room. All later connections wait behind this one, so it is given up before long if
+    /// its client has many already.
+    async fn admit(
+        &self,
+        listener: &TcpListener,
+        socket: &TcpStream,
+        from: IpAddr,
+    ) -> Option<Arc<Connection>> {
+        let (connections, client) =
+            (&self.gateway.connections, self.gateway.patron(from, &HeaderMap::new()));
         loop {
-            match self.gateway.connections.admit() {
-                Some(connection) => return connection,
-                None => tokio::time::sleep(Duration::from_millis(20)).await,
+            if let Some(connection) = connections.admit(client) {
+                return Some(connection);
             }
+            if connections.is_hogged_by(client)
+                && (selvedge_live::unanswered_for(socket).ok()? >= QUEUED
+                    || selvedge_live::is_half_full(listener).ok()?)
+            {
+                tokio::task::yield_now().await;
+                return None;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
 
     async fn open(self, socket: TcpStream, from: IpAddr, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
-        let last = &Mutex::new(self.gateway.patron(from, &HeaderMap::new()));
-        let socket = Capped::new(Watched::new(socket, connection), self.gateway.cap.clone(), last);
+        let socket =
+            Capped::new(Watched::new(socket, connection), self.gateway.cap.clone(), connection);
         let tls = self.tls.borrow().clone();
         match tls.map(TlsAcceptor::from) {
-            None => self.serve(socket, from, last, connection).await,
+            None => self.serve(socket, from, connection).await,
             Some(tls) => {
                 if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {
-                    Box::pin(self.serve(stream, from, last, connection)).await;
+                    Box::pin(self.serve(stream, from, connection)).await;
                 }
             }
         }
@@ -164,15 +183,14 @@ impl Acceptor {
         mut self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         from: IpAddr,
-        last: &Mutex<Patron>,
         on: &Arc<Connection>,
     ) {
         let (gateway, is_s3) = (&*self.gateway, self.is_s3);
         let service = service_fn(|request: Request<_>| {
             let patron = gateway.patron(from, request.headers());
-            *lock(last) = patron;
-            gateway.turnstile.pass(patron, || async {
-                let mut reply = match is_s3 {
+            gateway.connections.assign(on, patron);
+            gateway.turnstile.pass(patron, move || async move {
+                let (mut reply, replying) = match is_s3 {
                     true => Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await,
                     false => on.answering(routes::answer(gateway, on, request)).await,
                 };
@@ -180,10 +198,10 @@ impl Acceptor {
                     .headers_mut()
                     .entry("cache-control")
                     .or_insert(HeaderValue::from_static("no-store"));
-                if gateway.is_hogged() {
+                if gateway.connections.is_hogged_by(patron) {
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
-                Ok::<_, Infallible>(reply)
+                Ok::<_, Infallible>(crate::reply::outgoing(reply, replying))
             })
         });
         {

@@ -24,7 +24,10 @@ pub struct TcpInfo {
     pub tcpi_snd_mss: u32,
     _20: [u8; 4],
     pub tcpi_unacked: u32,
-    _28: [u8; 24],
+    pub tcpi_sacked: u32,
+    _32: [u8; 12],
+    pub tcpi_last_data_sent: u32,
+    _48: [u8; 4],
     pub tcpi_last_data_recv: u32,
     pub tcpi_last_ack_recv: u32,
     _60: [u8; 8],
@@ -55,6 +58,23 @@ pub fn delivery(socket: &impl AsFd) -> io::Result<(u64, bool)> {
 /// How long ago the kernel received the socket's last data, which may still be unread.
 pub fn age_of_data(socket: &impl AsFd) -> io::Result<Duration> {
     tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
+}
+
+/// How long ago a connection that has been sent nothing was made, however lately it was accepted.
+pub fn unanswered_for(socket: &impl AsFd) -> io::Result<Duration> {
+    tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_sent.into()))
+}
+
+/// Whether neither end has closed or shut its side, though data may still be unread.
+pub fn is_open_both_ways(socket: &impl AsFd) -> io::Result<bool> {
+    const ESTABLISHED: u8 = 1;
+    tcp_info(socket).map(|info| info.tcpi_state == ESTABLISHED)
+}
+
+/// Whether a listener has half as many connections waiting as the kernel will keep.
+pub fn is_half_full(listener: &impl AsFd) -> io::Result<bool> {
+    // A listener gives its queue's length and limit in these two fields.
+    tcp_info(listener).map(|info| info.tcpi_unacked >= info.tcpi_sacked / 2)
 }
 
 /// Reads once. Gives the length, and the kernel's stamp on the last packet that was read.

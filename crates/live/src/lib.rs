@@ -27,7 +27,8 @@ pub use records::{Happened, Record, read_records};
 pub use restored::mark_restored;
 pub use selvedge_links::{
     Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
-    TokenDigests, Traffic, age_of_data, delivery, listen, parse_secret,
+    TokenDigests, Traffic, age_of_data, delivery, is_half_full, is_open_both_ways, listen,
+    parse_secret, unanswered_for,
 };
 pub use vacated::mark_vacated;
 pub use watchdog::start_again;

@@ -394,3 +394,13 @@ impl Envelope<'_> {
         self.peek()
     }
 }
+
+/// What counts as one client's address when something is shared out. One subscriber has a whole /64.
+pub fn subscriber(address: core::net::IpAddr) -> core::net::IpAddr {
+    match address.to_canonical() {
+        core::net::IpAddr::V6(it) => {
+            core::net::Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into()
+        }
+        address => address,
+    }
+}

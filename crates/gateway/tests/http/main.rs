@@ -9,6 +9,7 @@ mod fabric;
 mod late;
 mod lifecycle;
 mod public;
+mod shares;
 mod stalled;
 
 use fabric::{Fabric, exchange};

@@ -1,0 +1,193 @@
+//! What one connection is doing, and whether its client has stalled.
+
+use super::{Held, Resource, lock};
+use selvedge_types::op_id::Patron;
+use std::sync::{Arc, Mutex};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+use tokio::sync::Notify;
+
+/// How long a connection must have moved no byte before it may be closed to make room: if it has
+/// never sent a request, between requests, amid a body in either direction, and while its request runs.
+const UNUSED: Duration = Duration::from_millis(250);
+const IDLE: Duration = Duration::from_secs(1);
+pub const STALLED: Duration = Duration::from_secs(2);
+pub const SILENT: Duration = Duration::from_secs(30);
+/// How long a gateway that is closing waits for a client that makes no progress.
+const CLOSING: Duration = Duration::from_secs(10);
+/// A reader that limits its rate takes megabytes at once, and then rests. It may rest for as long
+/// as they would take at this rate, up to `LONGEST_REST`.
+const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
+const LONGEST_REST: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    Unused,
+    Idle,
+    /// It waits for more of a request's body.
+    Receiving,
+    Answering,
+    /// A reply's body has yet to end.
+    Replying,
+}
+
+pub struct Activity {
+    /// Whose it is: at first its address's, and then its last request's.
+    pub client: Patron,
+    pub stage: Stage,
+    /// When it last moved a byte or changed its stage.
+    pub moved: Instant,
+    /// When a request last advanced at all, however little. The bytes of a head don't count, since
+    /// anyone can send those.
+    pub advanced: Instant,
+    /// When the kernel had the bytes that were last read.
+    pub arrived: Instant,
+    /// Until when its reader may rest.
+    rests_until: Instant,
+    /// Whether its last write found the socket full.
+    pub is_blocked: bool,
+    /// Whether a write waits for the peer's cap.
+    is_capped: bool,
+    /// Whether its last request was taken on, and is for a chunk, a file or a role.
+    pub is_transfer: bool,
+    pub held: Held,
+}
+
+impl Activity {
+    /// Whether its last reply has been written, and no request has come since.
+    pub fn is_idle(&self) -> bool {
+        self.stage == Stage::Idle
+            && self.held[Resource::Replies as usize] == 0
+            && !(self.is_blocked || self.is_capped)
+    }
+
+    /// Whether it holds memory that only its client can release.
+    pub fn holds_up(&self, resource: Resource) -> bool {
+        self.held[resource as usize] > 0
+            && match resource {
+                Resource::Replies | Resource::AnonymousReplies => self.is_blocked,
+                Resource::Uploads => self.stage == Stage::Receiving,
+                Resource::Connections => self.is_blocked || self.stage == Stage::Receiving,
+            }
+    }
+
+    /// How long it must have been quiet before it counts as having no use for `resource`.
+    pub fn timeout(&self, resource: Resource) -> Option<Duration> {
+        match self.stage {
+            _ if self.is_capped => None,
+            Stage::Unused => Some(UNUSED),
+            _ if self.holds_up(resource) => Some(STALLED),
+            _ if self.is_idle() => Some(IDLE),
+            _ => (resource == Resource::Connections).then_some(SILENT),
+        }
+    }
+
+    /// How much of the time from `since` to `now` counts against its client.
+    pub fn quiet(&self, since: Instant, now: Instant) -> Duration {
+        now - if self.is_blocked { since.max(self.rests_until) } else { since }
+    }
+
+    /// Whether its client would keep the gateway from closing. The gateway's own waits end by themselves.
+    pub fn holds_up_closing(&self) -> bool {
+        (self.stage == Stage::Unused || self.is_idle() || self.holds_up(Resource::Connections))
+            && self.quiet(self.advanced, Instant::now()) >= CLOSING
+    }
+
+    /// Notes that its reader has taken so many more bytes.
+    pub fn credit(&mut self, bytes: u64, now: Instant) {
+        let earned = Duration::from_millis(bytes * 1000 / SLOWEST_BYTES_PER_S);
+        self.rests_until = (self.rests_until.max(now) + earned).min(now + LONGEST_REST);
+    }
+}
+
+/// One open connection.
+pub struct Connection {
+    pub(super) number: u64,
+    pub(super) activity: Mutex<Activity>,
+    pub(super) closed: Notify,
+}
+
+/// Keeps a connection from counting as idle. A reply's body holds it.
+pub struct Replying(Arc<Connection>);
+
+impl Drop for Replying {
+    fn drop(&mut self) {
+        self.0.enter(Stage::Idle, Instant::now());
+    }
+}
+
+impl Connection {
+    pub(super) fn new(number: u64, client: Patron) -> Connection {
+        let now = Instant::now();
+        let activity = Mutex::new(Activity {
+            client,
+            stage: Stage::Unused,
+            moved: now,
+            advanced: now,
+            arrived: now,
+            rests_until: now,
+            is_blocked: false,
+            is_capped: false,
+            is_transfer: false,
+            held: Held::default(),
+        });
+        Connection { number, activity, closed: Notify::new() }
+    }
+
+    /// Notes that a request is being answered, for as long as `answer` takes.
+    pub async fn answering<T>(self: &Arc<Self>, answer: impl Future<Output = T>) -> (T, Replying) {
+        lock(&self.activity).stage = Stage::Answering;
+        let reply = answer.await;
+        self.enter(Stage::Replying, Instant::now());
+        (reply, Replying(self.clone()))
+    }
+
+    pub fn client(&self) -> Patron {
+        lock(&self.activity).client
+    }
+
+    /// Notes whether a write waits for the peer's cap.
+    pub fn note_booking<T>(&self, polled: Poll<T>) -> Poll<T> {
+        lock(&self.activity).is_capped = polled.is_pending();
+        polled
+    }
+
+    /// When the bytes that were last read arrived, however much later that was done.
+    pub fn arrived(&self) -> Instant {
+        lock(&self.activity).arrived
+    }
+
+    /// Notes whether the request that is being answered is a transfer.
+    pub fn set_transfer(&self, is_transfer: bool) {
+        lock(&self.activity).is_transfer = is_transfer;
+    }
+
+    /// Notes that the client is waited for during `arrival`, and has made no progress `since`.
+    pub async fn receiving<T>(&self, since: Instant, arrival: impl Future<Output = T>) -> T {
+        self.enter(Stage::Receiving, since);
+        let arrived = arrival.await;
+        self.enter(Stage::Answering, Instant::now());
+        arrived
+    }
+
+    fn enter(&self, stage: Stage, moved: Instant) {
+        let mut activity = lock(&self.activity);
+        (activity.stage, activity.moved, activity.advanced) = (stage, moved, Instant::now());
+    }
+
+    /// Ends when the connection must be closed to make room. No reply is given up for less, since a
+    /// proxy may pause for minutes while its own client catches up.
+    pub async fn displaced(&self) {
+        self.closed.notified().await;
+    }
+
+    pub(super) fn note_write<T>(&self, polled: Poll<T>) -> Poll<T> {
+        let mut activity = lock(&self.activity);
+        if polled.is_ready() || !activity.is_blocked {
+            activity.moved = Instant::now();
+            activity.advanced = activity.moved;
+        }
+        activity.is_blocked = polled.is_pending();
+        polled
+    }
+}
