@@ -2,28 +2,26 @@
 
 use super::channel::{Channel, Taken};
 use super::channels::Channels;
+use super::door::{Door, Entry};
 use super::members::Members;
 use super::pass::{Rebuff, Visit};
 use super::passage::{Passage, Site};
 use super::{Dropped, Header, Hearing};
-use selvedge_types::net::{Access, Lane, SocketAddr};
-use selvedge_types::{ClientId, Cx, Duration, PeerId, RateLimit, Table, Time};
+use selvedge_types::net::{Access, Lane, SocketAddr, subscriber};
+use selvedge_types::{ClientId, Cx, Duration, PeerId, Table, Time};
 use selvedge_view::View;
 
 /// Each takes about 3 KiB.
 pub const MOST_GUESTS: usize = 2048;
-/// A later stamp is refused, since its visit's end would shut out all visits until then.
-const AHEAD_MS: u64 = 60_000;
 /// A NAT lets answers in for at least this long after its client has sent something.
 const NAT_REMEMBERS: Duration = Duration::from_secs(20);
-/// Checks of passes, and rebuffs, each come this far apart once a second's worth have come.
-const SPACING: Duration = Duration::from_millis(1);
-const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 /// One client's visit.
 pub struct Guest {
-    stamp: u64,
+    entry: Entry,
+    /// The subscriber that it began from.
+    source: core::net::IpAddr,
     token: [u8; 32],
     /// As on a link, this is the client's own word, which nobody else can read.
     client: Option<ClientId>,
@@ -56,16 +54,7 @@ pub struct Guests {
     /// By ticket too.
     pub channels: Channels<PeerId>,
     tickets: Table<ClientId, PeerId>,
-    /// Above the stamp of every visit that has ended. None below it may begin, so no key returns.
-    floor: u64,
-    checks: RateLimit,
-    rebuffs: RateLimit,
-}
-
-fn take_turn(limit: &mut RateLimit, now: Time) -> bool {
-    let has_room = limit.debt(now) < BURST;
-    limit.charge(now, SPACING * has_room.into());
-    has_room
+    door: Door,
 }
 
 /// A packet that claims to be a client's.
@@ -95,7 +84,7 @@ impl Guests {
             && cx.rare("guest-evicted")
             && (Visit::read(packet.bytes).is_some() || cx.rng.one_in(4))
         {
-            self.end(ticket);
+            self.end(cx, ticket);
         }
         let is_new = !self.guests.contains_key(&ticket);
         if is_new {
@@ -103,19 +92,19 @@ impl Guests {
         }
         match self.take(cx, members, ticket, packet) {
             Ok(brought) => {
-                self.make_room(ticket);
+                self.make_room(cx, ticket);
                 return Some(brought);
             }
             Err(Dropped::Repeated | Dropped::Piece) => return None,
             // It has taken nothing and sealed nothing, and a forgery must not raise the floor.
             Err(_) if is_new => drop(self.remove(ticket)),
             // A client's word ends no member's process.
-            Err(Dropped::RolledBack) => self.end(ticket),
+            Err(Dropped::RolledBack) => self.end(cx, ticket),
             Err(Dropped::Unsound) => {}
         }
         // A forgery in a guest's name must not cost that guest its visit.
         let is_guests = self.channels.with(ticket, |it| it.address == packet.from) == Some(true);
-        if lane != Lane::Bulk && !is_guests && take_turn(&mut self.rebuffs, cx.now) {
+        if lane != Lane::Bulk && !is_guests && self.door.may_rebuff(cx.now) {
             cx.mark("visit-rebuffed");
             cx.out.datagrams.push(Rebuff { member: me, ticket }.to(packet.from));
         }
@@ -125,14 +114,14 @@ impl Guests {
     fn begin(&mut self, cx: &Cx, view: &View, members: &Members, packet: Packet) -> Option<()> {
         Header::read(packet.bytes).filter(|header| header.lane == Lane::Data)?;
         let visit = Visit::read(packet.bytes)?;
-        let floor = if cx.bug("ended-visit-returns") { 0 } else { self.floor };
-        (floor..=cx.wall_ms + AHEAD_MS).contains(&visit.stamp).then_some(())?;
+        let (entry, source) = (self.door.entry(cx, &visit)?, subscriber(packet.from.ip()));
         members.access(&visit.pass.token)?;
-        take_turn(&mut self.checks, cx.now).then_some(())?;
+        self.door.may_check(cx.now, source).then_some(())?;
         let mut channel = Channel::new(members.host(view, &visit)?, packet.from);
         channel.challenge(members.draw()?).then_some(())?;
         let mut guest = Guest {
-            stamp: visit.stamp,
+            entry,
+            source,
             token: visit.pass.token,
             client: None,
             heard: cx.now,
@@ -156,7 +145,7 @@ impl Guests {
     ) -> Result<Brought, Dropped> {
         let guest = self.guests.get(&ticket).ok_or(Dropped::Unsound)?;
         let Some(access) = members.access(&guest.token) else {
-            self.end(ticket);
+            self.end(cx, ticket);
             return Err(Dropped::Unsound);
         };
         let open = |channel: &mut Channel, guest: &mut Guest| {
@@ -179,19 +168,22 @@ impl Guests {
         self.with(ticket, open).ok_or(Dropped::Unsound)?
     }
 
-    /// Ends the visit that has been silent for longest, if there are too many.
-    fn make_room(&mut self, newest: PeerId) {
+    /// If there are too many visits, ends the most silent one of the address that has most.
+    fn make_room(&mut self, cx: &Cx, newest: PeerId) {
         if self.guests.len() > MOST_GUESTS {
+            let mut shares = Table::<_, usize>::default();
+            self.guests.values().for_each(|it| *shares.entry(it.source).or_default() += 1);
             let others = self.guests.iter().filter(|(ticket, _)| **ticket != newest);
-            let oldest = others.map(|(&ticket, guest)| (guest.heard, guest.stamp, ticket)).min();
-            oldest.into_iter().for_each(|(.., ticket)| self.end(ticket));
+            let rank = |it: &Guest| (core::cmp::Reverse(shares[&it.source]), it.heard, it.entry);
+            let last = others.map(|(&ticket, guest)| (rank(guest), ticket)).min();
+            last.into_iter().for_each(|(_, ticket)| self.end(cx, ticket));
         }
     }
 
     /// Ends a visit's keys for good.
-    fn end(&mut self, ticket: PeerId) {
+    fn end(&mut self, cx: &Cx, ticket: PeerId) {
         if let Some(guest) = self.remove(ticket) {
-            self.floor = self.floor.max(guest.stamp + 1);
+            self.door.on_ended(cx.wall_ms, guest.entry);
         }
     }
 

@@ -24,6 +24,7 @@ extern crate alloc;
 pub mod channel;
 pub mod channels;
 pub mod departures;
+mod door;
 pub mod following;
 pub mod guests;
 mod keys;

@@ -5,7 +5,7 @@ use super::{Arrival, Failed, Links};
 use crate::stream::{self, Stream};
 use crate::wake::Key;
 use crate::wire::{Outbox, Signal};
-use selvedge_types::net::{Endpoint, LinkEvent};
+use selvedge_types::net::{Endpoint, LinkEvent, subscriber};
 use slotmap::Key as _;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -28,7 +28,7 @@ impl Links {
     /// Opens a link to a peer, and routes its frames there.
     pub(super) fn dial(&mut self, to: Endpoint) -> Option<Key> {
         let Endpoint::Peer(address) = to else { return None };
-        if self.links.len() >= self.limits.most_links {
+        if !self.make_room() {
             self.traffic.frames_dropped += 1;
             self.arrivals.push(Arrival::Link { to, event: LinkEvent::Broken });
             return None;
@@ -54,9 +54,10 @@ impl Links {
         for _ in 0..ACCEPTS_PER_ROUND {
             let Some(listening) = &self.listening else { return };
             let Poll::Ready(accepted) = listening.listener.poll_accept(cx) else { return };
-            let stream = match accepted {
-                Ok(_) if self.links.len() >= self.limits.most_links => continue,
-                Ok((socket, _)) => Stream::accepted(socket, listening.config.clone()),
+            let config = listening.config.clone();
+            let (stream, from) = match accepted {
+                Ok(_) if !self.make_room() => continue,
+                Ok((socket, from)) => (Stream::accepted(socket, config), from),
                 Err(error) => {
                     // Out of files, most likely. Trying again at once would spin.
                     tracing::debug!(%error, "can't accept a link");
@@ -68,26 +69,10 @@ impl Links {
                 let key = self.insert(Socket::Open(Box::new(stream)), None);
                 self.set_deadline(key, Some(self.now + self.limits.handshake));
                 self.ready.push(key);
-                self.note_stranger(key);
+                self.links[key].source = Some(subscriber(from.ip()));
             }
         }
         self.ready.push(Key::null());
-    }
-
-    /// Those that have proved nothing get half of the pool. Beyond that, the oldest makes room.
-    fn note_stranger(&mut self, key: Key) {
-        let (links, most) = (&self.links, self.limits.most_links / 2);
-        let is_stranger = |key: &Key| links.get(*key).is_some_and(|link| link.remote.is_none());
-        while self.strangers.pop_front_if(|key| !is_stranger(key)).is_some() {}
-        if self.strangers.len() >= most {
-            self.strangers.retain(is_stranger);
-        }
-        if self.strangers.len() >= most
-            && let Some(oldest) = self.strangers.pop_front()
-        {
-            self.remove(oldest);
-        }
-        self.strangers.push_back(key);
     }
 
     fn insert(&mut self, socket: Socket, to: Option<Endpoint>) -> Key {

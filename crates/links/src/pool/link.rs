@@ -52,6 +52,8 @@ pub struct Link {
     /// Known from the start if this end dialled, and otherwise from the hello.
     pub endpoint: Option<Endpoint>,
     pub dialled: bool,
+    /// The subscriber that it was accepted from.
+    pub source: Option<std::net::IpAddr>,
     /// Whether this end's dial got through.
     pub has_connected: bool,
     /// When it was opened, on the pool's count of happenings.
@@ -102,6 +104,11 @@ impl Link {
         matches!(self.endpoint, Some(Endpoint::Client(_)))
     }
 
+    /// Whether no frame is under way in either direction.
+    pub fn is_at_rest(&self) -> bool {
+        self.outbox.bytes() == 0 && self.unfinished.bytes == 0
+    }
+
     /// Whether its other end is known to be at another site than `own`.
     pub fn leaves(&self, own: &Option<SmolStr>) -> bool {
         let site = self.remote.as_ref().and_then(|remote| remote.site.as_ref());
@@ -123,6 +130,7 @@ impl Link {
             unfinished: Unfinished { bytes: 0, changed: now },
             endpoint: to,
             dialled: to.is_some(),
+            source: None,
             has_connected: false,
             opened,
             remote: None,

@@ -7,6 +7,7 @@ mod lifecycle;
 mod link;
 mod loss;
 mod quirks;
+mod room;
 mod transfer;
 mod upgrade;
 
@@ -26,7 +27,6 @@ use selvedge_types::net::{
 use selvedge_types::{AddressCheck, ClientId, History, SmolStr, Table};
 use slotmap::{Key as _, SlotMap};
 use std::collections::BTreeSet;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Context;
 use std::time::{Duration, Instant};
@@ -55,7 +55,7 @@ pub enum Arrival {
 pub struct Limits {
     /// Beyond this many links, those that have been quiet for longest are closed.
     pub links: usize,
-    /// Beyond this many, no link is opened or accepted.
+    /// Beyond this many, a new link displaces a client's or a stranger's, or is not made.
     pub most_links: usize,
     /// A link that has been quiet for this long is closed.
     pub idle: Duration,
@@ -185,8 +185,6 @@ pub struct Links {
     woken: ReadyList,
     /// Links to poll in the next round, whether or not they are woken. The null key is the listener.
     ready: Vec<Key>,
-    /// Accepted links that may have yet to say who they are, oldest first.
-    strangers: VecDeque<Key>,
     dirty: Vec<Key>,
     arrivals: Vec<Arrival>,
     /// Orders openings and hellos.
@@ -264,7 +262,6 @@ impl Links {
     ) -> Links {
         let now = Instant::now();
         Links {
-            strangers: VecDeque::new(),
             hello: Hello { instance: crate::random(), site, who, rules: KNOWN_RULES },
             config,
             listening,

@@ -127,6 +127,9 @@ impl Links {
                     link.allowance = Some(Allowance::new(window, stream.round_trip, packet, 0.0));
                     link.loss.on_segments(segments);
                     self.greet(key, &stream.tls, hello);
+                    if self.links[key].is_client() && !self.make_room_for_client(key) {
+                        return Err(ErrorKind::ConnectionAborted.into());
+                    }
                     let link = &mut self.links[key];
                     // Keeping a NAT from forgetting the link is left to the dialler.
                     if !link.dialled && link.remote.is_some() {

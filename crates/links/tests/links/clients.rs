@@ -159,3 +159,26 @@ async fn another_release_is_told_why_it_gets_no_link() {
         assert!(cause.contains(&format!("the client runs {age} release")), "{cause}");
     }
 }
+
+#[tokio::test]
+async fn clients_keep_neither_a_member_nor_an_operator_out() {
+    let authority = Authority::generate().unwrap();
+    let mut peer =
+        End::at(&authority.issue("a").unwrap(), any_port(), Limits::default().within(16));
+    let mut clients = [(); 12].map(|()| End::client(&authority.client(Access::Read)));
+    for (number, client) in (0..).zip(&mut clients) {
+        client.send(peer.address, number, 0);
+        let is_settled = |peer: &End, client: &End| {
+            peer.numbers().contains(&number) || client.saw(LinkEvent::Broken)
+        };
+        until(&mut peer, client, is_settled).await;
+    }
+    let mut others = vec![End::client(&authority.client(Access::Admin))];
+    others.extend((0..8).map(|it| End::peer(&authority, &format!("member-{it}"))));
+    for (number, other) in (100..).zip(&mut others) {
+        let (from, to) = if number % 2 == 0 { (other, &mut peer) } else { (&mut peer, other) };
+        from.send(to.address, number, 0);
+        until(from, to, |_, to| to.numbers().contains(&number)).await;
+        assert!(peer.open() <= 8);
+    }
+}

@@ -153,6 +153,27 @@ fn an_evicted_visit_never_returns_and_its_client_makes_another() {
 }
 
 #[test]
+fn one_clients_endless_visits_neither_end_anothers_nor_keep_one_out() {
+    let mut mesh = open();
+    let takes = |mesh: &mut Mesh, host: u8, packet: Bytes| {
+        let from = ([192, 0, 2, host], 1).into();
+        !at_host(mesh, |it, cx| it.on_datagram(cx, from, &packet, cx.now).unwrap_or_default())
+            .0
+            .is_empty()
+    };
+    let mut quiet = visit(&mesh, 1 << 20, 0, PASS);
+    assert!(takes(&mut mesh, 1, ask(&mut quiet, Flags::default())));
+    for serial in 0..4 * MOST_GUESTS as u32 {
+        mesh.net.advance(Duration::from_micros(400));
+        let (is_other, now) = (serial % 101 == 0, at_host(&mut mesh, |_, cx| cx.wall_ms).0);
+        let (host, stamp) = if is_other { (2, now) } else { (3, now + 59_000) };
+        let packet = ask(&mut visit(&mesh, serial, stamp, PASS), Flags::default());
+        assert!(takes(&mut mesh, host, packet) || !is_other, "visit {serial} was kept out");
+    }
+    assert!(takes(&mut mesh, 1, ask(&mut quiet, Flags::default())), "a quiet visit was ended");
+}
+
+#[test]
 fn an_address_gets_no_more_than_came_from_it_until_it_has_shown_that_it_receives() {
     const OWN: usize = 50;
     const VICTIM: usize = 51;
