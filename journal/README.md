@@ -434,6 +434,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Quotas were wrong in both directions](quotas-were-guessed.md)
 - [The catalog believed any commit](commit-was-believed.md)
 - [A commit acted long after its publisher had gone](commit-outlasted-its-publisher.md)
+- [An upload that a proxy had held was published](held-upload-was-published.md)
 - [The fetch of one file did not resume](one-file-did-not-resume.md)
 - [wget copied part of a version, and links gave other files](wget-copied-part-of-a-version.md)
 

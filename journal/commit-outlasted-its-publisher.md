@@ -14,4 +14,6 @@
 
 **Tests.** `a_commit_whose_audit_outlasts_its_publisher_does_nothing` and `a_publisher_that_waits_through_a_long_audit_needs_no_second_one`.
 
+The fix moves the schedule, so that scenario ran with the seeds 1 to 40 too: four failed before, and none after.
+
 **Cost.** An open draft keeps up to 4 KB more in its catalog.

@@ -40,6 +40,6 @@ A role's own changes to pins and datasets need no date, since a role never gives
 **Cost.** One `getsockopt` for each read of a client's socket. One more round trip for each change to a dataset and each `$` method, and one or two more in Python.
 Python uploads a tree again if another change gets ahead of it, and raises `UnknownOutcomeError` if that follows a try with no answer.
 
-**What is left.** Python's publication, held before the gateway, still acts if nothing has changed the dataset. Plain HTTP with no stamp or revision is not protected from a wait before its arrival.
+**What is left.** Python's publication, held before the gateway, still acted [until it had two steps](held-upload-was-published.md). Plain HTTP with no stamp or revision is not protected from a wait before its arrival.
 
 **Tests.** `crates/gateway/tests/http/late.rs`, `checks/users/test_python_late.py`, `a_change_that_waited_acts_only_if_nothing_has_changed_and_its_time_is_not_up`, and `so_does_the_deletion_of_a_role`.

@@ -5,13 +5,11 @@ import os
 import random
 import subprocess
 import tarfile
-import threading
-from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
 import urllib3
-from selvedge_client import Client, RequestError, UnknownOutcomeError
+from selvedge_client import Client, RequestError
 
 from .conftest import PROGRAM, Fabric
 
@@ -103,27 +101,3 @@ def test_a_bad_tree_publishes_nothing(fabric: Fabric, tree: Path) -> None:
         assert answer.status == 400 and cause in answer.json()["cause"], answer.data
     assert post(fabric, archive("a"), "wrong").status == 401
     assert list(datasets.list()) == []
-
-
-class Mute(BaseHTTPRequestHandler):
-    """Takes a whole archive, and closes with no answer."""
-
-    protocol_version = "HTTP/1.1"
-
-    def do_GET(self) -> None:
-        body = b'{"name": "obs", "revision": 0}'
-        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
-
-    def do_POST(self) -> None:
-        self.close_connection = True
-        while self.rfile.readline() not in (b"0\r\n", b""):
-            pass
-
-
-def test_an_archive_is_sent_again_only_if_it_was_certainly_not_published(fabric: Fabric) -> None:
-    with HTTPServer(("127.0.0.1", 0), Mute) as mute:
-        threading.Thread(target=mute.handle_request).start()
-        peers = [f"http://127.0.0.1:{mute.server_port}", fabric.url(0)]
-        with pytest.raises(UnknownOutcomeError):
-            Client(peers, fabric.token).datasets.publish("obs", {"a": b"1"})
-    assert Client(peers, fabric.token).datasets.publish("obs", {"a": b"1"}) == 1

@@ -13,13 +13,12 @@ from selvedge_client import Client, UnknownOutcomeError
 
 from .conftest import Fabric
 
-Held = list[Callable[[], urllib3.BaseHTTPResponse]]
+Send = Callable[[], urllib3.BaseHTTPResponse]
 
 
 @contextmanager
-def holding_proxy(fabric: Fabric) -> Iterator[tuple[Client, Held]]:
-    """A client of a proxy that passes reads on, and keeps each change with no answer."""
-    held: Held = []
+def proxy(fabric: Fabric, keeps: Callable[[str, Send], bool]) -> Iterator[str]:
+    """The address of a proxy that gives no answer to each change that it `keeps`."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
@@ -31,19 +30,34 @@ def holding_proxy(fabric: Fabric) -> Iterator[tuple[Client, Held]]:
             send = partial(
                 urllib3.request, self.command, url, body=body, headers=headers, retries=False
             )
-            if self.command == "GET":
-                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + send().data)
-            else:
-                held.append(send)
+            if self.command == "GET" or not keeps(self.path, send):
+                answer = send()
+                self.wfile.write(b"HTTP/1.0 %d \r\n\r\n%s" % (answer.status, answer.data))
 
         do_POST = do_PUT = do_PATCH = do_DELETE = do_GET
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         try:
-            yield Client([f"http://127.0.0.1:{server.server_port}"], fabric.token, patience=0), held
+            yield f"http://127.0.0.1:{server.server_port}"
         finally:
             server.shutdown()
+
+
+@contextmanager
+def holding_proxy(
+    fabric: Fabric, *, holds_drafts: bool = False
+) -> Iterator[tuple[Client, list[Send]]]:
+    """A client whose changes are held back."""
+    held: list[Send] = []
+
+    def keeps(path: str, send: Send) -> bool:
+        if is_held := holds_drafts or "/draft" not in path:
+            held.append(send)
+        return is_held
+
+    with proxy(fabric, keeps) as address:
+        yield Client([address], fabric.token, patience=0), held
 
 
 def give_up(*changes: Callable[[], object]) -> None:
@@ -84,10 +98,34 @@ def test_a_change_that_was_given_up_ends_with_its_time(fabric: Fabric) -> None:
     assert direct.call("list/x", "read").value["values"] == [1]
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
-def test_known_issue_a_publication_that_was_given_up_ends_with_its_time(fabric: Fabric) -> None:
-    with holding_proxy(fabric) as (client, held):
-        give_up(lambda: client.datasets.publish("obs", {"day": b"Monday"}))
+def test_a_publication_that_was_given_up_ends_with_its_time(fabric: Fabric) -> None:
+    late: list[Send] = []
+    for holds_drafts in [True, False]:
+        with holding_proxy(fabric, holds_drafts=holds_drafts) as (client, held):
+            give_up(partial(client.datasets.publish, "obs", {"day": b"Monday"}))
+        late += held
     time.sleep(10.5)
-    if held[0]().status == 201:
-        pytest.fail("it was published, since nothing else had changed the dataset")
+    assert [send().status for send in late] == [200, 503]
+    assert list(Client.local(fabric.folder).datasets.list()) == []
+
+
+@pytest.mark.parametrize("step", ["/draft", "/commit"])
+def test_a_publication_whose_answer_is_lost_makes_one_version(fabric: Fabric, step: str) -> None:
+    with proxy(fabric, lambda path, send: step in path and send().status < 300) as address:
+        datasets = Client([address, fabric.url(0)], fabric.token).datasets
+        assert datasets.publish("obs", {"a": b"1"}) == 1
+    assert len(list(datasets.versions("obs"))) == 1
+
+
+def test_a_publication_that_is_overtaken_sends_its_tree_once(fabric: Fabric) -> None:
+    steps: list[str] = []
+
+    def overtake(path: str, _: Send) -> bool:
+        steps.append(path.removeprefix("/v1/datasets/obs/"))
+        if path.endswith("revision=0"):
+            Client.local(fabric.folder).datasets.publish("obs", {"a": b"2"}, keep=1)
+        return False
+
+    with proxy(fabric, overtake) as address:
+        assert Client([address], fabric.token).datasets.publish("obs", {"a": b"1"}, keep=1) == 2
+    assert steps == ["draft?keep=1", "commit?revision=0", "commit?revision=1"]

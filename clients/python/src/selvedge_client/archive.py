@@ -27,8 +27,6 @@ class Archive:
     def __init__(self, tree: Tree) -> None:
         self._tree = tree
         self.files = self.size = 0
-        # A gateway publishes nothing until it has the end.
-        self.has_ended = False
 
     def __len__(self) -> int:
         """Its size is not known, so its answer is waited for as that to a large body is."""
@@ -36,7 +34,6 @@ class Archive:
 
     def __iter__(self) -> Iterator[bytes]:
         self.files = self.size = 0
-        self.has_ended = False
         tree, block = self._tree, bytearray()
         try:
             for piece in self._given(tree) if isinstance(tree, Mapping) else self._folder(tree, ""):
@@ -46,7 +43,6 @@ class Archive:
                     block.clear()
         except OSError as error:
             raise UnreadableError(error) from error
-        self.has_ended = True
         yield bytes(block) + bytes(2 * tarfile.BLOCKSIZE)
 
     def _given(self, files: Mapping[str, bytes]) -> Iterator[bytes]:

@@ -1,5 +1,6 @@
 """Datasets. The gateway cuts and reads their trees, so this knows only paths and bytes."""
 
+import json
 import os
 import tempfile
 from collections import deque
@@ -65,20 +66,25 @@ class Datasets:
         """Makes a folder, or a mapping of paths to bytes, the next version. Gives its number."""
         archive = Archive(tree)
         try:
-            answer = self._change(
-                name,
-                lambda revision: self._transport.request(
-                    "POST",
-                    _changing(name, keep=keep, public=public, quota=quota, revision=revision),
-                    lambda it: answers.fields(
-                        it, "version", name=name, files=archive.files, bytes=archive.size
-                    ),
-                    archive,
-                    is_harmless=lambda: not archive.has_ended,
-                ),
+            draft = self._transport.request(
+                "POST",
+                _changing(name, "/draft", keep=keep, public=public, quota=quota),
+                lambda it: answers.fields(it, "commit", files=archive.files, bytes=archive.size),
+                archive,
             )
         except UnreadableError as local:
             raise local.error from None
+        answer = self._change(
+            name,
+            lambda revision: self._transport.request(
+                "POST",
+                _changing(name, "/commit", revision=revision),
+                lambda it: answers.fields(it, "version", name=name),
+                json.dumps(draft).encode(),
+                is_stamped=True,
+                is_commit=True,
+            ),
+        )
         return int(answer["version"])
 
     def retire(self, name: str, version: int) -> None:
@@ -233,6 +239,6 @@ def _ahead(work: Callable[[T], R], items: Iterable[T], most: int) -> Iterator[R]
             yield ahead.popleft().result()
 
 
-def _changing(name: str, **options: int | None) -> str:
+def _changing(name: str, step: str = "", /, **options: int | None) -> str:
     given = {key: str(value).lower() for key, value in options.items() if value is not None}
-    return f"/v1/datasets/{segment(name)}?{urlencode(given)}"
+    return f"/v1/datasets/{segment(name)}{step}?{urlencode(given)}"

@@ -102,28 +102,28 @@ class Transport:
         *,
         key: str | None = None,
         headers: Mapping[str, str] | None = None,
-        is_harmless: Callable[[], bool] = lambda: True,
         is_stamped: bool = False,
+        is_commit: bool = False,
     ) -> T:
         """Gives what `read` makes of a success.
 
         An answer that `read` finds wrong sends it on, until every peer has given one.
-        After a try that may have run, `is_harmless` says whether another may follow.
         If it `is_stamped`, a try that is held up on its way is refused.
+        A commit may take as long as a large body, and no refusal speaks for its earlier tries.
         """
         headers = {**self._authorization, "Accept": "application/json", **(headers or {})}
         if key is not None:
             headers |= {"Idempotency-Key": header_of(key), "Content-Type": "application/json"}
         if body and isinstance(body, bytes):
             headers["Content-Length"] = str(len(body))
-        on_its_way = min(len(body), BUFFERED_BYTES) / SLOWEST_BYTES_PER_S
+        buffered = BUFFERED_BYTES if is_commit else min(len(body), BUFFERED_BYTES)
+        on_its_way = buffered / SLOWEST_BYTES_PER_S
         timeout = urllib3.Timeout(connect=self._timeout, read=self._timeout + on_its_way)
         turn, pause, may_have_run = self._current, FIRST_PAUSE, False
         deadline, not_before = None, [0.0] * len(self._peers)
         wrong: dict[str, str] = {}
         while True:
             peer = self._peers[turn % len(self._peers)]
-            is_in_doubt = True
             try:
                 send = partial(
                     self._pool.request, headers=self._authorization, timeout=timeout, redirect=False
@@ -138,14 +138,15 @@ class Transport:
                 cause = f"{peer}: {error}"
                 if not _is_transient(error):
                     # An earlier try may be the very change that has made this one outdated.
-                    is_partial = error.status == HTTPStatus.PRECONDITION_FAILED or (
-                        key and not _speaks_for_the_key(response, error)
+                    is_partial = (
+                        is_commit
+                        or error.status == HTTPStatus.PRECONDITION_FAILED
+                        or (key and not _speaks_for_the_key(response, error))
                     )
                     if (error.code == FOREIGN and method != "GET") or (may_have_run and is_partial):
                         raise UnknownOutcomeError(cause, key) from error
                     raise error
-                is_in_doubt = error.code != "refused"
-                may_have_run |= is_in_doubt
+                may_have_run |= error.code != "refused"
                 if "Selvedge-Needs-Operator" in response.headers and not may_have_run:
                     raise RefusedError(cause)
                 not_before[turn % len(self._peers)] = time.monotonic() + _retry_after(response)
@@ -154,10 +155,7 @@ class Transport:
                 may_have_run = True
             except HTTPError as broken:
                 cause = f"{peer}: {broken}"
-                is_in_doubt = not _was_never_sent(broken)
-                may_have_run |= is_in_doubt
-            if is_in_doubt and not is_harmless():
-                raise UnknownOutcomeError(cause, key)
+                may_have_run |= not _was_never_sent(broken)
 
             # Patience runs from the first failure, or a long upload would get no second try.
             now = time.monotonic()

@@ -11,7 +11,7 @@ use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
 use core::future::ready;
 use core::pin::pin;
 use futures_util::future::{Either, select, try_join_all};
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, TryFutureExt, TryStreamExt};
 use selvedge_role::Call;
 use selvedge_types::file::overlap;
 use selvedge_types::operation::{Failure, Operation, RoleError};
@@ -110,7 +110,7 @@ impl<F: Fabric> Datasets<F> {
         let draft: Draft =
             Call::decode_outcome(self.0.execute(Operation::Call { invocation, key }).await)?;
         let Some(version) = self.0.call(Catalog::of(name).made_from(draft.clone())).await? else {
-            return self.fill(draft, source, options).await;
+            return self.commit(self.fill(draft, source, options).await?).await;
         };
         let is_root = |built| ready(matches!(built, Built::Root(root) if root == version.root));
         let is_same = source.build().try_any(is_root).await?;
@@ -127,8 +127,26 @@ impl<S: Store> Datasets<S> {
         source: impl Source,
         options: Options,
     ) -> Result<Version> {
+        self.commit(self.prepare(name, source, options).await?).await
+    }
+
+    /// The first half of [`publish`](Datasets::publish): stores the tree, and changes no dataset.
+    pub async fn prepare(
+        &self,
+        name: &str,
+        source: impl Source,
+        options: Options,
+    ) -> Result<Commit> {
         let draft = self.0.call(options.begin(name)?).await?;
         self.fill(draft, source, options).await
+    }
+
+    /// The second half. A repeat gives the same version.
+    pub async fn commit(&self, commit: Commit) -> Result<Version> {
+        match self.send_commit(&commit).await {
+            Err(error) => Err(self.give_up(&commit.draft, commit.added, error).await),
+            made => made,
+        }
     }
 
     async fn fill(
@@ -136,8 +154,8 @@ impl<S: Store> Datasets<S> {
         mut draft: Draft,
         source: impl Source,
         options: Options,
-    ) -> Result<Version> {
-        let (name, Options { keep, settings }) = (&*draft.name.clone(), options);
+    ) -> Result<Commit> {
+        let Options { keep, settings } = options;
         draft.quota = settings.quota.unwrap_or(draft.quota);
         let mut added = 0;
         let stored = {
@@ -146,38 +164,40 @@ impl<S: Store> Datasets<S> {
                 Either::Left((ended, _)) | Either::Right((ended, _)) => ended,
             }
         };
-        let (id, pin) = (draft.id, draft.pin);
-        let error = match stored {
+        match stored {
             Ok((root, oldest_change)) => {
-                let commit =
-                    Commit { draft, root, added, keep, settings, basis: None, oldest_change };
-                match self.commit(commit).await {
-                    Ok(version) => return Ok(version),
-                    Err(error) => error,
-                }
+                Ok(Commit { draft, root, added, keep, settings, basis: None, oldest_change })
             }
-            Err(error) => error,
-        };
+            Err(error) => Err(self.give_up(&draft, added, error).await),
+        }
+    }
+
+    /// Ends a draft that has met `error`, and gives what its publisher is to be told.
+    async fn give_up(&self, draft: &Draft, added: u64, error: Error) -> Error {
+        let (name, id, pin) = (&*draft.name, draft.id, draft.pin);
         let catalog = Catalog::of(name);
+        let abandon = |unwanted| self.0.call(catalog.abandon(name.into(), id, unwanted));
+        let refused =
+            |cause| Failure::Refused { cause, retry_after: Duration::from_secs(1) }.into();
         match &error {
             Error::Fabric(Failure::Gone(cause)) => {
-                self.0.call(catalog.abandon(name.into(), id, 0)).await?;
-                self.0.call(catalog.replace_pin(pin)).await?;
-                let cause = format!("{cause}, so nothing was published; publish it again");
-                return Err(Failure::Refused { cause, retry_after: Duration::from_secs(1) }.into());
+                let replaced =
+                    abandon(0).and_then(|()| self.0.call(catalog.replace_pin(pin))).await;
+                return replaced.err().unwrap_or_else(|| refused(format!("{cause}{TRY_AGAIN}")));
             }
             // The lease ends by itself, and another call would only make the caller wait.
             Error::Fabric(Failure::Unknown(_)) => {}
+            // Its sender may commit it again, from the newest revision.
+            _ if error.is_outdated() => {}
             Error::Role(RoleError::Rejected(cause)) if cause.ends_with(TRY_AGAIN) => {
-                drop(self.0.call(catalog.abandon(name.into(), id, 0)).await);
-                let (cause, retry_after) = (cause.clone(), Duration::from_secs(1));
-                return Err(Failure::Refused { cause, retry_after }.into());
+                drop(abandon(0).await);
+                return refused(cause.clone());
             }
             // What the catalog has refused is of no use to another try.
-            Error::Role(_) => drop(self.0.call(catalog.abandon(name.into(), id, added)).await),
-            _ => drop(self.0.call(catalog.abandon(name.into(), id, 0)).await),
+            Error::Role(_) => drop(abandon(added).await),
+            _ => drop(abandon(0).await),
         }
-        Err(error)
+        error
     }
 
     /// Gives the root, and [`Commit::oldest_change`].
@@ -262,7 +282,7 @@ impl<S: Store> Datasets<S> {
         }
     }
 
-    async fn commit(&self, commit: Commit) -> Result<Version> {
+    async fn send_commit(&self, commit: &Commit) -> Result<Version> {
         let (catalog, mut doubt) = (Catalog::of(&commit.draft.name), None);
         for left in (0..COMMITS).rev() {
             let send = |basis| self.0.call(catalog.commit(Commit { basis, ..commit.clone() }));

@@ -171,18 +171,22 @@ async fn route(
             is("dataset_change", "PATCH")?;
             Box::pin(publishing::set(gateway, granted, given, head, &decode(name)?)).await
         }
-        ["v1", "datasets", name] => {
-            is("dataset_publish", "POST").map_err(|_| Error::wrong_method("GET, POST, PATCH"))?;
+        ["v1", "datasets", name] | ["v1", "datasets", name, "draft"] => {
+            let (name, is_draft) = (&decode(name)?, segments.len() > 3);
+            let allowed = if is_draft { "POST" } else { "GET, POST, PATCH" };
+            is("dataset_publish", "POST").map_err(|_| Error::wrong_method(allowed))?;
             gateway.begin_transfer(on)?;
             Box::pin(unless_paused(publishing::publish(
-                gateway,
-                granted,
-                given,
-                head,
-                &decode(name)?,
-                body,
+                gateway, granted, given, head, name, is_draft, body,
             )))
             .await
+        }
+        ["v1", "datasets", name, "commit"] => {
+            is("dataset_publish", "POST")?;
+            gateway.begin_transfer(on)?;
+            let name = &decode(name)?;
+            Box::pin(unless_paused(publishing::commit(gateway, granted, given, head, name, body)))
+                .await
         }
         ["v1", "datasets", name, version] => {
             is("dataset_change", "DELETE")?;

@@ -3,13 +3,15 @@
 use super::{Answer, consent, datasets, given::Given, roles};
 use crate::auth::Granted;
 use crate::error::Error;
+use crate::reply::Reply;
 use crate::upload::Upload;
 use crate::{Gateway, archive, reply};
 use futures_util::{Stream, TryStreamExt, stream};
 use hyper::{StatusCode, http::request::Parts};
-use selvedge_dataset::{Built, Chunk, Described, Options, Settings, Sink, Source, Store};
+use selvedge_dataset::catalog::Commit;
+use selvedge_dataset::{Built, Chunk, Described, Options, Settings, Sink, Source, Store, Version};
 use selvedge_types::{Bytes, Duration, net::Access};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{io, pin::pin};
 use tokio::sync::mpsc;
@@ -18,6 +20,9 @@ const BLOCK_BYTES: usize = 256 << 10;
 
 /// About what a publication holds: its chunks under way, and the names that wait to be sorted.
 const HELD_BYTES: usize = 15 << 20;
+
+/// The most that the body of a commit may have.
+const COMMIT_BYTES: usize = 16 << 10;
 
 type Step = selvedge_dataset::Result<Built>;
 
@@ -70,12 +75,15 @@ impl Source for Archive {
     }
 }
 
+/// With `is_draft` it only stores the tree. An upload may take any time, in a proxy too, but
+/// the [`commit`] that follows is short, and so can be dated.
 pub async fn publish(
     gateway: &Gateway,
     granted: Granted,
     given: Given,
     head: &Parts,
     name: &str,
+    is_draft: bool,
     mut body: Upload,
 ) -> Answer {
     granted.require(Access::Write)?;
@@ -85,6 +93,8 @@ pub async fn publish(
     // Its sender has waited through this revision, however long the last chunks take.
     if revision.is_none() {
         datasets.0.basis(name).await?;
+    } else if is_draft {
+        return Err(Error::invalid("a draft takes no revision; give it to its commit"));
     }
     let ((feed, blocks), (cut, chunks)) = (mpsc::channel(2), mpsc::channel(8));
     let alarm = cut.clone();
@@ -114,21 +124,64 @@ pub async fn publish(
         std::future::pending().await
     };
     let publication = async {
+        let archive = Archive(chunks);
         match key {
-            Some(key) => datasets.publish_once(name, Archive(chunks), options, key).await,
-            None => datasets.publish(name, Archive(chunks), options).await,
+            _ if is_draft => datasets.prepare(name, archive, options).await.map(prepared),
+            Some(key) => {
+                datasets.publish_once(name, archive, options, key).await.map(created(name))
+            }
+            None => datasets.publish(name, archive, options).await.map(created(name)),
         }
     };
     let published = tokio::select! {
         published = publication => published,
         never = feeding => never,
     };
-    let version = published.map_err(|error| fault.unwrap_or_else(|| error.into()))?;
-    let mut report = json!(Described(&version));
-    report["name"] = name.into();
-    let mut reply = reply::json(&report);
-    *reply.status_mut() = StatusCode::CREATED;
-    Ok(reply)
+    published.map_err(|error| fault.unwrap_or_else(|| error.into()))
+}
+
+pub async fn commit(
+    gateway: &Gateway,
+    granted: Granted,
+    given: Given,
+    head: &Parts,
+    name: &str,
+    mut body: Upload,
+) -> Answer {
+    granted.require(Access::Write)?;
+    let (Options { keep: None, settings: Settings { is_public: None, quota: None } }, revision) =
+        options(head)?
+    else {
+        return Err(Error::invalid("a commit takes only a revision; give the rest to its draft"));
+    };
+    let prepared = serde_json::from_slice(&body.read("a commit", COMMIT_BYTES).await?);
+    let prepared = prepared.ok().filter(|it: &Prepared| it.commit.draft.name == name);
+    let no_draft = || Error::invalid(format!("the body is not the answer to a draft of {name}"));
+    let commit = prepared.ok_or_else(no_draft)?.commit;
+    Ok(consent::of(gateway, given, revision).await?.commit(commit).await.map(created(name))?)
+}
+
+/// The answer to a draft, and the body of its commit.
+#[derive(Serialize, Deserialize)]
+struct Prepared {
+    files: u64,
+    bytes: u64,
+    commit: Commit,
+}
+
+fn prepared(commit: Commit) -> Reply {
+    let totals = commit.root.totals;
+    reply::json(&Prepared { files: totals.files, bytes: totals.bytes, commit })
+}
+
+fn created(name: &str) -> impl Fn(Version) -> Reply {
+    move |version| {
+        let mut report = json!(Described(&version));
+        report["name"] = name.into();
+        let mut reply = reply::json(&report);
+        *reply.status_mut() = StatusCode::CREATED;
+        reply
+    }
 }
 
 pub async fn revision(gateway: &Gateway, name: &str) -> Answer {
