@@ -2,6 +2,7 @@
 
 use crate::durable;
 use anyhow::{Context, Result, bail, ensure};
+use selvedge_peer::holds_votes;
 use selvedge_types::{Bytes, FabricId};
 use selvedge_view::{RULES, View};
 use std::fs::{self, DirBuilder, File, Metadata, TryLockError};
@@ -80,6 +81,16 @@ impl DataFolder {
             *held = new;
         }
         if is_locked && is_labelled { Ok(()) } else { claim(&self.path, self.fabric, &self.name) }
+    }
+
+    /// Whether all its files of votes have been read since they were written, as by a copy. Ask before
+    /// the core reads them. A snapshot leaves no such trace, nor does a volume with `noatime`.
+    pub fn may_be_copied(&self) -> bool {
+        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let votes = entries.filter(|it| it.file_name().to_str().is_some_and(holds_votes));
+        let files = votes.filter_map(|it| it.metadata().ok()).filter(|it| it.len() > 0);
+        let was_read = |it: Metadata| (it.atime(), it.atime_nsec()) > (it.mtime(), it.mtime_nsec());
+        files.map(was_read).min().unwrap_or(false)
     }
 
     /// Where it is.

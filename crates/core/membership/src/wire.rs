@@ -6,7 +6,7 @@ use crate::requests::DatedRequest;
 use alloc::{string::String, vec::Vec};
 use selvedge_types::dating::Stamp;
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
-use selvedge_types::{Bytes, Cx, FabricId, Incarnation, PeerId, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, FabricId, Incarnation, PeerId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// Names one call.
@@ -83,6 +83,20 @@ pub enum MembershipMessage {
     MayForget(bool),
     /// From a peer that is about to be removed, to the proposer: a client still needs it.
     StillServing,
+    /// Between a peer that has moved and a process at its old address.
+    Twin(TwinMessage),
+}
+
+/// What two processes of one name say to each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum TwinMessage {
+    /// Asks whether a process of this name is there.
+    Knock(SmolStr),
+    /// This one is.
+    Here { incarnation: Incarnation, was_admitted: bool, uptime: Duration },
+    /// It must exit, unless it has been admitted since it answered.
+    GiveWay { incarnation: Incarnation, was_admitted: bool },
 }
 
 /// The body of [`MembershipMessage::Taken`].

@@ -135,7 +135,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
-    let restored = Mark::find(folder.path())?;
+    let (restored, may_be_copied) = (Mark::find(folder.path())?, folder.may_be_copied());
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
     if settings.spinning_disk {
         disk.spin();
@@ -196,6 +196,9 @@ pub fn start(settings: Settings) -> Result<Running> {
     };
     if let Some(stage) = host.restored.as_ref().and_then(Mark::stage) {
         host.handle(Input::Restored { stage, mark });
+    }
+    if may_be_copied {
+        host.handle(Input::MayBeCopied);
     }
     host.read_faults()?;
     for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {

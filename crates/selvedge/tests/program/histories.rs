@@ -49,10 +49,29 @@ fn a_vacated_folder_starts_no_peer_and_its_copy_does() {
 }
 
 #[test]
+fn the_folders_that_a_whole_fabric_has_left_behind_unvacated_exit_before_they_decide_anything() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    (0..3).for_each(|peer| fabric.stop(peer));
+    // The test's own volume may have `noatime`.
+    (0..3).for_each(|peer| shell(&fabric, peer, "cp -a $1 $1.new; sleep 0.1; touch -a $1/*"));
+    let old = [0, 1, 2].map(|peer| command_of(&fabric, peer));
+    fabric
+        .reword(|text| text.replace("127.0.0.1:", "127.77.1.1:").replace("/data\"", "/data.new\""));
+    start(&mut fabric, 0..3);
+    for log in fabric.run_to_their_ends(old) {
+        assert!(log.contains("has moved away") && log.contains("must not run again"), "{log}");
+    }
+    await_ready(&fabric, 0..3);
+}
+
+#[test]
 fn a_rehearsed_restore_leaves_the_real_boot_records_valid() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     (0..3).for_each(|peer| fabric.stop(peer));
-    (0..3).for_each(|peer| shell(&fabric, peer, &format!("{BACK_UP}; {RESTORE}")));
+    (0..3).for_each(|peer| shell(&fabric, peer, BACK_UP));
+    start(&mut fabric, 0..3);
+    (0..3).for_each(|peer| fabric.stop(peer));
+    (0..3).for_each(|peer| shell(&fabric, peer, RESTORE));
     // The second start has no mark.
     for _ in 0..2 {
         start(&mut fabric, 0..3);

@@ -193,6 +193,22 @@ impl Fabric {
         Client::connect(Options::new(credentials, vec![seed])).await.unwrap()
     }
 
+    /// Changes the text of what it knows of the peers, such as their addresses and commands.
+    pub fn reword(&mut self, change: impl FnOnce(String) -> String) {
+        self.manifest = change(self.manifest.to_string()).parse().unwrap();
+    }
+
+    /// Runs processes that must all end by themselves, and gives their logs.
+    pub fn run_to_their_ends<const N: usize>(&mut self, commands: [Command; N]) -> Vec<String> {
+        let first = self.children.len();
+        self.children.extend(commands.map(|mut it| it.stderr(Stdio::piped()).spawn().unwrap()));
+        eventually("their end", || {
+            self.children[first..].iter_mut().all(|child| child.try_wait().unwrap().is_some())
+        });
+        let log = |child: Child| std::io::read_to_string(child.stderr.unwrap()).unwrap();
+        self.children.drain(first..).map(log).collect()
+    }
+
     pub fn restart(&mut self, peer: usize) {
         let words = self.peer(peer)["command"].as_array().unwrap();
         let words: Vec<_> = words.iter().map(|word| word.as_str().unwrap()).collect();

@@ -154,6 +154,10 @@ impl Membership {
             }
             Message::ConfirmRemoval => self.on_confirm_removal(cx, from, sender),
             Message::StillServing => self.on_still_serving(cx, sender.peer),
+            Message::Twin(message) if self.shares(sender.history) => {
+                self.on_twin(cx, from, message)
+            }
+            Message::Twin(_) => {}
             Message::RemovalAck => self.end_removal(cx),
             Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),
@@ -230,7 +234,8 @@ impl Membership {
         if version < self.next_version() {
             return Message::Nudge.send(cx, paxos_call.from);
         }
-        if version > self.next_version() {
+        let is_listening = self.view.as_ref().is_some_and(|it| cx.now < self.listens_until(it));
+        if version > self.next_version() || is_listening {
             cx.mark("member-call-early");
             if self.early_call.as_ref().is_none_or(|held| held.topic <= paxos_call.topic) {
                 self.early_call = Some(paxos_call);

@@ -21,6 +21,7 @@ impl Membership {
             match notice {
                 selvedge_detector::Notice::Proof => {
                     self.wind_clocks(cx);
+                    self.judge_twin(cx);
                     self.notices.push_back(Notice::Proof);
                 }
                 selvedge_detector::Notice::Undecided => {
@@ -79,7 +80,11 @@ impl Membership {
             if !self.presence.is_closing() {
                 self.view_log.mend(&view, &self.voter.acceptor);
             }
-            if let Some(paxos_call) = self.early_call.take_if(|call| call.topic.version <= next) {
+            if cx.now < self.listens_until(&view) {
+                due = due.min(self.listens_until(&view));
+            } else if let Some(paxos_call) =
+                self.early_call.take_if(|call| call.topic.version <= next)
+            {
                 self.on_call(cx, paxos_call);
             }
             if self.voter.release(cx, self.view_log.journal.durable(), &self.own_start()) {
@@ -99,7 +104,7 @@ impl Membership {
             self.keep_checking(cx, &view);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
-            due = due.min(self.check_address(cx, &view));
+            due = due.min(self.check_address(cx, &view)).min(self.knock(cx, &view));
             let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
             if let Some(id) = id {
                 let Identity { address, ref seeds, .. } = self.presence.identity;

@@ -9,6 +9,7 @@ mod grace;
 mod lifecycle;
 mod measure;
 mod model_check;
+mod moves;
 mod orders;
 mod pace;
 mod schedules;

@@ -40,6 +40,8 @@ pub struct World {
     pub captured: Option<Vec<Frame>>,
     /// Every version that any process has adopted, with its digest.
     pub chain: BTreeMap<ViewVersion, Hash>,
+    /// Set by a test of what follows a fork.
+    pub may_fork: bool,
     /// The frames sent for joining, agreeing and fetching.
     pub frames: usize,
     sites: usize,
@@ -60,6 +62,7 @@ impl World {
             views: Arc::new(Unshared),
             captured: None,
             chain: BTreeMap::new(),
+            may_fork: false,
             frames: 0,
             sites,
         };
@@ -245,7 +248,7 @@ impl World {
             match event {
                 Event::ViewAdopted { version, digest } => {
                     let agreed = *self.chain.entry(version).or_insert(digest);
-                    assert_eq!(agreed, digest, "the chain forks at view {version}");
+                    assert!(agreed == digest || self.may_fork, "the chain forks at view {version}");
                 }
                 Event::Fatal(cause) => (host.fatal, exits) = (Some(cause), true),
                 _ => {}

@@ -1,0 +1,41 @@
+# Folders that were left without `vacate` forked the fabric
+
+**Who found it.** An independent test of suspected losses, on real processes. [`vacate`](a-move-left-its-source-runnable.md) helps only those who run it.
+
+**How it showed.** Three peers of three were stopped, copied and started elsewhere, and their old machines started again. Both fabrics acknowledged writes.
+Two of three did the same behind a cut, and when the sides met, the sound peers exited.
+
+**Causes.** A boot record shows that a folder has forgotten nothing, and not that no copy has voted since. And old folders know none of the new addresses, while nobody dials the old ones.
+
+**Fix.**
+
+- A copy reads its source, and the file system notes that. If the journal of views has been read since its last write, its vote is doubted whatever the boot record says. Two of three are then no quorum, and nor is one beside a peer that was declared lost.
+  The journal records the finding, since the start's own write hides it from a service manager's next try.
+- If most members restart at new addresses, each goes on knocking at its old one, and a process of its name there exits. A folder that may have been copied waits 3 s before it votes, so the knock comes first.
+  That also ends the second copy of a fabric of one, and first folders that are started where the founders were.
+- If old folders have run behind a cut, they are the ones to exit when it heals. The knock shows no view, so neither side fetches the other's.
+
+The mover first confirms its view, or one that was replaced at its old address would end its successor. It spares a process that has run since before the move, or a stray copy would end the real fabric.
+
+## What no protocol can do
+
+Take two runs. In one, all peers stop, their folders are copied for a backup, and they start again. In the other, the copies have also started, behind a cut. The old peers have the same disks, clocks and messages in both, so they act alike, and in the first they must go on.
+The copies can't be the ones to wait, since to them a cut looks like old machines that were scrapped. Only a write to the source tells the runs apart, which is `vacate`.
+
+The same holds for copies of the first folders, whose inputs are those of the founding, and for two copies of a fabric of one. Making the founding a separate command only moves the question to whoever gives it twice.
+
+A snapshot, a reflink or a volume with `noatime` leaves no trace. Two such folders of three are then exactly two peers that restart after the third has died. They could wait for it, but then a majority with whole disks would never serve after a restart, without `declare-lost`.
+
+## The rest
+
+**Wrong guess.** An earlier entry held that any old folder has exactly the inputs of a peer that restarts. It overlooked the times of access.
+
+**Not chosen.** A wait for every start that has no running member beside it would cover snapshots within reach, and add 3 s to every recovery from a power cut. They now exit at the first knock, and can act until then.
+Knocking after every change of address would have each home dial a stranger for weeks.
+
+**Also checked.** The disk's probe read the journal, and would have passed for a copy. It now leaves no time of access. A restore records no move, and a knock from another history is ignored, so a rehearsal ends nothing.
+
+**Tests.** `moves.rs` in membership's `fabric`, `the_folders_that_a_whole_fabric_has_left_behind_unvacated_exit_before_they_decide_anything` on live peers, and `a_copy_of_the_votes_shows_until_they_are_written_again_and_a_probe_does_not`.
+`a_rehearsed_restore_leaves_the_real_boot_records_valid` copied three stopped folders and then wanted a view from two, which is this very fork. Its fabric now runs between the backup and the rehearsal, as in the manual.
+
+**Cost.** After a backup of stopped peers, or anything else that reads their folders, the fabric starts 3 s later and needs the votes of a power cut: all three of three. A fabric that has moved dials each old address once a second for 30 days.
