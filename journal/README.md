@@ -436,6 +436,11 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The catalog believed any commit](commit-was-believed.md)
 - [A commit acted long after its publisher had gone](commit-outlasted-its-publisher.md)
 - [An upload that a proxy had held was published](held-upload-was-published.md)
+- [Three small mismatches of S3 and Python](three-small-mismatches.md)
+- [One catalog hid all datasets](one-catalog-hid-all-datasets.md)
+- [Caches kept taken-down chunks for a year](caches-kept-chunks-for-a-year.md)
+- [`wget -N` missed that `latest` had gone back](latest-went-back-unseen.md)
+- [S3's `latest/` was wrong behind nginx](s3-latest-behind-nginx.md)
 - [The fetch of one file did not resume](one-file-did-not-resume.md)
 - [wget copied part of a version, and links gave other files](wget-copied-part-of-a-version.md)
 

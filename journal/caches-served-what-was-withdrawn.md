@@ -11,9 +11,8 @@ A download looks again every 2 s for a takedown, and for a stranger whether its 
 **Wrong guess.** The first fix gave every public answer `no-cache` and that header. A second independent test found two regressions. A plain nginx in between strips the header, so numbered versions were corrupted too.
 And a 304 renews no header in nginx, so `latest` under `/d/` named an old version.
 
-**Still open.** Behind a cache and a second nginx, `aws` still corrupts a large file of `latest/`, unless the cache has `proxy_force_ranges on`. Only a time of life would pass the second one, and `latest` must not be stale.
-Behind one cache, S3's `latest/` can have an old `Selvedge-Version` beside the right bytes.
+**Left for later.** [S3's `latest/` behind nginx](s3-latest-behind-nginx.md), and [chunks and files](caches-kept-chunks-for-a-year.md).
 
-**Cost.** A cache asks the gateway every 5 s, and without `proxy_cache_revalidate on` nginx fetches the whole file each time. Chunks and files under `/v1/` keep their year, as the manual says.
+**Cost.** A cache asks the gateway every 5 s, and without `proxy_cache_revalidate on` nginx fetches the whole file each time.
 
 **Tests.** The tests of caches in `test_mirrors.py`, and `a_long_download_ends_at_a_takedown_or_when_its_dataset_turns_private`.

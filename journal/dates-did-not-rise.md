@@ -11,6 +11,6 @@ If the base is the version just before, and that time is above its ceiling, the 
 
 **Cost.** A rename, an added old file, or a tree from memory has such mirrors fetch all files again, and so does the upgrade. A publisher reads the pages of changed folders. Over one publication a second, dates run ahead of the clock.
 
-**Still so.** If the latest version is retired, `latest/` goes back to older dates, which `wget -N` does not fetch.
+**Missed at first.** If the latest version was retired, `latest/` [went back to older dates](latest-went-back-unseen.md).
 
 **Tests.** `test_a_sync_sees_other_bytes_of_the_same_size_and_time` and `test_a_file_keeps_its_date_while_changes_have_later_ones`.

@@ -9,4 +9,4 @@ An independent test of the clients found these. The tests are at the end of `tes
 | `put_file` took a local read error for the network's | urllib3 wraps every `OSError` | It is carried through, as an archive's is |
 | The path `a\0b` was published as `a` | tar ends a name there | It is refused |
 
-A keyed retry whose nested mapping has another order still gets 422. Sorting it would change what a role with ordered maps is given.
+A keyed retry whose nested mapping has another order got 422, until [a later fix](three-small-mismatches.md).

@@ -102,6 +102,19 @@ def test_a_sync_sees_other_bytes_of_the_same_size_and_time(fabric: Fabric, tool:
         assert contents(Path("copy")) == {"gauge": text}
 
 
+def test_a_sync_follows_latest_back_to_an_older_version(fabric: Fabric) -> None:
+    def sync() -> bytes:
+        run("wget", "-qN", f"{fabric.url(0)}/d/obs/latest/gauge")
+        return Path("gauge").read_bytes()
+
+    publish(fabric, {"gauge": b"17"})
+    for text in [b"42", b"43"]:
+        number = publish(fabric, {"gauge": text})
+        assert sync() == text
+        selvedge(fabric, "retire", f"obs@{number}")
+        assert sync() == b"17"
+
+
 def test_a_file_keeps_its_date_while_changes_have_later_ones(fabric: Fabric) -> None:
     Path("tree/deep").mkdir(parents=True)
     for name, time_s in [("old", 1_700_000_000), ("new", 4_000_000_000)]:
@@ -146,33 +159,41 @@ def cache(fabric: Fabric, tmp_path: Path, door: str, is_proxied: bool) -> Iterat
                 nginx.kill()
 
 
-class WholeFileForRangeError(Exception):
-    """A copy is longer than its file."""
+@pytest.mark.parametrize("door", ["s3"])
+@pytest.mark.parametrize(("is_proxied", "is_latest"), [(False, True), (True, False), (True, True)])
+def test_ranges_are_right_behind_a_cache(
+    fabric: Fabric, cache: str, is_proxied: bool, is_latest: bool
+) -> None:
+    for _ in range(2):
+        number = publish(fabric, {"large": (data := os.urandom(20 << 20))})
+        if is_proxied and is_latest and number > 1:
+            # nginx ignores `Age`, and counts whole seconds.
+            time.sleep(2)
+        source = f"s3://obs/{'latest' if is_latest else number}/large"
+        run("aws", "s3", "cp", source, "copy", f"--endpoint-url=http://{cache}")
+        is_same = Path("copy").read_bytes() == data
+        assert is_same
+
+
+class OldLatestError(Exception):
+    """`latest/` gave the version before the newest."""
+
+
+@pytest.mark.xfail(strict=True, raises=OldLatestError)
+@pytest.mark.parametrize(("door", "is_proxied"), [("s3", True)])
+def test_known_issue_latest_lags_behind_two_proxies(fabric: Fabric, cache: str) -> None:
+    for number in range(1, 50):
+        publish(fabric, {"a": b"%d" % number})
+        if int(urllib3.request("GET", f"http://{cache}/obs/latest/a").data) < number:
+            raise OldLatestError
 
 
 @pytest.mark.parametrize("door", ["s3"])
-@pytest.mark.parametrize(
-    ("is_proxied", "is_latest"),
-    [
-        (False, True),
-        (True, False),
-        pytest.param(
-            True,
-            True,
-            id="known_issue_latest_behind_two_proxies",
-            marks=pytest.mark.xfail(strict=True, raises=WholeFileForRangeError),
-        ),
-    ],
-)
-def test_ranges_are_right_behind_a_cache(fabric: Fabric, cache: str, is_latest: bool) -> None:
-    for _ in range(2):
-        number = publish(fabric, {"large": (data := os.urandom(20 << 20))})
-        source = f"s3://obs/{'latest' if is_latest else number}/large"
-        run("aws", "s3", "cp", source, "copy", f"--endpoint-url=http://{cache}")
-        if Path("copy").stat().st_size > len(data):
-            raise WholeFileForRangeError
-        is_same = Path("copy").read_bytes() == data
-        assert is_same
+def test_s3_names_no_old_version_behind_a_cache(fabric: Fabric, cache: str) -> None:
+    for text in [b"1", b"1", b"2"]:
+        number = str(publish(fabric, {"a": text}))
+        answer = urllib3.request("GET", f"http://{cache}/obs/latest/a", timeout=LIMIT_S)
+        assert (answer.data, answer.headers.get("Selvedge-Version", number)) == (text, number)
 
 
 @pytest.mark.parametrize("door", ["http"])

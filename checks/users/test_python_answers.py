@@ -354,3 +354,9 @@ def test_a_range_of_a_dataset_is_checked(fabric: Fabric) -> None:
         for address in ["obs/large", "obs/small"]:
             with pytest.raises(WrongAnswerError):
                 next(client.datasets.read(address, 5, 50))
+
+
+def test_a_key_holds_for_equal_arguments_in_any_order(fabric: Fabric) -> None:
+    client = Client.local(fabric.folder)
+    for value in [{"a": 1, 2: [{"c": 3, "d": 4}]}, {2: [{"d": 4, "c": 3}], "a": 1}]:
+        assert client.call("list/0", "append", {"value": value}, key="k").value == {"index": 0}

@@ -9,7 +9,8 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from selvedge_client import Client, RequestError
+from blake3 import blake3
+from selvedge_client import Client, RefusedError, RequestError
 
 from .conftest import PROGRAM, Fabric
 
@@ -101,3 +102,17 @@ def test_a_bad_tree_publishes_nothing(fabric: Fabric, tree: Path) -> None:
         assert answer.status == 400 and cause in answer.json()["cause"], answer.data
     assert post(fabric, archive("a"), "wrong").status == 401
     assert list(datasets.list()) == []
+
+
+def test_a_catalog_that_is_away_hides_only_its_own_datasets(fabric: Fabric) -> None:
+    client = Client([fabric.url(0)], fabric.token, patience=1)
+    for name in ["obs", "tides"]:
+        Client.local(fabric.folder).datasets.publish(name, {})
+    catalog = f"dataset-catalog/{blake3(b'obs').digest()[0] % 16}"
+    client.call(catalog, "$suspend")
+    early, late = client.datasets.list(), client.datasets.list()
+    assert next(early)["name"] == next(late)["name"] == "tides"
+    with pytest.raises(RefusedError, match="suspended"):
+        next(early)
+    client.call(catalog, "$resume")
+    assert [it["name"] for it in late] == ["obs"]

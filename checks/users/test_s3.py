@@ -149,6 +149,21 @@ def test_odd_requests_and_names(endpoint: str, fabric: Fabric, s3: Any) -> None:
     assert b"<Key>2/Icon&#13;</Key>" in listing and b"hollow" not in listing
 
 
+def test_a_reader_chooses_headers_and_unknown_parameters_mean_nothing(
+    endpoint: str, s3: Any
+) -> None:
+    assert urllib3.request("GET", f"{endpoint}/obs/1/a.csv?t=123").data == FILES["a.csv"]
+    file, saved = {"Bucket": "obs", "Key": "1/a.csv"}, 'attachment; filename="b c"'
+    assert s3.get_object(**file, ResponseContentDisposition=saved)["ContentDisposition"] == saved
+    with refused("InvalidArgument"):
+        s3.get_object(**file, ResponseContentType="a\r\nb: c")
+    for other in list[dict[str, object]]([{"PartNumber": 2}, {"VersionId": "7"}]):
+        with refused("NotImplemented"):
+            s3.get_object(**file, **other)
+    with refused("NotImplemented"):
+        s3.get_object_tagging(**file)
+
+
 def test_a_listing_by_virtual_host_is_not_an_empty_success(endpoint: str) -> None:
     for query in ["list-type=2&prefix=", "prefix=1%2F"]:
         answer = urllib3.request("GET", f"{endpoint}/?{query}", headers={"Host": "obs.localhost"})

@@ -4,7 +4,7 @@ import { $, fillTable, number, size } from "./dom.js";
 
 const MOST_SHOWN = 100;
 
-export function showDatasets(datasets) {
+export function showDatasets(datasets, isWhole) {
   const newest = datasets.toSorted((a, b) => b.published_ms - a.published_ms).slice(0, MOST_SHOWN);
   const rows = newest.map((it) => [
     `${it.name}@${it.version}`,
@@ -14,7 +14,7 @@ export function showDatasets(datasets) {
     size(it.used_bytes),
     it.public ? "public" : "private",
   ]);
-  const note = `The newest ${number(rows.length)} of ${number(datasets.length)}.`;
+  const note = `The newest ${number(rows.length)} of ${number(datasets.length)}.${isWhole ? "" : " Others can't be listed now."}`;
   fillTable($("#datasets"), ["Latest", "Files", "Size", "Versions", "Used", "Access"], rows, note);
   $("#datasets").closest("section").hidden = !rows.length;
 }

@@ -51,9 +51,9 @@ async function survey() {
 /** A longer list is asked for less often. */
 async function listDatasets() {
   datasetsAt = Infinity;
-  const { datasets, error } = await ask("d/").catch((error) => ({ error }));
+  const { datasets, next, error } = await ask("d/").catch((error) => ({ error }));
   datasetsAt = performance.now() + SURVEY_MS + 10 * (datasets?.length ?? 0);
-  if (datasets) showDatasets(datasets);
+  if (datasets) showDatasets(datasets, !next);
   else showNoDatasets(error.message);
 }
 

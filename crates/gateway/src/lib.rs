@@ -2,6 +2,7 @@
 
 mod archive;
 mod auth;
+mod caching;
 mod capped;
 mod certificate;
 mod connections;

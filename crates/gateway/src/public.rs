@@ -28,7 +28,7 @@ pub fn preflight() -> Reply {
 /// absent now may be stored later.
 pub fn share(reply: &mut Reply) {
     let is_lasting = reply.headers().contains_key(CACHE_CONTROL);
-    let keeping = if is_lasting { "public, max-age=31536000, immutable" } else { "no-store" };
+    let keeping = if is_lasting { crate::caching::PUBLIC } else { "no-store" };
     set(reply, CACHE_CONTROL, keeping);
     set(reply, ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     set(reply, ACCESS_CONTROL_EXPOSE_HEADERS, "Accept-Ranges, Content-Range, ETag, Retry-After");

@@ -102,6 +102,8 @@ class Client:
         """Runs a method of the role `KIND/NAME` once. Calls with the same `key` count as one."""
         # A key is only good for the same bytes, whatever order the arguments were given in.
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
+        if key is not None:
+            body = json.dumps(json.loads(body), sort_keys=True).encode()
         path = f"/v1/roles/{_role_path(role)}/{segment(method)}"
         with self._keys.next() if key is None else nullcontext(key) as sent:
             try:

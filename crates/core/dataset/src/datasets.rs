@@ -3,7 +3,7 @@
 use crate::catalog::{Basis, CATALOGS, OUTDATED, PAGE};
 use crate::{Catalog, Dataset, Error, Result, Settings, Store, Version, check_name};
 use alloc::{format, string::String, vec::Vec};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use selvedge_types::Duration;
 use selvedge_types::operation::Failure;
 
@@ -43,6 +43,28 @@ impl<S: Store> Datasets<S> {
         all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         all.truncate(most);
         Ok(all)
+    }
+
+    /// The datasets of the wanted catalogs that answer, by name, and the catalogs that don't. It
+    /// fails if that would give no dataset.
+    pub async fn list_present(
+        &self,
+        is_wanted: impl Fn(u64) -> bool,
+    ) -> Result<(Vec<Dataset>, Vec<u64>)> {
+        let wanted = Vec::from_iter((0..CATALOGS).filter(|&it| is_wanted(it)));
+        let lists =
+            join_all(wanted.iter().map(|&it| self.list_one(it, String::new(), usize::MAX))).await;
+        let mut found = Vec::from_iter(lists.iter().flatten().flatten().cloned());
+        found.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        let mut away = Vec::new();
+        for (catalog, list) in wanted.into_iter().zip(lists) {
+            match list {
+                Err(error) if found.is_empty() => return Err(error),
+                Err(_) => away.push(catalog),
+                Ok(_) => {}
+            }
+        }
+        Ok((found, away))
     }
 
     async fn list_one(&self, catalog: u64, after: String, most: usize) -> Result<Vec<Dataset>> {

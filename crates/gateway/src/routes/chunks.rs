@@ -62,11 +62,11 @@ pub async fn found(hash: Hash, read: impl Future<Output = Outcome>) -> Result<By
     chunk.ok_or_else(|| Error::not_found(format!("the chunk {hash} is not in the fabric")))
 }
 
-/// Marks a reply as cacheable for good, and as data that a browser must not run.
+/// Tags a reply with its hash, and marks it as data that a browser must not run.
 pub fn immutable(mut reply: Reply, hash: Hash) -> Reply {
     reply.headers_mut().extend([
         (ETAG, reply::header(etag(hash))),
-        (CACHE_CONTROL, HeaderValue::from_static("private, max-age=31536000, immutable")),
+        (CACHE_CONTROL, HeaderValue::from_static(crate::caching::PRIVATE)),
         (X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
     ]);
     reply

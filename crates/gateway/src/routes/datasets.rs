@@ -10,7 +10,7 @@ use crate::connections::Connection;
 use crate::error::Error;
 use crate::reply::{self, Reply};
 use crate::sharing::Reads;
-use crate::{Gateway, public};
+use crate::{Gateway, caching, public};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
 use percent_encoding::percent_decode_str;
@@ -127,9 +127,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     let [name, version, path] = [(); 3].map(|()| parts.next().unwrap_or_default());
     let name = &*super::decode(name)?;
     if name.is_empty() {
-        let mut all = datasets.list().await?;
-        all.retain(|it| it.is_public || stranger.is_none());
-        return Ok(listing::reply(head, "datasets", all.iter().map(Row::dataset), None));
+        return all(&datasets, head).await;
     }
     let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
     let address = Address::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
@@ -198,26 +196,39 @@ pub fn at(dataset: Dataset, version: Option<u64>) -> Option<Dataset> {
     version.is_none_or(|it| it == dataset.version.number).then_some(dataset)
 }
 
-/// Says which version `reply` is from, and who may keep it. They must soon ask again, since it may
-/// be retired, made private or taken down. With no time at all, nginx would keep nothing, and then
-/// answer each range with the whole file.
+/// Says which version `reply` is from, and who may keep it.
 pub fn label(reply: &mut Reply, address: &Address, dataset: &Dataset) {
     let keeping = match (dataset.is_public, address.version) {
-        (true, Some(_)) => "public, max-age=5, must-revalidate",
-        (true, None) => "public, no-cache",
-        (false, _) => "private, no-cache",
+        (true, Some(_)) => caching::PUBLIC,
+        (true, None) => caching::CHANGING,
+        (false, _) => caching::PRIVATE,
     };
     let headers = reply.headers_mut();
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static(keeping));
     headers.insert(VERSION, dataset.version.number.into());
 }
 
+/// The value in the query that follows `start`.
+pub fn parameter(head: &Parts, start: &str) -> Option<Vec<u8>> {
+    let mut pairs = head.uri.query().unwrap_or_default().split('&');
+    pairs.find_map(|it| it.strip_prefix(start)).map(|it| Vec::from_iter(percent_decode_str(it)))
+}
+
+/// Catalogs that are away are left for the next page, which names each by a letter.
+async fn all(datasets: &Datasets<Peer>, head: &Parts) -> Answer {
+    let (from, letter) = (parameter(head, "from="), |catalog| b'a' + catalog as u8);
+    let is_wanted =
+        |catalog| from.as_ref().is_none_or(|it| it.is_empty() || it.contains(&letter(catalog)));
+    let (mut found, away) = datasets.list_present(is_wanted).await?;
+    found.retain(|it| it.is_public || !datasets.0.is_for_stranger);
+    let away = Vec::from_iter(away.into_iter().map(letter));
+    let rest = (!away.is_empty()).then(|| listing::Rest { starts: vec![away], end: None });
+    Ok(listing::reply(head, "datasets", found.iter().map(Row::dataset), rest))
+}
+
 async fn folder(datasets: &Datasets<Peer>, head: &Parts, node: Node) -> Answer {
     let (mut unread, mut entries) = (datasets.entries(node), Vec::new());
-    let [from, to] = ["from=", "to="].map(|name| {
-        let mut pairs = head.uri.query().unwrap_or_default().split('&');
-        pairs.find_map(|it| it.strip_prefix(name)).map(|it| Vec::from_iter(percent_decode_str(it)))
-    });
+    let [from, to] = ["from=", "to="].map(|name| parameter(head, name));
     let is_wanted = |key: &[u8]| to.as_deref().is_none_or(|to| key < to);
     unread.seek(&from.unwrap_or_default());
     while entries.len() <= PAGE

@@ -16,14 +16,14 @@ async fn public_reads_are_off_by_default_and_open_nothing_else() {
             refusal.status == 401 && !refusal.headers.contains_key("access-control-allow-origin")
         );
         let kept = fabric.ask(&format!("GET {path}"), "").await.headers["cache-control"].clone();
-        assert!(kept.as_bytes().starts_with(b"private"));
+        assert_eq!(kept, "private, no-cache");
     }
 
     fabric.http = fabric.open(fabric.gateway().with_public_reads(true), None);
     for path in &paths {
         let read = fabric.send(&format!("GET {path}"), &[], "").await;
         assert_eq!((read.status, &*read.body), (200, &b"hello"[..]));
-        assert_eq!(read.headers["cache-control"], "public, max-age=31536000, immutable");
+        assert_eq!(read.headers["cache-control"], "public, max-age=5, must-revalidate");
         assert_eq!(read.headers["access-control-allow-origin"], "*");
         let preflight = fabric.send(&format!("OPTIONS {path}"), &[], "").await;
         assert_eq!(preflight.headers["access-control-allow-methods"], "GET, HEAD");

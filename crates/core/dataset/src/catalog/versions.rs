@@ -71,7 +71,8 @@ impl Catalog {
         self.recount(&mut record, 0, added);
 
         let (number, published_ms) = (record.last, cx.now_ms());
-        let follows_base = draft.base.is_some_and(|it| it.number == number - 1);
+        let follows_base = draft.base.is_some_and(|it| it.number == number - 1)
+            && VERSIONS.contains(cx, &(name.clone(), number - 1));
         let (oldest, now) =
             (oldest_change.filter(|_| follows_base), Modified::from_ms(published_ms));
         record.dates = Some(Dates::next(record.dates, number, oldest, now));
@@ -114,6 +115,12 @@ impl Catalog {
             next.version.added += inherited;
             self.recount(record, 0, inherited);
             VERSIONS.insert(cx, &(name.into(), number), &next);
+        } else if let Some(mut former) = latest(cx, name)? {
+            // It is the latest again, and mirrors fetch only what has a later date.
+            record.dates =
+                Some(Dates::next(record.dates, number, None, Modified::from_ms(cx.now_ms())));
+            former.version.dates = record.dates;
+            VERSIONS.insert(cx, &(name.into(), former.version.number), &former);
         }
         if record.versions == 0 {
             // Whoever uses the name next has not asked for that.

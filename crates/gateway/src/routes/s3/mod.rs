@@ -9,10 +9,11 @@ use super::datasets::{self, Peer};
 use crate::connections::{Asked, Connection};
 use crate::error::Error;
 use crate::reply::{self, Reply};
-use crate::{Gateway, public};
+use crate::{Gateway, caching, public};
 use buckets::Buckets;
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
+use hyper::header::HeaderValue;
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
@@ -26,8 +27,25 @@ use tracing::instrument::WithSubscriber;
 const IGNORED: [&str; 6] =
     ["x-amz-", "x-id", "awsaccesskeyid", "signature", "expires", "response-"];
 
+/// These ask for something else than an object's bytes. As at Amazon, other names mean nothing.
+const ASPECTS: [&str; 9] = [
+    "acl",
+    "attributes",
+    "legal-hold",
+    "partNumber",
+    "retention",
+    "tagging",
+    "torrent",
+    "uploadId",
+    "versionId",
+];
+
 /// These ask for all of an object that has one part and no versions, as each here has.
 const WHOLE: [&str; 2] = ["partnumber=1", "versionid=null"];
+
+/// The headers that a reader may choose, by `response-NAME`. It can't choose how long caches keep.
+const CHOSEN: [&str; 4] =
+    ["content-disposition", "content-encoding", "content-language", "content-type"];
 
 /// Answers one request.
 pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<Incoming>) -> Reply {
@@ -61,7 +79,8 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
     let query = Vec::from_iter(head.uri.query().unwrap_or_default().split('&').filter(matters));
     let mut parts = head.uri.path().splitn(3, '/').skip(1);
     let [bucket, key] = [(); 2].map(|()| parts.next().unwrap_or_default());
-    if !key.is_empty() && query.is_empty() {
+    let is_aspect = |pair: &&str| ASPECTS.contains(&pair.split('=').next().unwrap_or_default());
+    if !key.is_empty() && !query.iter().any(is_aspect) {
         return object(&datasets, head, bucket, &Vec::from_iter(percent_decode_str(key))).await;
     }
     // A list of buckets would pass for an empty list of keys.
@@ -111,12 +130,20 @@ async fn object(
     let Kind::File(file) = &entry.kind else { return Err(absent()) };
     let mut reply =
         datasets::file(datasets, head, &address, &dataset, &entry, file).await.map_err(failed)?;
-    if address.version.is_none() {
-        // aws takes a whole file for the range that it asked for. This has nginx cut the range, by
-        // keeping the answer as one that expired in 1970. It must come before `Cache-Control`.
-        reply.headers_mut().insert("x-accel-expires", reply::header("@1".into()));
+    if address.version.is_some() {
+        datasets::label(&mut reply, &address, &dataset);
+    } else {
+        // It names no version, since nginx renews no header of a file that has not changed.
+        for (name, value) in caching::CHANGING_IN_RANGES {
+            reply.headers_mut().insert(name, HeaderValue::from_static(value));
+        }
     }
-    datasets::label(&mut reply, &address, &dataset);
+    for name in CHOSEN {
+        if let Some(value) = datasets::parameter(head, &format!("response-{name}=")) {
+            let invalid = |_| s3_error!(InvalidArgument, "response-{name} is no header's value");
+            reply.headers_mut().insert(name, HeaderValue::try_from(value).map_err(invalid)?);
+        }
+    }
     Ok(reply)
 }
 

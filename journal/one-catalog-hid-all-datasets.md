@@ -1,0 +1,13 @@
+# One catalog hid all datasets
+
+**Found by** an independent test: `/d/` gave 503 while any of the 16 catalogs was away.
+
+**Cause.** The list was all or nothing.
+
+**Fix.** It gives what it has, and its link to the next page names the catalogs that did not answer. That page fails until they do. So Python and crawlers get all that is there and then an error, and never a short list that passes for whole. An empty list is still an error.
+
+S3's list of buckets and `dataset list` still fail whole, since their readers may follow no link.
+
+**Cost.** A program must heed `next` here too, as in a folder's list.
+
+**Test.** `test_a_catalog_that_is_away_hides_only_its_own_datasets`.

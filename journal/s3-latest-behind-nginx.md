@@ -1,0 +1,17 @@
+# S3's `latest/` was wrong behind nginx
+
+**Found by** an independent test of datasets.
+
+**How it showed.** Behind a cache and a second nginx, `aws s3 cp` wrote 54 MiB for a file of 30, and exited with 0. Behind the cache alone, an unchanged file carried an old `Selvedge-Version`.
+
+**Causes.** nginx strips `Range`, and cuts the range only from an answer that it may keep. The header that had it keep one as expired does not pass another nginx. And a 304 renews none of the headers that it keeps.
+
+**Fix.** The answer also has `max-age=1` and `Age: 1`. By the standard it is stale on arrival, but nginx keeps it. It no longer names a version, which the manual promises only under `/d/`.
+
+**Cost.** nginx ignores `Age`, so behind two of them `latest/` can lag for up to 2 s. That is a known issue. The old bug was worse, since it corrupted every large file with no publication near.
+
+**What can't work.** The gateway can't tell a stripped range from a request for the whole file. S3's tools follow no redirect to a numbered key. `Expires` equal to `Date` fails whenever the second turns on the way.
+
+A sync of `latest/` can still span a publication. Its `GET` is byte for byte that of a new reader, who must get the new version, so no server can give each what it needs. Only removing `latest/` would end that, and with it every reader of a single file.
+
+**Tests.** `test_ranges_are_right_behind_a_cache`, which waits those 2 s in that one case, and `test_s3_names_no_old_version_behind_a_cache`.
