@@ -289,6 +289,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A call that had changed pins said that it was undone](failed-call-had-changed-pins.md)
 - [A chunk was acknowledged after its takedown](acknowledged-after-its-takedown.md)
 - [A drop evicted every full peer](drop-evicted-full-peers.md)
+- [Copies were moved together for no cause](copies-were-moved-together.md)
 - [A file's takedown missed parts, or never ended](takedown-of-a-file-missed-parts.md)
 - [A pin came to rest on an index alone](pin-rested-on-an-index.md)
 - [A refused drop struck the next pin](refused-drop-struck-the-next-pin.md)

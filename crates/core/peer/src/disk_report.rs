@@ -44,7 +44,8 @@ impl DiskReport {
             disk.space = self.space;
         }
         disk.condition = self.condition(now, store.disk_health(), disk.condition);
-        if now >= self.measure_at && store.knows_free_space() {
+        let is_due = now >= self.measure_at || disk.condition != last.0.condition;
+        if is_due && store.knows_free_space() {
             self.measure_at = now + MEASURE_EVERY;
             // With no figure, a peer that has reached its size would seem to have a smaller disk.
             let kept = disk.space.filter(|_| disk.condition == Condition::Full);
@@ -135,16 +136,19 @@ fn space(
         let slot_bytes = (held * times).checked_div(store.view.slots_of(me).len() as u64);
         slot_bytes.is_some_and(|bytes| store.view.asks_for_slot_bytes(me, bytes))
     };
+    let average = || {
+        let slots = store.slots.iter().filter(|(_, slot)| slot.config.holders.contains(&me));
+        held.checked_div(slots.count() as u64)
+    };
     let slot_bytes = match told {
-        // A peer that is losing its slots, or has yet to get any, can't tell how large they are.
-        Some(told) if member.out => told.slot_bytes.max(first_slots.unwrap_or(0)),
+        // A peer that is losing its slots still has their data, so its average is only a bound.
+        Some(told) if member.out => {
+            told.slot_bytes.min(average().unwrap_or(u64::MAX)).max(first_slots.unwrap_or(0))
+        }
         _ if first_slots.is_some() => first_slots?,
         None if capacity >= 2 * held && !is_asked(2) => return None,
         Some(_) if capacity >= 3 * held && !is_asked(3) => return None,
-        _ => {
-            let slots = store.slots.iter().filter(|(_, slot)| slot.config.holders.contains(&me));
-            held.checked_div(slots.count() as u64)?
-        }
+        _ => average()?,
     };
     let is_near = |old: u64, new: u64| old.abs_diff(new) <= old / TOLERANCE;
     let same =

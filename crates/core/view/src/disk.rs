@@ -12,6 +12,10 @@ const FILL_TENTHS: u128 = 9;
 /// A small peer keeps about one part in this many of its size back from chunks.
 const KEPT_PART: u64 = 8;
 
+/// About the least and the most that any peer keeps back.
+const LEAST_KEPT: u64 = 2 << 20;
+const MOST_KEPT: u64 = 256 << 20;
+
 /// What a disk can still do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -106,13 +110,13 @@ impl View {
     /// and came back for a share too large would fill up and lose it again.
     pub fn may_settle(&self, member: &Member) -> bool {
         let Some(mut space) = member.disk.space.filter(|_| member.out) else { return true };
-        if member.ration.is_firm
-            && member.ration.slots.is_some_and(|it| member.disk.fits(it.into()))
-        {
+        // Its own figure dates from when it went out, and much may have been deleted since.
+        let words = [self.slot_bytes_by_size(), self.told_slot_bytes()];
+        space.slot_bytes = words.into_iter().flatten().fold(space.slot_bytes, u64::min);
+        let ration = member.ration.slots.filter(|_| member.ration.is_firm);
+        if ration.is_some_and(|it| u64::from(it) <= space.slots()) {
             return true;
         }
-        // Its own figure dates from when it went out, and much may have been deleted since.
-        space.slot_bytes = space.slot_bytes.min(self.slot_bytes_by_size().unwrap_or(u64::MAX));
         let own = member.candidate(PeerId(0), PeerId(0));
         let mut all = self.candidates(self.takers());
         all.push(own);
@@ -243,6 +247,15 @@ impl Member {
     /// Whether it is up, and has lately had no memory to copy a role.
     pub fn lacks_memory(&self) -> bool {
         self.is_up() && self.disk.space.is_some_and(|it| it.slots_without_memory().is_some())
+    }
+
+    /// Whether its size is what limits it. Room that another program takes may soon be back.
+    pub(crate) fn is_limited_by_size(&self) -> bool {
+        let told = self.disk.space.filter(|it| it.slots_without_memory().is_none());
+        self.disk.size.is_some_and(|size| {
+            let usable = size.saturating_sub((size / KEPT_PART).clamp(LEAST_KEPT, MOST_KEPT));
+            told.is_none_or(|it| u128::from(it.capacity) * 10 >= u128::from(usable) * FILL_TENTHS)
+        })
     }
 
     /// Whether it is full because it holds most of its size, and not because its disk is smaller.

@@ -166,12 +166,16 @@ impl View {
         let is_small = |(_, member): (PeerId, &Member)| {
             member.disk.slots_of_size(slot_bytes).is_some_and(|fit| fit < self.slot_count().into())
         };
+        // Such a peer has no slots by which to renew its own figure.
+        let is_kept_out = |(_, it): (PeerId, &Member)| {
+            it.out && it.is_returning() && !it.disk.fits_without_memory(self.slot_count().into())
+        };
         // A ration would otherwise be lifted whenever the peer holds little.
         self.member(peer).is_some_and(|member| member.ration.slots.is_some()) ||
         // Any few peers will do, and those of one slot are likely to hold many.
         self.rows().next().is_some_and(|(_, row)| row.holders().contains(&peer))
-            && self.members().any(is_small)
-            && (self.unusable().percent > 0 || !self.stand_ins().is_empty())
+            && (self.members().any(is_kept_out) || self.members().any(is_small)
+            && (self.unusable().percent > 0 || !self.stand_ins().is_empty()))
     }
 }
 

@@ -24,6 +24,9 @@ pub struct Tuning {
     pub parting: Duration,
     /// How long a full or failing disk keeps its slots, unless the fabric's grace time is shorter.
     pub disk_grace: Duration,
+    /// How long a full disk keeps the slots that need it to be apart, while the other holders take
+    /// their writes. What is written meanwhile has two copies, which must not last for ever.
+    pub apart_grace: Duration,
     /// How long a holder that yielded a slot stays away from its roles.
     pub yield_time: Duration,
     /// How long the roster must rest before slots are rebalanced.
@@ -50,6 +53,7 @@ impl Default for Tuning {
             probation: Duration::from_secs(20),
             parting: Duration::ZERO,
             disk_grace: Duration::from_secs(15),
+            apart_grace: Duration::from_secs(600),
             yield_time: Duration::from_secs(30),
             quiet: Duration::from_secs(2),
             moves_per_peer: 16,
@@ -75,6 +79,7 @@ impl Tuning {
             probation: rng.pick(&[ms(100), ms(1000), ms(5000), ms(20_000)]),
             parting: Duration::ZERO,
             disk_grace: rng.pick(&[ms(200), ms(3000), ms(15_000)]),
+            apart_grace: ms(if history < 16 { 20_000 } else { 600_000 }),
             yield_time: rng.between(ms(2000), ms(30_000)),
             quiet: rng.between(ms(0), ms(2000)),
             moves_per_peer: rng.pick(&[1, 4, 16, 1024]),

@@ -3,7 +3,7 @@
 use super::{Chain, Checked, Promise};
 use crate::Settings;
 use selvedge_types::{PeerId, SlotId};
-use selvedge_view::{Disk, Member, Space, View};
+use selvedge_view::{Condition, Disk, Member, Space, View};
 
 /// Placement at the end of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -70,8 +70,8 @@ pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<Strin
     {
         return Some(format!("slot {slot} is still moving: {:?}", view.slot(slot)));
     }
-    let mut slots = (0..).map(SlotId).zip(view.target());
-    slots.find_map(|(slot, target)| {
+    let slots = (0..).map(SlotId).zip(view.target());
+    let misplaced = slots.filter_map(|(slot, target)| {
         let holders = view.slot(slot).holders;
         // With too few peers for three copies, a holder that is out stays on, unless it can drain.
         let can_drain = |peer| view.member(peer).is_some_and(|it| it.is_up() && it.draining);
@@ -85,7 +85,30 @@ pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<Strin
         };
         let can_move = must_work(slot) && target.iter().all(|&peer| takes(peer));
         (!placed && can_move)
-            .then(|| format!("slot {slot} is on {holders:?}, and belongs on {target:?}"))
+            .then(|| (keeps_copies_apart(view, &holders, &target), slot, holders, target))
+    });
+    let (is_kept, slot, holders, target) = misplaced.min()?;
+    let why = if is_kept { KEPT_APART } else { "" };
+    Some(format!("slot {slot} is on {holders:?}{why}, and belongs on {target:?}"))
+}
+
+/// What [`unplaced`] says if no slot is out of place for any other cause.
+pub const KEPT_APART: &str = " to keep its copies apart";
+
+/// Whether each holder that should leave is out only for a while, on probation or with a full disk,
+/// and no peer of the target could take its place without bringing copies together.
+fn keeps_copies_apart(view: &View, holders: &[PeerId], target: &[PeerId]) -> bool {
+    holders.iter().filter(|peer| !target.contains(peer)).all(|&leaver| {
+        let waits = |it: &Member| {
+            it.is_returning() && view.may_settle(it)
+                || it.is_up() && it.disk.condition == Condition::Full
+        };
+        let crowds = |&incoming: &PeerId| {
+            let next = holders.iter().map(|&it| if it == leaver { incoming } else { it });
+            view.crowding(&Vec::from_iter(next)) > view.crowding(holders)
+        };
+        view.member(leaver).is_some_and(|it| it.out && !it.draining && waits(it))
+            && target.iter().filter(|peer| !holders.contains(peer)).all(crowds)
     })
 }
 

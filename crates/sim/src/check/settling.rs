@@ -4,7 +4,7 @@ use super::chain::node_of;
 use super::owners::Owners;
 use super::{Checked, Outlook, Promise};
 use crate::world::World;
-use selvedge_types::{Generation, PeerId, RoleId, SlotId, Table, ViewVersion};
+use selvedge_types::{Generation, PeerId, RoleId, Table, ViewVersion};
 use selvedge_view::View;
 
 /// A peer that has flapped more often may wait longer than a run does.
@@ -74,16 +74,4 @@ pub fn unsettled(view: &View, outlook: &Outlook) -> Option<String> {
     })?;
     (view.roster_len() <= MOST_MEMBERS && outlook.is_whole(view))
         .then(|| format!("{} has not settled", member.name))
-}
-
-/// Whether a slot stays on a peer that is out only for its probation, since its target meanwhile
-/// has the copies closer together.
-pub fn keeps_copies_apart(view: &View) -> bool {
-    let is_on_probation = |&peer: &PeerId| {
-        view.member(peer).is_some_and(|it| it.out && it.is_returning() && view.may_settle(it))
-    };
-    (0..).map(SlotId).zip(view.target()).any(|(slot, target)| {
-        let holders = view.slot(slot).holders;
-        holders.iter().any(is_on_probation) && view.crowding(&target) > view.crowding(&holders)
-    })
 }

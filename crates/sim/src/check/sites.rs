@@ -16,6 +16,25 @@ fn sites_due(view: &View) -> Option<usize> {
     have_room.then(|| sites(view, takers().map(|(peer, _)| peer)).min(3))
 }
 
+/// Whether a move starts that takes a site from the slot, though the holder that leaves can write,
+/// and is neither drained nor short of room or memory.
+fn is_needless(before: &View, view: &View, slot: SlotId) -> bool {
+    let (old, new) = (before.slot(slot), view.slot(slot));
+    let Some(next) = new.next.filter(|it| old.next.as_ref() != Some(it) && it.is_full()) else {
+        return false;
+    };
+    let could_stay = |&peer: &PeerId| {
+        before.member(peer).is_some_and(|it| {
+            it.can_write()
+                && !(it.draining || it.lost || it.lacks_memory())
+                && it.ration.slots.is_none()
+        })
+    };
+    old.missing.is_empty()
+        && new.holders.iter().any(|peer| !next.contains(peer) && could_stay(peer))
+        && sites(before, next) < sites(before, new.holders)
+}
+
 /// A ration needs a cause, and a move of a slot that lacks no copy must not cost it a site.
 pub fn on_view(before: &View, view: &View) -> Checked {
     let is_cramped = || before.members().any(|(_, member)| member.disk.space.is_some());
@@ -27,6 +46,12 @@ pub fn on_view(before: &View, view: &View) -> Checked {
             return Err((Promise::Durability, detail));
         }
     }
+    let changed = view.changed_slots().unwrap_or_default().iter();
+    if let Some(slot) = changed.clone().find(|&&slot| is_needless(before, view, slot)) {
+        let detail =
+            format!("view {} moves slot {slot} into fewer sites for no cause", view.version());
+        return Err((Promise::Durability, detail));
+    }
     let is_sound = |&peer: &PeerId| before.member(peer).is_some_and(|it| it.can_write());
     let costs_a_site = |&slot: &SlotId| {
         let (old, new) = (before.slot(slot), view.slot(slot));
@@ -35,7 +60,6 @@ pub fn on_view(before: &View, view: &View) -> Checked {
         let is_whole = old.missing.is_empty() && new.holders.iter().all(is_sound);
         (is_whole && kept < sites(view, new.holders)).then_some((slot, kept))
     };
-    let changed = view.changed_slots().unwrap_or_default().iter();
     let Some((slot, kept)) = changed.filter_map(costs_a_site).min_by_key(|it| it.1) else {
         return Ok(());
     };

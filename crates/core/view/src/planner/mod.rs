@@ -3,6 +3,7 @@
 //! Nothing here is agreed. A new proposer brings its own [`Clocks`] for the grace times, and starts
 //! the shorter waits again.
 
+mod apart;
 mod clocks;
 mod gathering;
 mod moves;

@@ -7,7 +7,7 @@ use super::steps::{
     down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_outdated,
     is_repair, lacks_memory, refill, stays, step, waits_for_memory, without_memory,
 };
-use super::{Roster, Round};
+use super::{Roster, Round, apart};
 use crate::view::Row;
 use crate::{Edit, Member, Tuning, View};
 use alloc::{collections::BTreeMap, vec, vec::Vec};
@@ -166,7 +166,10 @@ impl Moves {
             let is_hasty = cx.bug("planner-shifts-before-copy")
                 && row.may_shift(|peer| view.is_up(peer))
                 && next.iter().all(|&it| Some(it) == row.incoming() || has_bad_disk(view, it));
-            if may_finish || is_early {
+            if !apart::allows(cx, round, roster, row, &row.holders(), next) {
+                cx.mark("planner-keeps-copies-apart");
+                round.edits.push(Edit::CancelMove(slot));
+            } else if may_finish || is_early {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed() });
                 finished.insert(slot, next);
             } else if is_slow && running.may_shift(view, row) || is_hasty {
@@ -223,7 +226,7 @@ impl Moves {
         }
         let overdrawn = self.rations.plan(cx, round, self.target.as_deref());
         if is_due {
-            self.start_moves(cx, round, load, &finished, &overdrawn);
+            self.start_moves(cx, round, roster, load, &finished, &overdrawn);
         }
     }
 
@@ -242,6 +245,7 @@ impl Moves {
         &mut self,
         cx: &mut Cx,
         round: &mut Round,
+        roster: &Roster,
         mut load: Load,
         finished: &BTreeMap<SlotId, &Holders>,
         overdrawn: &[PeerId],
@@ -281,7 +285,9 @@ impl Moves {
                     cx.mark("planner-refill");
                     round.edits.push(Edit::Refill { slot, holders });
                 }
-            } else if let Some(next) = step(view, &room, slot, row, holders, goal) {
+            } else if let Some(next) = step(view, &room, slot, row, holders, goal, |next| {
+                apart::allows(cx, round, roster, row, holders, next)
+            }) {
                 let repair = is_repair(view, holders) || !complete || is_short;
                 let is_early = self.unrest.is_some() && holders.iter().all(|&p| stays(view, p));
                 if !repair && (is_early || !overdrawn.is_empty()) {

@@ -1,7 +1,7 @@
 //! How much of the slots fits on the peers that get more than their share, to keep copies apart.
 //!
-//! A ration is cut when the peer's slots no longer fit, to an eighth below what does. It is raised
-//! only once that would add an eighth, and has for a while. So data that hovers moves no slot.
+//! A ration is cut when the peer's slots no longer fit, to what does. It is raised only once that
+//! would add an eighth and leave an eighth free, and has for a while. So data that hovers moves no slot.
 
 use super::Round;
 use crate::shares::Shares;
@@ -11,13 +11,16 @@ use alloc::{vec, vec::Vec};
 use core::cell::LazyCell;
 use selvedge_types::{Backoff, Cx, Duration, Holders, PeerId, Time};
 
-/// A ration leaves one part in this many free, and rises by as much at least.
+/// A rise leaves one part in this many free, as does the cut of a full disk, and adds as much at least.
 const MARGIN: u64 = 8;
+
+/// Any other cut leaves one part in this many free, so that peers can still exchange slots.
+const SLACK: u64 = 128;
 
 /// The longest wait for a rise is this many doublings of the probation.
 const MAX_RELAPSES: u8 = 8;
 
-/// A disk that fills although its slots should fit counts as this many relapses.
+/// A disk that fills after a rise counts as this many relapses.
 const RELAPSES_PER_FILL: u8 = 3;
 
 #[derive(Clone, Debug, Default)]
@@ -74,12 +77,20 @@ impl Rations {
                 && !turns_firm
                 && (next > ration + ration / MARGIN || next == all && ration < all);
             let is_cut = turns_firm || fit < load && (past.is_firm || load > dues[index]);
-            if !is_rise && !is_cut {
+            // Any other disk may be full for a moment only. If that lasts, the peer goes out.
+            let has_outgrown = member.is_limited_by_size() && !turns_firm;
+            if !is_rise && !is_cut || is_full && !has_outgrown {
                 continue;
             }
+            let next = if is_rise || is_full { next } else { fit - fit / SLACK };
             let since = wishes.get(&peer).filter(|it| it.0 == is_rise).map_or(round.now, |it| it.1);
             let wait = if is_rise {
                 Backoff::new(round.tuning.probation, MAX_RELAPSES.into()).wait(past.relapses)
+            } else if !member.is_limited_by_size() {
+                round.tuning.disk_grace
+            } else if turns_firm {
+                // Its size set its share, so it probably has yet to free what the others have.
+                round.tuning.apart_grace
             } else if has_filled || past.slots.is_none() {
                 Duration::ZERO
             } else {
@@ -92,9 +103,7 @@ impl Rations {
             }
             cx.mark(if is_rise { "planner-raises-ration" } else { "planner-cuts-ration" });
             let relapses = match (past.has_risen, is_rise) {
-                _ if has_filled && past.slots.is_some() => {
-                    past.relapses.saturating_add(RELAPSES_PER_FILL)
-                }
+                (true, _) if has_filled => past.relapses.saturating_add(RELAPSES_PER_FILL),
                 (true, false) => past.relapses.saturating_add(1),
                 (true, true) => past.relapses.saturating_sub(1),
                 (false, _) => past.relapses,
@@ -144,9 +153,9 @@ fn needed(view: &View, dues: &[u64], slot_bytes: Option<u64>) -> BTreeMap<PeerId
         }
     }
     for (peer, member) in view.members().filter(|(_, it)| is_too_small(view, it)) {
-        // Slots may have grown since it went out.
+        // Slots may have grown or shrunk since it went out.
         let by_others = slot_bytes.and_then(|bytes| member.disk.slots_of_size(bytes));
-        let fit = slots_that_fit(member, 0, slot_bytes).min(by_others.unwrap_or(u64::MAX));
+        let fit = by_others.unwrap_or_else(|| slots_that_fit(member, 0, slot_bytes));
         small.insert(peer, with_margin(view, fit));
         total += with_margin(view, fit);
     }

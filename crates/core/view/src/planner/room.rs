@@ -1,8 +1,9 @@
 //! Which peers can take another slot.
 
-use super::steps::lacks_memory;
+use super::apart::leaves_to_one_host;
+use super::steps::{lacks_memory, staying};
 use crate::View;
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_types::{Holders, PeerId, SiteId, SlotId};
 
@@ -37,8 +38,6 @@ pub(super) struct Room<'a> {
     spares: [Spares; 2],
     /// The same for those that have had no memory for some role.
     last_resorts: [Spares; 2],
-    /// Those that are out, and will take slots again once their probation is over.
-    returning: BTreeSet<PeerId>,
 }
 
 impl View {
@@ -51,7 +50,14 @@ impl View {
     /// Whether `peer` has slots, and no other peer has room for any of them.
     pub fn has_no_room_for_slots_of(&self, peer: PeerId) -> bool {
         let room = Room::new(self);
-        let has_taker = |slot| room.any_spare(slot, &self.slot(slot).holders, false, &[]).is_some();
+        let has_taker = |slot| {
+            let holders = self.slot(slot).holders;
+            let staying = staying(&holders, holders.iter().position(|&it| it == peer).or(Some(0)));
+            let spare = room.any_spare(slot, &holders, false, &staying);
+            spare.is_some_and(|it| {
+                !self.is_up(peer) || !leaves_to_one_host(self, &holders, &with(&staying, None, it))
+            })
+        };
         self.slots_of(peer).len() > 0 && !self.slots_of(peer).any(has_taker)
     }
 }
@@ -59,10 +65,7 @@ impl View {
 impl<'a> Room<'a> {
     pub fn new(view: &'a View) -> Room<'a> {
         let (taken, spares, last_resorts) = Default::default();
-        let returning =
-            view.members().filter(|it| view.is_about_to_return(it.1)).map(|it| it.0).collect();
-        let mut room =
-            Room { view, taken, limits: view.slot_limits(), spares, last_resorts, returning };
+        let mut room = Room { view, taken, limits: view.slot_limits(), spares, last_resorts };
         for (peer, member) in view.members() {
             if !member.draining && room.has_disk(peer) {
                 let lists =
@@ -88,11 +91,6 @@ impl<'a> Room<'a> {
             .member(peer)
             .is_some_and(|member| member.can_write() && member.disk.fits_without_memory(slots))
             && self.limits.get(&peer).is_none_or(|&most| slots <= most)
-    }
-
-    /// Whether `peer` is out, but only until its probation is over.
-    pub fn is_returning(&self, peer: PeerId) -> bool {
-        self.returning.contains(&peer)
     }
 
     /// Lets no more moves to `peer` start.

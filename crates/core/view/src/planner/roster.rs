@@ -27,6 +27,8 @@ pub(super) struct Roster {
     /// Those without such a word that were up while leaving, and from when on they count as having
     /// run since.
     awaited: BTreeMap<PeerId, Time>,
+    /// For each id, since when it has had room for another slot.
+    roomy: Vec<Option<Time>>,
     /// The holders' last word on their copies, and whether a removal waits for another.
     pub reports: CopyReports,
     pub awaits_reports: bool,
@@ -108,8 +110,32 @@ impl Roster {
         self.watched.get(&peer).filter(|_| !view.is_up(peer)).map(|clock| clock.started)
     }
 
+    /// When `peer` will have been up and unable to write for `wait`. Never, if it is not so now.
+    pub fn troubled_for(&self, round: &Round, peer: PeerId, wait: Duration) -> Time {
+        match round.view.member(peer).map(Trouble::of) {
+            None | Some(Trouble::None) => Time::NEVER,
+            Some(_) => round.now + wait.saturating_sub(self.clocks.trouble_age(peer)),
+        }
+    }
+
+    /// When this planner will have seen room on `peer` for `wait`.
+    pub fn roomy_for(&self, peer: PeerId, wait: Duration) -> Time {
+        self.roomy.get(peer.0 as usize).copied().flatten().map_or(Time::NEVER, |since| since + wait)
+    }
+
+    fn note_room(&mut self, now: Time, view: &View) {
+        self.roomy.resize(view.id_limit(), None);
+        for (peer, member) in view.members() {
+            let slots = view.slots_of(peer).len() as u64 + 1;
+            let has_room = member.can_write() && member.disk.fits_without_memory(slots);
+            let since = &mut self.roomy[peer.0 as usize];
+            *since = has_room.then(|| since.unwrap_or(now));
+        }
+    }
+
     pub fn plan(&mut self, cx: &mut Cx, round: &mut Round) {
         let (view, grace) = (round.view, round.view.grace());
+        self.note_room(round.now, view);
         let mut down_in = BTreeMap::new();
         let watched = || self.watched.iter().filter_map(|(&p, c)| Some((p, view.member(p)?, *c)));
         for (_, member, _) in watched().filter(|(_, member, _)| !member.is_up()) {

@@ -156,14 +156,21 @@ impl Fabric {
         (0..600).map(|number| self.view.owner(&role(number))).collect()
     }
 
-    /// No two copies of any slot share a site or a host.
+    /// No two copies of any slot share a site or a host, and nothing is at risk but the roster's
+    /// majority, from the site and the host that are named.
     #[track_caller]
-    pub fn assert_copies_apart(&self) {
+    pub fn assert_copies_apart(&self, site: Option<&str>, host: Option<&str>) {
         assert!(
             self.slots()
                 .all(|(_, it)| it.holders.is_full() && self.view.crowding(&it.holders) == (0, 0))
         );
-        assert_eq!(self.view.exposure().slots_avoidable, 0);
+        let all = self.view.slot_count();
+        let risk = |what, name: &str| {
+            let text = format!("the loss of {what} {name} would stop {all} of {all} slots");
+            Risk { name: name.into(), slots_lost: 0, slots_stopped: all, text }
+        };
+        let (site, host) = (site.map(|it| risk("site", it)), host.map(|it| risk("host", it)));
+        assert_eq!(*self.view.exposure(), Exposure { site, host, slots_avoidable: 0 });
     }
 
     #[track_caller]

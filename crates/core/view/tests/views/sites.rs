@@ -101,7 +101,8 @@ fn a_large_host_gets_one_copy_of_a_slot_whatever_sites_it_claims() {
             fabric.assert_at_target();
             assert!((3..6).map(|it| fabric.slots_on(it)).sum::<u64>() > 900, "{claims:?}");
             assert_eq!(fabric.least_spread(), (3, 3), "{claims:?}");
-            fabric.assert_copies_apart();
+            // A site has half of the roster with all of that host, or with a-0 and two of its peers.
+            fabric.assert_copies_apart((claims[0] == claims[1]).then_some(claims[0]), Some("big"));
         }
     }
 }
@@ -162,26 +163,60 @@ fn uneven_sites_fill_their_disks_and_give_up_no_more_than_they_must() {
     assert_eq!(fabric.least_spread().1, 2);
     for gb in std::iter::successors(Some(1200), |gb| Some(gb * 11 / 10)).take_while(|&gb| gb < 7600)
     {
-        assert!(fabric.store(gb) < 100, "{gb} GB");
+        // Past that, no placement has room for a copy of everything off the large host.
+        assert!(fabric.store(gb) < 100 || gb > 1500, "{gb} GB");
         let elsewhere: u64 = (0..3).map(|it| fabric.slots_on(it)).sum();
         assert!(elsewhere * gb >= 1150 * u64::from(SLOTS), "{gb} GB");
-        assert_eq!(u64::from(SLOTS - fabric.at_risk().0), elsewhere.min(SLOTS.into()), "{gb} GB");
+        assert_eq!(fabric.at_risk().0, 0, "{gb} GB");
     }
     assert_eq!(View::decode(fabric.view.snapshot()).unwrap().target(), fabric.view.target());
     fabric.store(500);
-    fabric.assert_copies_apart();
+    fabric.assert_copies_apart(Some("d"), Some("big"));
 }
 
 #[test]
 fn data_that_hovers_where_the_small_sites_fill_moves_no_slot() {
     let mut fabric = fabric(&[SMALL, LARGE].concat(), 6);
-    fabric.store(690);
+    for gb in [690, 720] {
+        fabric.store(gb);
+        // The small sites keep every copy that fits on nine tenths of them.
+        assert!(
+            (0..3).all(|it| (446..=450).contains(&(fabric.slots_on(it) * gb / u64::from(SLOTS)))),
+            "{gb} GB"
+        );
+    }
     let moves = fabric.moves;
     assert!(moves > 0);
     for gb in [640, 720, 650, 700] {
         fabric.store(gb);
     }
     assert_eq!(fabric.moves, moves);
+}
+
+#[test]
+fn risk_counts_the_slots_with_two_copies_on_a_host_that_the_roster_can_do_without() {
+    let mut fabric = fabric(&[&SMALL, &LARGE[..2]].concat(), 5);
+    fabric.store(650);
+    fabric.assert_copies_apart(None, None);
+    fabric.store(1100);
+    let doubled = fabric.slots().filter(|(_, it)| spread(&fabric.view, &it.holders).1 == 2).count();
+    assert!(doubled > 0);
+    assert_eq!(fabric.at_risk(), (0, doubled as u32));
+    fabric.store(500);
+    fabric.assert_copies_apart(None, None);
+}
+
+#[test]
+fn a_drain_leaves_a_slot_to_one_host_only_if_no_other_is_to_stay() {
+    let mut fabric = fabric(&[&LARGE[..], &[SMALL[0], ("tiny-0", "t", 1)]].concat(), 4);
+    fabric.store(100);
+    fabric.decide(vec![Edit::Order(Order::Drain("a-0".into()))]);
+    fabric.store(100);
+    assert_eq!(fabric.least_spread().1, 2);
+    assert!(fabric.view.has_no_room_for_slots_of(PeerId(3)));
+    fabric.decide(vec![Edit::Order(Order::Drain("tiny-0".into()))]);
+    fabric.store(100);
+    assert_eq!(fabric.at_risk().0, SLOTS);
 }
 
 #[test]
@@ -280,7 +315,7 @@ fn slots_that_older_rules_put_on_one_host_are_mended() {
     let mut fabric = Fabric::of(old);
     fabric.decide(vec![Edit::Rules(RULES)]);
     fabric.run(120);
-    fabric.assert_copies_apart();
+    fabric.assert_copies_apart(Some("d"), Some("big"));
 }
 
 fn candidate(id: u32, site: u64, size: u64) -> Candidate {

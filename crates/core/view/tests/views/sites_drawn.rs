@@ -248,16 +248,33 @@ fn a_peer_that_is_about_to_settle_keeps_the_slots_that_need_its_site() {
     disks.fabric.assert_at_target();
 }
 
-/// The small sites are full for longer than the grace time, though what they hold should fit.
-fn after_a_long_fill() -> Fabric {
+impl Fabric {
+    /// The peers' disks are in this condition, with no room beside what they hold unless it is sound.
+    fn turn(&mut self, peers: &[u32], condition: Condition) {
+        let word = |&number: &u32| {
+            let (peer, incarnation) = (PeerId(number), self.incarnation(number));
+            let capacity = self.view.slots_of(peer).len() as u64 * 1000;
+            let space =
+                (condition != Condition::Sound).then_some(Space { capacity, slot_bytes: 1000 });
+            let disk = Disk { condition, space, ..self.view.member(peer).unwrap().disk };
+            Edit::Disk { peer, incarnation, disk }
+        };
+        self.decide(peers.iter().map(word).collect());
+    }
+
+    /// How many slots have copies that share a site or a host.
+    fn crowded(&self) -> usize {
+        self.slots().filter(|(_, it)| self.view.crowding(&it.holders) > (0, 0)).count()
+    }
+}
+
+/// The small sites can't write for a day, though what they hold should fit.
+fn after_a_long(trouble: Condition) -> Fabric {
     let small = [0, 1, 2].map(|it| (it, it, 500 * GB));
     let mut fabric = Disks::new(&[small, [(3, 3, 8000 * GB); 3]].concat(), 1000, true).fabric;
     fabric.run(60);
-    for (condition, seconds) in [(Condition::Full, 60), (Condition::Sound, 1)] {
-        for peer in [0, 1, 2].map(PeerId) {
-            let disk = Disk { condition, ..fabric.view.member(peer).unwrap().disk };
-            fabric.decide(vec![Edit::Disk { peer, incarnation: fabric.incarnation(peer.0), disk }]);
-        }
+    for (condition, seconds) in [(trouble, 86_400), (Condition::Sound, 1)] {
+        fabric.turn(&[0, 1, 2], condition);
         fabric.run(seconds);
     }
     fabric
@@ -265,16 +282,118 @@ fn after_a_long_fill() -> Fabric {
 
 #[test]
 fn peers_that_are_about_to_settle_count_as_room_elsewhere() {
-    let mut fabric = after_a_long_fill();
+    let mut fabric = after_a_long(Condition::Failing);
     assert!(fabric.view.exposure().slots_avoidable > 0);
     fabric.run(600);
-    fabric.assert_copies_apart();
+    fabric.assert_copies_apart(Some("s3"), Some("h3"));
 }
 
 #[test]
-#[should_panic(expected = "one host has every copy")]
-fn known_issue_small_sites_that_stay_full_give_up_all_their_copies_for_a_while() {
-    let fabric = after_a_long_fill();
+fn small_sites_that_stay_full_keep_a_copy_of_each_slot() {
+    let mut fabric = after_a_long(Condition::Full);
     let lost = fabric.view.exposure().host.as_ref().map_or(0, |risk| risk.slots_lost);
     assert_eq!(lost, 0, "one host has every copy");
+    assert_eq!(fabric.crowded(), 1000, "two holders must take each slot's writes");
+    fabric.run(600);
+    fabric.assert_copies_apart(Some("s3"), Some("h3"));
+}
+
+/// Peers 0 and 1 are alone in their sites.
+fn four_in_three_sites(have_sizes: bool) -> Fabric {
+    Disks::new(&[0, 1, 2, 3].map(|it| (it, it.min(2), 500 * GB)), 256, have_sizes).fabric
+}
+
+#[test]
+fn a_disk_that_another_program_fills_costs_no_site_until_that_has_lasted() {
+    for have_sizes in [false, true] {
+        let mut fabric = four_in_three_sites(have_sizes);
+        for seconds in [2, 2, 14, 60, 590] {
+            for (condition, seconds) in [(Condition::Full, seconds), (Condition::Sound, 30)] {
+                fabric.turn(&[0], condition);
+                fabric.run(seconds);
+                assert_eq!(fabric.crowded(), 0, "{condition:?} for {seconds} s");
+            }
+        }
+        fabric.turn(&[0], Condition::Full);
+        fabric.run(610);
+        assert_eq!(fabric.view.slots_of(PeerId(0)).len(), 0, "new chunks must get a third copy");
+        fabric.turn(&[0], Condition::Sound);
+        fabric.run(30);
+        assert_eq!(fabric.crowded(), 0);
+    }
+}
+
+#[test]
+fn a_slot_that_refuses_writes_gives_up_one_site_and_no_more() {
+    let peers = [0, 1, 2, 3, 4].map(|it| (it, it.min(2), 500 * GB));
+    let mut disks = Disks::new(&peers, 256, false);
+    disks.fabric.turn(&[0], Condition::Full);
+    disks.fabric.run(60);
+    disks.fabric.turn(&[1], Condition::Full);
+    disks.fabric.run(14);
+    assert_eq!((disks.fewest(site), disks.fabric.view.full_slots()), (3, 256));
+    disks.fabric.run(10);
+    assert_eq!((disks.fewest(site), disks.fabric.view.full_slots()), (2, 0));
+}
+
+#[test]
+fn a_repair_that_would_cost_a_site_is_given_up_when_the_holder_returns() {
+    let mut fabric = four_in_three_sites(false);
+    fabric.slow = vec![PeerId(2), PeerId(3)];
+    fabric.decide(vec![fabric.failure(0), Edit::Out(PeerId(0))]);
+    fabric.run(10);
+    assert!(fabric.view.unusual_slots().len() > 0);
+    fabric.start([0]);
+    fabric.slow.clear();
+    fabric.run(10);
+    assert_eq!(fabric.crowded(), 0);
+}
+
+#[test]
+fn a_full_holder_that_stays_holds_up_no_other_holders_drain() {
+    let peers = [0, 1, 2, 3, 4, 5].map(|it| (it, it.min(1 + it % 2), 500 * GB));
+    let mut fabric = Disks::new(&peers, 256, false).fabric;
+    fabric.turn(&[0], Condition::Full);
+    fabric.run(30);
+    fabric.decide(vec![Edit::Order(Order::Drain("h2-2".into()))]);
+    fabric.run(30);
+    assert_eq!((fabric.view.slots_of(PeerId(2)).len(), fabric.crowded()), (0, 0));
+}
+
+#[test]
+fn a_full_fabric_that_is_emptied_keeps_its_sites_in_whatever_order_its_peers_say_so() {
+    for seed in 0..40 {
+        let (rng, mut order) = (&mut Rng::new(seed), [0, 1, 2, 3, 4, 5]);
+        let have_sizes = seed % 2 == 0;
+        let mut disks = Disks::new(&order.map(|it| (it, it / 2, 500 * GB)), 1000, have_sizes);
+        disks.slot_bytes = rng.pick(&[960, 1030, 1200]) * GB / 1000;
+        disks.run(60, 1);
+        rng.shuffle(&mut order);
+        let before = disks.fabric.crowded();
+        for second in 0..60 {
+            if let Some(&peer) = order.get(second / 2).filter(|_| second % 2 == 0) {
+                disks.fabric.turn(&[peer as u32], Condition::Sound);
+            }
+            disks.fabric.run(1);
+            assert!(disks.fabric.crowded() <= before, "seed {seed}, after {second} s");
+        }
+        assert!(!have_sizes || disks.fabric.moves == 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_peer_that_was_too_small_returns_once_the_others_have_less() {
+    for is_the_only_one_with_a_size in [false, true] {
+        let peers = [0, 1, 2, 3].map(|it| (it, it, if it == 0 { 500 } else { 8000 } * GB));
+        let mut disks = Disks::new(&peers, 1000, false);
+        let disk =
+            Disk { size: is_the_only_one_with_a_size.then_some(500 * GB), ..Disk::default() };
+        let (peer, incarnation) = (PeerId(0), disks.fabric.incarnation(0));
+        disks.fabric.decide(vec![Edit::Disk { peer, incarnation, disk }]);
+        for (slot_bytes, is_out) in [(GB, true), (GB * 8 / 10, true), (GB / 10, false)] {
+            disks.slot_bytes = slot_bytes;
+            disks.run(120, 1);
+            assert_eq!(disks.fabric.view.slots_of(peer).len() == 0, is_out, "{slot_bytes}");
+        }
+    }
 }

@@ -1,0 +1,68 @@
+//! When a move may bring a slot's copies together. Every move of a complete slot must pass this,
+//! from its start to its end, whatever the target says.
+
+use super::steps::without_memory;
+use super::{Roster, Round};
+use crate::view::Row;
+use crate::{Condition, View};
+use selvedge_types::{Cx, PeerId, Time};
+
+/// Whether the slot may go from `holders` to `next` now. If only time is lacking, the planner wakes then.
+pub(super) fn allows(
+    cx: &mut Cx,
+    round: &mut Round,
+    roster: &Roster,
+    row: &Row,
+    holders: &[PeerId],
+    next: &[PeerId],
+) -> bool {
+    held_until(round, roster, row, holders, next).is_none_or(|time| round.reached(time))
+        || cx.bug("planner-puts-sizes-before-sites")
+}
+
+/// Whether the move gives one host every copy. An operator who drains all others has asked for that.
+pub(super) fn leaves_to_one_host(view: &View, holders: &[PeerId], next: &[PeerId]) -> bool {
+    let is_elsewhere = |peer: &PeerId| view.host_of(*peer) != view.host_of(next[0]);
+    !next.iter().any(is_elsewhere)
+        && holders.iter().any(is_elsewhere)
+        && view.members().any(|(peer, member)| !member.draining && is_elsewhere(&peer))
+}
+
+fn held_until(
+    round: &Round,
+    roster: &Roster,
+    row: &Row,
+    holders: &[PeerId],
+    next: &[PeerId],
+) -> Option<Time> {
+    let view = round.view;
+    let peer = *holders.iter().find(|peer| !next.contains(peer))?;
+    let incoming = *next.iter().find(|peer| !holders.contains(peer))?;
+    let leaver = view.member(peer)?;
+    let is_readable = leaver.is_readable() && !leaver.lost;
+    if !is_readable || !row.missing().is_empty() || view.crowding(next) <= view.crowding(holders) {
+        return None;
+    }
+    if leaves_to_one_host(view, holders, next) {
+        return Some(Time::NEVER);
+    }
+    // A ration may outlast its cause, since it is slow to rise.
+    let is_rationed =
+        leaver.ration.slots.is_some_and(|it| !leaver.disk.fits(2 * u64::from(it) + 1));
+    let lacks_roles = without_memory(view, row, holders).is_some_and(|at| holders[at] == peer);
+    if leaver.draining || lacks_roles || is_rationed && leaver.takes_slots() {
+        return None;
+    }
+    if leaver.disk.condition != Condition::Full {
+        return Some(Time::NEVER);
+    }
+    let short = view.grace().peer.min(round.tuning.disk_grace);
+    let troubled_for = |peer, wait| roster.troubled_for(round, peer, wait);
+    // The other two take the writes, unless one of them can't either.
+    let fellows = holders.iter().filter(|&&it| it != peer);
+    let refused = fellows.map(|&it| troubled_for(it, short)).min()?.max(troubled_for(peer, short));
+    let has_outgrown = is_rationed && leaver.is_limited_by_size();
+    let lasting = troubled_for(peer, if has_outgrown { short } else { round.tuning.apart_grace });
+    // After a drop, some peers have room again sooner than others.
+    Some(refused.min(lasting).max(roster.roomy_for(incoming, short)))
+}
