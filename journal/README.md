@@ -361,6 +361,22 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A foreign argument restarted a peer](a-foreign-argument-restarted-a-peer.md)
 - [A full role stopped hearing a sender that had moved](full-role-stopped-hearing.md)
 - [New fields and rollbacks](new-fields-and-rollbacks.md)
+- [A `Value` rounded wide integers](a-value-rounded-wide-integers.md)
+- [JSON that a role had accepted failed any migration](accepted-json-failed-migrations.md)
+- [`sim` passed a run whose messages all panicked](sim-passed-panicking-messages.md)
+- [Declared roles beyond the memory were skipped in silence](declared-roles-beyond-the-memory.md)
+- [Turns were counted, and not timed](turns-were-counted-not-timed.md)
+- [Popping a map was quadratic](popping-a-map-was-quadratic.md)
+- [A read of over 40 ms waited for a failover](slow-reads-waited-for-a-failover.md)
+- [Some waiting messages were hidden, and could not be discarded](waiting-messages-were-hidden.md)
+- [Wrong clocks filled the memory and failed calls](wrong-clocks-and-remembered-calls.md)
+- [Roles that only waited saturated a peer](waiting-callers-saturated-a-peer.md)
+- [An async call waited for the memory that its replies held](a-call-waited-for-its-own-replies.md)
+- [Replay got a sound method set aside](replay-got-a-method-set-aside.md)
+- [A limit on addresses aborted peers](address-limit-aborted-peers.md)
+- [One bad shelf ended a peer](a-bad-shelf-ended-the-peer.md)
+- [A hash table doubled and skipped an async method's steps](hash-tables-in-async-methods.md)
+- [Five old notes on roles were checked](old-notes-on-roles-were-checked.md)
 
 ### Backups and restores
 

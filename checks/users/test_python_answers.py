@@ -4,6 +4,7 @@ import io
 import multiprocessing
 import pickle
 import random
+import signal
 import ssl
 import subprocess
 import threading
@@ -325,6 +326,23 @@ def test_asking_again_with_a_key_never_says_not_done() -> None:
             client.call("list/0", "append")
         with pytest.raises(UnknownOutcomeError, match="suspended"):
             client.call("list/0", "append", key="k")
+
+
+def test_a_call_that_ran_stays_in_doubt_while_its_gateway_is_gone(fabric: Fabric) -> None:
+    client = Client([fabric.url(0)], fabric.token, timeout=1, patience=0.5)
+    other = Client([fabric.url(1)], fabric.token)
+    fabric.send_signal(0, signal.SIGSTOP)
+    with pytest.raises(UnknownOutcomeError) as doubt:
+        client.call("list/0", "append", {"value": "pay"})
+    fabric.send_signal(0, signal.SIGCONT)
+    other.call("list/0", "append", {"value": "pay"}, key=doubt.value.key)
+    fabric.send_signal(0, signal.SIGKILL)
+    # The second time, no connection is left whose end could raise a doubt of its own.
+    for _ in range(2):
+        with pytest.raises(UnknownOutcomeError) as again:
+            client.call("list/0", "append", {"value": "pay"}, key=doubt.value.key)
+        assert again.value.key == doubt.value.key
+    assert other.call("list/0", "read", {"from": 0}).value["values"] == ["pay"]
 
 
 def test_errors_pass_between_processes() -> None:

@@ -7,10 +7,22 @@ use std::path::Path;
 pub fn available_memory() -> u64 {
     let machine = rustix::system::sysinfo();
     let machine = (machine.totalram as u64).saturating_mul(machine.mem_unit.into());
-    let limits = [Resource::Data, Resource::As].map(|resource| getrlimit(resource).current);
+    // Code, stacks and the threads' heaps take addresses that hold no data.
+    let addresses = getrlimit(Resource::As).current.map(|bytes| bytes / 4 * 3);
+    let limits = [getrlimit(Resource::Data).current, addresses];
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let group = group_limit(Path::new("/sys/fs/cgroup"), &groups);
     limits.into_iter().chain([group]).flatten().fold(machine, u64::min)
+}
+
+/// glibc sets 64 MiB of addresses aside for each thread's heap. This keeps them to an eighth of a limit.
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code, reason = "no library wraps this setting")]
+pub(crate) fn bound_heaps() {
+    if let Some(bytes) = getrlimit(Resource::As).current {
+        // SAFETY: it takes two numbers, and locks what it changes.
+        unsafe { nix::libc::mallopt(nix::libc::M_ARENA_MAX, (bytes >> 29).clamp(1, 256) as i32) };
+    }
 }
 
 fn group_limit(root: &Path, groups: &str) -> Option<u64> {

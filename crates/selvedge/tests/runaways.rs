@@ -103,6 +103,8 @@ fn main() -> ExitCode {
         threads.spawn(each_runaway_costs_one_restart);
         threads.spawn(two_runaways_in_one_role_cost_two_restarts);
         threads.spawn(an_overflow_that_locks_the_heap_still_restarts_its_peer);
+        threads.spawn(a_peer_whose_shelves_are_damaged_starts_again);
+        threads.spawn(a_limit_on_addresses_leaves_room_for_the_memory_that_a_peer_counts_on);
         threads.spawn(a_starved_method_is_not_set_aside);
         threads.spawn(a_panic_beside_an_unread_log_is_no_runaway);
     });
@@ -242,4 +244,41 @@ fn each_runaway_costs_one_restart() {
     assert_eq!(fabric.json(&["call", "oops/a", "add"])["result"], 3);
     fabric.json(&["delete-role", "oops/c"]);
     assert_eq!(fabric.json(&["roles", "oops", "--stored"])["roles"].as_array().unwrap().len(), 4);
+}
+
+fn a_peer_whose_shelves_are_damaged_starts_again() {
+    let fabric = up(&[("SELVEDGE_PEER_MEMORY_MIB", "1")]);
+    let [mut deleted, mut called] = [(); 2].map(|()| (0..).map(|number| format!("oops/{number}")));
+    let shelves = || {
+        let files = std::fs::read_dir(fabric.peer(0)["dir"].as_str().unwrap()).unwrap().flatten();
+        files.filter(|file| file.file_name().to_string_lossy().starts_with("shelves-"))
+    };
+    eventually("a shelf", || {
+        deleted.by_ref().take(20).for_each(|role| _ = fabric.run(&["delete-role", &role]));
+        shelves().any(|file| file.metadata().is_ok_and(|it| it.len() > 1000))
+    });
+    eventually("a restart", || {
+        shelves().for_each(|file| std::fs::write(file.path(), vec![0; 1 << 20]).unwrap());
+        called.by_ref().take(5).for_each(|role| _ = fabric.run(&["resume", &role]));
+        restarts(&fabric) > 0
+    });
+    assert!(fabric.log(0).contains("a shelves-* file"));
+    await_readiness(&fabric);
+    assert_eq!(fabric.json(&["call", "oops/0", "add"])["result"], 1);
+}
+
+fn a_limit_on_addresses_leaves_room_for_the_memory_that_a_peer_counts_on() {
+    let fabric = up(&[]);
+    fabric.stop(0);
+    let words = fabric.peer(0)["command"].as_array().unwrap();
+    let mut peer = std::process::Command::new("prlimit");
+    peer.arg(format!("--as={}", 1 << 30)).args(words.iter().map(|word| word.as_str().unwrap()));
+    let mut peer = peer.stderr(Stdio::null()).spawn().unwrap();
+    await_readiness(&fabric);
+    let memory = fabric.status(0).unwrap()["role_memory_budget"].as_u64().unwrap() / 2 * 5;
+    let pages = std::fs::read_to_string(format!("/proc/{}/statm", peer.id())).unwrap();
+    let _ = (peer.kill(), peer.wait());
+    let taken = pages.split(' ').next().unwrap().parse::<u64>().unwrap()
+        * rustix::param::page_size() as u64;
+    assert!(taken + memory < 1 << 30, "an idle peer has taken {taken} bytes of addresses");
 }

@@ -12,6 +12,5 @@ pub mod upcalls;
 
 pub use tuning::DataPlaneTuning;
 
-/// Why a peer exits whose scratch files have been deleted, or have gone bad.
-pub const SHELVES_ARE_DAMAGED: &str =
-    "a shelves-* file was deleted or is damaged; start the peer again, which makes them anew";
+/// Why a peer must start again, which makes its scratch files anew.
+pub const SHELVES_ARE_DAMAGED: &str = "a shelves-* file was deleted or is damaged";

@@ -10,7 +10,7 @@ use selvedge_chunks::Notice;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Admitted, LocalStore, Pinned};
 use selvedge_holder::replication::{
-    self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step,
+    self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, SlowReads, Step,
 };
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
 use selvedge_net::Delays;
@@ -43,6 +43,7 @@ pub struct DataPlane {
     handover: Handover,
     pulls: Pulls,
     exports: Exports,
+    slow_reads: SlowReads,
     serving: Serving,
     lookups: Lookups,
     pub uploads: Uploads,
@@ -74,6 +75,7 @@ impl DataPlane {
             handover: Handover::default(),
             pulls: Pulls::new(),
             exports: Exports::default(),
+            slow_reads: SlowReads::default(),
             serving: Serving::default(),
             lookups: Lookups::default(),
             uploads: Uploads::default(),
@@ -290,8 +292,16 @@ impl DataPlane {
     }
 
     fn on_inquiry(&mut self, cx: &mut Cx, inquiry: Inquiry) {
-        let DataPlane { store, pulls, owners, quorum_check, .. } = self;
-        replication::on_inquiry(cx, store, pulls, owners.registry(), *quorum_check, inquiry);
+        let DataPlane { store, pulls, slow_reads, owners, quorum_check, .. } = self;
+        replication::on_inquiry(
+            cx,
+            store,
+            pulls,
+            slow_reads,
+            owners.registry(),
+            *quorum_check,
+            inquiry,
+        );
     }
 
     /// Takes a part of the chunk that `kind` stores.
@@ -461,7 +471,11 @@ impl DataPlane {
                 return owners.on_fenced(cx, &mut ocx, op, least);
             }
             // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
-            Ok(Done::Report(_)) | Err(_) => None,
+            Err(failure) => {
+                let (owners, mut ocx) = self.owners();
+                return owners.on_failure(cx, &mut ocx, op, &failure);
+            }
+            Ok(Done::Report(_)) => None,
         };
         let (owners, mut ocx) = self.owners();
         owners.on_effect(cx, &mut ocx, op, result);
@@ -575,6 +589,16 @@ impl DataPlane {
         self.store.tick(cx);
         self.pulls.tick(cx, &self.store);
         self.exports.tick(cx, &mut self.store);
+        for (caller, query) in self.slow_reads.tick(cx, &mut self.store) {
+            if self.store.replicas.fetch(&query.role) {
+                self.serve(
+                    cx,
+                    caller,
+                    RequestKind::QueryReplica { invocation: query, ahead: None },
+                    Bytes::new(),
+                );
+            }
+        }
         self.anti_entropy.tick(cx, &mut self.store, &mut self.pulls, &mut self.upcalls, delays);
         let (owners, mut ocx) = self.owners();
         owners.tick(cx, &mut ocx);
@@ -584,7 +608,7 @@ impl DataPlane {
     pub fn upkeep_deadline(&self) -> Time {
         let stall = self.stall.deadline(self.store.stalled_since(), self.store.tuning.stall_limit);
         let machines = self.pulls.deadline().min(self.anti_entropy.deadline());
-        let machines = machines.min(self.handover.deadline());
+        let machines = machines.min(self.handover.deadline()).min(self.slow_reads.deadline());
         machines.min(self.store.deadline()).min(stall).min(self.disk_report.deadline())
     }
 

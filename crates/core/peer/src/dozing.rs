@@ -76,6 +76,7 @@ impl Dozing {
 
     /// Call it once all is flushed. Gives the data plane's deadline.
     pub fn doze(&mut self, now: Time) -> Time {
+        self.plane.owners.end_round(now);
         let begin = || {
             let deadline = self.plane.upkeep_deadline().min(self.plane.health.deadline());
             Doze {

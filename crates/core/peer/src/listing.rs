@@ -1,5 +1,6 @@
 //! The peer's part of a list of the fabric's roles.
 
+use crate::data_plane::DataPlane;
 use core::ops::Bound;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::Lifecycle;
@@ -16,7 +17,7 @@ pub fn may_answer(store: &LocalStore) -> bool {
 }
 
 /// Its first copies of `kind` after the role `after`.
-pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> Copies {
+pub fn page(plane: &DataPlane, kind: Option<&str>, after: Option<&RoleId>) -> Copies {
     // No name sorts before a space.
     let first = kind.and_then(|kind| RoleId::new(kind, ' ').ok());
     let start = match (&first, after) {
@@ -24,13 +25,16 @@ pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> C
         (_, Some(after)) => Bound::Excluded(after),
         _ => Bound::Unbounded,
     };
-    let roles = store.replicas.roles_from(start);
+    let roles = plane.store.replicas.roles_from(start);
     let roles = roles.take_while(|role| kind.is_none_or(|kind| role.kind() == kind));
-    copies(store, roles)
+    copies(plane, roles)
 }
 
 /// Its first copies of `roles`, which are at hand.
-pub fn copies<'a>(store: &LocalStore, roles: impl Iterator<Item = &'a RoleId>) -> Copies {
+pub fn copies<'a>(
+    DataPlane { store, owners, .. }: &DataPlane,
+    roles: impl Iterator<Item = &'a RoleId>,
+) -> Copies {
     let copy = |role: &RoleId| {
         let log = &store.replicas.get(role)?.log;
         let (last, lifecycle) = (log.last(), Lifecycle::of(&log.state()));
@@ -41,6 +45,7 @@ pub fn copies<'a>(store: &LocalStore, roles: impl Iterator<Item = &'a RoleId>) -
             suspended: lifecycle.is_suspended(),
             set_aside: lifecycle.set_aside().iter().cloned().collect(),
             waiting: selvedge_role::waiting_messages(&log.state()),
+            undelivered: owners.undelivered(role),
         };
         let is_gone = last.index == 0 || is_gone(&log.state());
         Some(Copy { listed, index: last.index, is_gone })

@@ -307,19 +307,18 @@ impl PeerState {
             }
             Topic::Chunk(hash) => serde_json::to_vec(&(self.lookup(hash) == Presence::Held)),
             Topic::Replicas { kind, after } => {
-                let store =
-                    self.data_plane.as_ref().map(|it| &it.store).filter(|it| it.me().is_some());
-                let Some(store) = store.filter(|it| crate::listing::may_answer(it)) else {
+                let plane = self.data_plane.as_ref().filter(|it| it.store.me().is_some());
+                let Some(plane) = plane.filter(|it| crate::listing::may_answer(&it.store)) else {
                     return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
                 };
-                serde_json::to_vec(&crate::listing::page(store, kind.as_deref(), after.as_ref()))
+                serde_json::to_vec(&crate::listing::page(plane, kind.as_deref(), after.as_ref()))
             }
             Topic::Copies(roles) => {
-                let store = self.data_plane.as_ref().map(|it| &it.store);
-                let Some(store) = store.filter(|it| it.me().is_some()) else {
+                let Some(plane) = self.data_plane.as_ref().filter(|it| it.store.me().is_some())
+                else {
                     return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
                 };
-                serde_json::to_vec(&crate::listing::copies(store, roles.iter()))
+                serde_json::to_vec(&crate::listing::copies(plane, roles.iter()))
             }
             Topic::Space => {
                 serde_json::to_vec(&self.data_plane.as_ref().and_then(|it| it.store.holdings()))
@@ -454,6 +453,10 @@ fn why_not_ready(data_plane: &DataPlane, status: &Status) -> Option<String> {
         _ if status.disk.full => "the peer's disk is full".into(),
         _ if data_plane.stall.is_stalled() => "the peer's disk has stalled".into(),
         _ if !status.majority => NO_MAJORITY.into(),
+        _ if data_plane.owners.lacks_memory_for_declared() => {
+            "declared roles wait for memory; lower their count, add peers, or raise --memory-mib"
+                .into()
+        }
         _ if refilling > 0 => format!("the peer is still catching up on {refilling} slots"),
         _ if store.slots.iter().any(is_untrusted)
             || !store.me().is_some_and(|me| store.view.is_up(me))

@@ -26,5 +26,9 @@ pub const TIMERS: u64 = 100_000;
 /// one fails, and the call may then take as many again to undo its work.
 pub const FLOW_STEPS: usize = 1024;
 
+/// The JSON of the replies and steps' results in one such call, which every resumption reads again.
+/// The next step fails, and the call may then take a quarter more to undo its work.
+pub const FLOW_BYTES: usize = 64 << 20;
+
 /// Longer error messages are cut here.
 pub const ERROR_BYTES: usize = 4096;

@@ -30,6 +30,9 @@ pub struct Listed {
     /// The first few senders whose next message it has put off, and why.
     #[serde(default)]
     pub waiting: BTreeMap<RoleId, String>,
+    /// The first few receivers that have not taken its next message, and why. Only its owner knows.
+    #[serde(default)]
+    pub undelivered: BTreeMap<RoleId, String>,
 }
 
 /// One holder's copy, as [`Topic::Replicas`] reports it.
@@ -123,7 +126,7 @@ async fn ask<F: Future<Output = Outcome>>(
 }
 
 fn merge(newest: &mut BTreeMap<RoleId, Copy>, copies: Vec<Copy>) {
-    let place = |copy: &Copy| (copy.listed.generation, copy.index);
+    let place = |copy: &Copy| (copy.listed.generation, copy.index, copy.listed.undelivered.len());
     for copy in copies {
         if newest.get(&copy.listed.role).is_none_or(|known| place(known) < place(&copy)) {
             newest.insert(copy.listed.role.clone(), copy);
@@ -149,9 +152,16 @@ mod tests {
         let copy = |number| {
             let (role, generation) =
                 (RoleId::new("list", format!("{number:04}")).unwrap(), Generation(1));
-            let (set_aside, waiting) = Default::default();
-            let listed =
-                Listed { role, generation, state_bytes: 0, suspended: false, set_aside, waiting };
+            let (set_aside, waiting, undelivered) = Default::default();
+            let listed = Listed {
+                role,
+                generation,
+                state_bytes: 0,
+                suspended: false,
+                set_aside,
+                waiting,
+                undelivered,
+            };
             Copy { listed, index: 1, is_gone: true }
         };
         let seconds = Cell::new(0);

@@ -13,6 +13,7 @@ mod health;
 mod homes;
 mod op;
 mod router;
+mod stamps;
 mod tuning;
 
 pub use client::{Client, ClientConfig, ClientInput};

@@ -195,7 +195,12 @@ impl Router {
             Ok(bytes) => bytes,
             Err(failure) => return self.outcomes.push_back((op, Err(failure))),
         };
-        let (stamp, session) = (cx.wall_ms, self.session);
+        let (stamp, session) = match &operation {
+            Operation::Call { invocation, .. } => {
+                (self.health.stamps.next(cx, &invocation.role), self.session)
+            }
+            _ => (cx.wall_ms, self.session),
+        };
         self.begin(cx, op, bytes, standing, |cx, seq| {
             Task::new(cx, operation, CallId::Session { stamp, session, seq })
         });

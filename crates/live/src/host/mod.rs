@@ -23,8 +23,8 @@ use selvedge_types::net::SocketAddr;
 use selvedge_types::{Now, Outputs, Probe, SmolStr};
 use selvedge_view::{Applicant, Unshared};
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -113,8 +113,11 @@ pub struct Host {
 
 /// Starts a peer as a task of the current tokio runtime.
 pub fn start(settings: Settings) -> Result<Running> {
+    #[cfg(target_env = "gnu")]
+    crate::memory::bound_heaps();
     let watched = settings.method_limit.map(|limit| watchdog::start(&settings, limit));
-    let registry = watched.unwrap_or(Ok(settings.registry))?;
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let registry = watched.unwrap_or(Ok(settings.registry))?.with_stopwatch(|| START.elapsed());
     let Settings { credentials, site, advertise: address, weight, .. } = settings;
     let (fabric, name, kinds) = (credentials.fabric, credentials.name.clone(), registry.kinds());
     ensure!(

@@ -7,20 +7,21 @@ use super::crash::{self, Place};
 use super::meter::Meter;
 use super::{WATCHED, lock};
 use nix::sys::pthread::pthread_kill;
-use selvedge_role::Read;
-use selvedge_types::operation::RoleError;
+use selvedge_role::{Read, Reading};
 use selvedge_types::{Bytes, RoleId};
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::{Mutex, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long the event loop waits for a read that has begun.
-const TIMEOUT: Duration = Duration::from_millis(40);
+const WAIT: Duration = Duration::from_millis(2);
+/// After so long, its thread gives way to the others.
+const SLOW: Duration = Duration::from_secs(1);
 const STACK_BYTES: usize = 8 << 20;
 /// With so many threads left behind, no more reads are tried.
 pub const MOST_LEFT: usize = 8;
-/// A thread that is left behind gets a tenth of a busy core. At the lowest priority it would take
+/// Such a thread gets a tenth of a busy core. At the lowest priority it would take
 /// minutes to reach the limit, and might hold a lock all that time.
 const NICENESS: i32 = 10;
 
@@ -32,7 +33,7 @@ struct Left {
 
 static LEFT: Mutex<Vec<Left>> = Mutex::new(Vec::new());
 
-pub fn run(role: &RoleId, read: Read) -> Option<Result<Bytes, RoleError>> {
+pub fn run(role: &RoleId, read: Read) -> Option<Reading> {
     let may_try = {
         let mut left = lock(&LEFT);
         left.retain(|it| !it.thread.is_finished());
@@ -47,15 +48,24 @@ pub fn run(role: &RoleId, read: Read) -> Option<Result<Bytes, RoleError>> {
         let _ = end.send(crash::within(Place::Sandbox, read));
     });
     let (thread, (id, meter)) = (thread.ok()?, begun.recv().ok()?);
-    let Ok(result) = ended.recv_timeout(TIMEOUT) else {
-        let _ = rustix::process::setpriority_process(Some(id), NICENESS);
-        tracing::warn!("a read of {role} took over {TIMEOUT:?} here, and is left to its owner");
+    let (mut early, own) = (ended.recv_timeout(WAIT).ok(), thread.thread().id());
+    if early.is_none() {
         lock(&LEFT).push(Left { role: role.clone(), thread, meter });
         lock(&WATCHED).wake();
-        return None;
-    };
-    // A later thread may crash while it has locked the heap that this one used.
-    Some(result.as_deref().map(Bytes::copy_from_slice).map_err(RoleError::clone))
+    }
+    let (role, mut began) = (role.clone(), Some(Instant::now()));
+    Some(Box::new(move || {
+        let Some(result) = early.take().or_else(|| ended.try_recv().ok()) else {
+            if began.take_if(|it| it.elapsed() > SLOW).is_some() {
+                let _ = rustix::process::setpriority_process(Some(id), NICENESS);
+                tracing::warn!("a read of {role} has taken over {SLOW:?} here");
+            }
+            return None;
+        };
+        lock(&LEFT).retain(|it| it.thread.thread().id() != own);
+        // A later thread may crash while it has locked the heap that this one used.
+        Some(result.as_deref().map(Bytes::copy_from_slice).map_err(Clone::clone))
+    }))
 }
 
 /// Asks each thread that has computed for over `limit` to stand still, and says whether any thread

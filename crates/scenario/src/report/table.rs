@@ -131,6 +131,7 @@ impl fmt::Display for Report {
             (true, true) if self.workloads.is_some_and(|it| it.checked < it.count) => {
                 "ok, but the program's workloads were not run"
             }
+            (true, true) if self.role_panics > Some(0) => "ok, but role code panicked",
             (true, true) => "ok: every promise held",
             (true, false) => {
                 "ok, with what is excused above: the faults took more than is promised"

@@ -168,6 +168,14 @@ impl Shop {
         cx.set_timer("reminder", Duration::from_millis(5), Shop::at(cx.name()).fail());
     }
 
+    pub fn complain(&mut self, cx: &mut Context) {
+        cx.send(Shop::at("depot").fail());
+    }
+
+    pub async fn shrug(cx: Flow<'_, Self>) {
+        cx.call(Shop::at("depot").fail()).await.ok();
+    }
+
     fn fail(&mut self, _: &mut Context) {
         panic!("a bug")
     }
@@ -236,6 +244,18 @@ fn an_effect_for_a_resource_that_the_program_lacks_fails_the_run() {
 fn a_call_or_a_timer_that_panics_for_good_fails_the_run() {
     assert_fails(Once(|| Shop::at("a").order()), "a bug");
     assert_fails(Once(|| Shop::at("a").remind()), "a bug");
+}
+
+#[test]
+fn a_message_that_panics_fails_the_run() {
+    assert_fails(Once(|| Shop::at("a").complain()), "a bug");
+}
+
+#[test]
+fn a_panic_that_its_caller_has_heard_of_shows_in_the_verdict() {
+    let simulator = program(Once(|| Shop::at("a").shrug())).simulator();
+    let report = simulator.run(&scenario(""), 1).unwrap().report.to_string();
+    assert!(report.ends_with("ok, but role code panicked"), "{report}");
 }
 
 #[test]

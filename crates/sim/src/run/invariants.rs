@@ -99,6 +99,14 @@ impl Runner<'_> {
     /// With no user left, what still panics or is parked is work that the fabric has accepted and
     /// will never finish.
     pub(super) fn check_nothing_is_stuck(&mut self) -> Result<(), Halted> {
+        // Nobody hears of that, and it is not tried again.
+        if let lost @ 1.. = self.times_marked("role-letter-crashes") {
+            let last = &self.role_panics.last;
+            let detail = format!(
+                "messages crashed {lost} times, and were dropped; `--log events` shows why. {last}"
+            );
+            self.violate(Promise::Liveness, detail.trim_end().to_owned());
+        }
         let (panics, waits) = (self.role_panics.count, WAITS.map(|(mark, _)| self.waits(mark)));
         if panics + waits.iter().sum::<u64>() == 0 {
             return Ok(());

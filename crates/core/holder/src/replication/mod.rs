@@ -15,7 +15,7 @@ use crate::local_store::{Pos, Record, RoleMemory};
 use alloc::vec::Vec;
 pub use export::Exports;
 pub use pull::Pulls;
-pub use reads::{Inquiry, on_inquiry};
+pub use reads::{Inquiry, SlowReads, on_inquiry};
 pub use replica::{OwnerClaim, on_append, on_direct_reply, report, witness};
 use selvedge_types::net::{Endpoint, Manner, Message, Protocol};
 use selvedge_types::operation::RoleError;

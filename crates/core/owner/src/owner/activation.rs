@@ -49,8 +49,12 @@ pub struct Activation {
     pub gate: Gate,
     pub outbox: Outbox,
     pub batches: Batches,
-    /// Requests that wait for the role to run, each with when to give up.
+    /// Requests that wait for the role to run, or for time, each with when to give up.
     pub queued: VecDeque<(Time, Caller, Work)>,
+    /// From when its start or those requests want time for their turns.
+    pub wants_time: Option<Time>,
+    /// Which sort of turn is the first to get it.
+    pub first_sort: u8,
     /// Callers whose methods go on in later turns.
     pub unfinished: Table<CallId, Caller>,
     /// When the role's next durable timer is due.
@@ -91,6 +95,8 @@ impl Activation {
             outbox: Outbox::default(),
             batches: Batches::default(),
             queued: VecDeque::new(),
+            wants_time: None,
+            first_sort: 0,
             unfinished: Table::default(),
             timer_at: Time::NEVER,
             armed: Time::NEVER,
@@ -248,14 +254,16 @@ impl Activation {
                     && ocx.quorum_check.proven_since >= Some(called)
                     && !shared.runaways.awaits_verdict(cx.now, role)
                 {
+                    if !shared.pace.has_time() {
+                        self.wants_time.get_or_insert(cx.now);
+                        return;
+                    }
                     self.held_back = self.held_back(store, shared);
                     if self.held_back.is_none() {
                         self.phase = Phase::Running;
                         self.start(cx, ocx, shared);
                     }
-                    for (_, caller, work) in core::mem::take(&mut self.queued) {
-                        self.serve(cx, ocx, shared, caller, work);
-                    }
+                    self.serve_queued(cx, ocx, shared);
                 } else {
                     shared.unproven.insert(role.clone());
                 }
@@ -478,8 +486,7 @@ impl Activation {
             self.advance(cx, ocx, shared);
         }
         self.refuse_overdue(cx, ocx);
-        self.step_batches(cx, ocx, shared);
-        self.fire_timers(cx, ocx, shared);
+        self.take_due_turns(cx, ocx, shared);
         self.send_effects(cx, ocx, shared);
     }
 
@@ -525,6 +532,7 @@ impl Activation {
     pub fn deadline(&self) -> Time {
         let queued = self.queued.front().map_or(Time::NEVER, |(until, ..)| *until);
         let own = self.resend_at.min(self.timer_at).min(self.unload_at);
+        let own = own.min(self.wants_time.unwrap_or(Time::NEVER));
         own.min(queued).min(self.outbox.deadline()).min(self.batches.deadline())
     }
 }

@@ -83,7 +83,7 @@ pub struct Taking {
 pub struct Batches {
     taking: VecDeque<Taking>,
     /// Each target's answer, less the replies that have been taken.
-    finishing: VecDeque<(Target, Bytes)>,
+    finishing: VecDeque<(Target, Result<Bytes, RoleError>)>,
     step_at: Option<Time>,
 }
 
@@ -92,13 +92,8 @@ impl Batches {
         self.step_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn finish_later(
-        &mut self,
-        now: Time,
-        target: &Target,
-        replies: &[Result<Bytes, RoleError>],
-    ) {
-        self.finishing.push_back((target.clone(), encode(replies)));
+    pub fn finish_later(&mut self, now: Time, target: &Target, answer: Result<Bytes, RoleError>) {
+        self.finishing.push_back((target.clone(), answer));
         self.step_at.get_or_insert(now + STEP);
     }
 
@@ -107,7 +102,7 @@ impl Batches {
     }
 }
 
-fn encode(replies: &[Result<Bytes, RoleError>]) -> Bytes {
+pub fn encode(replies: &[Result<Bytes, RoleError>]) -> Bytes {
     postcard::to_allocvec(replies).expect("a reply is only bytes").into()
 }
 
@@ -132,7 +127,7 @@ impl Activation {
             self.take_more(cx, ocx, shared, batch);
         }
         if let Some((target, answer)) = self.batches.finishing.pop_front() {
-            self.finish_effect(cx, ocx, shared, &target, Some(Ok(answer)));
+            self.finish_effect(cx, ocx, shared, &target, Some(answer));
         }
         let Batches { taking, finishing, step_at } = &mut self.batches;
         *step_at = (!taking.is_empty() || !finishing.is_empty()).then(|| cx.now + STEP);
@@ -147,6 +142,9 @@ impl Activation {
         mut batch: Taking,
     ) {
         for _ in 0..TURNS_PER_STEP {
+            if !shared.pace.has_time() {
+                break;
+            }
             let reply = self.take_next(cx, ocx, shared, &mut batch);
             let is_over = reply.is_none() || batch.rest.len() == 0;
             batch.replies.extend(reply);

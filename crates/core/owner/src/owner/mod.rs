@@ -3,10 +3,12 @@
 mod activation;
 mod audits;
 mod batches;
+mod discards;
 mod gate;
 mod intake;
 mod outbox;
 mod outgrown;
+mod pace;
 mod refusals;
 mod residency;
 mod runaways;
@@ -14,7 +16,7 @@ mod turns;
 
 use activation::Activation;
 use alloc::boxed::Box;
-use alloc::collections::{BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{string::String, vec::Vec};
 use intake::Intake;
 use outbox::Target;
@@ -26,9 +28,9 @@ use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{LocalStore, Pos, RoleMemory};
 use selvedge_holder::replication::{Exports, Pulls};
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
-use selvedge_role::Registry;
+use selvedge_role::{Control, Registry};
 use selvedge_store::Lsn;
-use selvedge_types::operation::{RefusedEffect, RoleError};
+use selvedge_types::operation::{Failure, RefusedEffect, RoleError};
 use selvedge_types::request::Refusal;
 use selvedge_types::{
     Bytes, Cx, Duration, Generation, OpId, PeerId, RoleId, SlotId, Table, Time, ViewVersion,
@@ -90,6 +92,8 @@ struct Shared {
     effects: Table<OpId, (RoleId, Generation, Target)>,
     runaways: Runaways,
     intake: Intake,
+    pace: pace::Pace,
+    turned_away: discards::TurnedAway,
 }
 
 /// The roles that this peer owns and has activated.
@@ -113,9 +117,19 @@ impl Owners {
     /// With no role active.
     pub fn new(registry: Registry) -> Owners {
         let (unsent, syncing, unproven, round_trips, effects, runaways) = Default::default();
-        let intake = Intake::default();
-        let shared =
-            Shared { registry, unsent, syncing, unproven, round_trips, effects, runaways, intake };
+        let (intake, pace, turned_away) = Default::default();
+        let shared = Shared {
+            registry,
+            unsent,
+            syncing,
+            unproven,
+            round_trips,
+            effects,
+            runaways,
+            intake,
+            pace,
+            turned_away,
+        };
         let (active, unborn, timers, wakeups, refusals) = Default::default();
         Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, refusals, shared }
     }
@@ -209,9 +223,14 @@ impl Owners {
             if store.replicas.get(&role).is_none() && owns(store, &role) && is_harmless {
                 if self.shared.runaways.awaits_verdict(cx.now, &role) {
                     return caller.refuse(cx, epoch, Refusal::CatchingUp);
+                } else if work.id.is_none() && !self.shared.pace.has_time() {
+                    return caller.refuse(cx, epoch, Refusal::Busy { retry_after_ms: 50 });
                 } else if work.id.is_none() {
-                    return turns::query_unused(cx, store, registry, caller, &work);
+                    return self
+                        .shared
+                        .timed(|| turns::query_unused(cx, store, registry, caller, &work));
                 } else if let Some(refusal) = turns::refuse_to_create(store, registry, &work) {
+                    self.shared.turned_away.note(&role, work.id.as_ref());
                     return caller.refuse(cx, epoch, refusal);
                 }
             }
@@ -222,7 +241,16 @@ impl Owners {
         let idle_time = self.idle_time(ocx.store);
         self.with(cx, ocx, &role, |it, cx, ocx, shared| {
             it.keep_for(cx.now, idle_time);
-            it.serve(cx, ocx, shared, caller, work)
+            let is_next = it.wants_time.is_none() && shared.pace.has_time();
+            // An operator's call has a deadline, which has just been checked.
+            if is_next
+                || Control::named(&work.invocation.method).is_some()
+                || it.refusal(ocx.store, work.id.is_some()).is_some()
+            {
+                return it.serve(cx, ocx, shared, caller, work);
+            }
+            it.wants_time.get_or_insert(cx.now);
+            it.queued.push_back((cx.now + ocx.store.tuning.timeout, caller, work));
         });
     }
 
@@ -272,12 +300,29 @@ impl Owners {
         result: Option<Result<Bytes, RoleError>>,
     ) {
         if let Some((role, generation, target)) = self.shared.effects.remove(&op) {
-            self.with(cx, ocx, &role, |it, cx, ocx, shared| {
-                if it.generation == generation {
-                    it.finish_effect(cx, ocx, shared, &target, result);
+            self.with(cx, ocx, &role, |it, cx, ocx, shared| match result {
+                _ if it.generation != generation => {}
+                Some(result) if !shared.pace.has_time() => {
+                    it.batches.finish_later(cx.now, &target, result)
                 }
+                result => it.finish_effect(cx, ocx, shared, &target, result),
             });
         }
+    }
+
+    /// An effect has failed, and is sent again.
+    pub fn on_failure(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, op: OpId, failure: &Failure) {
+        if let Some((role, generation, target @ Target::Role(_))) = self.shared.effects.get(&op)
+            && let Some(it) = self.active.get_mut(role).filter(|it| it.generation == *generation)
+        {
+            it.outbox.note_failure(target, failure);
+        }
+        self.on_effect(cx, ocx, op, None);
+    }
+
+    /// The first few receivers that have not taken the role's next message, and why.
+    pub fn undelivered(&self, role: &RoleId) -> BTreeMap<RoleId, String> {
+        self.active.get(role).map(|it| it.outbox.undelivered()).unwrap_or_default()
     }
 
     /// An effect was refused, since its generation is below `least`. If this peer lacks that view,
@@ -355,6 +400,7 @@ impl Owners {
             due.extend(self.timers.pop_first());
         }
         for (at, role) in due {
+            self.shared.pace.begin_catching_up();
             self.unload_if_idle(cx, ocx, &role);
             self.with(cx, ocx, &role, |it, cx, ocx, shared| {
                 if it.armed == at {
@@ -372,7 +418,7 @@ impl Owners {
     }
 
     fn next_timer(&self) -> Time {
-        self.timers.first().map_or(Time::NEVER, |(at, _)| *at)
+        self.timers.first().map_or(Time::NEVER, |(at, _)| self.shared.pace.rests_until.max(*at))
     }
 
     /// The generation in which the peer acts as the role's owner, and its last committed index.

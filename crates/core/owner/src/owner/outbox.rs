@@ -6,12 +6,16 @@
 use super::activation::Activation;
 use super::{OwnerCx, Shared, batches};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::{boxed::Box, format};
+use alloc::{
+    boxed::Box,
+    format,
+    string::{String, ToString},
+};
 use core::ops::ControlFlow;
 use selvedge_dataset::Audit;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::{Effect, Input, Lift, State};
-use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
+use selvedge_types::operation::{Failure, Operation, Order, OutsideEffect, RoleError};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, OpId, RoleId, SmolStr, Time};
 
 /// How many of a role's chunk operations may run at once. As many queues again have those that
@@ -24,6 +28,9 @@ const BURST: u32 = 1024;
 
 /// How often the wait before an effect is sent again doubles.
 const DOUBLINGS: u32 = 4;
+
+/// Keeps a page of the list of roles within a frame.
+const MOST_LISTED: usize = 4;
 
 /// Effects for one target go in order, one at a time or, to a role, one batch at a time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +52,8 @@ struct Queue {
     after: u64,
     /// How often the first effect has failed.
     failures: u32,
+    /// Why it has last, if it is a message.
+    cause: Option<Box<str>>,
     /// When the first effect was sent, while it is under way.
     sent: Option<Time>,
     /// How many went then, if they went as a batch.
@@ -121,6 +130,35 @@ impl Outbox {
     pub fn keep_audit(&mut self, target: &Target, audit: Box<Audit>) {
         let queue = self.queues.get_mut(target).expect("a queue outlives its effects");
         (queue.failures, queue.audit) = (audit.rests().saturating_sub(1), Some(audit));
+    }
+
+    pub fn note_failure(&mut self, target: &Target, failure: &Failure) {
+        let queue = self.queues.get_mut(target).expect("a queue outlives its effects");
+        queue.cause = Some(format!("{:.200}", failure.to_string()).into());
+    }
+
+    /// The first few receivers that have not taken their next message, and why.
+    pub fn undelivered(&self) -> BTreeMap<RoleId, String> {
+        let failed =
+            self.queues.iter().filter_map(|(target, queue)| match (target, &queue.cause) {
+                (Target::Role(to), Some(why)) => {
+                    Some((to.clone(), format!("its message to {to} waits: {why}")))
+                }
+                _ => None,
+            });
+        failed.take(MOST_LISTED).collect()
+    }
+
+    pub fn is_resting(&self, target: &Target) -> bool {
+        self.resting.iter().any(|(_, it)| it == target)
+    }
+
+    /// The record at `index` has dropped the first effect of a queue that rests.
+    pub fn drop_first(&mut self, target: &Target, index: u64) {
+        let queue = self.queues.get_mut(target).expect("a listed queue exists");
+        self.backlog -= u64::from(queue.effects.pop_front().is_some());
+        queue.after = index;
+        queue.cause.take_if(|_| queue.effects.is_empty());
     }
 
     /// When it next has something to send without any input.
@@ -302,7 +340,7 @@ impl Activation {
         let all = replies.len();
         while replies.len() > 1 && ocx.quorum_check.majority && !self.is_backlogged(ocx.store) {
             if all - replies.len() == batches::TURNS_PER_STEP {
-                self.batches.finish_later(cx.now, target, replies.as_slice());
+                self.batches.finish_later(cx.now, target, Ok(batches::encode(replies.as_slice())));
                 return ControlFlow::Break(());
             }
             let (effect, result) =
@@ -317,6 +355,10 @@ impl Activation {
             self.apply(cx, ocx.store, shared, turn, false);
             let queue = self.outbox.queues.get_mut(target).expect("a turn drops no queue");
             queue.after = ocx.store.replicas.last_of(&self.role).index;
+            if !shared.pace.has_time() {
+                self.batches.finish_later(cx.now, target, Ok(batches::encode(replies.as_slice())));
+                return ControlFlow::Break(());
+            }
         }
         ControlFlow::Continue(replies.next())
     }
@@ -361,6 +403,7 @@ impl Activation {
         let failures =
             if is_answered && !is_put_off { 0 } else { queue.failures.saturating_add(1) };
         queue.failures = failures;
+        queue.cause.take_if(|_| is_answered);
         if has_failed && matches!(target, Target::Chunks(..CHUNK_QUEUES)) {
             cx.mark("outbox-sends-again");
             self.outbox.set_apart(target, cx.now + ocx.store.tuning.resend);

@@ -6,9 +6,11 @@
 
 use super::activation::{Activation, Phase};
 use super::{OwnerCx, Owners, Shared, owns};
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
+use core::ops::Bound;
 use selvedge_holder::local_store::LocalStore;
+use selvedge_role::Input;
 use selvedge_types::{Cx, Duration, Generation, RoleId, SlotId, Time};
 
 /// The time between steps, how many slots and roles each looks at, and how many roles it starts.
@@ -22,6 +24,9 @@ const CROWD: usize = 4096;
 const CROWD_HASTE: u32 = 60;
 /// A view has only so many generations for each role, and each activation takes one.
 const MOST_RELOADS: u64 = 512;
+const MEMORY_RECHECK: Duration = Duration::from_secs(1);
+/// No unused role has a larger state.
+const UNUSED_BYTES: u64 = 128;
 
 /// What may have to be activated.
 #[derive(Default)]
@@ -29,6 +34,9 @@ pub struct Wakeups {
     /// For their declared roles.
     slots: BTreeSet<SlotId>,
     declared: Vec<RoleId>,
+    /// The slots with declared roles that there is no memory for, each with one of those.
+    starved: BTreeMap<SlotId, RoleId>,
+    starved_until: Time,
     roles: BTreeSet<RoleId>,
     /// Active roles that may not have seen the latest view.
     untold: Vec<RoleId>,
@@ -42,7 +50,11 @@ impl Wakeups {
 
     pub fn deadline(&self) -> Time {
         let is_done = !self.has_declared() && self.roles.is_empty() && self.untold.is_empty();
-        if is_done { Time::NEVER } else { self.next_step }
+        match is_done {
+            true if self.starved.is_empty() => Time::NEVER,
+            true => self.starved_until,
+            false => self.next_step,
+        }
     }
 }
 
@@ -56,6 +68,14 @@ impl Owners {
         (self.wakeups.slots, self.wakeups.declared) = (slots.collect(), Vec::new());
         self.wakeups.roles = store.replicas.working().clone();
         self.wakeups.roles.extend(self.shared.runaways.all().map(|it| it.role.clone()));
+        if store.role_memory() > store.role_budget() / 4 * 3 {
+            // They may have lost their owner just as they ceased to be declared.
+            let all = store.replicas.roles_from(Bound::Unbounded);
+            self.wakeups
+                .roles
+                .extend(all.filter(|it| is_spare(store, it) && owns(store, it)).cloned());
+        }
+        self.wakeups.starved.clear();
         self.wakeups.untold = untold;
         self.take_wakeups(cx, ocx);
     }
@@ -96,6 +116,13 @@ impl Owners {
         if cx.now < self.wakeups.deadline() {
             return;
         }
+        let Wakeups { starved, starved_until, slots, .. } = &mut self.wakeups;
+        if cx.now >= *starved_until {
+            *starved_until = cx.now + MEMORY_RECHECK;
+            slots.extend(
+                starved.extract_if(.., |_, it| ocx.store.has_memory_for(it)).map(|it| it.0),
+            );
+        }
         let room = MOST_STARTING.saturating_sub(self.active.len() - self.acting);
         let most = self.active.len() + room.clamp(1, STARTS_PER_STEP);
         for _ in 0..LOOKS_PER_STEP {
@@ -119,11 +146,19 @@ impl Owners {
 
     fn wake_declared(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
         let store = &*ocx.store;
-        if !self.active.contains_key(role)
-            && (store.has_memory_for(role) || store.replicas.get(role).is_some())
-        {
-            self.consider(cx, ocx, role);
+        if self.active.contains_key(role) || !owns(store, role) {
+            return;
         }
+        if store.has_memory_for(role) || store.replicas.get(role).is_some_and(|it| !it.is_deleted) {
+            self.consider(cx, ocx, role);
+        } else {
+            self.wakeups.starved.insert(store.slot_of(role), role.clone());
+        }
+    }
+
+    /// Whether some of its declared roles wait for memory.
+    pub fn lacks_memory_for_declared(&self) -> bool {
+        !self.wakeups.starved.is_empty()
     }
 
     fn wake_working(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
@@ -149,7 +184,18 @@ impl Owners {
             return;
         };
         activation.unload_at = later;
-        if activation.is_idle(ocx.store) {
+        if activation.is_idle(ocx.store)
+            && is_spare(ocx.store, role)
+            && ocx.quorum_check.majority
+            && activation.refusal(ocx.store, true).is_none()
+        {
+            activation.unload_at = later.min(cx.now + ocx.store.tuning.timeout);
+            self.with(cx, ocx, role, |it, cx, ocx, shared| {
+                if it.phase == Phase::Running {
+                    it.turn(cx, ocx.store, shared, Input::Retire);
+                }
+            });
+        } else if activation.is_idle(ocx.store) {
             cx.mark("owner-unloads");
             // Only a new activation would learn again that a holder is short, or the build too old.
             let is_plain = activation.short.is_empty()
@@ -163,6 +209,16 @@ impl Owners {
             self.acting -= 1;
         }
     }
+}
+
+/// Whether the role takes memory only because it was once declared.
+fn is_spare(store: &LocalStore, role: &RoleId) -> bool {
+    let small = store
+        .replicas
+        .get(role)
+        .filter(|it| !it.is_deleted && it.log.state_bytes() <= UNUSED_BYTES);
+    small.is_some_and(|it| selvedge_role::is_unused(&it.log.state()))
+        && !store.view.is_declared(role)
 }
 
 impl Activation {

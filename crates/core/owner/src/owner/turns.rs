@@ -122,10 +122,14 @@ impl Activation {
         if self.phase != Phase::Running {
             return self.queued.push_back((cx.now + store.tuning.timeout, caller, work));
         }
+        let shortened = self.prepare_discard(cx, store, shared, &work);
         let Work { invocation: Invocation { mut method, mut args, .. }, id, round_trips } = work;
         let Some(id) = id else {
             let (state, env) = self.prepare(cx, store);
-            let reply = (self.generation, shared.registry.query(&state, &env, &method, &args));
+            let reply = (
+                self.generation,
+                shared.timed(|| shared.registry.query(&state, &env, &method, &args)),
+            );
             let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
             let (generation, result) = reply;
             return self.gate.answer(
@@ -145,7 +149,15 @@ impl Activation {
         if Control::named(&method).is_none()
             && let Some(refusal) = self.refuse_growth(cx.now, store, &turn)
         {
+            shared.turned_away.note(&self.role, Some(&id));
             return caller.refuse(cx, self.gate.epoch, refusal);
+        }
+        let has_run = !turn.is_repeat && matches!(turn.reply, Some(Ok((_, Ok(_)))));
+        if let Some(target) = shortened.filter(|_| has_run) {
+            if let Some(refusal) = self.refuse_to_drop(store, &target) {
+                return caller.refuse(cx, self.gate.epoch, refusal);
+            }
+            self.outbox.drop_first(&target, store.replicas.last_of(&self.role).index + 1);
         }
         match self.apply(cx, store, shared, turn, false) {
             Some(Ok((_, first))) if let Some(rest) = batch => {
@@ -209,8 +221,11 @@ impl Activation {
     pub fn refuse_overdue(&mut self, cx: &mut Cx, ocx: &OwnerCx) {
         let now = cx.now;
         while let Some((_, caller, _)) = self.queued.pop_front_if(|(until, ..)| *until <= now) {
-            let why =
-                if ocx.quorum_check.majority { Refusal::CatchingUp } else { Refusal::NoMajority };
+            let why = match self.phase {
+                _ if !ocx.quorum_check.majority => Refusal::NoMajority,
+                Phase::Running => Refusal::Busy { retry_after_ms: 100 },
+                _ => Refusal::CatchingUp,
+            };
             caller.refuse(cx, ocx.store.epoch(self.slot), why);
         }
     }
@@ -249,7 +264,7 @@ impl Activation {
         shared: &Shared,
         input: Input,
     ) -> Turn {
-        let is_crowded = matches!(input, Input::Finished { .. })
+        let is_crowded = input.brings_result()
             && (!self.crowded.is_empty()
                 || !store.has_memory_for_results(&self.role)
                 || shared.intake.is_crowded(cx.now, store, &self.role));
@@ -261,7 +276,7 @@ impl Activation {
         let history = cx.sender.history;
         let machine = Machine { steady_ms, has_memory, history, process: self.process };
         let (state, env) = self.prepare(cx, store);
-        shared.registry.turn_on(machine, &state, &env, input)
+        shared.timed(|| shared.registry.turn_on(machine, &state, &env, input))
     }
 
     /// Logs a turn's writes. Returns the reply to a call that ends in it.
@@ -349,7 +364,7 @@ impl Activation {
 
     pub fn fire_timers(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         for _ in 0..TIMERS_PER_TICK {
-            if cx.now < self.timer_at {
+            if cx.now < self.timer_at || !shared.pace.has_time() {
                 return;
             }
             if !ocx.quorum_check.majority || self.is_backlogged(ocx.store) {

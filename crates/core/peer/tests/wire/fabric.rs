@@ -59,6 +59,8 @@ pub struct Fabric {
     pub bug: Option<&'static str>,
     pub scale: Scale,
     pub registry: Registry,
+    /// The most that one input has taken, by the stopwatch of that.
+    pub longest_round: Duration,
     ops: u64,
     deliveries: usize,
     pub most_deliveries: usize,
@@ -144,6 +146,7 @@ impl Fabric {
             ops: 0,
             deliveries: 0,
             most_deliveries: MOST_DELIVERIES,
+            longest_round: Duration::ZERO,
             renamed: None,
         };
         for node in 0..founders {
@@ -239,8 +242,10 @@ impl Fabric {
     pub fn give(&mut self, node: usize, input: Input) -> Outputs {
         let (now, mut out) = (self.now_at(node), Outputs::default());
         if let Some(Some(peer)) = self.peers.get_mut(node) {
+            let began = self.registry.stopwatch();
             peer.handle(now, input, &mut out);
             self.deadlines[node] = peer.flush(now, &mut out);
+            self.longest_round = self.longest_round.max(self.registry.stopwatch() - began);
         } else if let Some(client) = self.client.as_mut().filter(|_| node == CLIENT) {
             let input = match input {
                 Input::Frame { from, frame, pressure, .. } => {

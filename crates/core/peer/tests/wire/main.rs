@@ -23,6 +23,7 @@ mod restores;
 mod roles;
 mod rot;
 mod shelves;
+mod slow_roles;
 mod space;
 mod starts;
 mod stops;

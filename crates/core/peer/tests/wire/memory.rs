@@ -1,10 +1,15 @@
 //! Roles keep to the memory budget, and can always get back under it.
 
 use crate::fabric::{Fabric, PEERS};
-use selvedge_role::{Call, Context, Control, Flow, Map, Registry, Result, reject, role, stored};
+use futures_util::FutureExt;
+use selvedge_role::listing::{self, Selection};
+use selvedge_role::{
+    Call, CallError, Context, Control, Flow, Map, Registry, Result, reject, role, stored,
+};
 use selvedge_types::disk::DiskState;
-use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
-use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, OpId, RoleId};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome};
+use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, OpId, PeerId, RoleId};
+use std::cell::RefCell;
 
 const BUDGET: u64 = 256 << 10;
 const ITEMS: Map<u64, String> = Map::new("items");
@@ -45,8 +50,10 @@ impl Depot {
         cx.sleep(Duration::from_secs(2)).await.map(|()| "z".repeat(500))
     }
 
+    /// The first message fills the memory.
     pub fn pass_on(&mut self, cx: &mut Context, bytes: usize) {
-        cx.set_timer("pass on", Duration::from_secs(3), Depot::at("hub").keep(1000, bytes));
+        cx.send(Depot::at("hub").keep(0, BUDGET as usize));
+        cx.send(Depot::at("hub").keep(1000, bytes));
     }
 
     pub fn size_of(&self, cx: &Context, key: u64) -> Result<usize> {
@@ -55,6 +62,31 @@ impl Depot {
 
     pub fn page(&self, bytes: usize) -> String {
         "x".repeat(bytes)
+    }
+
+    fn take_page(&mut self, bytes: usize) -> String {
+        self.page(bytes)
+    }
+
+    async fn fetch_page(cx: Flow<'_, Self>, bytes: usize) -> Result<String> {
+        cx.sleep(Duration::ZERO).await.map(|()| "x".repeat(bytes))
+    }
+
+    /// Asks for pages until it is stopped, and then makes one more call.
+    pub async fn leaf(cx: Flow<'_, Self>, method: String, at_once: usize) -> Result {
+        let arguments = std::collections::BTreeMap::from([("bytes".to_owned(), 70_000)]);
+        let ask = |_| cx.call(Call::<String>::untyped("list", "hub", &method, &arguments));
+        loop {
+            for page in Vec::from_iter((0..at_once).map(ask)) {
+                if let Err(error) = page.await {
+                    return cx.call(Depot::at("index").keep(0, 5)).await.and(Err(error));
+                }
+            }
+        }
+    }
+
+    pub async fn ask_nobody(cx: Flow<'_, Self>) -> Result {
+        cx.call(Call::untyped("retired", "x", "ask", &())).await
     }
 
     pub async fn browse(cx: Flow<'_, Self>, delay: u64, bytes: usize) -> Result<usize> {
@@ -176,24 +208,103 @@ fn a_role_reads_as_much_as_before_when_every_disk_fills_and_both_roles_move() {
 }
 
 #[test]
-#[should_panic(expected = "the read waits")]
-fn known_issue_a_role_cannot_read_more_of_a_full_role_than_it_did_before() {
-    read_a_full_role(7, 0, 40_000);
+fn a_role_reads_more_of_a_full_role_than_it_did_before() {
+    (1..=12).for_each(|seed| read_a_full_role(seed, 0, 40_000));
 }
 
 #[test]
-#[should_panic(expected = "no message from list/0 waits")]
-fn known_issue_a_message_that_waits_for_memory_cannot_be_discarded() {
+fn a_call_whose_replies_fill_the_memory_is_told_so() {
+    let ways = [("page", 1), ("take_page", 1), ("fetch_page", 1), ("page", 40)];
+    for (method, at_once) in ways {
+        let mut fabric = fabric();
+        let outcome = call(&mut fabric, Depot::at("a").leaf(method.into(), at_once));
+        let error = Call::<()>::decode_outcome(outcome).unwrap_err();
+        assert!(!error.may_have_run(), "{at_once} of {method}: it waits for itself: {error}");
+        assert!(error.to_string().contains("memory budget"), "{method}: {error}");
+        let undone = call(&mut fabric, Depot::at("index").size_of(0));
+        assert_eq!(Call::decode_outcome(undone), Ok(5));
+    }
+}
+
+#[test]
+fn a_message_that_waits_for_memory_is_listed_and_can_be_discarded() {
     let mut fabric = fabric();
     call(&mut fabric, Depot::at(0).pass_on(10_000)).unwrap();
-    call(&mut fabric, Depot::at("hub").keep(0, BUDGET as usize)).unwrap();
     fabric.wait(5);
     let has_come = call(&mut fabric, Depot::at("hub").size_of(1000));
     assert_eq!(Call::decode_outcome(has_come), Ok(0), "the message has not waited");
-    let (role, method) = ("list/hub".parse().unwrap(), Control::Discard.method().into());
+    let listed = undelivered(&mut fabric);
+    assert!(listed.contains("memory budget"), "{listed}");
+    discard(&mut fabric, "list/hub").unwrap();
+    fabric.wait(10);
+    assert_eq!(undelivered(&mut fabric), "");
+    delete(&mut fabric, "hub");
+    fabric.wait(10);
+    assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("hub").size_of(1000))), Ok(0));
+}
+
+/// Drops the next message from `list/0` to `receiver`.
+fn discard(fabric: &mut Fabric, receiver: &str) -> Result<(), CallError> {
+    let (role, method) = (receiver.parse().unwrap(), Control::Discard.method().into());
     let invocation = Invocation { role, method, args: r#"{"from": "list/0"}"#.into() };
-    Call::<()>::decode_outcome(run(&mut fabric, Operation::Call { invocation, key: None }))
-        .unwrap();
+    Call::decode_outcome(run(fabric, Operation::Call { invocation, key: None }))
+}
+
+/// All that the list of roles says of messages that have not been taken.
+fn undelivered(fabric: &mut Fabric) -> String {
+    let (fabric, peers) = (RefCell::new(fabric), [0, 1, 2, 3].map(PeerId));
+    let execute = async |it| run(&mut fabric.borrow_mut(), it);
+    let listed = listing::list(&peers, Selection { kind: None, after: None, limit: 100 }, execute);
+    let listed = listed.now_or_never().unwrap().unwrap();
+    listed.into_iter().flat_map(|it| it.undelivered.into_values()).collect()
+}
+
+#[test]
+fn a_message_for_a_missing_kind_is_listed_and_can_be_discarded() {
+    let mut fabric = fabric();
+    let ops = [(); 2].map(|()| fabric.submit(Depot::at(0).ask_nobody().into_operation().unwrap()));
+    for op in ops {
+        fabric.wait(2);
+        assert!(undelivered(&mut fabric).contains("its message to retired/x waits"));
+        assert!(fabric.outcome(op).is_none());
+        discard(&mut fabric, "retired/x").unwrap();
+        fabric.wait(1);
+        let error = Call::<()>::decode_outcome(fabric.outcome(op).unwrap().clone()).unwrap_err();
+        assert!(error.to_string().contains("discarded"), "{error}");
+    }
+    assert_eq!(undelivered(&mut fabric), "");
+    assert!(discard(&mut fabric, "retired/x").unwrap_err().to_string().contains("no message"));
+    fabric.wait(10);
+}
+
+#[test]
+fn declared_roles_that_do_not_fit_are_reported_and_go_when_their_count_is_lowered() {
+    for restarts in [false, true] {
+        let mut fabric = fabric();
+        fabric.most_deliveries = usize::MAX;
+        fabric.tuning.data_plane.unload_after = Duration::from_secs(20);
+        restart(&mut fabric);
+        let mut declare = |count| {
+            let order = Order::DeclareRoles { kind: "list".into(), count };
+            run(&mut fabric, Operation::Order(order)).unwrap();
+            if restarts {
+                restart(&mut fabric);
+            }
+            fabric.wait(30);
+            Vec::from_iter(fabric.peers.iter().flatten().map(|it| it.status(fabric.now())))
+        };
+        let crowded = declare(1000);
+        assert!(crowded.iter().map(|it| it.roles_acting).sum::<usize>() < 1000);
+        let crowded = serde_json::to_string(&crowded).unwrap();
+        assert!(crowded.contains("declared roles wait for memory"), "every peer is ready");
+        for status in declare(2) {
+            assert!(
+                status.ready && status.role_memory_bytes < BUDGET / 4,
+                "{restarts}: {status:?}"
+            );
+        }
+        call(&mut fabric, Depot::at("new").keep(0, 5)).unwrap();
+    }
 }
 
 #[test]

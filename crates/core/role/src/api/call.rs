@@ -44,7 +44,7 @@ impl<T> Call<T> {
 impl<T: DeserializeOwned> Call<T> {
     /// Reads the JSON of a reply.
     pub fn decode_reply(reply: &[u8]) -> Result<T> {
-        json::decode("the reply", reply)
+        serde_json::from_slice(reply).map_err(|error| json::unreadable("the reply", error))
     }
 
     /// Reads the outcome of the operation that [`Call::into_operation`] gave.

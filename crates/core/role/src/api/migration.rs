@@ -1,12 +1,14 @@
 //! Shows a role's value to `on_migrate` as a [`Value`], and loses nothing that a `Value` can't hold.
 
+use super::atoms::{atoms, is_raw_mark, is_wide};
 use super::error::within;
 use super::json;
 use super::role::Migrate;
-use super::tree::Node;
+use super::tree::{DEPTH, Node};
 use crate::engine::layout::Space;
 use crate::{Context, Error, Result, Value, limits};
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::format;
 use alloc::string::{String, ToString};
 use selvedge_types::Bytes;
 
@@ -21,8 +23,9 @@ pub(crate) fn migrate(cx: &mut Context, from: u32, migration: Migrate) -> Result
     let stored = cx.store.get(Space::Value.prefix()).cloned();
     let (has_value, stored) = (stored.is_some(), stored.unwrap_or(Bytes::from_static(b"{}")));
     let mut old = parse(&stored)?;
-    let stand_ins = stand_ins(&old);
-    replace(&mut old, &stand_ins.iter().map(|(wide, float)| (*wide, &**float)).collect());
+    let mut stand_ins = floats_for_wide_integers(&old);
+    stand_ins.extend(strings_for_raw_json(&old));
+    old.each_mut(&mut |node| node.replacement = stand_ins.get(node.text).cloned().map(Into::into));
     let mut value: Value = json::decode(WHAT, old.render().as_bytes())?;
     let before = value.to_string();
     migration(cx, from, &mut value)?;
@@ -31,29 +34,27 @@ pub(crate) fn migrate(cx: &mut Context, from: u32, migration: Migrate) -> Result
         return Ok(());
     }
     let mut new = parse(after.as_bytes())?;
-    replace(&mut new, &stand_ins.iter().map(|(wide, float)| (&**float, *wide)).collect());
     keep_untouched(&old, &parse(before.as_bytes())?, &mut new);
-    let new = new.render();
+    let new = put_back(&new.render(), &stand_ins);
     within(WHAT, new.len(), limits::VALUE_BYTES)?;
     cx.store.set(Bytes::from_static(Space::Value.prefix()), new.into());
     Ok(())
 }
 
 fn parse(json: &[u8]) -> Result<Node<'_>> {
-    Node::parse(json).ok_or_else(|| Error::Crashed(alloc::format!("{WHAT} is not JSON")))
+    Node::parse(json).ok_or_else(|| Error::Crashed(format!("{WHAT} is not JSON")))
 }
 
 /// A `Value` has no integers beyond 64 bits. Each is shown as a float near it that nothing else in
 /// the value equals, so it is recognised wherever the migration moves it.
-fn stand_ins<'a>(value: &Node<'a>) -> BTreeMap<&'a str, String> {
+fn floats_for_wide_integers<'a>(value: &Node<'a>) -> BTreeMap<&'a str, String> {
     let (mut wide, mut taken) = (BTreeSet::new(), BTreeSet::new());
     value.each(&mut |node| {
         // The floats' bits rise with their size.
         let Some(bits) = node.text.parse::<f64>().ok().filter(|it| it.is_finite()) else { return };
-        let fits = node.text.parse::<u64>().is_ok() || node.text.parse::<i64>().is_ok();
-        match fits || node.text.contains(['.', 'e', 'E']) {
-            true => taken.insert(bits.to_bits()),
-            false => wide.insert((bits.to_bits(), node.text)),
+        match is_wide(node.text) {
+            true => wide.insert((bits.to_bits(), node.text)),
+            false => taken.insert(bits.to_bits()),
         };
     });
     let mut last = 0;
@@ -67,10 +68,41 @@ fn stand_ins<'a>(value: &Node<'a>) -> BTreeMap<&'a str, String> {
     wide.into_iter().map(stand_in).collect()
 }
 
-fn replace(value: &mut Node, numbers: &BTreeMap<&str, &str>) {
-    value.each_mut(&mut |node| {
-        node.replacement = numbers.get(node.text).map(|other| other.to_string().into());
-    });
+/// Whatever else a `Value` can't hold is shown as a string that nothing else in the value equals.
+fn strings_for_raw_json<'a>(value: &Node<'a>) -> impl Iterator<Item = (&'a str, String)> + use<'a> {
+    let mut raw = BTreeSet::new();
+    find_raw_json(value, 1, &mut raw);
+    let strings = atoms(value.text.as_bytes()).map(|at| &value.text[at]);
+    let strings = strings.filter(|it| !raw.is_empty() && it.starts_with('"'));
+    let taken: BTreeSet<String> = strings.filter_map(|it| serde_json::from_str(it).ok()).collect();
+    let names = (0u32..).map(|number| format!("raw JSON {number}"));
+    raw.into_iter().zip(names.filter(move |it| !taken.contains(it)).map(|it| format!("{it:?}")))
+}
+
+fn find_raw_json<'a>(node: &Node<'a>, depth: usize, found: &mut BTreeSet<&'a str>) {
+    let is_read = |text| serde_json::from_str::<Value>(text).is_ok();
+    let has_name = |part: &Node<'a>| is_read(part.name) && !is_raw_mark(part.name);
+    let is_held = match node.text.starts_with(['{', '[']) {
+        true => depth < DEPTH && (!node.is_object() || node.parts.iter().all(has_name)),
+        false => is_read(node.text),
+    };
+    match is_held {
+        true => node.parts.iter().for_each(|part| find_raw_json(part, depth + 1, found)),
+        false => drop(found.insert(node.text)),
+    }
+}
+
+/// Replaces each stand-in by what it stands for.
+fn put_back(json: &str, stand_ins: &BTreeMap<&str, String>) -> String {
+    let originals = BTreeMap::from_iter(stand_ins.iter().map(|(original, it)| (&**it, *original)));
+    let (mut whole, mut done) = (String::new(), 0);
+    for at in atoms(json.as_bytes()) {
+        if let Some(original) = originals.get(&json[at.clone()]) {
+            whole.extend([&json[done..at.start], original]);
+            done = at.end;
+        }
+    }
+    whole + &json[done..]
 }
 
 /// A `Value` sorts names and rounds long decimals, so what the migration left alone keeps its text.

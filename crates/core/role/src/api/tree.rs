@@ -7,7 +7,7 @@ use serde::de::{MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 /// serde_json reads no type that is nested deeper. Only raw JSON can be, and it stays one leaf.
-const DEPTH: usize = 128;
+pub(crate) const DEPTH: usize = 128;
 
 pub(crate) struct Node<'a> {
     pub text: &'a str,

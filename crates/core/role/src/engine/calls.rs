@@ -163,7 +163,10 @@ impl Runner<'_> {
             }
             (CallId::Session { stamp, .. }, Some(forgotten)) if *stamp <= forgotten => {
                 self.turn.mark = Some("role-call-too-old");
-                Err(Refusal::TooOld { forgotten })
+                let newest = forgotten.saturating_add(self.cx.tuning.session_memory_ms);
+                let wall_ms = self.cx.env.wall_ms;
+                let present = self.cx.newest_stamp().min(newest).max(latest);
+                Err(Refusal::TooOld { forgotten, present, wall_ms })
             }
             // The margin leaves a full role able to take the calls that shrink it.
             (CallId::Key(_), _) if self.cx.env.state_bytes > limits::STATE_BYTES / 8 * 9 => {
@@ -204,17 +207,18 @@ impl Context<'_> {
         // Both the owner's clock and the caller's must call an id old, so one that jumps ahead
         // does not wipe the memory.
         let horizon = self.env.wall_ms.min(stamp).saturating_sub(self.tuning.session_memory_ms);
+        let aged = if self.is_ahead(stamp) { self.age_stamps_ahead() } else { 0 };
         let budget = self.tuning.session_bytes / UNIT_BYTES;
         let mut sessions = sessions(self.store.base);
         let Some(oldest) = sessions.next() else { return };
         let is_full = self.ledger.session_units > budget;
-        if !is_full && oldest.0.saturating_add(FORGET_SLACK_MS) >= horizon {
+        if !is_full && oldest.0.saturating_add(FORGET_SLACK_MS) >= horizon && oldest.0 >= aged {
             return;
         }
         for (stamp, key, record) in
             [oldest].into_iter().chain(sessions).take(self.tuning.forget_batch)
         {
-            if stamp >= horizon && self.ledger.session_units <= budget {
+            if stamp >= horizon.max(aged) && self.ledger.session_units <= budget {
                 break;
             }
             self.forget_session(stamp, key, record);

@@ -102,7 +102,8 @@ impl Context<'_> {
         let (now, batch) = (self.clock(&round), self.tuning.forget_batch);
         // Two readings of the wall clock must call an id old, so one that jumps wipes nothing.
         let wall_ms = round.wall_ms.min(self.env.wall_ms);
-        let horizon = wall_ms.saturating_sub(self.tuning.session_memory_ms);
+        let horizon =
+            wall_ms.saturating_sub(self.tuning.session_memory_ms).max(self.age_stamps_ahead());
         let bytes = self.env.state_bytes;
         round.is_short |= !self.machine.has_memory || bytes > limits::STATE_BYTES / 8 * 7;
         let may_pack = self.lifecycle.is_deleted() && bytes > LARGE_STATE;
@@ -197,6 +198,11 @@ impl Context<'_> {
     pub(crate) fn forget_old_keys(&mut self) {
         self.forget_keys(self.clock(&self.round()), 2, false);
         self.expire_later();
+    }
+
+    /// Whether the timer was set by a clock that has gone far back since.
+    pub(crate) fn is_expiry_stranded(&self) -> bool {
+        self.round().wall_ms > self.after(INTERVAL)
     }
 
     fn round(&self) -> Round {

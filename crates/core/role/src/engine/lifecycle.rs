@@ -117,6 +117,13 @@ pub fn is_idle(state: &State) -> bool {
         && !lifecycle.is_sweeping()
 }
 
+/// Whether a role with this state has had an owner, and nothing else has ever happened to it.
+pub fn is_unused(state: &State) -> bool {
+    let ledger = Ledger::of(state);
+    state.len() == 1
+        && ledger == Ledger { format: layout::FORMAT, version: ledger.version, ..Ledger::default() }
+}
+
 impl Context<'_> {
     /// Says why `method` may not run, if it may not.
     pub(crate) fn may_run(&self, method: &str) -> Result {
@@ -164,7 +171,7 @@ impl Runner<'_> {
             Control::Suspend => Lifecycle { is_suspended: true, ..before.clone() },
             Control::Resume => resumed,
             Control::Delete => Lifecycle { deletion: Some(Deletion::Sweeping(stamp)), ..resumed },
-            Control::Discard => return self.cx.discard(args),
+            Control::Discard => return self.discard(args),
         };
         self.cx.save_lifecycle();
         // It may have got an owner, or a new build, meanwhile.
@@ -185,6 +192,13 @@ impl Runner<'_> {
             lifecycle.set_aside.retain(|(method, _)| *method != runaway.method);
             lifecycle.set_aside.push((runaway.method.clone(), runaway.cause.clone()));
             self.turn.warning = self.cx.may_run(&runaway.method).err().map(|why| format!("{why}"));
+            self.cx.save_lifecycle();
+        }
+    }
+
+    pub(crate) fn retire(&mut self) {
+        if is_unused(self.cx.store.base) {
+            self.cx.lifecycle.deletion = Some(Deletion::Done);
             self.cx.save_lifecycle();
         }
     }

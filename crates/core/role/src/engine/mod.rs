@@ -21,6 +21,7 @@ pub(crate) mod registry;
 mod replay;
 pub(crate) mod room;
 mod sleeps;
+mod stamps_ahead;
 pub(crate) mod timers;
 pub(crate) mod tuning;
 mod turn;

@@ -3,6 +3,7 @@
 use super::kept_replies;
 use super::layout::{self, Space};
 use super::messages::Subject;
+use super::room::LARGE_JOURNAL;
 use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::error::{shorten, within};
@@ -107,10 +108,14 @@ impl Runner<'_> {
         let is_outside =
             matches!(effect, Some(Effect::Outside { .. } | Effect::OutsideWithoutOrigin { .. }));
         let is_large = kept_replies::is_large(&result);
-        let is_chunk = match &effect {
+        let can_be_read_again = match &effect {
             // An empty reply is no JSON. It says that the real one will come as a message.
             Some(Effect::Message { invocation, .. }) if is_empty => {
                 return self.cx.await_reply(number, &invocation.role);
+            }
+            Some(Effect::Message { invocation: Invocation { role, method, .. }, .. }) => {
+                result.as_ref().is_ok_and(|it| it.len() > LARGE_JOURNAL)
+                    && self.cx.is_read(role, method)
             }
             effect => matches!(effect, Some(Effect::Get(_))),
         };
@@ -124,7 +129,7 @@ impl Runner<'_> {
                 self.warn("a resource is asked again", &error);
                 self.turn.is_put_off = true;
             }
-            (Some(waiter), Ok(chunk)) if is_chunk => self.give_chunk(waiter, chunk),
+            (Some(waiter), Ok(chunk)) if can_be_read_again => self.give_chunk(waiter, chunk),
             (Some(waiter), result) => self.resume_flow(waiter, result, 0),
             (None, _) => {}
         }

@@ -14,9 +14,41 @@ const WRITE_OVERHEAD: usize = 8;
 pub(crate) struct Overlay<'a> {
     pub base: &'a State,
     writes: Vec<Write>,
-    /// The last write of each key. Empty while there are few.
-    index: BTreeMap<Bytes, usize>,
+    /// There is none while the writes are few.
+    index: Option<Index>,
     bytes: usize,
+}
+
+/// Lets a search pass any number of removals in one step.
+#[derive(Default)]
+struct Index {
+    /// The last write of each key, if that has set it.
+    set: BTreeMap<Bytes, usize>,
+    /// The first and last key of each longest run of stored keys that have been removed.
+    gaps: BTreeMap<Bytes, Bytes>,
+}
+
+impl Index {
+    fn note(&mut self, base: &State, (key, value): &Write, at: usize) {
+        if value.is_some() {
+            self.set.insert(key.clone(), at);
+            return;
+        }
+        self.set.remove(key);
+        if base.contains_key(&key[..]) && self.gap_at(key).is_none() {
+            let (open, own) = (Bound::Unbounded, Bound::Excluded(&key[..]));
+            let below = base.range::<[u8], _>((open, own)).next_back();
+            let above = base.range::<[u8], _>((own, open)).next();
+            let first = below.and_then(|it| self.gap_at(it.0)).map_or(key, |gap| gap.0).clone();
+            let last = above.and_then(|it| self.gaps.remove(&it.0[..]));
+            self.gaps.insert(first, last.unwrap_or_else(|| key.clone()));
+        }
+    }
+
+    fn gap_at(&self, key: &[u8]) -> Option<(&Bytes, &Bytes)> {
+        let mut earlier = self.gaps.range::<[u8], _>((Bound::Unbounded, Bound::Included(key)));
+        earlier.next_back().filter(|(_, last)| key <= &last[..])
+    }
 }
 
 /// The keys from `start` up to but without `end`.
@@ -48,6 +80,9 @@ impl Span {
         let (start, end) = (&self.start[..], &self.end[..]);
         match (key, direction) {
             (None, _) => (Bound::Included(start), Bound::Excluded(end.max(start))),
+            (Some(key), _) if !(start..end).contains(&key) => {
+                (Bound::Included(key), Bound::Excluded(key))
+            }
             (Some(key), Direction::Up) => (Bound::Excluded(key), Bound::Excluded(end)),
             (Some(key), Direction::Down) => (Bound::Included(start), Bound::Excluded(key)),
         }
@@ -66,13 +101,16 @@ impl Direction {
 
 impl<'a> Overlay<'a> {
     pub(crate) fn new(base: &'a State) -> Overlay<'a> {
-        Overlay { base, writes: Vec::new(), index: BTreeMap::new(), bytes: 0 }
+        Overlay { base, writes: Vec::new(), index: None, bytes: 0 }
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<&Bytes> {
-        let written = match self.index.is_empty() {
-            true => self.writes.iter().rfind(|write| write.0 == key),
-            false => self.index.get(key).map(|&at| &self.writes[at]),
+        let written = match &self.index {
+            None => self.writes.iter().rfind(|write| write.0 == key),
+            Some(index) => match index.set.get(key) {
+                None if index.gap_at(key).is_some() => return None,
+                at => at.map(|&at| &self.writes[at]),
+            },
         };
         written.map_or_else(|| self.base.get(key), |write| write.1.as_ref())
     }
@@ -97,12 +135,19 @@ impl<'a> Overlay<'a> {
         span: Span,
         direction: Direction,
     ) -> impl Iterator<Item = (&[u8], &Bytes)> {
-        let stored = self.base.range::<[u8], _>(span.beyond(None, direction));
-        let mut stored = stored.map(|(key, value)| (&key[..], value));
+        let stored_in = |bounds: Bounds| {
+            self.base.range::<[u8], _>(bounds).map(|(key, value)| (&key[..], value))
+        };
+        let mut stored = stored_in(span.beyond(None, direction));
         let mut next_stored = direction.next(&mut stored);
         let mut next_written = self.first_write(span.beyond(None, direction), direction);
         core::iter::from_fn(move || {
             loop {
+                if let Some(gap) = next_stored.and_then(|it| self.index.as_ref()?.gap_at(it.0)) {
+                    let far_end = if direction == Direction::Up { gap.1 } else { gap.0 };
+                    stored = stored_in(span.beyond(Some(far_end), direction));
+                    next_stored = direction.next(&mut stored);
+                }
                 let comes_first = |write: &&Write| {
                     next_stored.is_none_or(|(key, _)| !direction.is_before(key, &write.0))
                 };
@@ -126,8 +171,10 @@ impl<'a> Overlay<'a> {
     }
 
     pub(crate) fn truncate(&mut self, len: usize) {
-        self.bytes -= self.writes.drain(len..).map(|write| cost(&write)).sum::<usize>();
-        self.reindex();
+        if len < self.writes.len() {
+            self.bytes -= self.writes.drain(len..).map(|write| cost(&write)).sum::<usize>();
+            self.reindex();
+        }
     }
 
     /// The size of the writes.
@@ -159,26 +206,27 @@ impl<'a> Overlay<'a> {
 
     fn push(&mut self, write: Write) {
         self.bytes += cost(&write);
-        if !self.index.is_empty() {
-            self.index.insert(write.0.clone(), self.writes.len());
+        if let Some(index) = &mut self.index {
+            index.note(self.base, &write, self.writes.len());
         }
         self.writes.push(write);
-        if self.index.is_empty() {
+        if self.index.is_none() {
             self.reindex();
         }
     }
 
     fn reindex(&mut self) {
-        self.index.clear();
-        if self.writes.len() > UNINDEXED_WRITES {
-            self.index.extend(self.writes.iter().map(|write| write.0.clone()).zip(0..));
-        }
+        self.index = (self.writes.len() > UNINDEXED_WRITES).then(|| {
+            let mut index = Index::default();
+            self.writes.iter().zip(0..).for_each(|(write, at)| index.note(self.base, write, at));
+            index
+        });
     }
 
-    /// The last write of the first written key within `bounds`.
+    /// The last write of the first written key within `bounds`. An index leaves out removals.
     fn first_write(&self, bounds: Bounds, direction: Direction) -> Option<&Write> {
-        if !self.index.is_empty() {
-            let (_, &at) = direction.next(&mut self.index.range::<[u8], _>(bounds))?;
+        if let Some(index) = &self.index {
+            let (_, &at) = direction.next(&mut index.set.range::<[u8], _>(bounds))?;
             return Some(&self.writes[at]);
         }
         let is_within =

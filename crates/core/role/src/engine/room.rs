@@ -17,7 +17,7 @@ pub(crate) const GROWTH_UNDER_WAY: u64 = 4096;
 pub(crate) const GROWTH_AFTER_SHRINKING: u64 = 1024;
 
 /// A call whose journal has more than this may be what fills its role, and so wait for itself.
-const LARGE_JOURNAL: usize = 64 << 10;
+pub(crate) const LARGE_JOURNAL: usize = 64 << 10;
 
 /// What an async call's turn adds to the limits, and takes from them.
 #[derive(Clone, Copy, Default)]
@@ -28,6 +28,10 @@ pub(crate) struct Allowance {
     pub unwritten: usize,
     /// Whether a step has been told that it passes a limit.
     pub has_passed: bool,
+    /// The size of the reply that the turn brings. A chunk does not count, as it can be turned down.
+    pub reply_bytes: usize,
+    /// Whether the call has been told that there is no room for another such reply.
+    pub is_cut_short: bool,
 }
 
 impl Allowance {
@@ -68,7 +72,8 @@ impl Context<'_> {
             return Err(Stop::Full(too_many(limits::TIMERS, "timers in one role")));
         }
         let must_go_on = self.allowance.held.is_some() || self.uses_reserve;
-        let least = if must_go_on { GROWTH_UNDER_WAY } else { 0 };
+        let last_reply = if self.allowance.is_cut_short { self.allowance.reply_bytes } else { 0 };
+        let least = if must_go_on { GROWTH_UNDER_WAY + last_reply as u64 } else { 0 };
         let outgrows = |room: u64| {
             self.store.bytes() as u64 > room.max(least) && self.store.growth() > room.max(least)
         };
@@ -77,11 +82,26 @@ impl Context<'_> {
         }
         // A peer refuses calls and messages itself, and names the holder that is short.
         if !self.machine.has_memory && self.cause == Cause::Itself && outgrows(0) {
-            let why = "the role can't grow, since a holder's memory budget or disk is used up";
-            return Err(Stop::Full(Error::TooLarge(why.into())));
+            return Err(Stop::Full(no_room()));
         }
         Ok(())
     }
+
+    /// Stops a call that fills the memory with replies from asking for more. Whoever it asked could
+    /// wait for the room that only this call's end frees. It may still undo its work.
+    pub(crate) fn check_room_for_reply(&mut self) -> Result<(), Error> {
+        let Allowance { reply_bytes, is_cut_short, .. } = self.allowance;
+        let is_filling = reply_bytes as u64 > GROWTH_UNDER_WAY && !self.allowance.waits_for_room();
+        if self.machine.has_memory || !is_filling || is_cut_short {
+            return Ok(());
+        }
+        self.allowance.is_cut_short = true;
+        Err(no_room())
+    }
+}
+
+fn no_room() -> Error {
+    Error::TooLarge("the role can't grow, since a holder's memory budget or disk is used up".into())
 }
 
 pub(crate) fn too_many(limit: u64, what: &str) -> Error {

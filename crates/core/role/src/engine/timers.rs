@@ -73,11 +73,16 @@ impl Context<'_> {
     }
 
     pub(crate) fn arm(&mut self, name: &[u8], due: u64, timer: &Timer) {
-        self.disarm(name);
-        self.ledger.timers += 1;
         let is_wait = matches!(timer.action, Action::Resume(..))
             && ![Chore::Expiry.name(), Chore::Reminders.name()].contains(&name);
-        let record = match is_wait {
+        self.arm_with(name, due, timer, is_wait);
+    }
+
+    /// With `has_limit`, it also fires once the steady clocks have counted its time.
+    pub(crate) fn arm_with(&mut self, name: &[u8], due: u64, timer: &Timer, has_limit: bool) {
+        self.disarm(name);
+        self.ledger.timers += 1;
+        let record = match has_limit {
             true => layout::encode(&(due, self.limit_wait(name, due))),
             false => layout::encode(&due),
         };
@@ -155,7 +160,8 @@ impl Context<'_> {
         if Space::Timers.split(key)?.0 <= self.env.wall_ms {
             return Some(Bytes::copy_from_slice(key));
         }
-        let name = self.overdue()?;
+        let expiry = self.is_expiry_stranded().then(|| Bytes::from_static(Chore::Expiry.name()));
+        let name = expiry.or_else(|| self.overdue())?;
         Some(Space::Timers.key(&[self.due(&name)?], &name))
     }
 

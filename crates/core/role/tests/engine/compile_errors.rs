@@ -38,6 +38,11 @@ const TYPES: &[(&str, &str)] = &[
     ("#[stored] #[derive(Clone, Copy)] struct A {}", "remove `Copy`, or write `#[stored(closed)]`"),
     ("#[stored] struct A { rest: u8 }", r#"write `#[serde(rename = "rest")]` on it"#),
     ("#[stored] struct A { #[stored(closed)] n: u8 }", "a field takes only `#[stored(foreign)]`"),
+    (
+        r#"#[role(kind = "a")] impl Open {
+        async fn a(cx: Flow<'_, Self>, all: Option<HashMap<u8, u8>>) {} }"#,
+        "use a `BTreeMap`",
+    ),
     ("#[stored(open)] struct A {}", "expected `closed` or `crate`"),
 ];
 

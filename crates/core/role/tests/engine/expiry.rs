@@ -1,9 +1,11 @@
 //! What a role remembers of calls goes when it is old, and no clock or stamp changes an answer.
 
 use crate::world::{World, id};
-use selvedge_role::{Control, Error, Input, Registry, Result, Tuning, is_idle, role, stored};
-use selvedge_types::Bytes;
+use selvedge_role::{
+    Context, Control, Error, Input, Registry, Result, Tuning, is_idle, role, stored,
+};
 use selvedge_types::request::{CallId, Refusal};
+use selvedge_types::{Bytes, Duration};
 
 const HOUR: u64 = 3_600_000;
 
@@ -18,6 +20,10 @@ impl Press {
     pub fn print(&mut self, bytes: usize) -> String {
         self.runs += 1;
         "x".repeat(bytes)
+    }
+
+    pub fn lend(&mut self, cx: &mut Context) {
+        cx.set_lease("lease", Duration::from_secs(40), Press::at("a").print(0));
     }
 
     pub fn runs(&self) -> u64 {
@@ -131,6 +137,54 @@ fn the_last_calls_of_a_role_are_forgotten_too() {
     assert!(weigh(&mut world) < 1000 && is_idle(&world.roles[&id("press/a")].state));
 }
 
+#[test]
+fn calls_age_by_the_steady_clock_whatever_a_wall_clock_shows_or_has_shown() {
+    // The owner's clock was fast for 40 s, or is slow, or only the callers' is wrong.
+    for (first, later, lead) in [(8, 0, 8), (-8, -8, 0), (0, 0, 8)] {
+        let mut world = world(Tuning::default());
+        world.now = 1000 * HOUR;
+        let mut sent = Vec::new();
+        for second in 0..300 {
+            world.clock_error = HOUR as i64 * if second < 40 { first } else { later };
+            sent.push(CallId::Session { stamp: world.now + lead * HOUR, session: 0, seq: 0 });
+            // A retry after 10 s still gets its answer.
+            for call in sent.iter().rev().step_by(10).take(2) {
+                world.send(call, Press::at("a").print(10_000)).unwrap().unwrap().1.unwrap();
+            }
+            world.run(1000);
+            assert!(weigh(&mut world) < 800_000, "{first}, {later}: it has grown for {second} s");
+        }
+        assert_eq!(world.call(Press::at("a").runs()), Ok(300));
+    }
+}
+
+#[test]
+fn an_idle_role_forgets_the_calls_that_it_took_under_a_fast_clock() {
+    let mut world = world(Tuning::default());
+    world.clock_error = 8 * HOUR as i64;
+    for seq in 0..100 {
+        let call = CallId::Session { stamp: world.now + 8 * HOUR, session: 0, seq };
+        world.send(&call, Press::at("a").print(10_000));
+    }
+    world.clock_error = 0;
+    // An owner looks at its timers every few seconds.
+    world.turn(&id("press/a"), Input::Timer);
+    world.run(180_000);
+    assert!(weigh(&mut world) < 1000);
+}
+
+#[test]
+fn a_lease_that_a_fast_clock_has_set_ends_in_time() {
+    let mut world = world(Tuning::default());
+    world.clock_error = 8 * HOUR as i64;
+    world.call(Press::at("a").lend()).unwrap();
+    world.clock_error = 0;
+    for (wait, runs) in [(0, 0), (39_000, 0), (3000, 1)] {
+        world.run(wait);
+        assert_eq!(world.call(Press::at("a").runs()), Ok(runs));
+    }
+}
+
 /// Sends a call as a router does, with a later stamp if the role asks for one.
 fn is_taken(world: &mut World, method: &str) -> bool {
     let mut stamp = world.now;
@@ -138,7 +192,7 @@ fn is_taken(world: &mut World, method: &str) -> bool {
         let call = CallId::Session { stamp, session: world.rng.u64(), seq: 0 };
         let input = Input::Call { id: &call, method, args: &r#"{"bytes":1}"#.into() };
         let reply = world.turn(&id("press/a"), input).reply.unwrap();
-        if let Err(Refusal::TooOld { forgotten }) = reply {
+        if let Err(Refusal::TooOld { forgotten, .. }) = reply {
             stamp = forgotten.saturating_add(5000);
         }
         reply.is_ok()

@@ -117,3 +117,32 @@ fn a_role_for_which_a_message_waits_can_be_deleted() {
     world.run(20_000);
     assert_eq!(world.call(Relay::at("b").pages()), Ok(1));
 }
+
+#[stored]
+#[derive(Default)]
+struct Wreck;
+
+#[role(kind = "relay", version = 2, crate = selvedge_role)]
+impl Wreck {
+    fn on_migrate(_: &mut Context, _from: u32, _: &mut selvedge_role::Value) -> Result {
+        Err(selvedge_role::reject("no"))
+    }
+
+    fn fill(&mut self) {}
+}
+
+#[test]
+fn a_message_that_waits_for_a_failed_migration_is_reported_and_can_be_discarded() {
+    let (mut world, role) = (World::new(Registry::default().with_role::<Relay>()), id("relay/b"));
+    pass(&mut world, "fill", 1).unwrap();
+    world.run(1000);
+    world.builds.insert(role.clone(), Registry::default().with_role::<Wreck>());
+    world.fail_over(&role);
+    pass(&mut world, "fill", 2).unwrap();
+    world.run(20_000);
+    let waiting = waiting_messages(&world.roles[&role].state);
+    assert!(waiting[&id("relay/a")].contains("failed to migrate"));
+    discard(&mut world).unwrap();
+    world.run(20_000);
+    assert_eq!(outbox(&world.roles[&id("relay/a")].state, 0).count(), 0);
+}

@@ -76,6 +76,7 @@ pub(crate) struct Health {
     pub unanswered: Vec<PeerId>,
     pub slow_start: selvedge_net::SlowStart,
     pub hot_roles: HotRoles,
+    pub stamps: crate::stamps::Stamps,
     sites: Vec<Site>,
     peers: Table<PeerId, Peer>,
     lateness: Lateness,

@@ -27,6 +27,13 @@ impl Call {
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let (owner, config) = match locate(run, &self.invocation.role) {
             Ok(found) => found?,
+            Err(Failure::NoSuchKind(_))
+                if let Some(other) = discard_at_sender(&self.invocation) =>
+            {
+                self.invocation = other;
+                run.contacts.forget_all();
+                return self.drive(run);
+            }
             Err(failure) => return Some(Err(failure)),
         };
         if !run.may_write()
@@ -54,9 +61,22 @@ impl Call {
     pub fn restamp(&mut self, run: &mut Run, forgotten: u64) {
         if let CallId::Session { stamp, .. } = &mut self.id {
             run.cx.mark("router-restamp");
-            *stamp = run.cx.wall_ms.max(forgotten.saturating_add(RESTAMP_MARGIN_MS));
+            let present = run.health.stamps.next(run.cx, &self.invocation.role);
+            *stamp = present.max(forgotten.saturating_add(RESTAMP_MARGIN_MS));
         }
     }
+}
+
+/// A role whose kind no peer runs can't discard a message, so its sender is asked to.
+fn discard_at_sender(Invocation { role, method, args }: &Invocation) -> Option<Invocation> {
+    let args: serde_json::Value =
+        (method == "$discard").then(|| serde_json::from_slice(args).ok())??;
+    let (sender, to) = (args["from"].as_str()?.parse().ok()?, serde_json::json!({ "to": role }));
+    Some(Invocation {
+        role: sender,
+        method: method.clone(),
+        args: serde_json::to_vec(&to).ok()?.into(),
+    })
 }
 
 /// The role's owner and slot, or `None` while the view gives it no owner that could answer.

@@ -88,7 +88,7 @@ fn a_late_answer_to_its_query_does_not_end_a_call() {
 
 #[test]
 fn a_call_is_restamped_only_if_no_attempt_can_have_run() {
-    let too_old = Response::Refused(Refusal::TooOld { forgotten: 9000 });
+    let too_old = Response::Refused(Refusal::TooOld { forgotten: 9000, present: 9000, wall_ms: 0 });
     let mut caller = Caller::new(3, 3, 1);
     caller.submit(call());
     let [first] = caller.sent();
@@ -100,10 +100,47 @@ fn a_call_is_restamped_only_if_no_attempt_can_have_run() {
         caller.wait(10);
         for sent in caller.drain() {
             assert_eq!(parts(&sent).0, parts(&unanswered).0);
-            caller.answer(&sent, Response::Refused(Refusal::TooOld { forgotten: 90_000 }));
+            caller.answer(
+                &sent,
+                Response::Refused(Refusal::TooOld {
+                    forgotten: 90_000,
+                    present: 90_000,
+                    wall_ms: 0,
+                }),
+            );
         }
     }
     assert!(matches!(caller.outcome(), Some(Err(Failure::Unknown(_)))));
+}
+
+#[test]
+fn a_caller_with_a_slow_clock_stamps_its_first_tries_as_it_was_told() {
+    let mut caller = Caller::new(3, 3, 1);
+    caller.submit(call());
+    let [first] = caller.sent();
+    let too_old = Refusal::TooOld { forgotten: 90_000, present: 120_000, wall_ms: 120_000 };
+    caller.answer(&first, Response::Refused(too_old));
+    caller.wait(60_000);
+    caller.drain();
+    caller.submit(call());
+    let [next] = caller.sent();
+    assert!(matches!(parts(&next).0, CallId::Session { stamp: 180_000, .. }));
+}
+
+#[test]
+#[should_panic(expected = "older than the role remembers")]
+fn known_issue_a_slow_clock_fails_a_callers_first_call_if_that_meets_a_failover() {
+    let mut caller = Caller::new(3, 3, 1);
+    caller.submit(call());
+    let [_lost] = caller.sent();
+    while caller.router.in_flight() > 0 {
+        caller.wait(10);
+        for sent in caller.drain() {
+            let too_old = Refusal::TooOld { forgotten: 90_000, present: 120_000, wall_ms: 120_000 };
+            caller.answer(&sent, Response::Refused(too_old));
+        }
+    }
+    caller.outcome().unwrap().unwrap();
 }
 
 #[test]

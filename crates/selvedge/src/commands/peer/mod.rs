@@ -237,10 +237,13 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
             }
         }
     };
-    if ending.as_ref().is_err_and(|error| error.is::<Replaced>()) && !is_stopping.get() {
+    if let Err(error) = &ending
+        && (error.is::<Replaced>() || error.to_string() == selvedge_peer::SHELVES_ARE_DAMAGED)
+        && !is_stopping.get()
+    {
         // Relative paths must lead where they would for a new process.
         let _ = working_folder.and_then(std::env::set_current_dir);
-        selvedge_live::start_again(&Replaced.to_string())?;
+        selvedge_live::start_again(&error.to_string())?;
     }
     let _ = tokio::time::timeout(Duration::from_millis(100), server.close()).await;
     Ok(ending.map_or_else(

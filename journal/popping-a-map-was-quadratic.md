@@ -1,0 +1,13 @@
+# Popping a map was quadratic
+
+**Found by** an independent test of roles.
+
+**How it showed.** `first` and `remove`, 10,000 times in one turn, restarted the peer.
+
+**Cause.** Every scan stepped over each of the turn's removals again.
+
+**Fix.** The turn's index has only the keys that are set, and the runs of stored keys that are removed. A scan passes a run in one step.
+
+**Test.** `crates/core/role/tests/engine/costs.rs`. Before, a pop took 15 µs among 100 entries and 757 µs among 6,400.
+
+**Cost.** Three more searches for each removal, in a turn of over 16 writes.
