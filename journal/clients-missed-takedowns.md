@@ -13,4 +13,4 @@ With three peers on one crowded core, 5,000 files were refused in 2 of 9 publica
 
 **Cost.** One confirmation every 5 s while a client reads or publishes datasets. With no majority a fetch starts 2 s later, and asks about each file.
 
-**Tests.** `an_idle_client_does_not_read_a_file_that_was_taken_down_meanwhile` and `a_copy_that_has_a_file_hears_of_its_takedown`.
+**Tests.** `an_idle_client_does_not_read_a_file_that_was_taken_down_meanwhile`, `a_client_with_no_recent_view_asks_about_few_takedowns_at_once` and `a_copy_that_has_a_file_hears_of_its_takedown`.

@@ -48,3 +48,39 @@ impl Client {
         is_recent
     }
 }
+
+#[tokio::test]
+async fn a_client_with_no_recent_view_asks_about_few_takedowns_at_once() {
+    use futures_util::FutureExt;
+    use selvedge_dataset::{Fabric, Store};
+    use selvedge_types::{Hash, net::Access, operation::Outcome};
+
+    /// Counts what the client is asked to send.
+    #[derive(Clone)]
+    struct Counted(Client, std::sync::mpsc::Sender<()>);
+
+    impl Fabric for Counted {
+        async fn execute(&self, operation: Operation) -> Outcome {
+            self.1.send(()).unwrap();
+            Fabric::execute(&self.0, operation).await
+        }
+
+        async fn sleep(&self, span: Duration) {
+            self.0.sleep(span).await;
+        }
+
+        async fn turn_to_ask(&self) -> impl Send {
+            self.0.turn_to_ask().await
+        }
+    }
+
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let credentials = selvedge_links::Authority::generate().unwrap().client(Access::Read);
+    let options = crate::Options::new(credentials, vec![silent.local_addr().unwrap()]);
+    let (counter, asked) = std::sync::mpsc::channel();
+    let client = Counted(Client::start(options).unwrap(), counter);
+    let mut questions =
+        Vec::from_iter((0..100).map(|it| Box::pin(client.is_banned(Hash::of(&[it])))));
+    questions.iter_mut().for_each(|it| assert!(it.now_or_never().is_none()));
+    assert_eq!(asked.try_iter().count(), QUESTIONS);
+}
