@@ -20,4 +20,4 @@ That is two entries for each 16 GiB, against 16,384. The record is checked again
 
 The records go first, then the pointers, then the ban. A test cuts this after every write, and erases the parts afterwards.
 
-**What it costs.** A full fabric refuses the record, and so `--name-only`. A reader with a native client can follow the pointer, and so learn the parts' hashes. Only `--erase-parts` removes the bytes.
+**What it costs.** A full fabric refuses the record, and so `--name-only`. A reader with a native client [could at first](takedowns-record-led-to-the-parts.md) follow the pointer, and so learn the parts' hashes. Only `--erase-parts` removes the bytes.

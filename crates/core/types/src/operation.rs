@@ -162,6 +162,8 @@ pub enum Operation {
     SearchCaches(Hash),
     /// Ends once the caller has a view that was the newest at some moment of this operation.
     ConfirmView,
+    /// Like `GetHeld`, but it also reads a takedown's record of a file's parts, for an admin.
+    GetGuarded(Hash),
 }
 
 impl Operation {

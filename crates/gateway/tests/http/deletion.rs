@@ -72,11 +72,14 @@ async fn a_files_takedown_spares_a_part_that_another_shares_until_it_is_told_to_
     let cause = take_down("").await.json()["cause"].to_string();
     assert!(cause.contains("?mode=name-only") && cause.contains("?mode=erase-parts"), "{cause}");
     assert_eq!(read(format!("files/{bad}")).await.status, 200);
+    let list = read(format!("chunks/{bad}")).await.body;
+    let record = Hash::of(&[b"selvedge gone 1\n", &list[16..]].concat());
 
     assert_eq!(take_down("?mode=name-only").await.json(), json!({ "hash": bad, "chunks": 1 }));
     assert_eq!((read(format!("files/{bad}")).await.status, put("bad").await.status), (410, 410));
     assert!(read(format!("files/{good}")).await.body == image("good"));
     assert_eq!(put("new").await.status, 201);
+    assert_eq!(read(format!("chunks/{record}")).await.status, 410);
 
     assert_eq!(take_down("?mode=erase-parts").await.json()["chunks"], 3);
     for part in [Hash::of(b"bad"), Hash::of(&image(""))] {

@@ -3,7 +3,7 @@
 use crate::fabric::{CLIENT, Fabric, PEERS, endpoint};
 use selvedge_role::{Call, Control, Flow, Registry, Result, reject, role, stored};
 use selvedge_types::net::{Access, Frame, Protocol, Sender};
-use selvedge_types::operation::{Failure, Operation};
+use selvedge_types::operation::{Failure, Operation, Order};
 use selvedge_types::request::{Answer, Refusal, Request, RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Hash, OpId, RoleId, file};
 use std::task::{Context, Poll, Waker};
@@ -108,6 +108,24 @@ fn deleting_the_role_erases_the_chunk_that_its_call_has() {
     assert_eq!(take_down(&mut fabric), Ok(()));
 }
 
+/// What a holder says to a client that has no router.
+fn ask(fabric: &mut Fabric, holder: usize, access: Access, request: Request) -> Response {
+    let frame = Frame::new(Sender::default(), &request, Bytes::new());
+    fabric.receive(holder, endpoint(CLIENT), access, frame);
+    let mut responses = Vec::new();
+    for _ in 0..1000 {
+        fabric.step(&mut |_, packet| {
+            let envelope = packet.frame.open().unwrap();
+            if packet.to == CLIENT && envelope.protocol == Protocol::Answer {
+                let Answer { op, response, .. } = envelope.message().unwrap();
+                responses.extend((op == request.op).then_some(response));
+            }
+        });
+    }
+    let [response] = &responses[..] else { panic!("{responses:?}") };
+    response.clone()
+}
+
 /// A reader counts the takedowns that its view no longer lists, as after an upgrade from rules 2.
 #[test]
 fn a_holder_whose_view_lacks_takedowns_that_the_reader_knows_of_serves_nothing() {
@@ -119,21 +137,28 @@ fn a_holder_whose_view_lacks_takedowns_that_the_reader_knows_of_serves_nothing()
         let holds = |&node: &usize| fabric.peers[node].as_ref().is_some_and(|it| it.holds(&hash));
         let (holder, get) = ((0..PEERS - 1).find(holds).unwrap(), RequestKind::Get(hash));
         let request = Request { priority: u16::MAX, takedowns, ..Request::new(OpId(1000), get) };
-        let frame = Frame::new(Sender::default(), &request, Bytes::new());
-        fabric.receive(holder, endpoint(CLIENT), Access::Read, frame);
-        let mut responses = Vec::new();
-        for _ in 0..1000 {
-            fabric.step(&mut |_, packet| {
-                let envelope = packet.frame.open().unwrap();
-                if packet.to == CLIENT && envelope.protocol == Protocol::Answer {
-                    let Answer { op, response, .. } = envelope.message().unwrap();
-                    responses.extend((op == OpId(1000)).then_some(response));
-                }
-            });
-        }
-        let [response] = &responses[..] else { panic!("{responses:?}") };
-        *response == Response::Refused(Refusal::CatchingUp)
+        ask(&mut fabric, holder, Access::Read, request) == Response::Refused(Refusal::CatchingUp)
     };
     assert!(is_refused(None, 1) && !is_refused(None, 0));
     assert!(!is_refused(Some("old-view-serves-takedowns"), 1));
+}
+
+#[test]
+fn a_holder_gives_the_record_of_a_files_parts_only_to_an_admin() {
+    let (mut fabric, hash) = (Fabric::new(1), Hash::of(SECRET));
+    restart(&mut fabric);
+    run(&mut fabric, Operation::Put { bytes: SECRET.into(), fence: None });
+    run(&mut fabric, Operation::Order(Order::TakeDown(file::guard_of(hash))));
+    let holds = |&node: &usize| fabric.peers[node].as_ref().is_some_and(|it| it.holds(&hash));
+    let holder = (0..PEERS - 1).find(holds).unwrap();
+    let request = |kind| Request { priority: u16::MAX, ..Request::new(OpId(1000), kind) };
+    let cached = RequestKind::GetCached { hash, homes: 1, may_fetch: true };
+    for kind in [RequestKind::Get(hash), RequestKind::Confirm(hash), cached] {
+        let response = ask(&mut fabric, holder, Access::Write, request(kind));
+        assert_eq!(response, Response::Refused(Refusal::Forbidden));
+    }
+    assert_eq!(
+        ask(&mut fabric, holder, Access::Admin, request(RequestKind::Get(hash))),
+        Response::Chunk
+    );
 }

@@ -21,6 +21,8 @@ pub(crate) enum Purpose {
     Check,
     /// To keep it as one of its homes.
     Fill,
+    /// To find a file's parts, from a record that no other read is given.
+    Takedown,
 }
 
 #[derive(Clone, Debug)]
@@ -41,15 +43,17 @@ impl Get {
     }
 
     pub fn choose_home(&mut self, run: &mut Run) {
-        run.contacts.sharing =
-            Sharing { keeps: self.is_fill(), follows: self.purpose != Purpose::Check };
+        run.contacts.sharing = Sharing {
+            keeps: self.is_fill(),
+            follows: matches!(self.purpose, Purpose::Read | Purpose::Fill),
+        };
         self.visit = match self.purpose {
             Purpose::Read => Visit::for_read(run, self.hash),
             Purpose::Fill => Visit::for_fill(run, self.hash),
             Purpose::Check if run.cx.bug("router-checks-the-cache") => {
                 Visit::for_read(run, self.hash)
             }
-            Purpose::Check => None,
+            Purpose::Check | Purpose::Takedown => None,
         };
     }
 

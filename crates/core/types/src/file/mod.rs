@@ -8,6 +8,7 @@ mod record;
 mod takedown;
 mod transfer;
 
+pub use record::guard_of;
 pub use takedown::{Lent, TakedownMode, take_down, take_down_chunk};
 pub use transfer::{FIRST_WINDOW, WINDOW, WriteError, overlap, persist, read, write};
 

@@ -17,6 +17,13 @@ pub fn receipt_of(list: Hash) -> Hash {
     Hash(list.0.map(|byte| !byte))
 }
 
+/// The note that only a takedown may read `record`, since it leads to the parts. It has the same
+/// holders, so they know of it before any other note leads there.
+pub fn guard_of(mut record: Hash) -> Hash {
+    record.0[KEY_BYTES..].iter_mut().for_each(|byte| *byte = !*byte);
+    record
+}
+
 /// The chunk that keeps a list's contents under another hash.
 pub fn record_of(list: &[u8]) -> Bytes {
     [RECORD_MAGIC, &list[MAGIC.len()..]].concat().into()

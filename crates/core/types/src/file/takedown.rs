@@ -1,7 +1,7 @@
 //! Takes down a file's name, or every chunk of it.
 
 use super::ChunkList;
-use super::record::{self, receipt_of};
+use super::record::{self, guard_of, receipt_of};
 use crate::operation::{Failure, Operation, Order, Outcome};
 use crate::{Bytes, Hash, PinId, RoleId};
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -87,7 +87,7 @@ impl Survey {
             let record = record::find(hash, listed_from);
             survey.records.extend(record);
             if let (None, Some(record)) = (&chunk, record) {
-                let record = read(Operation::GetHeld(record)).await?.flatten();
+                let record = read(Operation::GetGuarded(record)).await?.flatten();
                 chunk = record.and_then(|record| record::list_in(&record, hash));
             }
             let list = match chunk.as_deref().map(ChunkList::decode).transpose() {
@@ -120,11 +120,14 @@ impl Survey {
         name: Hash,
         execute: &impl Fn(Operation) -> Ended,
     ) -> Result<(), Failure> {
-        let mut notes = Vec::new();
+        let (mut guards, mut notes) = (Vec::new(), Vec::new());
         for (&hash, list) in &self.found {
             let stored = execute(Operation::put(record::record_of(list), PinId::PERMANENT));
-            notes.extend(record::notes_of(hash, stored.await?.into_hash()?));
+            let record = stored.await?.into_hash()?;
+            guards.push(guard_of(record));
+            notes.extend(record::notes_of(hash, record));
         }
+        order_all(guards, execute).await?;
         order_all(notes, execute).await?;
         order_all(vec![name], execute).await
     }
@@ -256,7 +259,9 @@ mod tests {
                     Operation::GetHeld(hash) if self.is_down(&hash) => {
                         Err(Failure::Gone("taken down".into()))
                     }
-                    Operation::GetHeld(hash) | Operation::SearchCaches(hash) => Ok(self
+                    Operation::GetHeld(hash)
+                    | Operation::GetGuarded(hash)
+                    | Operation::SearchCaches(hash) => Ok(self
                         .chunks
                         .borrow()
                         .get(&hash)

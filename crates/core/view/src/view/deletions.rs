@@ -184,6 +184,12 @@ impl View {
         }
     }
 
+    /// Whether a chunk is a takedown's record of a file's parts.
+    #[inline]
+    pub fn is_guarded(&self, hash: &Hash) -> bool {
+        self.body.deletions.listed.get(&selvedge_types::file::guard_of(*hash)) > 0
+    }
+
     /// How many takedowns there have been.
     pub fn takedowns(&self) -> u64 {
         self.body.deletions.takedowns
