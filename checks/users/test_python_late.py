@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import urllib3
-from selvedge_client import Client, UnknownOutcomeError
+from selvedge_client import Client, RefusedError, UnknownOutcomeError
 
 from .conftest import Fabric
 
@@ -129,3 +129,15 @@ def test_a_publication_that_is_overtaken_sends_its_tree_once(fabric: Fabric) -> 
     with proxy(fabric, overtake) as address:
         assert Client([address], fabric.token).datasets.publish("obs", {"a": b"1"}, keep=1) == 2
     assert steps == ["draft?keep=1", "commit?revision=0", "commit?revision=1"]
+
+
+def test_a_change_that_is_always_overtaken_ends_with_its_patience(fabric: Fabric) -> None:
+    tries = iter(range(300))
+
+    def overtake(_path: str, _: Send) -> bool:
+        if next(tries, None) is not None:
+            Client.local(fabric.folder).datasets.publish("obs", {})
+        return False
+
+    with proxy(fabric, overtake) as address, pytest.raises(RefusedError, match="changed"):
+        Client([address], fabric.token, patience=0.2).datasets.publish("obs", {"a": b"1"})

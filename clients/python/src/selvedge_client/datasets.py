@@ -3,6 +3,7 @@
 import json
 import os
 import tempfile
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -17,7 +18,7 @@ from urllib3 import BaseHTTPResponse
 
 from . import answers, ranges
 from .archive import Archive, Tree, UnreadableError
-from .errors import RequestError, WrongAnswerError
+from .errors import RefusedError, RequestError, WrongAnswerError
 from .files import Fetch
 from .transport import Transport, segment
 
@@ -109,6 +110,7 @@ class Datasets:
     def _change(self, name: str, send: Callable[[int], T]) -> T:
         """Sends a change with the dataset's revision, so that any later change ends a lost try."""
         path, read = f"/v1/datasets/{segment(name)}", partial(answers.fields, name=name)
+        deadline = None
         while True:
             newest = self._transport.request("GET", path, lambda it: read(it, "revision"))
             try:
@@ -116,6 +118,9 @@ class Datasets:
             except RequestError as error:
                 if error.code != "precondition_failed":
                     raise
+                deadline = deadline or time.monotonic() + self._transport.patience
+                if time.monotonic() >= deadline:
+                    raise RefusedError(str(error)) from error
 
     def list(self) -> Iterator[dict[str, Any]]:
         """Yields each dataset at its latest version."""

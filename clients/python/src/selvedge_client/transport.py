@@ -69,7 +69,7 @@ class Transport:
             raise ValueError("give a list of one or more peers")
         if not all(peer.startswith(("http://", "https://")) for peer in peers):
             raise ValueError("a peer's address begins with http:// or https://")
-        self._patience = patience
+        self.patience = patience
         self._timeout = timeout
         self._peers = [peer.rstrip("/") for peer in peers]
         self._current = 0
@@ -159,7 +159,7 @@ class Transport:
 
             # Patience runs from the first failure, or a long upload would get no second try.
             now = time.monotonic()
-            deadline = deadline or now + self._patience
+            deadline = deadline or now + self.patience
             turn, wait = _next_turn(turn, [max(at - now, 0) for at in not_before])
             is_futile = wrong.keys() >= {*self._peers}
             if is_futile or now >= deadline or wait > max(deadline - now, SHORT_WAIT):
