@@ -323,11 +323,18 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         Ok(Vec::from_iter(is_misdated.then(|| Next::Job(Job::Date(above.into(), entry)))))
     }
 
-    /// A file that fails stays under its unfinished name, where the next fetch finds its pieces.
+    /// A file that fails stays under its unfinished name, where the next fetch finds its pieces,
+    /// unless it is taken down.
     async fn write(&self, above: &[u8], Entry { name, modified, kind }: Entry) -> Result<()> {
         let draft = Bytes::from(unfinished_name(&name));
         match (kind, draft.clone()) {
-            (Kind::File(file), draft) => self.write_file(above, draft, &file, modified).await?,
+            (Kind::File(file), draft) => {
+                let written = self.write_file(above, draft.clone(), &file, modified).await;
+                if written.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(is_takedown)) {
+                    self.sweeper.sweep(above, [draft.into()].into()).await?;
+                }
+                written?
+            }
             (Kind::Link(target), draft) => {
                 let link = move |folder: &Folder| {
                     folder.create_link(&draft, &target)?;

@@ -57,15 +57,25 @@ impl<'a, R: Reader> Scan<'a, R> {
     pub fn folder(&mut self, folder: &Folder, path: &[u8]) -> Result<Node> {
         let mut builder = FolderBuilder::new(Cuts::STANDARD, path)?;
         for key in folder.keys().map_err(|why| self.fault(path, why))? {
-            let entry = self.entry(folder, path, name_in(&key))?;
-            if entry.key() == key {
-                builder.push(entry, self.reader)?;
-            } else {
-                let error = self.fault(&join(path, &key), CHANGED);
-                self.reader.unreadable(error)?;
+            let mut entry = self.entry(folder, path, name_in(&key))?;
+            if entry.key() != key {
+                entry.kind = self.stand_in(path, &key)?;
             }
+            builder.push(entry, self.reader)?;
         }
         builder.finish(self.reader)
+    }
+
+    /// What takes the place of `key` in its page. With a gap, that could pass for a version's.
+    fn stand_in(&mut self, above: &[u8], key: &[u8]) -> Result<Kind> {
+        let kind = self.reader.unreadable(self.fault(&join(above, key), CHANGED))?;
+        if !key.ends_with(b"/") {
+            return Ok(kind);
+        }
+        let (name, modified) = (Bytes::copy_from_slice(name_in(key)), Default::default());
+        let mut builder = FolderBuilder::new(Cuts::STANDARD, above)?;
+        builder.push(Entry { name, modified, kind }, self.reader)?;
+        builder.finish(self.reader).map(Kind::Folder)
     }
 
     pub fn entry(&mut self, folder: &Folder, above: &[u8], name: &[u8]) -> Result<Entry> {

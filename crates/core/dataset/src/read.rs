@@ -154,15 +154,14 @@ impl<S: Store> Datasets<S> {
             let datasets = datasets.clone();
             Box::pin(async move { datasets.chunk(hash).await })
         };
-        Ok(file::read(&list, range, window, fetch).right_stream())
+        let (store, ban) = (self.0.clone(), file.ban());
+        let unless_banned = move |piece| refuse_if(store.knows_ban(&ban)).and(piece);
+        Ok(file::read(&list, range, window, fetch).map(unless_banned).right_stream())
     }
 
     /// Refuses a file that has been taken down.
     pub async fn check_not_banned(&self, file: &File) -> Result {
-        match self.0.is_banned(file.ban()).await? {
-            true => Err(Failure::Gone("the file has been taken down".into()).into()),
-            false => Ok(()),
-        }
+        refuse_if(self.0.is_banned(file.ban()).await?)
     }
 
     async fn chunk(&self, hash: Hash) -> Result<Bytes> {
@@ -184,6 +183,13 @@ impl<S: Store> Datasets<S> {
         page.ok_or_else(|| {
             Error::Broken(format!("chunk {hash} is not the page that its tree needs"))
         })
+    }
+}
+
+fn refuse_if(is_banned: bool) -> Result {
+    match is_banned {
+        true => Err(Failure::Gone("the file has been taken down".into()).into()),
+        false => Ok(()),
     }
 }
 

@@ -18,6 +18,10 @@ pub trait Store: Clone {
     fn keep(&self, pin: PinId, hash: Hash) -> impl Future<Output = Result<bool>>;
     /// Whether a name has been taken down.
     fn is_banned(&self, hash: Hash) -> impl Future<Output = Result<bool>>;
+    /// Whether that is known with no question.
+    fn knows_ban(&self, _hash: &Hash) -> bool {
+        false
+    }
     /// Runs a role's method once.
     fn call<T: Stored>(&self, call: Call<T>) -> impl Future<Output = Result<T>>;
     /// What a change to the dataset `name` is to rest on, unless its sender never gives up.
@@ -77,6 +81,10 @@ impl<F: Fabric> Store for F {
             Err(Failure::Gone(_)) => Ok(true),
             outcome => Ok(outcome.map(|_| false)?),
         }
+    }
+
+    fn knows_ban(&self, hash: &Hash) -> bool {
+        self.lists_takedown(hash) == Some(true)
     }
 
     async fn call<T: Stored>(&self, call: Call<T>) -> Result<T> {

@@ -8,12 +8,15 @@ use clap::builder::{OsStringValueParser, TypedValueParser};
 use selvedge_client::Leftovers;
 use selvedge_dataset::{Address, Described, Kind, Modified, Options, Settings, Version};
 use serde_json::json;
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 /// How many paths a note names.
 const NAMED: usize = 5;
+
+/// A longer listing in JSON waits in a file.
+const LISTING_BYTES: usize = 16 << 20;
 
 /// Publish folders as named datasets with versions, and fetch them
 #[derive(clap::Args)]
@@ -230,15 +233,26 @@ async fn versions(session: &Session, name: &str) -> Result<()> {
     session.output.print(&report, || output::table(&header, rows))
 }
 
-/// Prints as it reads, since a folder may have millions of names.
+/// JSON waits for its end, since an error takes its place.
 async fn ls(session: &Session, address: &Address) -> Result<()> {
+    if !session.output.json {
+        return list_names(session, address, std::io::stdout()).await;
+    }
+    let mut whole = tempfile::spooled_tempfile(LISTING_BYTES);
+    list_names(session, address, &mut whole).await?;
+    whole.rewind()?;
+    Ok(std::io::copy(&mut whole, &mut std::io::stdout()).map(drop)?)
+}
+
+/// Writes as it reads, since a folder may have millions of names.
+async fn list_names(session: &Session, address: &Address, out: impl Write) -> Result<()> {
     let (datasets, is_json) = (session.client.datasets(), session.output.json);
     let (version, entry) = datasets.open(address).await?;
     let (mut listing, mut only) = match entry.kind {
         Kind::Folder(node) => (Some(datasets.entries(node)), None),
         _ => (None, Some(entry)),
     };
-    let (mut out, mut comma) = (std::io::BufWriter::new(std::io::stdout()), "");
+    let (mut out, mut comma) = (std::io::BufWriter::new(out), "");
     if is_json {
         write!(out, r#"{{"name":"{}","version":{},"entries":["#, address.name, version.number)?;
     }

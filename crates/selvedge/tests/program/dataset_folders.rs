@@ -193,3 +193,48 @@ async fn the_fetch_of_one_file_clears_what_an_earlier_one_left() {
     dataset(&fabric, "fetch obs/grid copy");
     assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_fetch_hears_of_a_takedown_and_keeps_nothing_of_the_file() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir tree");
+    fs::write(fabric.path("tree/grid"), noise(20_000_000)).unwrap();
+    dataset(&fabric, "publish obs tree");
+    let (client, once) = (fabric.client().await, std::sync::Once::new());
+    let take_down = || {
+        dataset(&fabric, "takedown obs/grid --for-good");
+        let heard = || tokio::runtime::Handle::current().block_on(client.current_view());
+        tokio::task::block_in_place(heard).unwrap();
+    };
+    let (address, copy) = ("obs".parse().unwrap(), fabric.path("copy"));
+    let fetched =
+        client.fetch(&address, &copy, Default::default(), |_, _| once.call_once(take_down));
+    assert_eq!(fetched.await.unwrap().taken_down, [copy.join("grid")]);
+    assert_eq!(shell(&fabric, "ls -A copy"), "");
+}
+
+/// Not even root can read a folder that lies too deep.
+#[test]
+fn a_folder_that_cannot_be_read_is_no_part_of_a_version() {
+    let (fabric, deep) = (fabric(), "d/".repeat(selvedge::dataset::MAX_DEPTH));
+    shell(&fabric, &format!("mkdir -p tree/{deep}"));
+    dataset(&fabric, "publish obs tree");
+    dataset(&fabric, "fetch obs copy");
+    shell(&fabric, &format!("mkdir copy/{deep}extra; touch -r tree/{deep} copy/{deep}"));
+    dataset(&fabric, "fetch obs copy --delete");
+    assert_eq!(shell(&fabric, &format!("ls copy/{deep}")), "");
+}
+
+#[test]
+fn a_listing_that_fails_midway_prints_only_its_error_as_json() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir tree");
+    dataset(&fabric, "publish obs tree");
+    let root = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        fabric.client().await.datasets().resolve("obs", None).await.unwrap().version.root
+    });
+    fabric.json(&["takedown", "--for-good", "--chunk", &root.hash.to_string()]);
+    let printed = fabric.run(&["dataset", "ls", "obs", "--json"]).stdout;
+    let report: serde_json::Value = serde_json::from_slice(&printed).unwrap();
+    assert!(report["error"].as_str().unwrap().contains("taken down"), "{report}");
+}

@@ -45,7 +45,12 @@ pub fn persist<Ended: Future<Output = Outcome>, Slept: Future<Output = ()>>(
 ) -> impl Future<Output = Outcome> {
     let mut first = Some(execute(operation.clone()));
     async move {
-        let (mut early, mut unknown, mut tries) = (pin!(maybe_done(sleep(EARLY))), None, 0);
+        // In two halves, so that a pause of the program uses up only one.
+        let early = async {
+            sleep(EARLY / 2).await;
+            sleep(EARLY / 2).await;
+        };
+        let (mut early, mut unknown, mut tries) = (pin!(maybe_done(early)), None, 0);
         loop {
             let ended = pin!(first.take().unwrap_or_else(|| execute(operation.clone())));
             tries += 1;
@@ -225,4 +230,35 @@ mod tests {
             }
         }
     }
+}
+
+#[test]
+fn a_chunk_is_tried_again_after_a_pause_of_the_program_but_not_after_a_long_wait() {
+    use core::cell::Cell;
+    use futures_util::FutureExt;
+    let tries_if_awake_at = |seconds: &[u64]| {
+        let (now, has_failed, tries) = (&Cell::new(0), &Cell::new(false), Cell::new(0));
+        let execute = |_| {
+            tries.set(tries.get() + 1);
+            core::future::poll_fn(|_| match has_failed.take() {
+                true => Poll::Ready(Err(Failure::Unknown("no answer".into()))),
+                false => Poll::Pending,
+            })
+        };
+        let sleep = |span: Duration| {
+            let end = now.get() + span.as_secs();
+            core::future::poll_fn(
+                move |_| if now.get() < end { Poll::Pending } else { Poll::Ready(()) },
+            )
+        };
+        let mut read = pin!(persist(Operation::ConfirmView, execute, sleep));
+        for &second in seconds {
+            now.set(second);
+            assert!(read.as_mut().now_or_never().is_none());
+        }
+        has_failed.set(true);
+        read.now_or_never();
+        tries.get()
+    };
+    assert_eq!((tries_if_awake_at(&[0, 35]), tries_if_awake_at(&[0, 1, 2, 10])), (2, 1));
 }
