@@ -219,6 +219,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [An order was met by a past view](an-order-met-by-a-past-view.md)
 - [Orders that outlived their callers](orders-that-outlived-their-callers.md)
 - [Requests that their senders gave up](requests-that-their-senders-gave-up.md)
+- [Changes that were given up became young again](given-up-changes-were-made-young.md)
+- [A publication's key gave wrong answers](publication-keys-gave-wrong-answers.md)
+- [A restore used a dataset's revisions again](restore-reused-revisions.md)
 
 ### Slots, disks and repair
 

@@ -166,8 +166,8 @@ impl Acceptor {
     async fn open(self, socket: TcpStream, from: IpAddr, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
-        let socket =
-            Capped::new(Watched::new(socket, connection), self.gateway.cap.clone(), connection);
+        let Ok(socket) = Watched::new(socket, connection) else { return };
+        let socket = Capped::new(socket, self.gateway.cap.clone(), connection);
         let tls = self.tls.borrow().clone();
         match tls.map(TlsAcceptor::from) {
             None => self.serve(socket, from, connection).await,

@@ -1,6 +1,6 @@
 //! Reads request bodies within bounds on size, time and total memory.
 
-use crate::connections::Charge;
+use crate::connections::{Charge, Connection};
 use crate::error::Error;
 use futures_util::{Stream, stream};
 use http_body_util::BodyExt;
@@ -8,7 +8,7 @@ use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_ENCODING, TRANSFER_ENCODING};
 use hyper::{HeaderMap, StatusCode};
 use selvedge_types::{Bytes, Duration};
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 /// A body up to this size is not counted, so that large ones never keep calls out. Less than this
 /// is no progress either, or a trickle would hold its room.
@@ -27,6 +27,10 @@ pub struct Upload {
 impl Upload {
     pub fn new(body: Incoming, charge: Charge) -> Upload {
         Upload { body, charge, arrived: 0, waited: Duration::ZERO }
+    }
+
+    pub fn connection(&self) -> &Arc<Connection> {
+        self.charge.connection()
     }
 
     /// Reads the whole body, which is `what`.

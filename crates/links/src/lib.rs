@@ -26,7 +26,7 @@ pub use faults::{Cut, Faults, PeerFaults};
 pub use mailbox::{Command, Handle, Mailbox};
 pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;
-pub use socket::{age_of_data, delivery, is_half_full, is_open_both_ways, unanswered_for};
+pub use socket::{delivery, is_half_full, silence, unanswered_for};
 pub use trust::{
     Authority, ClientCredentials, ClientKeyring, Credentials, ProcessKeyring, TokenDigests,
     parse_secret,

@@ -55,20 +55,18 @@ pub fn delivery(socket: &impl AsFd) -> io::Result<(u64, bool)> {
     tcp_info(socket).map(|info| (info.tcpi_bytes_acked, info.tcpi_unacked > 0))
 }
 
-/// How long ago the kernel received the socket's last data, which may still be unread.
-pub fn age_of_data(socket: &impl AsFd) -> io::Result<Duration> {
-    tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
-}
-
 /// How long ago a connection that has been sent nothing was made, however lately it was accepted.
 pub fn unanswered_for(socket: &impl AsFd) -> io::Result<Duration> {
     tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_sent.into()))
 }
 
-/// Whether neither end has closed or shut its side, though data may still be unread.
-pub fn is_open_both_ways(socket: &impl AsFd) -> io::Result<bool> {
+/// How long ago the other end's kernel last sent anything. It is `None` once either end has closed
+/// or shut its side, though data may still be unread.
+pub fn silence(socket: &impl AsFd) -> io::Result<Option<Duration>> {
     const ESTABLISHED: u8 = 1;
-    tcp_info(socket).map(|info| info.tcpi_state == ESTABLISHED)
+    let info = tcp_info(socket)?;
+    let ms = info.tcpi_last_data_recv.min(info.tcpi_last_ack_recv);
+    Ok((info.tcpi_state == ESTABLISHED).then(|| Duration::from_millis(ms.into())))
 }
 
 /// Whether a listener has half as many connections waiting as the kernel will keep.

@@ -27,8 +27,7 @@ pub use records::{Happened, Record, read_records};
 pub use restored::mark_restored;
 pub use selvedge_links::{
     Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
-    TokenDigests, Traffic, age_of_data, delivery, is_half_full, is_open_both_ways, listen,
-    parse_secret, unanswered_for,
+    TokenDigests, Traffic, delivery, is_half_full, listen, parse_secret, silence, unanswered_for,
 };
 pub use vacated::mark_vacated;
 pub use watchdog::start_again;

@@ -6,7 +6,7 @@
 use crate::catalog::{Commit, Draft, LEASE, TRY_AGAIN};
 use crate::page::{Page, join};
 use crate::survey::Survey;
-use crate::{Catalog, Chunk, Datasets, Error, Fabric, Node, Result, Settings, Store, Version};
+use crate::{Catalog, Chunk, Datasets, Error, Node, Result, Settings, Store, Version};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
 use core::future::ready;
 use core::pin::pin;
@@ -14,7 +14,8 @@ use futures_util::future::{Either, select, try_join_all};
 use futures_util::{Stream, TryFutureExt, TryStreamExt};
 use selvedge_role::Call;
 use selvedge_types::file::overlap;
-use selvedge_types::operation::{Failure, Operation, RoleError};
+use selvedge_types::operation::{Failure, RoleError};
+use selvedge_types::request::check_key;
 use selvedge_types::{Bytes, Duration, Hash, SmolStr};
 
 /// How many chunks are remembered, so that a repeated one is sent once.
@@ -71,6 +72,10 @@ impl Unsent {
     }
 }
 
+fn no_root() -> Error {
+    Error::Invalid("the tree ended before its root".into())
+}
+
 fn taken_down(what: &str, path: &[u8]) -> Error {
     let path = String::from_utf8_lossy(if path.is_empty() { b"." } else { path });
     Error::Invalid(format!(
@@ -97,8 +102,8 @@ impl Options {
     }
 }
 
-impl<F: Fabric> Datasets<F> {
-    /// Like [`Datasets::publish`], but publications with the same `key` count as one.
+impl<S: Store> Datasets<S> {
+    /// Like [`Datasets::publish`], but a dataset's publications with the same `key` count as one.
     pub async fn publish_once(
         &self,
         name: &str,
@@ -106,19 +111,20 @@ impl<F: Fabric> Datasets<F> {
         options: Options,
         key: SmolStr,
     ) -> Result<Version> {
-        let (invocation, key) = (options.begin(name)?.into_invocation()?, Some(key));
-        let draft: Draft =
-            Call::decode_outcome(self.0.execute(Operation::Call { invocation, key }).await)?;
-        let Some(version) = self.0.call(Catalog::of(name).made_from(draft.clone())).await? else {
-            return self.commit(self.fill(draft, source, options).await?).await;
+        check_key(&key).map_err(Error::Invalid)?;
+        let receipt = Catalog::of(name).receipt(name.into(), key.clone().into());
+        let Some(receipt) = self.0.call(receipt).await? else {
+            let commit = self.prepare(name, source, options).await?;
+            return self.commit(Commit { key: Some(key.into()), ..commit }).await;
         };
-        let is_root = |built| ready(matches!(built, Built::Root(root) if root == version.root));
-        let is_same = source.build().try_any(is_root).await?;
-        is_same.then_some(version).ok_or(RoleError::KeyReused.into())
+        let mut built = pin!(source.build());
+        loop {
+            if let Built::Root(root) = built.try_next().await?.ok_or_else(no_root)? {
+                return Ok(receipt.answer(root, options.keep, options.settings)?);
+            }
+        }
     }
-}
 
-impl<S: Store> Datasets<S> {
     /// Makes `source` the next version of `name`. Readers see all of it or none, whatever fails.
     /// After a failure, another call sends only what is still missing.
     pub async fn publish(
@@ -144,6 +150,8 @@ impl<S: Store> Datasets<S> {
     /// The second half. A repeat gives the same version.
     pub async fn commit(&self, commit: Commit) -> Result<Version> {
         match self.send_commit(&commit).await {
+            // The draft keeps its audit for the next try.
+            refused @ Err(Error::Fabric(Failure::Refused { .. })) => refused,
             Err(error) => Err(self.give_up(&commit.draft, commit.added, error).await),
             made => made,
         }
@@ -165,9 +173,16 @@ impl<S: Store> Datasets<S> {
             }
         };
         match stored {
-            Ok((root, oldest_change)) => {
-                Ok(Commit { draft, root, added, keep, settings, basis: None, oldest_change })
-            }
+            Ok((root, oldest_change)) => Ok(Commit {
+                draft,
+                root,
+                added,
+                keep,
+                settings,
+                basis: None,
+                oldest_change,
+                key: None,
+            }),
             Err(error) => Err(self.give_up(&draft, added, error).await),
         }
     }
@@ -243,7 +258,7 @@ impl<S: Store> Datasets<S> {
             Some(base) => survey.beyond(&self.0, base.root).await?,
             None => found,
         };
-        let root = root.ok_or_else(|| Error::Invalid("the tree ended before its root".into()))?;
+        let root = root.ok_or_else(no_root)?;
         let Some(base) = draft.base.filter(|_| T::IS_DATED) else { return Ok((root, None)) };
         // The base may have been freed or lost, which must not stop a publication.
         Ok((root, self.oldest_change(root, Node { hash: base.root, ..root }).await.ok()))

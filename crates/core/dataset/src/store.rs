@@ -38,9 +38,9 @@ pub trait Fabric: Clone + Send + Sync {
     /// Lets time pass.
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send;
 
-    /// The revision that a change may rest on, given the dataset's `newest`. Whoever acts for another
-    /// can't take a newer one than that sender is known to have waited for.
-    fn consent(&self, newest: u64) -> Result<u64> {
+    /// What a change may rest on, given the dataset's `newest`. Whoever acts for another can't take
+    /// a later revision or time than that sender is known to have waited for.
+    fn consent(&self, newest: Basis) -> Result<Basis> {
         Ok(newest)
     }
 
@@ -97,7 +97,7 @@ impl<F: Fabric> Store for F {
 
     async fn basis(&self, name: &str) -> Result<Option<Basis>> {
         let newest = self.call(Catalog::of(name).basis(name.into())).await?;
-        Ok(Some(Basis { revision: self.consent(newest.revision)?, ..newest }))
+        self.consent(newest).map(Some)
     }
 
     async fn wait(&self, span: Duration) -> Result {

@@ -166,7 +166,7 @@ impl Router {
 
     /// Begins an operation. Its outcome comes from [`Router::poll`], under `op`.
     pub fn submit(&mut self, cx: &mut Cx, op: OpId, operation: Operation) {
-        use Operation::{Call, Get, GetHeld, Keep, Put, PutPinned, Query};
+        use Operation::{Call, Get, GetHeld, Keep, LateCall, Put, PutPinned, Query};
         let is_load = matches!(
             operation,
             Get(_)
@@ -175,6 +175,7 @@ impl Router {
                 | PutPinned { .. }
                 | Keep { .. }
                 | Call { .. }
+                | LateCall { .. }
                 | Query(_)
         );
         self.submit_as(
@@ -196,7 +197,7 @@ impl Router {
             Err(failure) => return self.outcomes.push_back((op, Err(failure))),
         };
         let (stamp, session) = match &operation {
-            Operation::Call { invocation, .. } => {
+            Operation::Call { invocation, .. } | Operation::LateCall { invocation, .. } => {
                 (self.health.stamps.next(cx, &invocation.role), self.session)
             }
             _ => (cx.wall_ms, self.session),

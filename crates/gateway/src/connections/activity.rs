@@ -1,5 +1,6 @@
 //! What one connection is doing, and whether its client has stalled.
 
+use super::presence::Presence;
 use super::{Held, Resource, lock};
 use selvedge_types::op_id::Patron;
 use std::sync::{Arc, Mutex};
@@ -40,8 +41,7 @@ pub struct Activity {
     /// When a request last advanced at all, however little. The bytes of a head don't count, since
     /// anyone can send those.
     pub advanced: Instant,
-    /// When the kernel had the bytes that were last read.
-    pub arrived: Instant,
+    pub presence: Presence,
     /// Until when its reader may rest.
     rests_until: Instant,
     /// Whether its last write found the socket full.
@@ -124,7 +124,7 @@ impl Connection {
             stage: Stage::Unused,
             moved: now,
             advanced: now,
-            arrived: now,
+            presence: Presence::since(now),
             rests_until: now,
             is_blocked: false,
             is_capped: false,
@@ -152,9 +152,8 @@ impl Connection {
         polled
     }
 
-    /// When the bytes that were last read arrived, however much later that was done.
-    pub fn arrived(&self) -> Instant {
-        lock(&self.activity).arrived
+    pub fn presence(&self) -> Presence {
+        lock(&self.activity).presence
     }
 
     /// Notes whether the request that is being answered is a transfer.

@@ -2,6 +2,7 @@
 
 mod activity;
 mod ledger;
+mod presence;
 mod watched;
 
 pub use activity::{Connection, Replying};
@@ -198,7 +199,7 @@ impl Charge {
         Ok(())
     }
 
-    pub fn connection(&self) -> &Connection {
+    pub fn connection(&self) -> &Arc<Connection> {
         &self.connection
     }
 }

@@ -1,8 +1,10 @@
 //! Learns from the kernel whether a client moves, and whether it is still there.
 
 use super::activity::{Connection, SILENT, Stage};
-use super::{Resource, lock};
+use super::{Resource, lock, presence::Presence};
+use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, IoSlice};
+use std::mem::{self, MaybeUninit};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -12,8 +14,12 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 /// How often the kernel is asked whether a client has taken more of a reply that fills its socket.
 const LOOK: Duration = Duration::from_millis(250);
-/// How often it is asked whether the client of a running request has gone.
-const CHECK: Duration = Duration::from_secs(2);
+/// How often it is asked whether an idle socket is still empty, or a running request's client has gone.
+const CHECK: Duration = Duration::from_secs(1);
+/// Once a request is this old, its client's kernel is asked so often for a sign of life.
+const PROBE: Duration = Duration::from_secs(2);
+/// As many as Linux allows, since other limits are to end a silent connection.
+const PROBES: u32 = 127;
 /// A client's kernel takes up to this much though nobody reads it.
 const BUFFERED_BYTES: u64 = 256 << 10;
 
@@ -26,6 +32,11 @@ pub struct Watched<'a> {
     checks: Option<Interval>,
     /// When its client was first seen to have closed its side.
     left: Option<Instant>,
+    /// Every unread byte has come since.
+    emptied: Instant,
+    /// Whether nothing has been read since the last write, so that a request may begin.
+    has_spoken_last: bool,
+    is_probed: bool,
 }
 
 fn every(period: Duration) -> Interval {
@@ -35,8 +46,18 @@ fn every(period: Duration) -> Interval {
 }
 
 impl Watched<'_> {
-    pub fn new(socket: TcpStream, connection: &Connection) -> Watched<'_> {
-        Watched { socket, connection, looks: None, acknowledged: 0, checks: None, left: None }
+    pub fn new(socket: TcpStream, connection: &Connection) -> io::Result<Watched<'_>> {
+        Ok(Watched {
+            connection,
+            looks: None,
+            acknowledged: 0,
+            checks: None,
+            left: None,
+            emptied: Instant::now() - selvedge_live::unanswered_for(&socket)?,
+            has_spoken_last: true,
+            is_probed: false,
+            socket,
+        })
     }
 
     /// A full socket takes more only once half of it has gone, which can take a slow client long.
@@ -58,19 +79,66 @@ impl Watched<'_> {
         }
     }
 
+    /// Has the connection polled again within [`CHECK`].
+    fn keep_checking(&mut self, cx: &mut Context) {
+        let checks = self.checks.get_or_insert_with(|| every(CHECK));
+        while checks.poll_tick(cx).is_ready() {}
+    }
+
+    /// The kernel is asked, since after a pause the runtime fires its timers before it learns of bytes.
+    fn check_empty(&mut self) {
+        let now = Instant::now();
+        if now - self.emptied >= LOOK
+            && SockRef::from(&self.socket).peek(&mut [MaybeUninit::uninit()]).is_err()
+        {
+            self.emptied = now;
+        }
+    }
+
     /// Ends a request whose client has gone. One that has only shut its side looks the same, so the
     /// request first gets more time than the fabric may take.
-    fn check_presence(&mut self, cx: &mut Context) -> io::Result<()> {
-        let checks = self.checks.get_or_insert_with(|| every(CHECK));
-        while checks.poll_tick(cx).is_ready() {
-            if !selvedge_live::is_open_both_ways(&self.socket)?
-                && self.left.get_or_insert_with(Instant::now).elapsed() >= SILENT
-                && lock(&self.connection.activity).advanced.elapsed() >= SILENT
-            {
-                return Err(io::ErrorKind::ConnectionAborted.into());
-            }
+    fn check_presence(&mut self) -> io::Result<()> {
+        let (mut activity, now) = (lock(&self.connection.activity), Instant::now());
+        let is_running = matches!(activity.stage, Stage::Receiving | Stage::Answering);
+        if !is_running || now - activity.presence.arrived < PROBE {
+            return Ok(());
+        }
+        if !mem::replace(&mut self.is_probed, true) {
+            let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
+            SockRef::from(&self.socket).set_tcp_keepalive(&probes.with_retries(PROBES))?;
+        }
+        activity.presence.note(now, selvedge_live::silence(&self.socket)?);
+        if activity.stage == Stage::Answering
+            && activity.presence.heard.is_none()
+            && now - *self.left.get_or_insert(now) >= SILENT
+            && now - activity.advanced >= SILENT
+        {
+            return Err(io::ErrorKind::ConnectionAborted.into());
         }
         Ok(())
+    }
+
+    /// Notes a read that began at `began`.
+    fn note_read(&mut self, began: Instant, is_empty: bool, has_emptied: bool) {
+        let mut activity = lock(&self.connection.activity);
+        let begins_request = !is_empty
+            && match (activity.stage, mem::take(&mut self.has_spoken_last)) {
+                // A handshake may end with a read, long before the first request.
+                (Stage::Unused, _) => true,
+                (Stage::Idle | Stage::Replying, is_first) => is_first,
+                (Stage::Receiving | Stage::Answering, _) => false,
+            };
+        if begins_request {
+            activity.presence = Presence::since(self.emptied);
+        }
+        if has_emptied {
+            self.emptied = began;
+        }
+        match activity.stage {
+            _ if activity.is_blocked => {}
+            Stage::Receiving => activity.advanced = Instant::now(),
+            _ => activity.moved = Instant::now(),
+        }
     }
 }
 
@@ -80,20 +148,14 @@ impl AsyncRead for Watched<'_> {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        // A read makes room for newer bytes, so the kernel is asked first.
-        std::task::ready!(self.socket.poll_read_ready(cx))?;
-        let arrived = Instant::now() - selvedge_live::age_of_data(&self.socket)?;
-        let polled = Pin::new(&mut self.socket).poll_read(cx, buffer);
-        if polled.is_ready() {
-            let mut activity = lock(&self.connection.activity);
-            activity.arrived = arrived;
-            match activity.stage {
-                _ if activity.is_blocked => {}
-                Stage::Receiving => activity.advanced = Instant::now(),
-                _ => activity.moved = Instant::now(),
-            }
+        let (began, room) = (Instant::now(), buffer.remaining());
+        if Pin::new(&mut self.socket).poll_read(cx, buffer)?.is_pending() {
+            self.keep_checking(cx);
+            self.check_empty();
+            return Poll::Pending;
         }
-        polled
+        self.note_read(began, buffer.remaining() == room, buffer.remaining() > 0);
+        self.check_presence().into()
     }
 }
 
@@ -107,6 +169,8 @@ impl AsyncWrite for Watched<'_> {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.check_empty();
+        self.has_spoken_last = true;
         let polled =
             self.connection.note_write(Pin::new(&mut self.socket).poll_write_vectored(cx, parts));
         if polled.is_pending() {
@@ -121,9 +185,8 @@ impl AsyncWrite for Watched<'_> {
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         // This is all that hyper asks of a socket while a request runs.
-        if lock(&self.connection.activity).stage == Stage::Answering {
-            self.check_presence(cx)?;
-        }
+        self.keep_checking(cx);
+        self.check_presence()?;
         Pin::new(&mut self.socket).poll_flush(cx)
     }
 

@@ -3,9 +3,9 @@
 use super::datasets::{self, Peer};
 use super::given::Given;
 use crate::Gateway;
-use crate::connections::lock;
+use crate::connections::{Connection, lock};
 use crate::error::Error;
-use selvedge_dataset::{Datasets, Fabric, OUTDATED, Result};
+use selvedge_dataset::{Basis, Datasets, Fabric, OUTDATED, Result};
 use selvedge_types::operation::{Operation, Outcome, RoleError};
 use selvedge_types::{Duration, Hash};
 use std::sync::{Arc, Mutex};
@@ -14,17 +14,13 @@ use std::sync::{Arc, Mutex};
 #[derive(Clone)]
 pub struct OnBehalf {
     peer: Peer,
-    consent: Arc<Mutex<Consent>>,
-}
-
-struct Consent {
+    given: Given,
     /// The revision that the request names.
     named: Option<u64>,
-    /// The last that was the newest.
-    newest: Option<u64>,
-    given: Given,
-    /// Whether the request is one that may take longer than a sender's usual wait.
-    is_upload: bool,
+    /// The last that was the newest while its sender waited.
+    newest: Arc<Mutex<Option<u64>>>,
+    /// Set for a request that may take longer than a sender's usual wait.
+    pub upload: Option<Arc<Connection>>,
 }
 
 pub async fn of(
@@ -32,16 +28,8 @@ pub async fn of(
     given: Given,
     named: Option<u64>,
 ) -> Result<Datasets<OnBehalf>, Error> {
-    let consent = Arc::new(Mutex::new(Consent { named, newest: None, given, is_upload: false }));
-    Ok(Datasets(OnBehalf { peer: datasets::of(gateway).await?.0, consent }))
-}
-
-impl OnBehalf {
-    /// More of the request's body has come, so its sender still waits.
-    pub fn on_upload(&self) {
-        let mut consent = lock(&self.consent);
-        (consent.given, consent.is_upload) = (Given::now(), true);
-    }
+    let peer = datasets::of(gateway).await?.0;
+    Ok(Datasets(OnBehalf { peer, given, named, newest: Arc::default(), upload: None }))
 }
 
 impl Fabric for OnBehalf {
@@ -57,18 +45,25 @@ impl Fabric for OnBehalf {
         self.peer.lists_takedown(hash)
     }
 
-    fn consent(&self, newest: u64) -> Result<u64> {
-        let mut consent = lock(&self.consent);
-        let before = consent.newest.replace(newest);
-        if !consent.is_upload || consent.named.is_none() && before != Some(newest) {
-            consent.given.check()?;
-        }
-        match consent.named {
+    fn consent(&self, Basis { revision, at_ms }: Basis) -> Result<Basis> {
+        let mut newest = lock(&self.newest);
+        let given = match &self.upload {
+            Some(on) if self.named.is_some() || *newest == Some(revision) => {
+                self.given.while_open(on)
+            }
+            Some(on) => self.given.while_unbroken(on),
+            None => self.given,
+        };
+        given.check()?;
+        match (self.named, newest.replace(revision)) {
             // The catalog gets one try, since it may know the change for a repeat.
-            Some(named) if before.is_some_and(|before| before != named) => {
+            (Some(named), Some(before)) if before != named => {
                 Err(RoleError::Rejected(OUTDATED.into()).into())
             }
-            named => Ok(named.unwrap_or(newest)),
+            (named, _) => Ok(Basis {
+                revision: named.unwrap_or(revision),
+                at_ms: at_ms.saturating_sub(given.age().as_millis() as u64),
+            }),
         }
     }
 }

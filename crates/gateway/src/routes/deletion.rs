@@ -12,6 +12,7 @@ use selvedge_types::{Hash, PinId, file};
 use selvedge_view::LENT_TIMES;
 use serde::Deserialize;
 use serde_json::json;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::time::{Sleep, sleep};
 
 /// A misspelt key is refused, or the write would be kept for good.
@@ -79,6 +80,7 @@ struct TakedownQuery {
 pub async fn take_down_file(
     gateway: &Gateway,
     granted: Granted,
+    given: Given,
     head: &Parts,
     hash: Hash,
 ) -> Answer {
@@ -88,7 +90,18 @@ pub async fn take_down_file(
     let view = gateway.current_view().await?;
     // These times begin only once the parts are done, however long they need.
     let lent = async { find_lent(gateway, LENT_TIMES.map(sleep)).await };
-    let execute = |operation| gateway.peer.execute(operation);
+    // The first order of an erasure breaks the file. From then on it is finished, however long that takes.
+    let is_broken = &AtomicBool::new(false);
+    let execute = move |operation| async move {
+        match operation {
+            Operation::Order(order) if !is_broken.load(Relaxed) => {
+                let done = gateway.peer.execute(given.order(order)).await?;
+                is_broken.store(mode == Some(TakedownMode::EraseParts), Relaxed);
+                Ok(done)
+            }
+            other => gateway.peer.execute(other).await,
+        }
+    };
     let chunks = file::take_down(hash, mode, execute, |it| view.takedown_from(it), lent).await?;
     Ok(reply::json(&json!({ "hash": hash, "chunks": chunks })))
 }

@@ -2,6 +2,7 @@
 //!
 //! It counts from its arrival. That misses a wait in a proxy or in the sender's kernel, so a sender
 //! may first get a stamp of any peer's clock, and then it counts from that.
+//! Whatever destroys or exposes data takes its age along, to where it commits.
 
 use super::Answer;
 use crate::connections::Connection;
@@ -22,11 +23,14 @@ const LIFE: Duration = Duration::from_secs(10);
 
 /// The last moment at which a request's sender is known to have waited for it.
 #[derive(Clone, Copy)]
-pub struct Given(Instant);
+pub struct Given {
+    at: Instant,
+    is_stamped: bool,
+}
 
 impl Given {
-    pub fn now() -> Given {
-        Given(Instant::now())
+    fn now() -> Given {
+        Given { at: Instant::now(), is_stamped: false }
     }
 
     /// Refuses a change that is too old.
@@ -34,7 +38,7 @@ impl Given {
         let given = match head.headers.get(STAMP) {
             _ if head.method.is_safe() => return Ok(Given::now()),
             Some(stamp) => Box::pin(Given::by_stamp(gateway, stamp)).await?,
-            None => Given(on.arrived()),
+            None => Given { at: on.presence().arrived, is_stamped: false },
         };
         Ok(given.check().map(|()| given)?)
     }
@@ -52,11 +56,28 @@ impl Given {
             present = serde_json::from_slice(&json).ok();
         }
         let present = present.filter(|it| it.clock == stamp.clock && it.at >= stamp.at);
-        Ok(Given(asked - present.map_or(LIFE, |it| LIFE.min(it.at - stamp.at))))
+        let at = asked - present.map_or(LIFE, |it| LIFE.min(it.at - stamp.at));
+        Ok(Given { at, is_stamped: true })
+    }
+
+    /// For a request whose body may rightly take long. With no stamp, its sender is taken to wait
+    /// while it keeps its connection open. Bytes show nothing, since they outlast a close in buffers.
+    pub fn while_open(self, on: &Connection) -> Given {
+        let heard = on.presence().heard.filter(|_| !self.is_stamped);
+        Given { at: self.at.max(heard.unwrap_or(self.at)), ..self }
+    }
+
+    /// The same, unless the line was ever cut for so long that the sender may have gone on elsewhere.
+    pub fn while_unbroken(self, on: &Connection) -> Given {
+        if on.presence().silence < LIFE { self.while_open(on) } else { self }
+    }
+
+    pub fn age(self) -> Duration {
+        self.at.elapsed()
     }
 
     pub fn check(self) -> Result<(), Failure> {
-        if self.0.elapsed() < LIFE {
+        if self.age() < LIFE {
             return Ok(());
         }
         let cause =
@@ -66,7 +87,7 @@ impl Given {
 
     /// The order, with the time that it has left.
     pub fn order(self, order: Order) -> Operation {
-        Operation::LateOrder { order, waited: self.0.elapsed() }
+        Operation::LateOrder { order, waited: self.age() }
     }
 }
 

@@ -154,14 +154,14 @@ async fn route(
         ["v1", "roles", kind, name, method] => {
             is("role_call", "POST")?;
             gateway.begin_transfer(on)?;
-            roles::call(gateway, granted, head, parse_role(kind, name)?, &decode(method)?, body)
-                .await
+            let (role, method) = (parse_role(kind, name)?, &decode(method)?);
+            roles::call(gateway, granted, given, head, role, method, body).await
         }
         ["v1", "roles", kind, name] => {
             is("role_call", "DELETE")?;
             gateway.begin_transfer(on)?;
             let (role, method) = (parse_role(kind, name)?, Control::Delete.method());
-            roles::call(gateway, granted, head, role, method, body).await
+            roles::call(gateway, granted, given, head, role, method, body).await
         }
         ["v1", "datasets", name] if head.method.is_safe() => {
             is("datasets", "GET")?;
@@ -226,6 +226,7 @@ async fn route(
             Box::pin(unless_paused(deletion::take_down_file(
                 gateway,
                 granted,
+                given,
                 head,
                 parse_hash(hash)?,
             )))

@@ -88,7 +88,8 @@ pub async fn publish(
 ) -> Answer {
     granted.require(Access::Write)?;
     let ((options, revision), key) = (options(head)?, roles::idempotency_key(head)?);
-    let datasets = consent::of(gateway, given, revision).await?;
+    let mut datasets = consent::of(gateway, given, revision).await?;
+    datasets.0.upload = Some(body.connection().clone());
     selvedge_dataset::check_name(name)?;
     // Its sender has waited through this revision, however long the last chunks take.
     if revision.is_none() {
@@ -108,7 +109,6 @@ pub async fn publish(
     let feeding = async {
         let mut parts = pin!(body.parts(BLOCK_BYTES, HELD_BYTES));
         while let Some(part) = parts.try_next().await.transpose() {
-            datasets.0.on_upload();
             match part {
                 Ok(block) if feed.send(block.clone()).await.is_ok() => continue,
                 Ok(_) => {}

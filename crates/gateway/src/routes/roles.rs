@@ -1,6 +1,6 @@
 //! Calling roles.
 
-use super::Answer;
+use super::{Answer, given::Given};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::upload::Upload;
@@ -17,6 +17,7 @@ const GENERATION: HeaderName = HeaderName::from_static("selvedge-generation");
 pub async fn call(
     gateway: &Gateway,
     granted: Granted,
+    given: Given,
     head: &Parts,
     role: RoleId,
     method: &str,
@@ -35,8 +36,15 @@ pub async fn call(
     let key = idempotency_key(head)?;
     let args = body.read("an argument", MAX_MESSAGE_BYTES).await?;
     let invocation = Invocation { role, method: method.into(), args };
-    let operation =
-        if is_query { Operation::Query(invocation) } else { Operation::Call { invocation, key } };
+    let operation = if is_query {
+        Operation::Query(invocation)
+    } else if invocation.is_control() {
+        given.check()?;
+        Operation::LateCall { invocation, key, waited: given.age() }
+    } else {
+        given.while_unbroken(body.connection()).check()?;
+        Operation::Call { invocation, key }
+    };
     let (generation, result) = gateway.caller().execute(operation).await?.into_reply()?;
     let result = result.map_err(|error| Error::from(error).with(GENERATION, generation.0))?;
     let mut reply = reply::bytes(reply::JSON, result);

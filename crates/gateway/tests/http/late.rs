@@ -1,11 +1,13 @@
 //! Changes that come after their senders may have given them up, or that come twice.
 
 use crate::fabric::{Fabric, any_port, exchange};
+use futures_util::future::join_all;
 use selvedge_gateway::{Gateway, Server};
 use selvedge_role::Registry;
 use selvedge_types::net::Access;
 use selvedge_types::{Bytes, Duration};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{net::TcpStream, time::sleep};
 
 const EMPTY_TAR: Bytes = Bytes::from_static(&[0; 1024]);
 
@@ -31,11 +33,11 @@ async fn a_change_is_dated_from_its_arrival_or_its_stamp() {
     // Only the kernel runs at this gateway, until the requests are old.
     let (listener, stamp) = (selvedge_live::listen(any_port()).unwrap(), stamp(&fabric).await);
     let address = listener.local_addr().unwrap();
-    let unread = futures_util::future::join_all(lines.map(async |line| {
+    let unread = join_all(lines.map(async |line| {
         exchange(TcpStream::connect(address).await.unwrap(), line, &[&admin], Bytes::new()).await
     }));
     let (answers, _server) = tokio::join!(unread, async {
-        tokio::time::sleep(Duration::from_secs(12)).await;
+        sleep(Duration::from_secs(12)).await;
         Server::start(fabric.gateway(), listener, None)
     });
     for (line, answer) in lines.into_iter().zip(answers) {
@@ -44,6 +46,103 @@ async fn a_change_is_dated_from_its_arrival_or_its_stamp() {
     }
     assert_eq!(fabric.ask(&format!("POST /v1/chunks?pin={pin}"), "a map").await.status, 201);
     assert_eq!(fabric.ask("GET /v1/datasets/obs", "").await.json()["revision"], 1);
+}
+
+/// Sends the head of a request whose body has so many bytes.
+async fn send_head(to: &mut TcpStream, line: &str, headers: &[&str], bytes: usize) {
+    let headers = headers.join("\r\n");
+    let head = format!("{line} HTTP/1.1\r\n{headers}\r\ncontent-length: {bytes}\r\n\r\n");
+    to.write_all(head.as_bytes()).await.unwrap();
+}
+
+/// Reads a short answer.
+async fn status(from: &mut TcpStream) -> u16 {
+    let mut answer = [0; 4096];
+    assert!(from.read(&mut answer).await.unwrap() > 12);
+    str::from_utf8(&answer[9..12]).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn later_bytes_do_not_make_a_change_young() {
+    let fabric = Fabric::start().await;
+    let (admin, line) = (fabric.bearer(Access::Admin), "PATCH /v1/datasets/obs?public=true");
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
+    let mut link = TcpStream::connect(fabric.http).await.unwrap();
+    send_head(&mut link, line, &[&admin], 0).await;
+    assert_eq!(status(&mut link).await, 200);
+    send_head(&mut link, line, &[&admin], 0).await;
+    // The gateway shares this thread, and so is paused.
+    std::thread::sleep(Duration::from_secs(11));
+    link.write_all(b"\r\n").await.unwrap();
+    assert_eq!(status(&mut link).await, 503);
+    send_head(&mut link, "DELETE /v1/young-but-no-route", &[&admin], 0).await;
+    assert_eq!(status(&mut link).await, 404);
+}
+
+#[tokio::test]
+async fn a_late_body_counts_only_while_its_sender_is_known_to_wait() {
+    let fabric = Fabric::start().await;
+    let (admin, stamp) = (fabric.bearer(Access::Admin), stamp(&fabric).await);
+    let (plain, stamped, value) = (&[&*admin][..], &[&*admin, &stamp][..], &br#"{"value":1}"#[..]);
+    let tar = &[0; 1024][..];
+    let mut idle = TcpStream::connect(fabric.http).await.unwrap();
+    let cases = [
+        ("POST /v1/roles/list/a/$delete", plain, &b"{}"[..], false, 503),
+        ("POST /v1/roles/list/b/append", plain, value, false, 200),
+        ("POST /v1/roles/list/c/append", plain, value, true, 503),
+        ("POST /v1/roles/list/d/append", stamped, value, false, 503),
+        ("POST /v1/datasets/overtaken", plain, tar, false, 201),
+        ("POST /v1/datasets/overtaken?keep=1", plain, tar, true, 503),
+        ("POST /v1/datasets/overtaken?public=true", stamped, tar, false, 503),
+        ("POST /v1/datasets/alone", plain, tar, true, 503),
+    ];
+    let late = cases.map(async |(line, headers, body, leaves, _)| {
+        let mut link = TcpStream::connect(fabric.http).await.unwrap();
+        send_head(&mut link, line, headers, body.len()).await;
+        sleep(Duration::from_secs(11)).await;
+        assert_eq!(fabric.ask("POST /v1/datasets/overtaken", EMPTY_TAR).await.status, 201);
+        link.write_all(body).await.unwrap();
+        if leaves {
+            link.shutdown().await.unwrap();
+        }
+        (line, status(&mut link).await)
+    });
+    assert_eq!(join_all(late).await, cases.map(|it| (it.0, it.4)));
+    send_head(&mut idle, "DELETE /v1/roles/list/b", plain, 0).await;
+    assert_eq!(status(&mut idle).await, 200);
+}
+
+#[tokio::test]
+async fn a_change_that_has_waited_gets_no_new_time() {
+    let mut fabric = Fabric::start().await;
+    let file = fabric.ask("POST /v1/files", "a map").await.json()["hash"].take();
+    let file = format!("files/{}", file.as_str().unwrap());
+    let others = fabric.peers.split_off(1);
+    let append = async || fabric.ask("POST /v1/roles/list/a/append", r#"{"value":1}"#).await;
+    let first = append().await;
+    for peer in others {
+        peer.task.abort();
+        drop(peer.task.await);
+    }
+    let (admin, stamp) = (fabric.bearer(Access::Admin), stamp(&fabric).await);
+    sleep(Duration::from_secs(9)).await;
+    let lines = [
+        "DELETE /v1/roles/list/a",
+        &format!("PUT /v1/takedowns/{file}?mode=erase-parts"),
+        &format!("PUT /v1/takedowns/{file}?mode=name-only"),
+    ];
+    let changes = lines.map(async |line| {
+        let answer = fabric.send(line, &[&admin, &stamp], "").await;
+        assert!(matches!(answer.status, 503 | 504), "{line}: {answer:?}");
+    });
+    let _peers = tokio::join!(join_all(changes), async {
+        sleep(Duration::from_millis(1500)).await;
+        [1, 2].map(|it| selvedge_live::start(fabric.settings[it].clone()).unwrap())
+    });
+    fabric.until("GET /v1/pins", |answer| answer.status == 200).await;
+    assert_eq!(fabric.ask(&format!("GET /v1/{file}"), "").await.body, "a map");
+    let second = append().await;
+    assert!(second.status == 200 && second.body != first.body, "{second:?}");
 }
 
 #[tokio::test]
@@ -89,5 +188,10 @@ async fn a_datasets_change_rests_on_its_revision_and_a_retry_is_the_same_change(
     }
     assert_eq!(fabric.send("GET /d/obs/1/", &[], "").await.status, 401);
     assert_eq!(fabric.ask("DELETE /v1/datasets/obs/1?revision=3", "").await.status, 200);
-    publish(EMPTY_TAR).await.assert_error(409, "has ended");
+    assert_eq!(publish(EMPTY_TAR).await.json()["version"], 1);
+    assert_eq!(
+        fabric.send("POST /v1/datasets/obs?public=true", &keyed, EMPTY_TAR).await.status,
+        422
+    );
+    assert_eq!(fabric.ask("GET /d/obs/latest/", "").await.status, 404);
 }

@@ -120,6 +120,10 @@ fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
         assert_eq!(fs::read_to_string(fabric.path(text).join("a")).unwrap(), text);
         name.strip_prefix("obs@").unwrap().parse().unwrap()
     };
+    let revision = |fabric: &Fabric| {
+        let answer: serde_json::Value = fabric.get(0, "/v1/datasets/obs").unwrap().parse().unwrap();
+        answer["revision"].as_u64().unwrap()
+    };
     assert_eq!(publish(&fabric, "first"), 1);
     fabric.stop(0);
     shell(&fabric, 0, BACK_UP);
@@ -127,6 +131,7 @@ fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
     let mut forgotten = publish(&fabric, "second");
     assert_eq!(forgotten, 2);
     for text in ["third", "fourth"] {
+        let last_revision = revision(&fabric);
         fabric.stop(0);
         shell(&fabric, 0, &format!("{RESTORE}; rm -r $1.old"));
         // A skip counts quarters of a second.
@@ -134,6 +139,7 @@ fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
         start(&mut fabric, 0..1);
         let number = publish(&fabric, text);
         assert!(number > forgotten, "{number} follows {forgotten}");
+        assert!(revision(&fabric) > last_revision);
         forgotten = publish(&fabric, &text.repeat(2));
         assert_eq!(forgotten, number + 1);
     }

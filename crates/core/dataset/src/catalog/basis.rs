@@ -2,7 +2,7 @@
 //!
 //! A sender that still waits takes a new basis, and sends the change again.
 
-use super::records::Record;
+use super::{records::Record, versions::NUMBERS_PER_VIEW};
 use selvedge_role::{Context, Result, ensure, stored};
 
 /// As long as a caller waits for one call.
@@ -18,7 +18,7 @@ pub const OUTDATED: &str =
 pub struct Basis {
     /// Rises with each of the dataset's publications, retirements and settings.
     pub revision: u64,
-    /// The catalog's clock.
+    /// When its sender is known to have waited, by the catalog's clock.
     pub at_ms: u64,
 }
 
@@ -30,9 +30,9 @@ pub(super) fn check_age(cx: &Context, basis: Option<Basis>) -> Result {
 
 impl Record {
     /// Counts a change, unless another has come since its basis.
-    pub fn revise(&mut self, basis: Option<Basis>) -> Result {
+    pub fn revise(&mut self, cx: &mut Context, basis: Option<Basis>) -> Result {
         ensure!(basis.is_none_or(|it| it.revision == self.revision), "{OUTDATED}");
-        self.revision += 1;
+        self.revision = self.revision.max(cx.restored_in() * NUMBERS_PER_VIEW) + 1;
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use super::basis::check_age;
 use super::counting::Used;
 use super::freeing::audit;
 use super::records::{DATASETS, PROVEN};
-use super::{Catalog, Commit, Draft, Version, check_quota, lease_of, versions};
+use super::{Catalog, Commit, Draft, Version, check_quota, lease_of, receipts, versions};
 use crate::audit::{Count, Fault, Scope};
 use alloc::format;
 use selvedge_role::{Context, Error, Flow, Result, ensure, reject};
@@ -18,6 +18,11 @@ const UNPROVEN: &str = "the dataset is near its quota, and kept changing while i
 
 /// The version that an earlier try has made.
 fn repeated(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
+    if let Some(key) = &commit.key
+        && let Some(receipt) = receipts::find(cx, &commit.draft.name, key)?
+    {
+        return receipt.answer(commit.root, commit.keep, commit.settings).map(Some);
+    }
     let version = versions::made_from(cx, &commit.draft)?;
     let is_same = version.is_none_or(|it| it.root == commit.root);
     ensure!(is_same, "that publication has ended with another tree");
@@ -106,6 +111,8 @@ impl Catalog {
 
     fn add_proven(&mut self, cx: &mut Context, commit: &Commit) -> Result<Version> {
         if let Some(version) = repeated(cx, commit)? {
+            // Another draft with its key may have made it, while this one was held open.
+            self.close_draft(cx, &commit.draft.name, commit.draft.id);
             return Ok(version);
         }
         check_age(cx, commit.basis)?;

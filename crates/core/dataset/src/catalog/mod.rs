@@ -9,11 +9,13 @@ mod committing;
 mod counting;
 mod former;
 mod freeing;
+mod receipts;
 mod records;
 mod versions;
 
 pub use basis::{Basis, OUTDATED};
 pub(crate) use committing::TRY_AGAIN;
+pub use receipts::Receipt;
 pub use records::{Base, Commit, Dataset, Draft, Settings, Version};
 
 use alloc::{format, string::String, vec::Vec};
@@ -107,7 +109,8 @@ impl Catalog {
         self.check_draft(cx, &commit.draft)?;
         self.close_draft(cx, &commit.draft.name, commit.draft.id);
         CUT_SHORT.remove(cx, &commit.draft.name);
-        self.add_version(cx, commit)
+        let version = self.add_version(cx, commit.clone())?;
+        receipts::note(cx, commit, version).map(|()| version)
     }
 
     fn check_draft(&self, cx: &Context, draft: &Draft) -> Result {
@@ -170,7 +173,7 @@ impl Catalog {
     }
 
     /// Makes a draft the next version, once the holders have each of its chunks under the draft's pin.
-    /// A repeat gives the same version while that is kept, and is refused after that.
+    /// A repeat gives the same version while that is kept or its key is remembered, and is refused after that.
     pub async fn commit(flow: Flow<'_, Self>, commit: Commit) -> Result<Version> {
         committing::commit(flow, commit).await
     }
@@ -194,7 +197,7 @@ impl Catalog {
             return Ok(());
         }
         basis::check_age(cx, basis)?;
-        record.revise(basis)?;
+        record.revise(cx, basis)?;
         self.remove_version(cx, &name, &mut record, version)?;
         DATASETS.insert(cx, &name, &record);
         Ok(())
@@ -212,7 +215,7 @@ impl Catalog {
         let mut record = record.ok_or(reject("there is no such dataset"))?;
         let before = (record.is_public, record.quota);
         record.apply(settings);
-        match basis::check_age(cx, basis).and_then(|()| record.revise(basis)) {
+        match basis::check_age(cx, basis).and_then(|()| record.revise(cx, basis)) {
             Err(_) if before == (record.is_public, record.quota) => Ok(()),
             revised => revised.map(|()| DATASETS.insert(cx, &name, &record)),
         }
@@ -224,12 +227,9 @@ impl Catalog {
         Ok(Basis { revision, at_ms: cx.now_ms() })
     }
 
-    /// The version that a draft has become, or `None` if it may yet become one.
-    pub fn made_from(&self, cx: &Context, draft: Draft) -> Result<Option<Version>> {
-        match versions::made_from(cx, &draft)? {
-            None => self.check_draft(cx, &draft).map(|()| None),
-            made => Ok(made),
-        }
+    /// What a publication with this key has made.
+    pub fn receipt(&self, cx: &Context, name: String, key: String) -> Result<Option<Receipt>> {
+        receipts::find(cx, &name, &key)
     }
 
     /// A dataset at one version, or at its latest.

@@ -122,6 +122,9 @@ pub struct Commit {
     /// The earliest time of a file that differs from the base's, in seconds, if it is known.
     #[serde(default)]
     pub oldest_change: Option<i64>,
+    /// A dataset's commits with the same key count as one.
+    #[serde(default)]
+    pub key: Option<String>,
 }
 
 #[stored(crate = selvedge_role)]

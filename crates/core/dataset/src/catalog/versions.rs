@@ -7,8 +7,8 @@ use crate::{Dates, Modified};
 use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
 
-/// A restore skips so many of a dataset's numbers with each view, and so thousands for each second.
-const NUMBERS_PER_VIEW: u64 = 1000;
+/// A restore skips so many of a dataset's numbers and revisions with each view, and so thousands for each second.
+pub(super) const NUMBERS_PER_VIEW: u64 = 1000;
 
 /// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
 const MOST_RETIRED: u64 = 4096;
@@ -59,11 +59,11 @@ pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Version>> 
 
 impl Catalog {
     pub(super) fn add_version(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
-        let Commit { draft, root, added, keep, settings, basis, oldest_change } = commit;
+        let Commit { draft, root, added, keep, settings, basis, oldest_change, .. } = commit;
         ensure!(keep != Some(0), "keep at least 1 version");
         let name = &draft.name;
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
-        record.revise(basis)?;
+        record.revise(cx, basis)?;
         record.apply(settings);
         let added = added.min(MOST_BYTES);
         record.last = record.last.max(cx.restored_in() * NUMBERS_PER_VIEW);

@@ -85,6 +85,42 @@ fn a_publication_that_is_cut_short_shows_nothing_and_resumes_or_is_freed() {
     }
 }
 
+fn publish_once(fabric: &Memory, key: &str, seed: u64) -> Result<u64, Error> {
+    let (tree, options) = (draw(seed, 100), Options { keep: Some(1), ..Options::default() });
+    let datasets = fabric.datasets();
+    now(datasets.publish_once("obs", files(Cuts::TINY, &tree), options, key.into()))
+        .map(|it| it.number)
+}
+
+#[test]
+fn a_key_outlasts_a_freed_draft_and_gives_the_first_answer_for_a_day() {
+    let fabric = Memory::default();
+    fabric.world().cut_at = Some(60_000);
+    assert!(publish_once(&fabric, "monday", 1).is_err());
+    fabric.world().cut_at = None;
+    now(fabric.datasets().free()).unwrap();
+    fabric.world().pass(2 * LEASE.as_secs());
+    assert_eq!(publish_once(&fabric, "monday", 1), Ok(1));
+    fabric.world().pass(23 * 3600);
+    assert_eq!(publish_once(&fabric, "tuesday", 2), Ok(2));
+    assert_eq!(publish_once(&fabric, "monday", 1), Ok(1));
+    fabric.world().pass(2 * 3600);
+    assert_eq!(publish_once(&fabric, "wednesday", 3), Ok(3));
+    assert_eq!(publish_once(&fabric, "monday", 4), Ok(4));
+}
+
+#[test]
+fn two_tries_with_a_key_make_one_version_and_leave_no_draft() {
+    let fabric = Memory::default();
+    let other = fabric.clone();
+    let interlude = move || assert_eq!(publish_once(&other, "monday", 1), Ok(1));
+    fabric.world().before_commit = Some(Box::new(interlude));
+    assert_eq!(publish_once(&fabric, "monday", 1), Ok(1));
+    now(fabric.datasets().retire("obs", 1)).unwrap();
+    fabric.world().pass(2 * LEASE.as_secs());
+    assert_eq!(fabric.stored(), [].into());
+}
+
 #[test]
 fn a_quota_refuses_a_version_and_its_chunks_are_freed() {
     let fabric = Memory::default();
@@ -163,6 +199,7 @@ fn begin_again(fabric: &Memory, keep: Option<u64>) -> Commit {
         settings: Settings::default(),
         basis: None,
         oldest_change: None,
+        key: None,
     }
 }
 

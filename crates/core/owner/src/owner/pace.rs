@@ -6,7 +6,7 @@
 use super::activation::{Activation, Phase};
 use super::{OwnerCx, Owners, Shared};
 use core::cell::Cell;
-use selvedge_types::{Cx, Duration, Time};
+use selvedge_types::{Cx, Duration, Time, request::Refusal};
 
 /// What the turns for a round's inputs may take. Those that have waited get as much again.
 const STINT: Duration = Duration::from_millis(50);
@@ -83,7 +83,11 @@ impl Activation {
             } else if !shared.pace.has_time() {
                 return self.wants_time = Some(cx.now);
             } else if let Some((_, caller, work)) = self.queued.pop_front() {
-                self.serve(cx, ocx, shared, caller, work);
+                // An operator's date was checked before this wait, so it must come again.
+                match work.is_operators() {
+                    true => caller.refuse(cx, ocx.store.epoch(self.slot), Refusal::CatchingUp),
+                    false => self.serve(cx, ocx, shared, caller, work),
+                }
             }
         }
     }

@@ -35,6 +35,12 @@ pub struct Work {
     pub round_trips: RoundTrips,
 }
 
+impl Work {
+    pub(super) fn is_operators(&self) -> bool {
+        self.invocation.is_control() && !matches!(self.id, Some(CallId::Message { .. }))
+    }
+}
+
 /// Answers a query of a role that no call has created, without creating it: a reader must not be
 /// able to fill disks. Witnesses that have sealed nothing prove that the role has never run.
 pub fn query_unused(

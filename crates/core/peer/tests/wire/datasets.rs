@@ -37,6 +37,7 @@ fn publish(fabric: &mut Fabric, byte: u8) -> [Bytes; 2] {
         settings: Settings::default(),
         basis: None,
         oldest_change: None,
+        key: None,
     };
     call(fabric, Catalog::of("obs").commit(commit));
     chunks.0.try_into().unwrap()

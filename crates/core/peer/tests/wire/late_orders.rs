@@ -136,6 +136,42 @@ fn so_does_the_deletion_of_a_role() {
     assert!(!survives(Some("order-dated-on-arrival"), 0));
 }
 
+#[test]
+fn a_deletion_that_has_waited_has_only_the_rest_of_its_time() {
+    let mut fabric = running(None);
+    fabric.wait(30);
+    let of = |method, args| Invocation { role: "list/x".parse().unwrap(), ..list(method, args) };
+    let append = |fabric: &mut Fabric| {
+        let invocation = of("append", r#"{"value":1}"#);
+        let op = begin(fabric, 0, Operation::Call { invocation, key: None });
+        finish(fabric, op).and_then(Done::into_reply).unwrap().1.unwrap()
+    };
+    let first = append(&mut fabric);
+    let held = hold(&mut fabric, |packet| packet.from == CLIENT);
+    let waited = Duration::from_secs(9);
+    let op =
+        fabric.submit(Operation::LateCall { invocation: of("$delete", ""), key: None, waited });
+    fabric.wait(2);
+    release(&mut fabric, &held);
+    assert!(finish(&mut fabric, op).is_err());
+    assert_ne!(append(&mut fabric), first);
+}
+
+#[test]
+fn an_operators_call_gets_no_new_time_while_its_role_is_activated() {
+    let mut fabric = running(None);
+    fabric.wait(30);
+    let of = |method, args| Invocation { role: "list/x".parse().unwrap(), ..list(method, args) };
+    let held = hold(&mut fabric, |packet| ![packet.from, packet.to].contains(&CLIENT));
+    let (invocation, waited) = (of("$suspend", ""), Duration::from_millis(9700));
+    let op = fabric.submit(Operation::LateCall { invocation, key: None, waited });
+    assert!(finish(&mut fabric, op).is_err());
+    release(&mut fabric, &held);
+    let op =
+        fabric.submit(Operation::Call { invocation: of("append", r#"{"value":1}"#), key: None });
+    finish(&mut fabric, op).unwrap();
+}
+
 /// Cuts the proposer off once it has sent `nth` frames for a drop, and keeps the others from deciding
 /// a view. Says whether they confirmed a view without the drop after its timeout, and whether it acted.
 fn cut_the_proposer_off(bug: Option<&'static str>, nth: usize) -> (bool, bool) {

@@ -19,12 +19,15 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    pub fn new(cx: &Cx, invocation: Invocation, id: CallId) -> Call {
-        let given = invocation.is_control().then(|| Box::new(Given::new(cx, None, Duration::ZERO)));
+    pub fn new(cx: &Cx, invocation: Invocation, id: CallId, waited: Duration) -> Call {
+        let given = invocation.is_control().then(|| Box::new(Given::new(cx, None, waited)));
         Call { invocation, id, given }
     }
 
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
+        if let Some(outcome) = self.given.as_ref().and_then(|given| given.end_if_late(run)) {
+            return Some(outcome);
+        }
         let (owner, config) = match locate(run, &self.invocation.role) {
             Ok(found) => found?,
             Err(Failure::NoSuchKind(_))

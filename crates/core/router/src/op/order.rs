@@ -34,14 +34,22 @@ impl Given {
         Given { id, submitted, waited, dates: BTreeMap::new() }
     }
 
-    pub(super) fn drive(&self, order: &Order, run: &mut Run) -> Option<Outcome> {
+    /// Gives it up if its time has passed before its operation's.
+    pub(super) fn end_if_late(&self, run: &mut Run) -> Option<Outcome> {
         let deadline = self.submitted.time + run.tuning.budget.saturating_sub(self.waited);
         if self.id.is_none() && !self.waited.is_zero() && run.reached(deadline) {
-            let cause = "the order's time was up before a view had it".into();
+            let cause = "the order's time was up before it was confirmed".into();
             return Some(Err(match run.contacts.nothing_can_have_run() {
                 true => Failure::Refused { cause, retry_after: Duration::ZERO },
                 false => Failure::Unknown(cause),
             }));
+        }
+        None
+    }
+
+    pub(super) fn drive(&self, order: &Order, run: &mut Run) -> Option<Outcome> {
+        if let Some(outcome) = self.end_if_late(run) {
+            return Some(outcome);
         }
         let draw = if self.id.is_some() { run.id } else { run.id / SHARING };
         if let Some(peer) = choose(run, None, draw, &RequestKind::Order(order.clone())) {
