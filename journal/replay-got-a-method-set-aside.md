@@ -6,7 +6,7 @@
 
 **Cause.** Each turn read every earlier reply twice, and only their number had a limit.
 
-**Fix.** A reply is read once. After 64 MiB of JSON results the next step gives `TooLarge`.
+**Fix.** A reply is read once. After 64 MiB of JSON results the next step gives `TooLarge`. From 80 MiB on, so do large reads that were begun earlier.
 
 **Test.** `a_call_is_told_once_its_replay_has_much_to_read`, in `crates/core/role/tests/engine/costs.rs`.
 

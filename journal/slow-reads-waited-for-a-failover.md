@@ -11,3 +11,5 @@
 **Test.** `slow_reads_do_not_wait_for_a_failover`, in `crates/core/peer/tests/wire/slow_roles.rs`.
 
 **Cost.** Up to 4 ms for a replica's read of over 2 ms. Beyond 32 waiting reads, the others still wait for an owner.
+
+**What failed.** The first test passed without the fix. Its role had the kind `list`, whose reads never go to a thread.

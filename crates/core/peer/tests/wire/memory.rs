@@ -85,6 +85,12 @@ impl Depot {
         }
     }
 
+    pub async fn read_and_evict(cx: Flow<'_, Self>) -> Result<bool> {
+        cx.sleep(Duration::from_secs(3)).await?;
+        drop(cx.call(Depot::at("hub").page(70_000)));
+        cx.call(Depot::at("hub").evict(0)).await
+    }
+
     pub async fn ask_nobody(cx: Flow<'_, Self>) -> Result {
         cx.call(Call::untyped("retired", "x", "ask", &())).await
     }
@@ -212,18 +218,40 @@ fn a_role_reads_more_of_a_full_role_than_it_did_before() {
     (1..=12).for_each(|seed| read_a_full_role(seed, 0, 40_000));
 }
 
+fn leaf_until_told(method: &str, at_once: usize) {
+    let mut fabric = fabric();
+    fabric.most_deliveries = usize::MAX;
+    let outcome = call(&mut fabric, Depot::at("a").leaf(method.into(), at_once));
+    let error = Call::<()>::decode_outcome(outcome).unwrap_err();
+    if error.may_have_run() {
+        fabric.wait(200);
+        panic!("it waits for itself: {}", undelivered(&mut fabric));
+    }
+    assert!(error.to_string().contains("memory budget"), "{method}: {error}");
+    let undone = call(&mut fabric, Depot::at("index").size_of(0));
+    assert_eq!(Call::decode_outcome(undone), Ok(5));
+}
+
 #[test]
 fn a_call_whose_replies_fill_the_memory_is_told_so() {
-    let ways = [("page", 1), ("take_page", 1), ("fetch_page", 1), ("page", 40)];
-    for (method, at_once) in ways {
-        let mut fabric = fabric();
-        let outcome = call(&mut fabric, Depot::at("a").leaf(method.into(), at_once));
-        let error = Call::<()>::decode_outcome(outcome).unwrap_err();
-        assert!(!error.may_have_run(), "{at_once} of {method}: it waits for itself: {error}");
-        assert!(error.to_string().contains("memory budget"), "{method}: {error}");
-        let undone = call(&mut fabric, Depot::at("index").size_of(0));
-        assert_eq!(Call::decode_outcome(undone), Ok(5));
-    }
+    ["page", "take_page", "fetch_page"].into_iter().for_each(|method| leaf_until_told(method, 1));
+    leaf_until_told("page", 200);
+}
+
+#[test]
+#[should_panic(expected = "it waits for itself: its message to list/")]
+fn known_issue_writes_that_were_begun_together_wait_for_the_room_that_their_replies_take() {
+    leaf_until_told("take_page", 200);
+}
+
+#[test]
+fn a_page_that_finds_no_room_holds_up_no_later_message() {
+    let mut fabric = fabric();
+    let op = fabric.submit(Depot::at(0).read_and_evict().into_operation().unwrap());
+    fabric.wait(1);
+    call(&mut fabric, Depot::at("hub").keep(0, BUDGET as usize)).unwrap();
+    fabric.wait(7);
+    assert_eq!(fabric.outcome(op).cloned().map(Call::decode_outcome), Some(Ok(true)));
 }
 
 #[test]

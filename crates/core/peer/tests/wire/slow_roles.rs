@@ -1,7 +1,7 @@
 //! Sound but slow role code holds up neither its peer's loop, nor a read whose owner is away.
 
 use crate::fabric::{Fabric, PEERS};
-use selvedge_role::{Call, Context, Flow, Read, Reading, Registry, Result, role, stored};
+use selvedge_role::{Call, Context, Flow, List, Read, Reading, Registry, Result, role, stored};
 use selvedge_types::{Duration, RoleId};
 use std::cell::Cell;
 
@@ -14,8 +14,7 @@ thread_local!(static COMPUTED: Cell<Duration> = const { Cell::new(Duration::ZERO
 #[derive(Default)]
 struct Mill;
 
-/// The fabric's peers announce this kind.
-#[role(kind = "list", crate = selvedge_role)]
+#[role(kind = "mill", crate = selvedge_role)]
 impl Mill {
     fn on_start(&mut self, cx: &mut Context) {
         if cx.name().starts_with("slow") {
@@ -58,7 +57,7 @@ impl Mill {
 fn fabric(registry: Registry) -> Fabric {
     let mut fabric = Fabric::even(7);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
-    fabric.registry = registry.with_role::<Mill>();
+    fabric.registry = registry.with_role::<List>().with_role::<Mill>();
     (0..PEERS - 1).for_each(|node| fabric.start(node));
     fabric.wait(25);
     fabric
@@ -110,7 +109,9 @@ fn slowly(_: &RoleId, read: Read) -> Option<Reading> {
 #[test]
 fn slow_reads_do_not_wait_for_a_failover() {
     let mut fabric = fabric(Registry::default().with_sandbox(slowly));
-    let role = RoleId::new("list", 0).unwrap();
+    fabric.submit(Mill::at(0).rest().into_operation().unwrap());
+    fabric.wait(1);
+    let role = RoleId::new("mill", 0).unwrap();
     let owner = |it: &Fabric| it.peers.iter().flatten().next()?.view()?.owner(&role);
     let silent = owner(&fabric).unwrap();
     fabric.peers[silent.0 as usize] = None;

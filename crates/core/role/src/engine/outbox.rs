@@ -108,7 +108,8 @@ impl Runner<'_> {
         let is_outside =
             matches!(effect, Some(Effect::Outside { .. } | Effect::OutsideWithoutOrigin { .. }));
         let is_large = kept_replies::is_large(&result);
-        let can_be_read_again = match &effect {
+        let is_chunk = matches!(effect, Some(Effect::Get(_)));
+        let is_page = match &effect {
             // An empty reply is no JSON. It says that the real one will come as a message.
             Some(Effect::Message { invocation, .. }) if is_empty => {
                 return self.cx.await_reply(number, &invocation.role);
@@ -117,7 +118,7 @@ impl Runner<'_> {
                 result.as_ref().is_ok_and(|it| it.len() > LARGE_JOURNAL)
                     && self.cx.is_read(role, method)
             }
-            effect => matches!(effect, Some(Effect::Get(_))),
+            _ => false,
         };
         let fits = |bytes: Bytes| {
             within("the answer", bytes.len(), selvedge_types::MAX_CHUNK_BYTES).map(|()| bytes)
@@ -129,7 +130,8 @@ impl Runner<'_> {
                 self.warn("a resource is asked again", &error);
                 self.turn.is_put_off = true;
             }
-            (Some(waiter), Ok(chunk)) if can_be_read_again => self.give_chunk(waiter, chunk),
+            (Some(waiter), Ok(chunk)) if is_chunk => self.give_chunk(waiter, chunk),
+            (Some(waiter), Ok(page)) if is_page => self.give_page(waiter, page),
             (Some(waiter), result) => self.resume_flow(waiter, result, 0),
             (None, _) => {}
         }

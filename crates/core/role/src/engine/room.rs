@@ -19,6 +19,18 @@ pub(crate) const GROWTH_AFTER_SHRINKING: u64 = 1024;
 /// A call whose journal has more than this may be what fills its role, and so wait for itself.
 pub(crate) const LARGE_JOURNAL: usize = 64 << 10;
 
+/// The result that a turn brings an async call.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Brought {
+    /// None, or a chunk.
+    #[default]
+    Other,
+    /// The large reply of a read, which can be turned down.
+    Page,
+    /// A result of this size that the call must take.
+    Reply(usize),
+}
+
 /// What an async call's turn adds to the limits, and takes from them.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Allowance {
@@ -28,13 +40,16 @@ pub(crate) struct Allowance {
     pub unwritten: usize,
     /// Whether a step has been told that it passes a limit.
     pub has_passed: bool,
-    /// The size of the reply that the turn brings. A chunk does not count, as it can be turned down.
-    pub reply_bytes: usize,
+    pub brought: Brought,
     /// Whether the call has been told that there is no room for another such reply.
     pub is_cut_short: bool,
 }
 
 impl Allowance {
+    fn reply_bytes(self) -> u64 {
+        if let Brought::Reply(bytes) = self.brought { bytes as u64 } else { 0 }
+    }
+
     pub(crate) fn waits_for_room(self) -> bool {
         self.held.is_none_or(|held| held <= LARGE_JOURNAL)
     }
@@ -72,8 +87,8 @@ impl Context<'_> {
             return Err(Stop::Full(too_many(limits::TIMERS, "timers in one role")));
         }
         let must_go_on = self.allowance.held.is_some() || self.uses_reserve;
-        let last_reply = if self.allowance.is_cut_short { self.allowance.reply_bytes } else { 0 };
-        let least = if must_go_on { GROWTH_UNDER_WAY + last_reply as u64 } else { 0 };
+        let last_reply = if self.allowance.is_cut_short { self.allowance.reply_bytes() } else { 0 };
+        let least = if must_go_on { GROWTH_UNDER_WAY + last_reply } else { 0 };
         let outgrows = |room: u64| {
             self.store.bytes() as u64 > room.max(least) && self.store.growth() > room.max(least)
         };
@@ -90,9 +105,9 @@ impl Context<'_> {
     /// Stops a call that fills the memory with replies from asking for more. Whoever it asked could
     /// wait for the room that only this call's end frees. It may still undo its work.
     pub(crate) fn check_room_for_reply(&mut self) -> Result<(), Error> {
-        let Allowance { reply_bytes, is_cut_short, .. } = self.allowance;
-        let is_filling = reply_bytes as u64 > GROWTH_UNDER_WAY && !self.allowance.waits_for_room();
-        if self.machine.has_memory || !is_filling || is_cut_short {
+        let allowance = self.allowance;
+        let is_filling = allowance.reply_bytes() > GROWTH_UNDER_WAY && !allowance.waits_for_room();
+        if self.machine.has_memory || !is_filling || allowance.is_cut_short {
             return Ok(());
         }
         self.allowance.is_cut_short = true;
@@ -100,7 +115,7 @@ impl Context<'_> {
     }
 }
 
-fn no_room() -> Error {
+pub(crate) fn no_room() -> Error {
     Error::TooLarge("the role can't grow, since a holder's memory budget or disk is used up".into())
 }
 

@@ -47,6 +47,13 @@ impl Heap {
         }
         Ok(None)
     }
+
+    pub async fn browse_at_once(cx: Flow<'_, Self>) -> Result {
+        for page in Vec::from_iter((0..90).map(|_| cx.call(Heap::at("source").page()))) {
+            page.await?;
+        }
+        Ok(())
+    }
 }
 
 fn world() -> World {
@@ -93,4 +100,9 @@ fn a_waiting_callers_question_costs_the_same_however_many_wait() {
 #[test]
 fn a_call_is_told_once_its_replay_has_much_to_read() {
     assert_eq!(world().call(Heap::at(0).browse()), Ok(Some(68)));
+}
+
+#[test]
+fn so_is_one_that_has_begun_all_its_reads_together() {
+    assert!(matches!(world().call(Heap::at(0).browse_at_once()), Err(Error::TooLarge(_))));
 }
