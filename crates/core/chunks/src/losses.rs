@@ -105,6 +105,7 @@ impl Shared {
             view.lost_chunk(name).is_some() || matches!(store.pins(name), Ok(Some(_)))
         });
         store.set_listed(listed_in(view));
+        store.set_unnamed_losses(view.slots_with_unnamed_losses().len() > 0);
         losses.look_at = (!store.listed().is_empty()).then_some(cx.now);
         // A restart would find the bad bytes of an accepted loss again. Until now they were kept, in
         // case only the reading had gone wrong.

@@ -52,7 +52,7 @@ pub use selvedge_repair::anti_entropy::AntiEntropyMessage;
 pub use selvedge_repair::health::{Cause, Condition, Drain, Trouble, Verdict};
 pub use selvedge_repair::restore::Restoring;
 pub use selvedge_serve::home::{CacheCounters, CacheStatus};
-pub use selvedge_store::bodies_in;
+pub use selvedge_store::records_in;
 pub use status::{Counters, DiskStatus, RoleStatus, SlotCounts, Status, WaitingSlot};
 pub use tuning::Tuning;
 

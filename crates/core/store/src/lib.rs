@@ -17,7 +17,7 @@ pub use bandwidth::Bandwidth;
 pub use segments::segment_files;
 pub use segments::{
     Extent, IndexBudget, Known, Loading, Place, Presence, SegmentNotice, Segments, Span, Stats,
-    Summary, bodies_in, has_segment,
+    Summary, has_segment, records_in,
 };
 #[cfg(feature = "testing")]
 pub use selvedge_disk::testing;

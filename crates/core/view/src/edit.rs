@@ -95,6 +95,8 @@ pub enum Edit {
     Preside { peer: PeerId, incarnation: Incarnation },
     /// The listed incarnation's word on how fast it or its site can send.
     Uplink { peer: PeerId, incarnation: Incarnation, report: UplinkReport },
+    /// The peer is leaving, and had no leftovers in view `since`.
+    HandedOver { peer: PeerId, since: ViewVersion },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.

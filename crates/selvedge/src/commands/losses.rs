@@ -3,21 +3,37 @@
 use crate::cli::Fabric;
 use anyhow::{Context, Result, ensure};
 use selvedge_client::Client;
-use selvedge_peer::bodies_in;
+use selvedge_peer::records_in;
 use selvedge_types::operation::{Operation, Order};
 use selvedge_types::{Hash, PinId, Pins};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-/// Gives how many of the listed chunks it has stored, and how many the folder lacks. A file that
-/// can't be read is an error, once the others have been searched.
+/// What a disk reads, or fails to, as a whole.
+const SECTOR: usize = 4096;
+
+/// The file, with zeros for the sectors that can't be read. `unread` gets the cause of those.
+fn read_around_errors(path: &Path, unread: &mut BTreeSet<String>) -> Vec<u8> {
+    let mut note =
+        |error: std::io::Error| _ = unread.insert(format!("{}: {error}", path.display()));
+    let opened = File::open(path).and_then(|file| Ok((file.metadata()?.len(), file)));
+    let Ok((len, file)) = opened.map_err(&mut note) else { return Vec::new() };
+    let mut bytes = vec![0; len as usize];
+    for (offset, sector) in (0..).step_by(SECTOR).zip(bytes.chunks_mut(SECTOR)) {
+        file.read_exact_at(sector, offset).unwrap_or_else(&mut note);
+    }
+    bytes
+}
+
+/// Gives how many lost chunks it has stored, and how many the folder has no good bytes of. In a slot
+/// whose losses nobody can name, any chunk may be one. What can't be read is an error, once the rest
+/// has been searched.
 async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
     let view = client.current_view().await?;
-    let pin_of = |pins: &Pins| pins.listed().first().copied().unwrap_or(PinId::PERMANENT);
-    let mut left =
-        BTreeMap::from_iter(view.lost_chunks().map(|(name, it)| (*name, pin_of(&it.pins))));
     let files = std::fs::read_dir(folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
     let mut files = files.with_context(|| format!("can't read {}", folder.display()))?;
     files.retain(|file| file.path().extension().is_some_and(|it| it == "seg"));
@@ -26,21 +42,43 @@ async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
         "{} has no segment files; name a peer's own data folder",
         folder.display()
     );
-    let mut unread = Vec::new();
+    let mut left =
+        BTreeMap::from_iter(view.lost_chunks().map(|(name, it)| (*name, it.pins.clone())));
+    let (mut unread, has_unnamed) = (BTreeSet::new(), view.slots_with_unnamed_losses().len() > 0);
+    // A chunk's pins may be recorded in other files than its body.
+    for file in files.iter().filter(|_| has_unnamed) {
+        let (name, bytes) = (file.file_name(), read_around_errors(&file.path(), &mut unread));
+        for (hash, pins, _) in
+            records_in(&name.to_string_lossy(), &bytes, |it| view.may_have_lost(it))
+        {
+            let known = left.entry(hash).or_insert_with(Pins::none);
+            *known = known.join(&view.keeping(&hash, &pins));
+        }
+    }
+    left.retain(|_, pins| !pins.is_none());
+    let wanted = left.len();
     for file in files {
-        let bytes = tokio::fs::read(file.path()).await.unwrap_or_else(|error| {
-            unread.push(format!("{}: {error}", file.path().display()));
-            Vec::new()
-        });
-        let name = file.file_name();
-        for (hash, body) in bodies_in(&name.to_string_lossy(), &bytes, |it| left.contains_key(it)) {
-            if let Some(pin) = left.remove(&hash) {
+        let (name, bytes) = (file.file_name(), read_around_errors(&file.path(), &mut unread));
+        for (hash, _, body) in
+            records_in(&name.to_string_lossy(), &bytes, |it| left.contains_key(it))
+        {
+            let Some((body, pins)) = body.and_then(|it| Some((it, left.remove(&hash)?))) else {
+                continue;
+            };
+            let pins = if pins == Pins::Permanent { &[PinId::PERMANENT] } else { pins.listed() };
+            for &pin in pins {
                 client.put_pinned(pin, body.to_vec().into()).await?;
             }
         }
     }
-    ensure!(left.is_empty() || unread.is_empty(), "can't read {}", unread.join("; "));
-    Ok((view.lost_chunks().len() - left.len(), left.len()))
+    let is_done = left.is_empty() && !has_unnamed;
+    ensure!(
+        is_done || unread.is_empty(),
+        "stored {} chunks again, but can't read {}",
+        wanted - left.len(),
+        Vec::from_iter(unread).join("; ")
+    );
+    Ok((wanted - left.len(), left.len()))
 }
 
 pub(super) mod lost_chunks {

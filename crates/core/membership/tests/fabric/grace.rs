@@ -38,8 +38,11 @@ fn roll(
         for _ in 0..5 {
             world.run(ms(1000));
             // There is no data, so no holder lacks any.
-            let reports =
-                CopyReports { seen: ViewVersion(world.newest()), ..CopyReports::default() };
+            let reports = CopyReports {
+                seen: ViewVersion(world.newest()),
+                checked: ViewVersion(world.newest()),
+                ..CopyReports::default()
+            };
             for host in 0..last {
                 world.with(host, |machine, cx| machine.on_copies(cx.now, || reports.clone()));
             }

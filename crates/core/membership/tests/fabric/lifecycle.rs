@@ -96,7 +96,7 @@ fn a_stalled_disk_is_shown_and_withdrawn_even_when_the_requests_cross() {
     world.until(ms(1000), |world| !is_stalled(world));
 }
 
-/// Has `p4` leave a fabric of five, up to when it says that it has handed everything over.
+/// Has `p4` leave a fabric of five, up to the view that says that it has handed everything over.
 fn about_to_be_removed() -> World {
     let mut world = World::running(8, 5, 1);
     let order = selvedge_types::operation::Order::Remove("p4".into());
@@ -115,6 +115,7 @@ fn about_to_be_removed() -> World {
     }
     let member_request = MemberRequest::HandedOver { since: world.view(0).version() };
     world.with(4, |machine, cx| machine.request_edit(cx, member_request));
+    world.until(ms(1000), |world| world.view(0).has_handed_over(PeerId(4)));
     world
 }
 

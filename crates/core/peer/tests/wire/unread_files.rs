@@ -1,4 +1,4 @@
-//! A former holder whose start can't read the segment that has a chunk's only good copy.
+//! A former holder has a chunk's only good copy, and is dead, or its start can't read that segment.
 
 use super::fabric::Fabric;
 use super::lost_chunks::*;
@@ -66,4 +66,59 @@ fn a_skipped_segment_and_its_peer_stay_once_a_loss_is_listed() {
         let view = peer(&fabric, other).view().unwrap();
         assert_eq!(view.was_removed(&format!("p{former}")), which == 0);
     }
+}
+
+#[test]
+fn a_dead_peer_is_removed_only_once_the_holders_have_read_their_copies() {
+    for have_rotted in [true, false] {
+        let (mut fabric, former, other) = replaced();
+        let (name, view) = (format!("p{former}"), peer(&fabric, other).view().unwrap());
+        let holders = view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders;
+        holders.iter().filter(|_| have_rotted).for_each(|it| rot(&mut fabric, it.0 as usize));
+        order(&mut fabric, Order::Remove(name.as_str().into()));
+        fabric.wait(8);
+        assert_eq!(peer(&fabric, other).view().unwrap().was_removed(&name), !have_rotted);
+        if have_rotted {
+            fabric.disks[former].bad_sector = None;
+            fabric.start(former);
+            fabric.wait(30);
+            assert!(peer(&fabric, other).view().unwrap().was_removed(&name));
+        }
+        assert_eq!(read(&mut fabric), Ok(Done::Chunk(CHUNK)));
+    }
+}
+
+#[test]
+fn health_names_the_order_that_a_start_waits_for_once_an_earlier_one_has_ended() {
+    let (mut fabric, former, _) = replaced();
+    let loss = Order::DeclareLost(format!("p{former}").into());
+    order(&mut fabric, loss.clone());
+    fabric.start(former);
+    fabric.wait(200);
+    let texts = super::health::verdicts(&fabric).flat_map(|it| it.troubles).map(|it| it.text);
+    let texts = Vec::from_iter(texts);
+    assert!(texts.iter().any(|it| it.contains("`declare-lost` it again")), "{texts:?}");
+    assert!(!has_skipped(&fabric));
+    order(&mut fabric, loss);
+    fabric.wait(60);
+    assert!(has_skipped(&fabric));
+}
+
+#[test]
+fn a_skipped_segment_stays_beside_losses_that_nobody_can_name() {
+    let (mut fabric, former, other) = replaced();
+    fabric.start(former);
+    fabric.wait(200);
+    let view = peer(&fabric, other).view().unwrap();
+    for holder in view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders {
+        let node = holder.0 as usize;
+        let (file, _) = find(&fabric, node).unwrap();
+        fabric.disks[node].remove(&file);
+        fabric.start(node);
+    }
+    fabric.wait(30);
+    assert!(peer(&fabric, other).view().unwrap().slots_with_unnamed_losses().len() > 0);
+    order(&mut fabric, Order::TakeDown(Hash::of(b"another")));
+    fabric.wait(30);
+    assert!(has_skipped(&fabric) && find(&fabric, former).is_some());
 }

@@ -58,7 +58,11 @@ impl Sparing {
         let whole = core::mem::take(&mut self.whole);
         let others = || view.members().map(|(peer, _)| peer);
         let lacking = BTreeSet::from_iter(others().filter(|peer| !whole.contains_key(peer)));
-        let reports = CopyReports { seen: whole.into_values().min().unwrap_or_default(), lacking };
+        let reports = CopyReports {
+            seen: whole.into_values().min().unwrap_or_default(),
+            lacking,
+            ..CopyReports::default()
+        };
         is_spare &= is_given_up || member.owes.is_none() && view.need_of_slots(&reports).is_none();
         store.may_skip_unreadable(is_spare);
         let question = AntiEntropyMessage::CanSpare(member.admitted);

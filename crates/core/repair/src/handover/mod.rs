@@ -198,7 +198,6 @@ impl Handover {
             store.send(cx, to, Lane::Data, &AntiEntropyMessage::Offers(offers));
         }
         let request = |since| MemberRequest::HandedOver { since };
-        // It says so again in each view, since a new proposer believes no earlier word.
         let since = store.view.version();
         if self.cleared_in != Some(since)
             && !store.view.reflects(me, &request(since))

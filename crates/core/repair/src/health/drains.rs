@@ -60,6 +60,9 @@ fn explain(need: Need) -> String {
         Need::LostChunks(slot) => format!(
             "it may have the only copy of chunks that slot {slot} has lost, so store them again, accept their loss, {WAYS_OUT}"
         ),
+        Need::Unchecked => format!(
+            "the holders are reading their copies of its slots, in case it has the only good one, so wait, or else {WAYS_OUT}"
+        ),
         Need::FewCopies(slot) => format!(
             "it may have the only copy of something in slot {slot}, of which no two holders are known to have everything, so wait for those or mend them, or else {WAYS_OUT}"
         ),

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `backlog` | The slots that this peer has yet to catch up on |
 //! | `receipts` | Whether the other holders have what was lately written here |
+//! | `checking` | Reading the copies that a dead peer's removal rests on |
 //! | `summary` | What a set of peers has found |
 //! | `clock` | The clock that summaries are dated by |
 //! | `gather` | Carrying summaries up a tree of two levels, and the fabric's back down |
@@ -14,6 +15,7 @@
 //! Nothing else here decides anything about data. Silence is never taken for health.
 
 mod backlog;
+mod checking;
 mod clock;
 mod drains;
 mod gather;
@@ -25,6 +27,7 @@ use crate::anti_entropy::AntiEntropy;
 use crate::handover::Handover;
 use alloc::vec::Vec;
 use backlog::Backlog;
+use checking::Checking;
 use clock::{Clock, Reading};
 pub use drains::Drain;
 use gather::Gather;
@@ -127,6 +130,7 @@ pub struct Health {
     pub backlog: Backlog,
     /// Which recent writes every holder is known to have.
     pub receipts: Receipts,
+    checking: Checking,
     gather: Gather,
     clock: Clock,
     /// What the last look found.
@@ -137,15 +141,15 @@ pub struct Health {
 impl Health {
     /// Knows nothing at first.
     pub fn new(now: Time) -> Health {
-        let (backlog, receipts, gather, own) = Default::default();
-        Health { backlog, receipts, gather, clock: Clock::new(now), own, look_at: now }
+        let (backlog, receipts, checking, gather, own) = Default::default();
+        Health { backlog, receipts, checking, gather, clock: Clock::new(now), own, look_at: now }
     }
 
     /// Looks at this peer and passes its summary on, when that is due.
     pub fn tick(
         &mut self,
         cx: &mut Cx,
-        store: &LocalStore,
+        store: &mut LocalStore,
         pulls: &Pulls,
         (anti_entropy, handover): (&AntiEntropy, &Handover),
         refused_effects: impl FnOnce() -> (Vec<RefusedEffect>, u32),
@@ -161,6 +165,7 @@ impl Health {
             self.receipts.on_return();
         }
         let Some(me) = store.me() else { return };
+        let checked = Some(self.checking.look(cx.now, store, me));
         let (refilling, lacking) = self.backlog.look(cx, store);
         // It looks for what it has missed once the view has its disk as sound again.
         let listed = store.view.member(me).and_then(|member| match member.disk.condition {
@@ -192,6 +197,7 @@ impl Health {
             made,
             oldest: Some((made, me)),
             oldest_view: Some(store.view.version()),
+            checked,
             findings: findings.collect(),
             space: Space::of(me, store.disk_health()),
             effects,

@@ -82,6 +82,8 @@ pub struct Summary {
     pub oldest: Option<(Reading, PeerId)>,
     /// The oldest view in which one of them was made.
     pub oldest_view: Option<ViewVersion>,
+    /// They have all read the bodies that this view's removals wait for.
+    pub checked: Option<ViewVersion>,
     pub findings: Vec<Finding>,
     /// How many findings did not fit, and the slots that they concern.
     pub unlisted: u32,
@@ -133,6 +135,7 @@ impl Summary {
         self.findings.extend(report.findings.iter().filter(|finding| view.is_up(finding.peer)));
         self.oldest = self.oldest.into_iter().chain(report.oldest).min();
         self.oldest_view = self.oldest_view.into_iter().chain(report.oldest_view).min();
+        self.checked = self.checked.into_iter().chain(report.checked).min();
         self.unlisted = self.unlisted.saturating_add(report.unlisted);
         self.unlisted_slots = self.unlisted_slots.saturating_add(report.unlisted_slots);
         self.effects.extend_from_slice(&report.effects);
@@ -151,7 +154,8 @@ impl Summary {
             matches!(it.cause, Stuck | DiskFailing | Refilling | MissingBodies | Unreported)
         });
         let seen = self.oldest_view.filter(|_| self.unlisted == 0).unwrap_or_default();
-        CopyReports { seen, lacking: lacking.map(|it| it.peer).collect() }
+        let checked = self.checked.unwrap_or_default();
+        CopyReports { seen, lacking: lacking.map(|it| it.peer).collect(), checked }
     }
 
     /// Joins the findings of one cause on one peer, and counts those that don't fit.

@@ -260,10 +260,14 @@ impl Cause {
 
 impl Trouble {
     fn new(view: &View, &Finding { cause, peer, slots }: &Finding) -> Option<Trouble> {
+        let owes = view.member(peer)?.owes.is_some() && !view.is_given_up(peer);
         let peer = view.describe(peer)?;
         let mut text = format!("{} {}", peer.id, cause.words());
         if let Some(why) = peer.notes.first().filter(|_| cause == Cause::Down) {
             text += &format!(": {why}");
+        }
+        if owes && matches!(cause, Cause::DiskStalled | Cause::DiskFailing) {
+            text += ", and was declared lost before it had handed its data over, so mend the disk or `declare-lost` it again";
         }
         match slots {
             0 => {}

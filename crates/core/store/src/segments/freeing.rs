@@ -44,7 +44,12 @@ impl<T> Segments<T> {
         self.holdings.listed = all;
     }
 
-    /// Those chunks, and the former ones whose pins may have no record here yet.
+    /// Says whether more are lost, which nobody can name.
+    pub fn set_unnamed_losses(&mut self, has_any: bool) {
+        self.holdings.has_unnamed_losses = has_any;
+    }
+
+    /// The listed chunks, and the former ones whose pins may have no record here yet.
     pub fn listed(&self) -> &BTreeMap<Hash, Pins> {
         &self.holdings.listed
     }

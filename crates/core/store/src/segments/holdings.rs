@@ -30,6 +30,8 @@ pub(super) struct Holdings {
     pub dropped: Dropped,
     /// The pins that lost chunks had. They count as the names' own, with or without a record here.
     pub listed: BTreeMap<Hash, Pins>,
+    /// Whether more are lost, which nobody can name.
+    pub has_unnamed_losses: bool,
     /// The takedowns whose dead bytes have yet to be looked for.
     pub erasing: BTreeSet<Fingerprint>,
 }

@@ -39,7 +39,7 @@ pub use format::Place;
 pub use format::segment_files;
 pub use index::{Known, Loading};
 pub use memory::IndexBudget;
-pub use scan::bodies_in;
+pub use scan::records_in;
 pub use span::{Span, Summary};
 pub use vanishing::has_segment;
 

@@ -8,7 +8,7 @@ use crate::Tuning;
 use alloc::vec::Vec;
 use selvedge_disk::block::{HEADER, Header};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Cx, Hash, SmolStr};
+use selvedge_types::{Cx, Hash, Pins, SmolStr};
 
 /// Who reads a segment's records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -233,27 +233,41 @@ impl Scan {
     }
 }
 
-/// The good bodies in the `bytes` of a file of a data folder, of the names that are `is_wanted`.
-pub fn bodies_in<'a>(
+/// One record of a segment: a name, some of its pins, and its body if that is here and good.
+pub type Record<'a> = (Hash, Pins, Option<&'a [u8]>);
+
+/// The records in the `bytes` of a file of a data folder, of the names that are `is_wanted`.
+/// A damaged list still says where bodies may lie. Those go by their own hashes, with no pins.
+pub fn records_in<'a>(
     file: &str,
     bytes: &'a [u8],
     is_wanted: impl Fn(&Hash) -> bool,
-) -> Vec<(Hash, &'a [u8])> {
-    let (mut bodies, mut offset) = (Vec::new(), 0);
-    let Some((segment, File::Data)) = File::parse(file) else { return bodies };
+) -> Vec<Record<'a>> {
+    let (mut records, mut offset) = (Vec::new(), 0);
+    let Some((segment, File::Data)) = File::parse(file) else { return records };
     while let Some(rest) = bytes.get(offset..)
         && let Some((skipped, header)) =
             Header::find(rest, File::Data.location(segment, offset as u64))
     {
-        offset += skipped + HEADER + header.len as usize;
-        let list = header.payload(&rest[skipped..]).and_then(|it| Batch::decode(it, offset as u64));
-        for listed in list.into_iter().flatten().filter(|it| is_wanted(&it.name)) {
-            let range = Place { segment, body: listed.real_body() }.range();
-            let body = bytes.get(range.start as usize..range.end as usize);
-            bodies
-                .extend(body.filter(|it| Hash::of(it) == listed.name).map(|it| (listed.name, it)));
+        let start = offset + skipped + HEADER;
+        offset = start + header.len as usize;
+        let is_intact = header.payload(&rest[skipped..]).is_some();
+        let list = bytes.get(start..offset).and_then(|it| Batch::decode(it, offset as u64));
+        for listed in list.into_iter().flatten().filter(|it| !is_intact || is_wanted(&it.name)) {
+            let range = listed.real_body().map(|it| Place { segment, body: Some(it) }.range());
+            let body = range.and_then(|it| bytes.get(it.start as usize..it.end as usize));
+            let hash = body.map(Hash::of);
+            if is_intact {
+                records.push((
+                    listed.name,
+                    listed.pins,
+                    body.filter(|_| hash == Some(listed.name)),
+                ));
+            } else {
+                records.extend(hash.filter(&is_wanted).map(|it| (it, Pins::none(), body)));
+            }
         }
         offset = offset.saturating_add(header.words[0] as usize);
     }
-    bodies
+    records
 }

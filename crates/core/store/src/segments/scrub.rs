@@ -8,7 +8,7 @@ use super::span::word;
 use super::tour::Tour;
 use crate::Tuning;
 use alloc::{collections::BTreeSet, vec::Vec};
-use selvedge_types::{Cx, Duration, Hash, Time};
+use selvedge_types::{Cx, Duration, Hash, SlotId, Time};
 
 /// What a name costs besides its bytes.
 const PER_NAME: u64 = 4096;
@@ -31,12 +31,34 @@ pub(super) struct Scrub {
     segments: usize,
     /// How many more segments are checked in all of the disk's spare time. Rot seldom comes alone.
     hurry: usize,
+    errand: Option<Errand>,
+}
+
+/// A walk that checks some slots only, in all of the disk's spare time. The round waits for it.
+#[derive(Clone, Debug)]
+struct Errand {
+    slots: BTreeSet<SlotId>,
+    slot_count: u32,
+    /// The segments that it has yet to begin. Compaction checks what it moves out of those.
+    segments: Vec<u32>,
+    /// Whether the tour still lists other slots' bodies.
+    must_sift: bool,
+    /// The last segment of the round.
+    resumes_after: u32,
 }
 
 impl Scrub {
     pub fn new() -> Scrub {
         let tour = Tour::new(Visitor::Scrub);
-        Scrub { wake_at: Time::NEVER, tour, reading: 0, bytes: 0, segments: 0, hurry: 0 }
+        Scrub {
+            wake_at: Time::NEVER,
+            tour,
+            reading: 0,
+            bytes: 0,
+            segments: 0,
+            hurry: 0,
+            errand: None,
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -56,6 +78,24 @@ impl Scrub {
             }
             self.wake_at = cx.now + cx.rng.between(tuning.scrub_every / 2, tuning.scrub_every);
         }
+    }
+
+    /// Checks every body of `slots` from now on, in place of any slots that it was checking.
+    pub fn check(
+        &mut self,
+        now: Time,
+        holdings: &Holdings,
+        slots: BTreeSet<SlotId>,
+        slot_count: u32,
+    ) {
+        let segments = holdings.counts.segments.keys().rev().copied().collect();
+        let resumes_after = self.errand.take().map_or(self.tour.segment, |it| it.resumes_after);
+        self.errand = Some(Errand { slots, slot_count, segments, must_sift: false, resumes_after });
+        self.wake_at = now;
+    }
+
+    pub fn is_checking(&self) -> bool {
+        self.errand.is_some()
     }
 
     pub fn on_checked(&mut self) {
@@ -81,7 +121,17 @@ impl Scrub {
             self.wake(cx.now, holdings, tuning);
         }
         while self.reading == 0 && self.bytes > 0 {
-            if self.tour.is_over() {
+            if let Some(errand) = self.errand.as_mut().filter(|_| self.tour.is_over()) {
+                let Some(next) = errand.segments.pop() else {
+                    self.tour.segment = errand.resumes_after;
+                    self.errand = None;
+                    self.bytes = if self.hurry > 0 { u64::MAX } else { 0 };
+                    self.segments = self.hurry;
+                    continue;
+                };
+                errand.must_sift = true;
+                self.tour.begin(cx, jobs, holdings, next, tuning);
+            } else if self.tour.is_over() {
                 let segments = &holdings.counts.segments;
                 let next = segments.range(self.tour.segment + 1..).chain(segments).next();
                 let Some((&next, _)) = next.filter(|_| self.segments > 0) else { break };
@@ -90,6 +140,11 @@ impl Scrub {
             }
             if !self.tour.prepare(cx, holdings, &BTreeSet::from([self.tour.segment]), retry_at) {
                 break;
+            }
+            if let Some(errand) = &mut self.errand
+                && core::mem::take(&mut errand.must_sift)
+            {
+                self.tour.retain(|name| errand.slots.contains(&name.slot(errand.slot_count)));
             }
             let most = self.bytes.min(RUN_BYTES).min(jobs.queue.turn_bytes(cx.now));
             let mut run = self.tour.next_run(holdings, most);
@@ -108,7 +163,7 @@ impl Scrub {
         let (bytes, every) = (counts.live + counts.names() * PER_NAME, tuning.scrub_every);
         let share = u128::from(bytes) * every.as_nanos() / tuning.scrub_period.as_nanos().max(1);
         (self.bytes, self.segments) = match self.hurry {
-            0 => (RUN_BYTES.max(share as u64), counts.segments.len()),
+            0 if self.errand.is_none() => (RUN_BYTES.max(share as u64), counts.segments.len()),
             left => (u64::MAX, left),
         };
         self.wake_at = if counts.names() > 0 { now + every } else { Time::NEVER };

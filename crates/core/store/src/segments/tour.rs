@@ -67,6 +67,10 @@ impl Tour {
         self.places.iter().map(|(_, name)| *name)
     }
 
+    pub fn retain(&mut self, keeps: impl Fn(&Hash) -> bool) {
+        self.places.retain(|(_, name)| keeps(name));
+    }
+
     /// Goes on to `segment`. The last tour must be over.
     pub fn begin<T>(
         &mut self,

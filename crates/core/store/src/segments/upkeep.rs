@@ -181,6 +181,16 @@ impl<T> Segments<T> {
         self.read_run(cx, &run, || Purpose::Scrub);
     }
 
+    /// Reads every body of these slots, and of no others that it was asked to, in the disk's spare time.
+    pub fn check_slots(&mut self, now: Time, slots: BTreeSet<selvedge_types::SlotId>) {
+        self.upkeep.scrub.check(now, &self.holdings, slots, self.slots);
+    }
+
+    /// Whether that has yet to end.
+    pub fn is_checking_slots(&self) -> bool {
+        self.upkeep.scrub.is_checking()
+    }
+
     fn do_chores(&mut self, cx: &mut Cx) {
         let (upkeep, segments) = (&mut self.upkeep, &mut self.holdings.counts.segments);
         while let Some(number) = upkeep.doomed.pop_front_if(|_| upkeep.removing < CHORES) {
@@ -308,7 +318,9 @@ impl<T> Segments<T> {
             if salvaged.contains(&number)
                 || matches!(segment.finalising, Finalising::Writing(_))
                 || matches!(segment.finalising, Finalising::Unreadable)
-                    && !(segment.is_condemned && self.holdings.listed.is_empty())
+                    && !(segment.is_condemned
+                        && self.holdings.listed.is_empty()
+                        && !self.holdings.has_unnamed_losses)
             {
                 return true;
             }

@@ -151,10 +151,6 @@ impl Planner {
             if self.roster.on_caught_up(from) {
                 self.due = self.due.min(now);
             }
-        } else if let MemberRequest::HandedOver { since } = member_request {
-            if self.roster.on_handed_over(from, since) {
-                self.due = self.due.min(now);
-            }
         } else if self.urgent.len() < MAX_URGENT {
             self.urgent.extend(view.edit_for(from, &member_request));
         }

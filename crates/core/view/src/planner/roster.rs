@@ -2,8 +2,9 @@
 
 use super::Round;
 use super::clocks::{Clocks, Trouble};
-use crate::{CopyReports, Edit, Member, MemberRequest, View};
+use crate::{CopyReports, Edit, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_types::operation::Order;
 use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
 
 /// The longest probation is this many doublings of the shortest.
@@ -19,13 +20,8 @@ pub(super) struct Roster {
     watched: BTreeMap<PeerId, Clock>,
     /// The members that are up and parting, and since when they are not known to serve a client.
     parting: BTreeMap<PeerId, Time>,
-    /// Those that have said that they have no leftovers, each with the view of that word.
-    handed_over: BTreeMap<PeerId, ViewVersion>,
-    /// For each member that has been seen leaving, the last view in which it may have had a slot. A word from
-    /// before then may still be on its way.
-    held_in: BTreeMap<PeerId, ViewVersion>,
-    /// Those without such a word that were up while leaving, and from when on they count as having
-    /// run since.
+    /// Those that were up while leaving and have not handed over, and from when on they count as
+    /// having run since.
     awaited: BTreeMap<PeerId, Time>,
     /// For each id, since when it has had room for another slot.
     roomy: Vec<Option<Time>>,
@@ -58,18 +54,7 @@ impl Roster {
             let down = self.watched.keys().filter(|&&peer| !view.is_up(peer));
             self.awaited = down.map(|&peer| (peer, now)).collect();
         }
-        let holds = |peer, since| !view.reflects(peer, &MemberRequest::HandedOver { since });
-        let is_next = view.version().0 == self.seen.0 + 1;
-        self.handed_over.retain(|&peer, &mut since| is_next && holds(peer, since));
         self.seen = view.version();
-        self.held_in.retain(|&peer, held_in| {
-            if view.slots_of(peer).len() > 0 {
-                *held_in = view.version();
-            } else if !is_next {
-                *held_in = ViewVersion(view.version().0 - 1);
-            }
-            view.member(peer).is_some_and(Member::is_listed)
-        });
     }
 
     fn observe(&mut self, now: Time, view: &View, peer: PeerId) {
@@ -78,9 +63,6 @@ impl Roster {
             self.watched.remove(&peer);
             return;
         };
-        if member.leaving {
-            self.held_in.entry(peer).or_default();
-        }
         let state = (member.since, Trouble::of(member));
         let fresh = Clock { state, started: now, has_caught_up: false };
         let clock = self.watched.entry(peer).or_insert(fresh);
@@ -93,12 +75,6 @@ impl Roster {
     pub fn on_caught_up(&mut self, peer: PeerId) -> bool {
         let clock = self.watched.get_mut(&peer);
         clock.is_some_and(|clock| !core::mem::replace(&mut clock.has_caught_up, true))
-    }
-
-    /// Notes that `peer` has no leftovers, and returns whether that is news.
-    pub fn on_handed_over(&mut self, peer: PeerId, since: ViewVersion) -> bool {
-        self.held_in.get(&peer).is_none_or(|&held_in| held_in < since)
-            && self.handed_over.insert(peer, since).is_none()
     }
 
     pub fn on_still_serving(&mut self, now: Time, peer: PeerId) {
@@ -189,7 +165,7 @@ impl Roster {
             let is_idle = view.slots_of(peer).len() == 0;
             let running = member.is_up().then(|| round.now + UNNOTICED * u32::from(!is_idle));
             let ran = awaited.get(&peer).copied().into_iter().chain(running).min();
-            let ran = ran.filter(|_| member.leaving && !self.handed_over.contains_key(&peer));
+            let ran = ran.filter(|_| member.leaving && !view.has_handed_over(peer));
             self.awaited.extend(ran.map(|since| (peer, since)));
             if member.is_up() && view.is_parting(peer) {
                 let since = parting.get(&peer).copied().unwrap_or(round.now);
@@ -214,7 +190,10 @@ impl Roster {
                     continue;
                 }
                 cx.mark("planner-remove");
-                round.edits.push(Edit::Remove(peer));
+                // The holders check their copies only for a member that is leaving.
+                let order = Edit::Order(Order::Remove(member.name.clone()));
+                let edit = if member.leaving { Edit::Remove(peer) } else { order };
+                round.edits.extend(view.check(&edit).is_ok().then_some(edit));
             }
         }
         settling.sort_unstable();

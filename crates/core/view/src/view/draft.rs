@@ -115,6 +115,7 @@ impl<'a> Draft<'a> {
                 self.outgrow(peer, incarnation, outgrown)
             }
             Edit::LoseNames(slot) => self.lose_names(slot),
+            Edit::HandedOver { peer, since } => self.hand_over(peer, since),
             Edit::Repay { peer, since } => self.repay(peer, since),
             Edit::Preside { peer, incarnation } => self.preside(peer, incarnation),
             Edit::Uplink { peer, incarnation, report } => {
@@ -247,6 +248,10 @@ impl<'a> Draft<'a> {
         }
         self.index_members();
         self.index_slots();
+        match self.body.header.rules == self.base.rules() {
+            true => self.follow_partings(self.members.clone().into_iter()),
+            false => self.follow_partings((0..self.body.members.len() as u32).map(PeerId)),
+        }
         self.body.header.link = Hash::of(&encode(&(self.base.digest, edits), Vec::new()));
         self.body.header.proposer = self.body.choose_proposer(self.incumbent());
         // As if views with no edits followed. Whoever adopts it has then missed some.

@@ -15,6 +15,8 @@ pub struct CopyReports {
     pub seen: ViewVersion,
     /// Those that may lack something of a slot that they hold, or have not spoken.
     pub lacking: BTreeSet<PeerId>,
+    /// They have all read the [bodies](View::slots_to_check) that this view's removals wait for.
+    pub checked: ViewVersion,
 }
 
 /// Why a member that is out of reach may have the only copy of something.
@@ -26,6 +28,8 @@ pub enum Need {
     LostChunks(SlotId),
     /// No two holders of this slot are known to have all of it.
     FewCopies(SlotId),
+    /// The holders have yet to read their copies of its slots, which may have rotted unseen.
+    Unchecked,
 }
 
 impl View {
@@ -38,12 +42,13 @@ impl View {
             if !member.is_out_of_reach() || self.is_given_up(peer) {
                 return None;
             }
-            member.owes.map(|_| Need::Owed).or_else(|| *of_slots)
+            let unchecked = || self.awaits_check(peer, reports.checked).then_some(Need::Unchecked);
+            member.owes.map(|_| Need::Owed).or_else(|| *of_slots).or_else(unchecked)
         }
     }
 
     /// No view says who once held a slot, so any member may have a leftover of any that has moved.
-    pub fn need_of_slots(&self, CopyReports { seen, lacking }: &CopyReports) -> Option<Need> {
+    pub fn need_of_slots(&self, CopyReports { seen, lacking, .. }: &CopyReports) -> Option<Need> {
         let has_moved = |slot| self.row(slot).is_some_and(|row| row.placed() > ViewVersion(1));
         let named = self.lost_chunks().map(|(name, _)| name.slot(self.slot_count()));
         let lost = named.chain(self.slots_with_unnamed_losses()).find(|&slot| has_moved(slot));

@@ -123,6 +123,11 @@ impl View {
         self.lost_chunk(name).is_some() || self.has_unnamed_losses(name.slot(self.slot_count()))
     }
 
+    /// Those of `pins` that still keep the chunk.
+    pub fn keeping(&self, name: &Hash, pins: &Pins) -> Pins {
+        self.body.deletions.keeping(name, pins)
+    }
+
     /// All that it says of lost chunks.
     pub fn report_losses(&self) -> LossReport {
         let chunks = self.lost_chunks().map(|(name, _)| *name).collect();

@@ -13,6 +13,7 @@ mod losses;
 mod lost_chunks;
 mod member_requests;
 mod owner;
+mod partings;
 mod recall;
 mod roster_edits;
 mod row;
@@ -82,6 +83,7 @@ struct Body {
     lone_starts: Arc<Vec<selvedge_types::Incarnation>>,
     deletions: Arc<Deletions>,
     lost_chunks: Arc<lost_chunks::LostChunks>,
+    partings: Arc<partings::Partings>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,

@@ -53,7 +53,7 @@ type Cards = Vec<(PeerId, Arc<Card>)>;
 /// Follows those.
 type Debts = Vec<(PeerId, ViewVersion)>;
 
-/// Follows those.
+/// Follows those. From rules 5 on, the partings follow it.
 type Uplinks = Vec<(PeerId, Uplink)>;
 
 impl View {
@@ -93,6 +93,9 @@ impl View {
                 let all = (0..).map(PeerId).zip(members.iter().map(|it| it.uplink));
                 let uplinks = all.filter(|it| it.1 != Uplink::default());
                 bytes = encode(&uplinks.collect::<Uplinks>(), bytes);
+            }
+            if header.rules >= 5 {
+                bytes = encode(&self.body.partings, bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -147,7 +150,12 @@ impl View {
         let (listed, rest) = take_addition::<Listed>(rest, &header).map_err(damaged)?;
         let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
-        for (peer, uplink) in take_addition::<Uplinks>(rest, &header).map_err(damaged)?.0 {
+        let (uplinks, rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
+        let mut partings = Arc::default();
+        if header.rules >= 5 {
+            partings = take_addition(rest, &header).map_err(damaged)?.0;
+        }
+        for (peer, uplink) in uplinks {
             if members.get(peer.0).is_none() {
                 return Err(DecodeError::Damaged("it lists the uplink of no member".into()));
             }
@@ -180,6 +188,7 @@ impl View {
             lone_starts,
             deletions: deletions.into(),
             lost_chunks,
+            partings,
             ..body.map_err(DecodeError::Damaged)?
         };
         let view = body.seal(None);
@@ -303,6 +312,7 @@ impl Body {
             deletions: Arc::default(),
             lost_chunks: Arc::default(),
             lone_starts: Arc::default(),
+            partings: Arc::default(),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
@@ -322,6 +332,7 @@ impl Body {
         covered.extend(self.deletions.digest(self.header.rules).iter().flat_map(|digest| digest.0));
         covered.extend(self.lost_chunks.digest().iter().flat_map(|digest| digest.0));
         covered.extend(self.lone_starts.iter().flat_map(|start| start.0.to_le_bytes()));
+        let covered = self.partings.iter().fold(covered, |covered, it| encode(&it, covered));
         View {
             digest: Hash::of(&covered),
             body: self,

@@ -134,7 +134,8 @@ impl Fabric {
                 self.planner.request_edit(self.now, &self.view, peer, request);
             }
             let lacking = self.slow.iter().copied().collect();
-            self.planner.on_copies(self.now, CopyReports { seen: self.view.version(), lacking });
+            let seen = self.view.version();
+            self.planner.on_copies(self.now, CopyReports { seen, lacking, checked: seen });
             self.now = self.now.max(self.planner.deadline().min(end));
             if self.now == end {
                 return;
