@@ -263,6 +263,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One failed sync of a marker was retried in vain](failed-sync-of-a-marker-was-retried-in-vain.md)
 - [One read on a stalled pool stopped the event loop](stalled-pool-stopped-the-event-loop.md)
 - [Two lost disks gave 404](two-lost-disks-gave-404.md)
+- [Two unseen rollbacks](two-unseen-rollbacks.md)
 
 ### Full disks
 

@@ -5,7 +5,7 @@ use crate::{Chunks, Notice};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_store::{Presence, Span};
-use selvedge_types::{Cx, Duration, Hash, PinId, Pins, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, Hash, PeerId, PinId, Pins, Time, ViewVersion};
 use selvedge_view::{Sighting, View};
 
 /// How often the listed chunks are looked for here.
@@ -14,6 +14,8 @@ const LOOK: Duration = Duration::from_secs(1);
 const CHECKS: usize = 8;
 /// About how many names and pins one request to the view, or one write, has.
 const BATCH: usize = 2048;
+/// So many chunks are remembered as seen on another disk, until they have come.
+const MOST_SEEN: usize = 1 << 18;
 /// Bytes that sound disks have failed to read for this long are no good copy.
 const UNREADABLE_FOR: Duration = Duration::from_secs(10);
 
@@ -32,6 +34,11 @@ pub(crate) struct Losses {
     unreadable: BTreeMap<Hash, Time>,
     /// Those that were wanted here when they left the list. That they were once held is no news.
     pub accepted: BTreeSet<Hash>,
+    /// The wanted chunks whose bodies were durable on the disk from which their names were learned.
+    /// Each goes by its name's first word.
+    seen_held: BTreeSet<u64>,
+    /// Whether the view waits for this peer to erase an accepted loss.
+    must_erase: bool,
 }
 
 impl Losses {
@@ -39,15 +46,21 @@ impl Losses {
         self.look_at.unwrap_or(Time::NEVER)
     }
 
+    pub fn was_seen_held(&self, name: &Hash) -> bool {
+        self.seen_held.contains(&Span::at(name).first)
+    }
+
     /// Forgets what it knew of the chunk's earlier losses.
     pub fn forget(&mut self, name: &Hash) {
         self.unreadable.remove(name);
         self.accepted.remove(name);
+        self.seen_held.remove(&Span::at(name).first);
     }
 
     pub fn forget_all_in(&mut self, span: Span) {
         self.unreadable.retain(|name, _| !span.contains(name));
         self.accepted.retain(|name| !span.contains(name));
+        self.seen_held.extract_if(span.first..=span.last, |_| true).for_each(drop);
     }
 }
 
@@ -86,9 +99,38 @@ impl Shared {
         self.seat.as_ref().is_some_and(|(view, _)| view.may_have_lost(name))
     }
 
+    /// Whether any bad body of the chunk here is of a loss that has been accepted.
+    pub fn is_accepted(&self, name: &Hash) -> bool {
+        self.seat.as_ref().is_some_and(|(view, me)| view.has_accepted_loss(*me, name))
+    }
+
+    /// `peer` has the body. If nobody has it later, a disk has forgotten it, however well that is hidden.
+    pub fn on_seen_held(&mut self, name: Hash, peer: PeerId) {
+        let is_good = self.seat.as_ref().is_some_and(|(view, _)| {
+            !view.may_have_lost(&name) && !view.has_accepted_loss(peer, &name)
+        });
+        let is_lacking = matches!(self.store.lookup(&name), Presence::Absent | Presence::Wanted);
+        if is_good && is_lacking && self.losses.seen_held.len() < MOST_SEEN {
+            self.losses.seen_held.insert(Span::at(&name).first);
+        }
+    }
+
+    /// Stops trying the sectors of an accepted loss, and erases its records.
+    fn erase_loss(&mut self, name: Hash) {
+        if self.losses.unreadable.remove(&name).is_some() {
+            self.losses.accepted.insert(name);
+            self.store.abandon(name);
+        }
+        self.losses.seen_held.remove(&Span::at(&name).first);
+        self.store.erase(&name);
+    }
+
     /// Lists a chunk whose only copies stay unreadable. They are still tried, and may end that.
     pub fn on_unreadable(&mut self, cx: &mut Cx, name: Hash, epoch: ViewVersion) {
-        if cx.now >= *self.losses.unreadable.entry(name).or_insert(cx.now) + UNREADABLE_FOR {
+        let since = *self.losses.unreadable.entry(name).or_insert(cx.now);
+        if self.is_accepted(&name) {
+            self.erase_loss(name);
+        } else if cx.now >= since + UNREADABLE_FOR {
             cx.mark("mending-lists-unreadable");
             self.tell(name, epoch, false);
         }
@@ -102,11 +144,16 @@ impl Shared {
         losses.untold.retain(|_, sighting| view.needs_sighting(*me, sighting));
         // A pin that was to be added to an entry must not make another.
         losses.untold.retain(|name, _| {
-            view.lost_chunk(name).is_some() || matches!(store.pins(name), Ok(Some(_)))
+            view.lost_chunk(name).is_some()
+                || view.has_accepted_loss(*me, name)
+                || matches!(store.pins(name), Ok(Some(_)))
         });
         store.set_listed(listed_in(view));
         store.set_unnamed_losses(view.slots_with_unnamed_losses().len() > 0);
-        losses.look_at = (!store.listed().is_empty()).then_some(cx.now);
+        losses.must_erase = view.accepted_losses(*me).next().is_some();
+        losses.look_at = (!store.listed().is_empty() || losses.must_erase).then_some(cx.now);
+        let is_news = |name: &Hash| before.is_none_or(|it| !it.has_accepted_loss(*me, name));
+        view.accepted_losses(*me).filter(is_news).for_each(|name| store.erase(&name));
         // A restart would find the bad bytes of an accepted loss again. Until now they were kept, in
         // case only the reading had gone wrong.
         let Some(before) = before else { return };
@@ -115,19 +162,14 @@ impl Shared {
         if view.slots_with_unnamed_losses().len() < before.slots_with_unnamed_losses().len() {
             store.erase_all_dead(cx);
         }
-        for &name in unlisted {
-            if self.losses.unreadable.remove(&name).is_some() {
-                self.losses.accepted.insert(name);
-                self.store.abandon(name);
-            }
-            self.store.erase(&name);
-        }
+        unlisted.into_iter().for_each(|&name| self.erase_loss(name));
     }
 
     pub fn flush_losses(&mut self, cx: &mut Cx) {
         if self.losses.look_at.is_some_and(|at| cx.now >= at) {
             self.look_for_lost(cx);
-            self.losses.look_at = (!self.store.listed().is_empty()).then(|| cx.now + LOOK);
+            self.losses.look_at =
+                (!self.store.listed().is_empty() || self.losses.must_erase).then(|| cx.now + LOOK);
         }
         while self.losses.checking < CHECKS
             && let Some(name) = self.losses.unchecked.pop()
@@ -161,6 +203,17 @@ impl Shared {
                 && view.slot(name.slot(self.slots)).holders.contains(&me)
         });
         self.losses.unchecked = whole.map(|(name, _)| *name).collect();
+        let is_erased = self.losses.must_erase && !self.store.is_erasing();
+        for name in view.accepted_losses(me) {
+            match self.store.lookup(&name) {
+                Presence::Held => self.losses.unchecked.push(name),
+                Presence::Absent | Presence::TakenDown if is_erased => {
+                    let (pins, epoch) = (Pins::none(), view.slot(name.slot(self.slots)).epoch);
+                    self.losses.untold.insert(name, Sighting { name, pins, epoch, is_held: true });
+                }
+                _ => {}
+            }
+        }
         let bare = self.store.listed().iter().filter(|(name, pins)| {
             self.store.lookup(name) == Presence::Held && self.store.covers(name, pins) == Ok(false)
         });

@@ -258,7 +258,14 @@ impl Reconciler {
             Comparison::Stale | Comparison::Parts(_) => {
                 return self.finish(shared, range.learn, false);
             }
-            Comparison::Names(mut names) => {
+            Comparison::Names(mut names, lacking) => {
+                for (place, (name, pins)) in (0..).zip(&names) {
+                    let is_news =
+                        span.contains(name) && shared.store.covers(name, pins) != Ok(true);
+                    if is_news && lacking.binary_search(&place).is_err() {
+                        shared.on_seen_held(*name, learn.peer);
+                    }
+                }
                 names.retain(|(name, pins)| {
                     let is_skipped = match pins {
                         Pins::TakenDown => cx.bug("mending-skips-takedowns"),
@@ -296,7 +303,7 @@ fn check_loaded(Shared { store, .. }: &Shared, span: Span, comparison: &Comparis
         Comparison::Parts(_) => {
             span.split(Span::PARTS).try_for_each(|it| store.summary(it).map(drop))
         }
-        Comparison::Names(names) => {
+        Comparison::Names(names, _) => {
             let names = names.iter().filter(|(name, _)| span.contains(name));
             // It goes through them all, so that they are read together.
             let loading = names.filter(|(name, _)| store.known(name).is_err()).count();

@@ -443,7 +443,10 @@ fn mangled_messages_never_panic() {
         let parts = Comparison::Parts(vec![summary; rng.pick(&[0, 1, 16])]);
         let comparison = rng.pick(&[
             parts,
-            Comparison::Names([name, Hash([7; 32])].map(|it| (it, Pins::Permanent)).into()),
+            Comparison::Names(
+                [name, Hash([7; 32])].map(|it| (it, Pins::Permanent)).into(),
+                vec![9, 0],
+            ),
             Comparison::Level,
         ]);
         let message = rng.pick(&[

@@ -115,7 +115,10 @@ fn about_to_be_removed() -> World {
     }
     let member_request = MemberRequest::HandedOver { since: world.view(0).version() };
     world.with(4, |machine, cx| machine.request_edit(cx, member_request));
-    world.until(ms(1000), |world| world.view(0).has_handed_over(PeerId(4)));
+    assert!((0..10_000).any(|_| {
+        world.run(ms(1) / 10);
+        (0..5).all(|at| world.view(at).has_handed_over(PeerId(4)))
+    }));
     world
 }
 

@@ -51,6 +51,89 @@ fn disks_that_are_replaced_in_turn_hide_no_loss() {
     }
 }
 
+/// Both holders that acknowledged the chunk reboot with disks from before that.
+fn after_two_unseen_rollbacks(has_third_heard: bool) -> Fabric {
+    let (mut fabric, [first, second, behind]) = unstocked();
+    fabric.peers[behind] = None;
+    fabric.wait(20);
+    let earlier = fabric.disks.clone();
+    put(&mut fabric, PIN);
+    fabric.waits = |it| matches!(it.op, DiskOp::Read { len, .. } if len as usize == CHUNK.len());
+    if has_third_heard {
+        fabric.start(behind);
+        fabric.wait(5);
+    }
+    for node in [first, second] {
+        fabric.disks[node] = earlier[node].clone();
+        fabric.boot_records.as_mut().unwrap()[node].clear();
+        fabric.start(node);
+    }
+    if !has_third_heard {
+        fabric.start(behind);
+    }
+    fabric.waits = |_| false;
+    fabric.wait(20);
+    fabric
+}
+
+#[test]
+fn two_unseen_rollbacks_are_a_loss_if_the_third_holder_has_heard_of_the_chunk() {
+    assert_lost(&mut after_two_unseen_rollbacks(true));
+}
+
+/// No disk or process has anything left that the write changed.
+#[test]
+#[should_panic(expected = "it reads as absent")]
+fn known_issue_two_unseen_rollbacks_hide_a_chunk_that_nobody_else_has_heard_of() {
+    let read = read(&mut after_two_unseen_rollbacks(false));
+    assert_ne!(read, Ok(Done::Absent), "it reads as absent");
+}
+
+#[test]
+fn a_loss_stays_accepted_if_every_holder_stops_before_it_has_erased_it() {
+    for how in ["rot", "sector", "deleted"] {
+        let (mut fabric, holders) = stocked();
+        if how != "deleted" {
+            store_more(&mut fabric);
+        }
+        restart_in_order(&mut fabric);
+        store_more(&mut fabric);
+        for node in holders {
+            let (file, at) = find(&fabric, node).unwrap();
+            match how {
+                "rot" => rot(&mut fabric, node),
+                "sector" => fabric.disks[node].bad_sector = Some((file.into(), at + 100)),
+                _ => {
+                    fabric.disks[node].remove(&file);
+                    let news = DiskDone::vanished(vec![file.into()]);
+                    news.for_each(|it| drop(fabric.give(node, Input::Disk(it))));
+                }
+            }
+        }
+        for _ in 0..30 {
+            assert!(read(&mut fabric).is_err());
+            fabric.wait(1);
+        }
+        fabric.waits = |it| it.tag.area == selvedge_types::disk::Area::Chunks;
+        accept_all(&mut fabric, 0);
+        fabric.waits = |_| false;
+        (0..PEERS).for_each(|node| fabric.start(node));
+        for _ in 0..2 {
+            fabric.wait(20);
+            assert_eq!(read(&mut fabric), Ok(Done::Absent), "{how}");
+            assert_healthy(&mut fabric);
+            let view = peer(&fabric, 0).view().unwrap();
+            assert!(view.members().all(|it| view.accepted_losses(it.0).next().is_none()), "{how}");
+            restart_in_order(&mut fabric);
+        }
+        // The next loss is news again.
+        fabric.wait(20);
+        put(&mut fabric, PIN);
+        holders.into_iter().for_each(|node| rot(&mut fabric, node));
+        assert_lost(&mut fabric);
+    }
+}
+
 /// Spoils the list that comes before the chunk's body, and perhaps the body, or else cuts the file.
 fn damage(fabric: &mut Fabric, node: usize, how: &str) {
     let (file, at) = find(fabric, node).unwrap();

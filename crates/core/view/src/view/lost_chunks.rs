@@ -9,7 +9,7 @@ use super::{Body, View};
 use alloc::{collections::BTreeMap, sync::Arc, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::operation::Order;
-use selvedge_types::{Hash, PeerId, Pins, SlotId, ViewVersion};
+use selvedge_types::{Hash, Holders, PeerId, Pins, SlotId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// The most that views name. Of later ones they keep only the slot, which then denies no chunk.
@@ -26,7 +26,8 @@ pub struct Sighting {
     pub pins: Pins,
     /// The slot's epoch at the time. It says nothing of a later one.
     pub epoch: ViewVersion,
-    /// Whether the member has checked a copy of its own. Otherwise nobody has one.
+    /// Whether the member has checked a copy of its own, or has erased an accepted loss. Otherwise
+    /// nobody has a copy.
     pub is_held: bool,
 }
 
@@ -49,6 +50,10 @@ pub(super) struct LostChunks {
     pins: usize,
     /// The slots that have lost more, each since this view.
     unnamed: BTreeMap<SlotId, ViewVersion>,
+    /// The accepted losses, each with the holders that have yet to erase its records. Snapshots list
+    /// these apart, from rules 5 on.
+    #[serde(skip)]
+    pub accepted: BTreeMap<Hash, Holders>,
     #[serde(skip)]
     digest: OnceBox<Hash>,
 }
@@ -70,8 +75,10 @@ impl LostChunks {
 
     /// `None` while nothing is lost.
     pub fn digest(&self) -> Option<Hash> {
-        (!self.named.is_empty() || !self.unnamed.is_empty() || self.pins > 0)
-            .then(|| *self.digest.get_or_init(|| Hash::of(&encode(self, Vec::new())).into()))
+        let bytes =
+            || self.accepted.iter().fold(encode(self, Vec::new()), |bytes, it| encode(&it, bytes));
+        (self.named.len() + self.unnamed.len() + self.accepted.len() > 0 || self.pins > 0)
+            .then(|| *self.digest.get_or_init(|| Hash::of(&bytes()).into()))
     }
 
     /// Whether an order for `chunk`, or for all, has anything left of what view `seen` listed.
@@ -123,6 +130,16 @@ impl View {
         self.lost_chunk(name).is_some() || self.has_unnamed_losses(name.slot(self.slot_count()))
     }
 
+    /// The chunks whose loss was accepted, and of which `peer` may still have records.
+    pub fn accepted_losses(&self, peer: PeerId) -> impl Iterator<Item = Hash> {
+        self.body.lost_chunks.accepted.iter().filter(move |it| it.1.contains(&peer)).map(|it| *it.0)
+    }
+
+    /// Whether the chunk is one of them.
+    pub fn has_accepted_loss(&self, peer: PeerId, name: &Hash) -> bool {
+        self.body.lost_chunks.accepted.get(name).is_some_and(|it| it.contains(&peer))
+    }
+
     /// Those of `pins` that still keep the chunk.
     pub fn keeping(&self, name: &Hash, pins: &Pins) -> Pins {
         self.body.deletions.keeping(name, pins)
@@ -138,9 +155,10 @@ impl View {
     /// Whether the sighting by `peer` is of this epoch, and would change the list.
     pub fn needs_sighting(&self, peer: PeerId, sighting: &Sighting) -> bool {
         let config = self.slot(sighting.name.slot(self.slot_count()));
-        config.epoch == sighting.epoch
-            && (config.holders.contains(&peer) || !sighting.is_held && config.has_member(peer))
-            && self.body.is_news(peer, sighting)
+        sighting.is_held && self.has_accepted_loss(peer, &sighting.name)
+            || config.epoch == sighting.epoch
+                && (config.holders.contains(&peer) || !sighting.is_held && config.has_member(peer))
+                && self.body.is_news(peer, sighting)
     }
 }
 
@@ -171,6 +189,14 @@ impl Draft<'_> {
         require(self.body.header.rules >= 4, "the fabric's rules are too old for this edit")?;
         let (base, since, mut has_news) = (self.base, self.version(), false);
         for sighting @ Sighting { name, pins, is_held, .. } in sightings {
+            if *is_held && base.has_accepted_loss(peer, name) {
+                let accepted = &mut self.lost_chunks().accepted;
+                let mut left = accepted.remove(name).unwrap_or_default();
+                left.retain(|it| *it != peer);
+                accepted.extend((!left.is_empty()).then_some((*name, left)));
+                has_news = true;
+                continue;
+            }
             if !base.needs_sighting(peer, sighting) || !self.body.is_news(peer, sighting) {
                 continue;
             }
@@ -195,6 +221,7 @@ impl Draft<'_> {
                     (lost.pins, lost.held_by) = (pins, Vec::new());
                 }
                 None if has_room => {
+                    list.accepted.remove(name);
                     list.pins += pins.listed().len();
                     list.named.insert(*name, LostChunk { pins, since, held_by: Vec::new() });
                 }
@@ -215,9 +242,31 @@ impl Draft<'_> {
 
     /// Forgets `chunk`, or all, as far as view `seen` listed them.
     pub fn accept_loss(&mut self, chunk: Option<Hash>, seen: ViewVersion) {
-        let list = self.lost_chunks();
-        list.retain(|name, lost| lost.since > seen || chunk.is_some_and(|it| it != *name));
+        let (base, list) = (self.base, self.lost_chunks());
+        let mut accepted = core::mem::take(&mut list.accepted);
+        // Those that wait only for peers that are away make room.
+        if accepted.len() > MAX_LOST_CHUNKS {
+            accepted.retain(|_, holders| holders.iter().any(|&it| base.is_up(it)));
+        }
+        list.retain(|name, lost| {
+            let stays = lost.since > seen || chunk.is_some_and(|it| it != *name);
+            if !stays && base.rules() >= 5 && accepted.len() < 2 * MAX_LOST_CHUNKS {
+                accepted.insert(*name, base.slot(name.slot(base.slot_count())).holders);
+            }
+            stays
+        });
+        list.accepted = accepted;
         list.unnamed.retain(|_, since| *since > seen || chunk.is_some());
+    }
+
+    /// No accepted loss waits for `peer` any more.
+    pub fn forget_accepted_losses(&mut self, peer: PeerId) {
+        if !self.body.lost_chunks.accepted.is_empty() {
+            self.lost_chunks().accepted.retain(|_, holders| {
+                holders.retain(|it| *it != peer);
+                !holders.is_empty()
+            });
+        }
     }
 
     /// Forgets those that `order` has dropped or taken down.

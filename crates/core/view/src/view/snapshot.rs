@@ -1,5 +1,6 @@
 //! A whole view as bytes, and the digest that both ways of getting a view must agree on.
 
+use super::lost_chunks::LostChunks;
 use super::{Body, Declared, Deletions, Delta, Header, Members, Row, Rows, Versions, View};
 use crate::{Disk, MAX_SLOTS, Member, RULES, Ration, Uplink};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
@@ -53,7 +54,7 @@ type Cards = Vec<(PeerId, Arc<Card>)>;
 /// Follows those.
 type Debts = Vec<(PeerId, ViewVersion)>;
 
-/// Follows those. From rules 5 on, the partings follow it.
+/// Follows those. From rules 5 on, the partings and the accepted losses follow it.
 type Uplinks = Vec<(PeerId, Uplink)>;
 
 impl View {
@@ -95,7 +96,7 @@ impl View {
                 bytes = encode(&uplinks.collect::<Uplinks>(), bytes);
             }
             if header.rules >= 5 {
-                bytes = encode(&self.body.partings, bytes);
+                bytes = encode(&(&self.body.partings, &self.body.lost_chunks.accepted), bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -146,14 +147,15 @@ impl View {
                 members.get_mut(peer.0).ration = ration;
             }
         }
-        let (lost_chunks, rest) = take_addition(rest, &header).map_err(damaged)?;
+        let (mut lost_chunks, rest) =
+            take_addition::<LostChunks>(rest, &header).map_err(damaged)?;
         let (listed, rest) = take_addition::<Listed>(rest, &header).map_err(damaged)?;
         let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
         let (uplinks, rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
         let mut partings = Arc::default();
         if header.rules >= 5 {
-            partings = take_addition(rest, &header).map_err(damaged)?.0;
+            (partings, lost_chunks.accepted) = take_addition(rest, &header).map_err(damaged)?.0;
         }
         for (peer, uplink) in uplinks {
             if members.get(peer.0).is_none() {
@@ -187,7 +189,7 @@ impl View {
         let body = Body {
             lone_starts,
             deletions: deletions.into(),
-            lost_chunks,
+            lost_chunks: lost_chunks.into(),
             partings,
             ..body.map_err(DecodeError::Damaged)?
         };
