@@ -42,6 +42,8 @@ pub enum Happened {
     Fatal(String),
     /// The frames received since the last such record. Written about once a second.
     Frames(u64),
+    /// The peer does not serve yet, and its view lists only the peer of this name.
+    SolePeer(String),
 }
 
 impl Happened {

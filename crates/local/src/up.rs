@@ -4,6 +4,7 @@ use crate::Interrupt;
 use crate::fabric::{Fleet, Folder, News};
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use selvedge_live::{Happened, Record};
 use selvedge_scenario::{Capacity, Fabric, Scenario, peer_name, site_name};
 use selvedge_types::net::Access;
 use selvedge_types::{Duration, SmolStr};
@@ -81,15 +82,22 @@ pub fn up(options: &UpOptions) -> Result<()> {
     remove(&manifest)?;
     let mut fleet = Fleet::new(folder, peers, None)?;
     fleet.start_founders()?;
-    let pids: Vec<_> = (0..peers).map(|peer| fleet.pid(peer)).collect();
 
     let (mut serves, mut reminded) = (false, Instant::now());
     let mut progress = (None, Instant::now());
     while !interrupt.take() {
         std::thread::sleep(fleet.poll_interval());
         for peer in 0..peers {
-            if let Some(News::Exited(_, how)) = fleet.poll(peer)?.pop() {
-                eprintln!("{} ended: {how}", peer_name(peer));
+            for news in fleet.poll(peer)? {
+                match news {
+                    News::Exited(_, how) => eprintln!("{} ended: {how}", peer_name(peer)),
+                    News::Record(Record { what: Happened::SolePeer(name), .. })
+                        if name == peer_name(peer) && fleet.folder.let_act_alone(peer)? =>
+                    {
+                        fleet.restart(peer)?
+                    }
+                    News::Record(_) => {}
+                }
             }
         }
         if serves {
@@ -106,6 +114,7 @@ pub fn up(options: &UpOptions) -> Result<()> {
             reminded = Instant::now();
         }
         if serves {
+            let pids: Vec<_> = (0..peers).map(|peer| fleet.pid(peer)).collect();
             write_manifest(&manifest, &fleet.folder, &pids)
                 .with_context(|| format!("can't write {}", manifest.display()))?;
             let (seconds, http) = (began.elapsed().as_secs_f64(), fleet.folder.ports.http(0));

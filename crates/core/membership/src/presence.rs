@@ -85,8 +85,8 @@ impl Presence {
         is_waiting.then(|| match first_joiner {
             Some(name) => format!("{cause}. Otherwise start {name}, which is to join first"),
             None => format!(
-                "{cause}. If it truly has one peer, run `issue --alone` for this host, copy the \
-                 credentials here and start the peer again"
+                "{cause}. If it truly has one peer, run `issue --alone` for this host, with `--peers` \
+                 one above this peer's number, copy the credentials here and start the peer again"
             ),
         })
     }

@@ -62,7 +62,12 @@ impl Logbook {
     }
 
     /// Says in what state a view left the members that it changed.
-    pub fn describe(&self, view: &View) {
+    pub fn describe(&mut self, view: &View) {
+        if let (1, false, Some((_, sole))) =
+            (view.roster_len(), self.was_ready, view.members().next())
+        {
+            self.record(Happened::SolePeer(sole.name.to_string()));
+        }
         let mut changed = BTreeMap::<_, usize>::new();
         let peers = view.changed_members().unwrap_or_default();
         for member in peers.iter().filter_map(|&peer| view.member(peer)) {

@@ -107,6 +107,13 @@ impl Fleet {
         Ok(())
     }
 
+    /// Kills a peer's process, and starts another.
+    pub fn restart(&mut self, peer: usize) -> Result<()> {
+        self.signal(peer, Signal::KILL);
+        self.peers[peer].process.take().map(|mut it| it.child.wait()).transpose()?;
+        self.start(peer)
+    }
+
     /// Does nothing to a peer that is not running.
     pub fn signal(&mut self, peer: usize, signal: Signal) {
         let Some(process) = &mut self.peers[peer].process else { return };

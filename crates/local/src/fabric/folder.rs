@@ -84,7 +84,7 @@ impl Folder {
                 let reclaim = || Ports::reclaim(&layout.port_blocks, layout.fabric.peers);
                 let cause = "can't have its ports back; is one of its peers still running?";
                 let ports = once_released(reclaim).context(cause)?;
-                renew(&content, layout.fabric.peers)?;
+                renew(&content, &Authority::load_from(&content)?, layout.fabric.peers)?;
                 (scenario, ports)
             } else {
                 let scenario = plan(None)?;
@@ -136,6 +136,18 @@ impl Folder {
         Ok(())
     }
 
+    /// Lets `peer` act alone, whose view lists no other, if only an earlier release's credentials
+    /// keep it from that. Says whether it has new ones.
+    pub fn let_act_alone(&mut self, peer: usize) -> Result<bool> {
+        let is_due = self.authority.sole_peer().is_none() && !self.authority.has_grown();
+        if is_due {
+            self.authority.let_act_alone(&peer_name(peer));
+            self.authority.save_in(&self.content)?;
+            renew(&self.content, &self.authority, self.fabric.peers)?;
+        }
+        Ok(is_due)
+    }
+
     /// The peer's data folder.
     pub fn data(&self, peer: usize) -> PathBuf {
         self.of_peer(peer, "data")
@@ -180,13 +192,7 @@ fn read_layout(path: &Path) -> Result<Layout> {
 }
 
 /// Issues new credentials where a rotation or a growth has outdated a founder's.
-fn renew(content: &Path, founders: usize) -> Result<()> {
-    let mut authority = Authority::load_from(content)?;
-    // An earlier release's credentials don't say that a peer may act alone.
-    if founders == 1 && authority.sole_peer().is_none() && !authority.has_grown() {
-        authority.let_act_alone(&peer_name(0));
-        authority.save_in(content)?;
-    }
+fn renew(content: &Path, authority: &Authority, founders: usize) -> Result<()> {
     for name in (0..founders).map(peer_name) {
         let file = content.join(name.as_str()).join("credentials.toml");
         let due = authority.issue(&name)?;
@@ -265,6 +271,7 @@ mod tests {
         authority.grow("b-0").unwrap();
         for _ in 0..2 {
             authority.save_in(&content).unwrap();
+            assert!(!open().let_act_alone(0).unwrap());
             assert_eq!(open().authority.sole_peer(), None);
             let _ = authority.finish_rotation();
         }

@@ -15,6 +15,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitCode, Stdio};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// The peer's options that name a port.
+const PORT_FLAGS: [&str; 4] = ["--listen", "--advertise", "--http", "--s3"];
+
 /// Run every peer that has credentials in a host's folder, one process each.
 ///
 /// It stays in the foreground and writes DIR/host.json. SIGTERM or SIGINT stops its peers in
@@ -36,6 +39,9 @@ pub struct Args {
     /// Where peer 0 serves HTTP.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8000")]
     http: String,
+    /// Where peer 0 serves datasets over S3.
+    #[arg(long, env = "SELVEDGE_PEER_S3", value_name = "HOST:PORT")]
+    s3: Option<String>,
     /// The address that a peer of the fabric advertises. Give several.
     #[arg(long = "seed", required = true, value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Vec<String>,
@@ -91,6 +97,7 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut read_faults = signal(SignalKind::user_defined1())?;
+    let mut leave = signal(SignalKind::user_defined2())?;
     let mut reload = signal(SignalKind::hangup())?;
     let mut child_ended = signal(SignalKind::child())?;
     let lock = std::fs::File::open(&args.dir)
@@ -102,6 +109,7 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
             _ = terminate.recv() => peers.signal(Signal::TERM),
             _ = interrupt.recv() => peers.signal(Signal::TERM),
             _ = read_faults.recv() => peers.signal(Signal::USR1),
+            _ = leave.recv() => warn("SIGUSR2 retires one peer, so send it to that peer".into()),
             _ = reload.recv() => peers.signal(Signal::HUP),
             _ = child_ended.recv() => well &= peers.reap(),
         }
@@ -139,6 +147,11 @@ fn start(args: &Args) -> Result<Peers> {
     let mut names = bundle.peers()?;
     names.retain(|(_, name)| is_own_file(&bundle, name));
     ensure!(!names.is_empty(), "{} has no credentials", args.dir.display());
+    let has_port = |word: &&str| PORT_FLAGS.iter().any(|it| word.split('=').next() == Some(it));
+    if let Some(flag) = args.more.iter().filter_map(|word| word.to_str()).find(has_port) {
+        ensure!(names.len() == 1, "give {flag} before `--`, so that each peer gets its own port");
+    }
+    let s3 = args.s3.as_deref().map(resolve).transpose()?;
     let (mut peers, mut listing) = (Peers::default(), Vec::new());
     let sharing = format!("--one-of={}", names.len());
     for (number, name) in names {
@@ -155,6 +168,7 @@ fn start(args: &Args) -> Result<Peers> {
         };
         command.args(["--listen", &named(listen)?, "--advertise", &named(&args.advertise)?]);
         command.args(["--http", &address(http)?, &sharing]);
+        command.args(s3.map(address).transpose()?.map(|own| format!("--s3={own}")));
         command.args(args.size.map(|size| format!("--size={size}")));
         if let Some(records) = &args.records {
             std::fs::create_dir_all(records)?;

@@ -20,18 +20,19 @@ pub struct Args {
     /// How many peers the host runs.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     peers: u16,
-    /// Declares that NAME-0 is the fabric's only peer, and lets it act alone. Give it only if the
-    /// fabric has no other peer, up or down.
+    /// Declares that the last of them is the fabric's only peer, and lets it act alone. Give it only
+    /// if the fabric has no other peer, up or down.
     // Lets a fabric of one from an earlier release start. Off, since an old copy of a folder would
     // act as a fabric of its own. Turn it on for that upgrade. See journal/copy-from-a-fabric-of-one.md.
-    #[arg(long, conflicts_with = "peers")]
+    #[arg(long)]
     alone: bool,
 }
 
 pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
     let mut authority = Authority::load_from(&args.dir)?;
     let bundle = Bundle::of_host(&args.dir, &args.host);
-    let names = Vec::from_iter((0..args.peers).map(|it| Bundle::peer_name(&args.host, it)));
+    let first = if args.alone { args.peers - 1 } else { 0 };
+    let names = Vec::from_iter((first..args.peers).map(|it| Bundle::peer_name(&args.host, it)));
     if args.alone {
         authority.let_act_alone(&names[0]);
     }

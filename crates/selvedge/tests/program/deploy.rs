@@ -3,7 +3,7 @@
 use crate::support;
 use crate::support::{assert_refused, eventually};
 use rustix::process::{Pid, Signal, kill_process};
-use selvedge_live::{ClientCredentials, Happened, read_records};
+use selvedge_live::{ClientCredentials, Credentials, Happened, read_records};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
@@ -153,6 +153,54 @@ fn a_fabric_of_one_from_an_earlier_release_starts_once_its_credentials_say_so() 
     let _peer = Host(selvedge(dir, &line).spawn().unwrap());
     let call = format!("call list/0 read --client f/read.toml --seed {a}");
     eventually("a read", || selvedge(dir, &call).status().unwrap().success());
+}
+
+#[test]
+fn any_peer_that_an_earlier_release_has_left_alone_can_be_given_the_right() {
+    let folder = tempfile::tempdir().unwrap();
+    succeed(folder.path(), "init --dir f --slots 4 --host a,s,127.0.0.1:1,3");
+    succeed(folder.path(), "issue --dir f --host a --peers 2 --alone");
+    let file = |number| folder.path().join(format!("f/hosts/a/credentials/a-{number}.toml"));
+    let rights = [0, 1, 2].map(|it| Credentials::load(file(it)).unwrap().may_act_alone);
+    assert_eq!(rights, [false, true, false]);
+}
+
+#[test]
+fn up_serves_a_fabric_that_an_earlier_release_has_shrunk_to_one_peer() {
+    let mut fabric = support::Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "1"]);
+    fabric.json(&["call", "list/0", "append", r#"{"value":1}"#]);
+    fabric.end();
+    // Such a fabric has more founders, which exit, and nobody has the right to act alone.
+    let content = fabric.path("fabric/fabric");
+    let edit = |file: &str, change: fn(&mut toml::Table)| {
+        let mut table = std::fs::read_to_string(content.join(file)).unwrap().parse().unwrap();
+        change(&mut table);
+        std::fs::write(content.join(file), table.to_string()).unwrap();
+    };
+    edit("authority.toml", |it| drop(it.remove("sole").unwrap()));
+    edit("layout.toml", |it| it["fabric"]["peers"] = 2.into());
+    std::fs::create_dir_all(content.join("peer-1/data/VACATED")).unwrap();
+    fabric.start(&[], &[]);
+    assert_eq!(fabric.json(&["call", "list/0", "read"])["result"]["length"], 1);
+}
+
+#[test]
+fn each_peer_of_a_host_gets_its_own_port_for_s3() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, ip) = (folder.path(), "127.77.0.46");
+    // Other runs of this test may use that address too.
+    let port = 1024 + std::process::id() % 5000 * 6;
+    let [first, http, s3, second_s3] = [0, 2, 4, 5].map(|it| format!("{ip}:{}", port + it));
+    succeed(dir, &format!("init --dir f --slots 4 --host a,s,{first},2"));
+    let line =
+        format!("host --dir f/hosts/a --site s --advertise {first} --seed {first} --http {http}");
+    let mut host = Host(selvedge(dir, &format!("{line} --s3 {s3} -- --log warn")).spawn().unwrap());
+    for address in [&s3, &second_s3] {
+        eventually("S3", || support::get(address, "/", "").is_some());
+    }
+    kill_process(Pid::from_child(&host.0), Signal::USR2).unwrap();
+    assert!(host.stop());
+    assert_refused(&mut selvedge(dir, &format!("{line} -- --s3 {s3}")), "before `--`");
 }
 
 #[test]
