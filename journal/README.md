@@ -218,6 +218,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [An accepted loss came back](an-accepted-loss-came-back.md)
 - [An order was met by a past view](an-order-met-by-a-past-view.md)
 - [Orders that outlived their callers](orders-that-outlived-their-callers.md)
+- [Frozen peers carried out orders that had been given up](frozen-peers-carried-old-orders.md)
+- [A sleep ended a declared loss](a-sleep-ended-a-declared-loss.md)
 - [Requests that their senders gave up](requests-that-their-senders-gave-up.md)
 - [Changes that were given up became young again](given-up-changes-were-made-young.md)
 - [A publication's key gave wrong answers](publication-keys-gave-wrong-answers.md)

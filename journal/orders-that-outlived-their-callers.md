@@ -25,7 +25,7 @@ A majority has heard it before the deadline, and any majority that confirms a vi
 
 **Cost.** Three more round trips and one more sync for each order of a person. An order that can't be proposed in 10 s now never acts, where it once acted after its timeout. A step of a peer's wall clock ends the orders that it holds, and their callers ask again.
 
-**What is left.** A machine that is frozen with all its clocks takes an order that it holds for a young one. `declare-lost` keeps its 70 s, since stuck views may need several.
+**What is left.** A machine that is [frozen with all its clocks](frozen-peers-carried-old-orders.md) takes an order that it holds for a young one. `declare-lost` keeps its 70 s, since stuck views may need several.
 
 **Tests.** `crates/core/peer/tests/wire/late_orders.rs` holds each frame of each link in turn, and cuts the proposer off after each of its calls. The planted bugs `order-dated-on-arrival` and `order-skips-promises` bring each cause back.
 On live peers, the outside check's `abandoned-order` shows it.

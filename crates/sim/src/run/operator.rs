@@ -64,7 +64,7 @@ impl Runner<'_> {
         }
     }
 
-    /// No view carries a `declare-lost` if a holder restarts, or the proposer sleeps, while it waits.
+    /// No view carries a `declare-lost` if a holder restarts, or its carrier goes down, while it waits.
     /// Nor does one if the dead peer is only then listed as down. The command then fails, so the
     /// operator gives it again.
     pub(super) fn repeat_refused_orders(&mut self) {

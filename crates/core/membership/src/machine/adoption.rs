@@ -90,6 +90,10 @@ impl Membership {
         let was_stuck = self.missing_voters(cx.now).next().is_some();
         self.pending.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view, was_stuck);
         let me = self.me();
+        if view.shows_absence(me, self.version()) {
+            self.waking.on_absence(cx.now);
+            self.pending.forget_orders();
+        }
         cx.sender = Sender { peer: me, view: view.version(), history: self.history(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
         (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));

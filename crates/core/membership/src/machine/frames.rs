@@ -194,7 +194,10 @@ impl Membership {
                 Began::from(if dated.request.is_restart() { next_start() } else { cx.now });
             if dated.request.is_order() {
                 let is_loss = dated.request.declared_loss().is_some();
+                let may_be_older =
+                    [carrier, dated.taker()].iter().any(|&it| view.shows_absence(it, dated.view));
                 match datings.next().map(|dating| (dating.on(stamp), dating)) {
+                    Some((Some(_), _)) if may_be_older => continue,
                     Some((Some(at), Dating { ids, deadline, .. })) => {
                         began = Began { at, ids, deadline }
                     }

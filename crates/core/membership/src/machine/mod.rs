@@ -232,8 +232,10 @@ impl Membership {
     /// Voids the proof of majority contact if the machine has slept, and says for how long. Call it
     /// before each input.
     pub fn check_clocks(&mut self, cx: &mut Cx) -> Option<Duration> {
-        if self.waking.on_input(cx.now, cx.wall_ms) {
-            self.pending.forget_orders(cx.now);
+        if let Some((slept, view)) =
+            self.waking.on_input(cx.now, cx.wall_ms).zip(self.view.as_ref())
+        {
+            self.pending.age_orders(cx.now, view, slept);
         }
         if self.is_halted { None } else { self.detector.check_clocks(cx) }
     }

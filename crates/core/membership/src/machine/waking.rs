@@ -6,6 +6,8 @@ use selvedge_types::{Duration, Time};
 const PAUSE: Duration = Duration::from_millis(500);
 /// What queued up during a pause has been read this long after it.
 const BACKLOG: Duration = Duration::from_millis(250);
+/// Longer than any order lives.
+const UNKNOWN_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct Waking {
@@ -25,8 +27,14 @@ impl Waking {
         self.due = Some(due);
     }
 
-    /// Returns whether the machine may have slept while its monotonic clock stood still.
-    pub fn on_input(&mut self, now: Time, wall_ms: u64) -> bool {
+    /// The others have missed this process, so all its clocks may have stood still for any time.
+    pub fn on_absence(&mut self, now: Time) {
+        (self.pause, self.until) = (UNKNOWN_PAUSE, now + BACKLOG);
+        self.sleeps += 1;
+    }
+
+    /// Returns how long the machine may have slept while its monotonic clock stood still.
+    pub fn on_input(&mut self, now: Time, wall_ms: u64) -> Option<Duration> {
         let (then, wall_then) = self.clocks.replace((now, wall_ms)).unwrap_or((now, wall_ms));
         let by_wall = Duration::from_millis(wall_ms.saturating_sub(wall_then));
         let has_slept = by_wall >= now - then + PAUSE;
@@ -35,7 +43,7 @@ impl Waking {
             self.until = now + BACKLOG;
         }
         self.sleeps += u64::from(has_slept);
-        has_slept
+        has_slept.then(|| by_wall - (now - then))
     }
 
     pub fn recent_pause(&self, now: Time) -> Option<Duration> {

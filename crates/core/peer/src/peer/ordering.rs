@@ -32,7 +32,9 @@ impl PeerState {
     fn date_in(&self, cx: &Cx, arrival: &Arrival) -> Option<Began> {
         let on_arrival = Began::from(self.arrived(arrival));
         let dating = dating::decode::<Dating>(&arrival.frame.body)?;
-        match dating.on(self.membership.stamp(cx.now)) {
+        let caller = arrival.frame.open().ok()?.sender;
+        let may_be_older = self.membership.view()?.shows_absence(caller.peer, caller.view);
+        match dating.on(self.membership.stamp(cx.now)).filter(|_| !may_be_older) {
             Some(at) => Some(Began { at, deadline: dating.deadline, ..on_arrival }),
             None => cx.bug("order-dated-on-arrival").then_some(on_arrival),
         }

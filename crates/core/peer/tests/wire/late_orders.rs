@@ -238,26 +238,110 @@ fn an_order_is_not_met_by_a_view_that_was_past_when_it_came() {
     assert!(!(1..4).all(|rank| is_carried_out(Some("order-meets-past-view"), rank)));
 }
 
+/// Freezes the peers of `ranks` once `frames` have arrived since `caller` began `operation`, for longer
+/// than anybody waits, and then does what `meanwhile` does.
+fn freeze_midway<T>(
+    fabric: &mut Fabric,
+    (caller, ranks): (Option<usize>, &[usize]),
+    frames: usize,
+    operation: Operation,
+    meanwhile: impl FnOnce(&mut Fabric) -> T,
+) -> T {
+    let view = newest(fabric);
+    let node = |rank: usize| view.succession()[rank].0 as usize;
+    let (frozen, sent) = (Vec::from_iter(ranks.iter().copied().map(node)), Cell::new(0));
+    let nodes = frozen.clone();
+    let held = hold(fabric, move |packet| {
+        let is_theirs = nodes.contains(&packet.from) || nodes.contains(&packet.to);
+        is_theirs && sent.replace(sent.get() + 1) >= frames
+    });
+    begin(fabric, caller.map_or(CLIENT, node), operation);
+    while held.borrow().is_empty() {
+        fabric.step(&mut |_, _| {});
+    }
+    let mut found = None;
+    fabric.freeze_while(&frozen, |fabric| {
+        fabric.wait(30);
+        found = Some(meanwhile(fabric));
+    });
+    release(fabric, &held);
+    found.unwrap()
+}
+
+/// The rank of the caller, unless it is a client, and those of the frozen.
+const FREEZES: [(Option<usize>, &[usize]); 8] = [
+    (Some(3), &[3]),
+    (Some(2), &[2]),
+    (Some(1), &[1]),
+    (Some(0), &[0]),
+    (None, &[0]),
+    (None, &[1]),
+    (None, &[2]),
+    (None, &[3]),
+];
+
 #[test]
-#[should_panic(expected = "the frozen peer's order has acted")]
-fn known_issue_a_peer_that_was_frozen_with_its_clocks_takes_an_old_order_for_a_young_one() {
-    let (mut fabric, order) = with_a_drop_to_give(None);
-    let frozen = newest(&fabric).succession()[3].0 as usize;
-    let held = hold(&mut fabric, move |packet| packet.from == frozen);
-    begin(&mut fabric, frozen, Operation::Order(order.clone()));
-    fabric.freeze(&[frozen], 60);
-    release(&mut fabric, &held);
-    assert_eq!(newest(&fabric).has_order(&order), Ok(false), "the frozen peer's order has acted");
+fn an_order_ends_with_its_caller_though_a_peer_that_holds_it_is_frozen_with_its_clocks() {
+    for (freeze, frames) in FREEZES.into_iter().flat_map(|it| (0..24).map(move |n| (it, n))) {
+        let (mut fabric, order) = with_a_drop_to_give(None);
+        let has_acted = |fabric: &mut Fabric| newest(fabric).has_order(&order) == Ok(true);
+        let operation = Operation::Order(order.clone());
+        let had_acted = freeze_midway(&mut fabric, freeze, frames, operation, has_acted);
+        assert_eq!(has_acted(&mut fabric), had_acted, "{freeze:?} after {frames} frames");
+    }
 }
 
 #[test]
-#[should_panic(expected = "give the order again")]
-fn known_issue_a_sleep_ends_a_declared_loss_although_nothing_else_has_happened() {
+fn so_does_the_deletion_of_a_role_at_a_frozen_peer() {
+    let call = |method, args| {
+        let invocation = Invocation { role: "list/x".parse().unwrap(), ..list(method, args) };
+        Operation::Call { invocation, key: None }
+    };
+    let append = |fabric: &mut Fabric| {
+        let op = begin(fabric, CLIENT, call("append", r#"{"value":1}"#));
+        finish(fabric, op).and_then(Done::into_reply).unwrap().1.unwrap()
+    };
+    for (freeze, frames) in FREEZES.into_iter().flat_map(|it| (0..4).map(move |n| (it, n))) {
+        let mut fabric = running(None);
+        fabric.wait(30);
+        let first = freeze_midway(&mut fabric, freeze, frames, call("$delete", ""), append);
+        assert_ne!(append(&mut fabric), first, "{freeze:?} after {frames} frames");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the frozen majority's order has acted")]
+fn known_issue_a_majority_that_was_frozen_with_its_clocks_takes_an_old_order_for_a_young_one() {
+    let (mut fabric, order) = with_a_drop_to_give(None);
+    freeze_midway(&mut fabric, (Some(3), &[1, 2, 3]), 0, Operation::Order(order.clone()), |_| {});
+    assert_eq!(
+        newest(&fabric).has_order(&order),
+        Ok(false),
+        "the frozen majority's order has acted"
+    );
+}
+
+#[test]
+fn a_stamp_from_before_a_freeze_dates_nothing_after_it() {
     let mut fabric = running(None);
-    let held = hold(&mut fabric, |packet| membership_message(packet).is_some());
-    let op = fabric.submit(Operation::Order(Order::DeclareLost("p3".into())));
-    fabric.wait(1);
-    fabric.first_wall_ms += 1000;
-    release(&mut fabric, &held);
-    finish(&mut fabric, op).unwrap();
+    let clock = |fabric: &Fabric| fabric.peers[3].as_ref().unwrap().stamp(fabric.now().time).clock;
+    let before = clock(&fabric);
+    fabric.freeze(&[3], 30);
+    fabric.wait(5);
+    assert_ne!(clock(&fabric), before);
+}
+
+#[test]
+fn a_sleep_adds_to_the_age_of_an_order_and_does_not_end_it() {
+    let orders = [Order::DeclareLost("p3".into()), Order::Drain("p3".into())];
+    for (order, seconds) in orders.iter().flat_map(|it| [(it, 1), (it, 100)]) {
+        let mut fabric = running(None);
+        let held = hold(&mut fabric, |packet| membership_message(packet).is_some());
+        let op = fabric.submit(Operation::Order(order.clone()));
+        fabric.wait(1);
+        fabric.first_wall_ms += seconds * 1000;
+        release(&mut fabric, &held);
+        assert_eq!(finish(&mut fabric, op).is_ok(), seconds == 1, "{order:?}");
+        assert_eq!(newest(&fabric).has_order(order), Ok(seconds == 1), "{order:?}");
+    }
 }

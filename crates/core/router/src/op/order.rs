@@ -22,6 +22,8 @@ pub(crate) struct Given {
     /// Only a declared loss has one.
     id: Option<OrderId>,
     submitted: Now,
+    /// The caller's view then.
+    seen: ViewVersion,
     /// How old it was by then.
     waited: Duration,
     /// Its date and its deadline, on the clock of each peer that has sent a stamp.
@@ -31,24 +33,30 @@ pub(crate) struct Given {
 impl Given {
     pub fn new(cx: &Cx, id: Option<OrderId>, waited: Duration) -> Given {
         let submitted = Now { time: cx.now, wall_ms: cx.wall_ms };
-        Given { id, submitted, waited, dates: BTreeMap::new() }
+        Given { id, submitted, seen: cx.sender.view, waited, dates: BTreeMap::new() }
     }
 
-    /// Gives it up if its time has passed before its operation's.
+    /// Gives it up if its time may have passed before its operation's.
     pub(super) fn end_if_late(&self, run: &mut Run) -> Option<Outcome> {
         let deadline = self.submitted.time + run.tuning.budget.saturating_sub(self.waited);
-        if self.id.is_none() && !self.waited.is_zero() && run.reached(deadline) {
-            let cause = "the order's time was up before it was confirmed".into();
-            return Some(Err(match run.contacts.nothing_can_have_run() {
-                true => Failure::Refused { cause, retry_after: Duration::ZERO },
-                false => Failure::Unknown(cause),
-            }));
-        }
-        None
+        let cause = if self.id.is_none() && !self.waited.is_zero() && run.reached(deadline) {
+            "the order's time was up before it was confirmed"
+        } else if run.view.shows_absence(run.cx.sender.peer, self.seen) {
+            "this peer was marked down, and can't tell how old the order is"
+        } else {
+            return None;
+        };
+        Some(Err(match run.contacts.nothing_can_have_run() {
+            true => Failure::Refused { cause: cause.into(), retry_after: Duration::ZERO },
+            false => Failure::Unknown(cause.into()),
+        }))
     }
 
     pub(super) fn drive(&self, order: &Order, run: &mut Run) -> Option<Outcome> {
-        if let Some(outcome) = self.end_if_late(run) {
+        // A role never gives up.
+        if order.fence().is_none()
+            && let Some(outcome) = self.end_if_late(run)
+        {
             return Some(outcome);
         }
         let draw = if self.id.is_some() { run.id } else { run.id / SHARING };

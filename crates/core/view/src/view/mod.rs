@@ -200,6 +200,13 @@ impl View {
         self.body.is_up(peer)
     }
 
+    /// Whether the listed process of `peer` has gone down or come back after view `seen`. Nothing else
+    /// shows a freeze of all its clocks, so the ages that it had given orders by then are void.
+    pub fn shows_absence(&self, peer: Option<PeerId>, seen: ViewVersion) -> bool {
+        let member = peer.and_then(|peer| self.member(peer));
+        member.is_some_and(|it| it.since > seen.max(it.admitted) && it.stop_token.is_none())
+    }
+
     /// Where to send to `peer`.
     #[inline]
     pub fn endpoint(&self, peer: PeerId) -> Option<Endpoint> {
