@@ -28,7 +28,7 @@ A peer of an earlier history exits, and names the cause. [The rules](../crates/c
 A refusal for a taken address needs a majority. The newest view that a peer has heard of no longer counts frames from before it knew its own history.
 
 **What stays.** A stray folder records its start before it can hear anybody, and until it hears, it acts like any peer behind a cut. `status` shows it only as down, and the logs have the cause.
-A host without an archive may take its first view from a stray, and must then be emptied again. A late marked host joins only while the others have a majority without it.
+A late marked host joins only while the others have a majority without it.
 Restores by earlier releases have no name. `restore` does not check that the folders are of one moment. Native clients are not checked.
 
 **Tests.** `crates/core/peer/tests/wire/strays.rs`, and `a_missed_host_is_refused_and_ends_no_peer_that_it_saw_removed` on live peers. The simulator has no restores.

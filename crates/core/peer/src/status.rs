@@ -250,6 +250,11 @@ impl Peer {
             || self.view().is_some_and(|view| view.was_removed(&self.state.identity.name))
     }
 
+    /// Whether a new process must follow this one's fatal end at once.
+    pub fn starts_over(&self) -> bool {
+        self.state.membership.starts_over()
+    }
+
     /// Whether it is to be removed and holds nothing more, so that it should begin no transfer.
     pub fn is_parting(&self) -> bool {
         self.state.membership.is_parting()

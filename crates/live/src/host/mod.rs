@@ -302,3 +302,8 @@ impl Host {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Removed(String);
+
+/// The error with which a peer ends if a new process is to follow at once.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct StartsOver(String);

@@ -1,7 +1,7 @@
 //! One round of the event loop: read every socket, take a turn of inputs, flush once, write once.
 
 use super::resources::Resources;
-use super::{Host, PeerHandle, Removed};
+use super::{Host, PeerHandle, Removed, StartsOver};
 use crate::Replaced;
 use anyhow::{Result, anyhow};
 use selvedge_links::{Arrival, Command, Mailbox, Next};
@@ -230,6 +230,11 @@ impl EventLoop {
                 }
                 Event::Fatal(cause) if peer.was_removed() => {
                     self.ending = Some(Err(Removed(cause.clone()).into()));
+                }
+                Event::Fatal(cause)
+                    if peer.starts_over() || cause == selvedge_peer::SHELVES_ARE_DAMAGED =>
+                {
+                    self.ending = Some(Err(StartsOver(cause.clone()).into()));
                 }
                 Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
                 Event::ViewAdopted { version, .. } => {

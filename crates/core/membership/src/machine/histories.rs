@@ -5,8 +5,9 @@
 //! tell it from the skip of an earlier restore. It must have taken part, or hear it from a majority's member.
 
 use super::Membership;
+use crate::presence::Ending;
 use crate::wire::MembershipMessage as Message;
-use alloc::format;
+use alloc::{format, string::String};
 use selvedge_types::net::{Endpoint, Envelope, Protocol, SocketAddr, WireError};
 use selvedge_types::{Bytes, Cx, Duration, History, RateLimit, Time};
 use selvedge_view::View;
@@ -18,6 +19,8 @@ const TELL_BURST: Duration = Duration::from_secs(1);
 /// A peer gives way to a later history after so long without a majority. A rehearsal within reach must
 /// not end a fabric that serves.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// An empty folder stays with the history that it first met for so long, unless that admits its peer.
+const TRIAL: Duration = Duration::from_secs(8);
 /// A view that was refused is fetched again after so long, since its peers may have a majority by then.
 const REFUSAL: Duration = Duration::from_secs(2);
 
@@ -28,6 +31,8 @@ pub(super) struct Strangers {
     refused: Option<(History, Time)>,
     /// Since when it has had no majority, whenever it heard of a later one.
     outlived_since: Option<Time>,
+    /// Why the process ends, once its folder has given up a borrowed history.
+    pub starts_over: Option<String>,
     telling: RateLimit,
     warn_at: Time,
 }
@@ -49,8 +54,11 @@ impl Membership {
     #[inline]
     pub fn admits(&mut self, cx: &mut Cx, from: Endpoint, envelope: &Envelope) -> bool {
         let (own, theirs) = (self.history(), envelope.sender.history);
-        if own == theirs || self.view.is_none() || envelope.sender.view.0 == 0 {
+        if envelope.sender.view.0 == 0 || own == theirs && self.view.is_some() {
             return true;
+        } else if self.view.is_none() {
+            return self.view_log.lineage.shunned != Some(theirs)
+                || cx.now - self.booted_at >= TRIAL;
         }
         let (Endpoint::Peer(address), false) = (from, self.is_halted) else { return false };
         let is_refused = self.strangers.refused.is_some_and(|it| it.0 == theirs && cx.now < it.1);
@@ -67,6 +75,18 @@ impl Membership {
             self.on_stranger(cx, address, theirs);
         }
         (is_behind || is_ahead) && matches!(envelope.protocol, Protocol::Follow | Protocol::Path)
+    }
+
+    /// Whether the process has ended only to be started again, with no view.
+    pub fn starts_over(&self) -> bool {
+        self.strangers.starts_over.is_some()
+    }
+
+    /// Whether the folder has nothing but the views that it took when it was empty.
+    fn is_borrowing(&self) -> bool {
+        let member = self.view.as_ref().and_then(|view| self.presence.member(view));
+        let is_unused = |first| member.is_none_or(|it| it.admitted <= first);
+        !self.presence.was_admitted && self.view_log.lineage.borrowed.is_some_and(is_unused)
     }
 
     pub(super) fn history(&self) -> History {
@@ -120,7 +140,14 @@ impl Membership {
             !theirs.is_restoring() && theirs.is_later_than(own) && !self.has_majority(cx.now);
         let since = self.strangers.outlived_since.unwrap_or(cx.now);
         self.strangers.outlived_since = is_outlived.then_some(since);
-        if is_outlived && (!self.presence.was_admitted || cx.now - since >= PATIENCE) {
+        if self.is_borrowing() {
+            let is_due = is_outlived || cx.now - self.booted_at >= TRIAL;
+            if is_due && self.presence.ending == Ending::No {
+                self.strangers.starts_over = Some(format!("{}, and it has no data yet", found()));
+                self.view_log.give_up_history();
+                self.close(cx);
+            }
+        } else if is_outlived && (!self.presence.was_admitted || cx.now - since >= PATIENCE) {
             let advice = "To join that, start this peer on an empty folder, or on its own from \
                 that backup after `selvedge restore`";
             self.halt(cx, format!("{}. {advice}", found()));

@@ -54,7 +54,10 @@ impl Membership {
             _ => return Time::NEVER,
         };
         self.presence.ending = ending;
-        self.notices.push_back(notice);
+        match self.strangers.starts_over.clone() {
+            Some(cause) => self.halt(cx, cause),
+            None => self.notices.push_back(notice),
+        }
         Time::NEVER
     }
 }

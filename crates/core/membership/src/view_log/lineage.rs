@@ -12,9 +12,16 @@ pub(crate) struct Lineage {
     mark: u64,
     /// The view that it had then.
     pub backed_up: ViewVersion,
+    /// The first view of a folder that had none. Until its peer is admitted after that, it has no data.
+    pub borrowed: Option<ViewVersion>,
+    /// Whether it has given that history up, with all the views and votes before this record.
+    pub is_given_up: bool,
     /// The one that this start was given, or 0.
     #[serde(skip)]
     offered: u64,
+    /// The history that the last process gave up.
+    #[serde(skip)]
+    pub shunned: Option<History>,
 }
 
 impl Lineage {
@@ -29,6 +36,7 @@ impl Lineage {
     /// Takes the view that the folder has turned out to hold. Says whether a history begins.
     pub(super) fn begin(&mut self, view: Option<&View>) -> bool {
         let is_new = ![0, self.mark].contains(&self.offered);
+        self.shunned = core::mem::take(&mut self.is_given_up).then_some(self.history);
         // A crash may have cut off the snapshot that followed the record.
         self.history = view.map_or(History::default(), |view| self.history.at(view.version()));
         if is_new {
@@ -38,9 +46,10 @@ impl Lineage {
         is_new
     }
 
-    /// A folder that no restore concerns has none.
+    /// A founder's folder that no restore concerns has none.
     pub(super) fn record(&self) -> Option<Bytes> {
-        let is_needed = self.history != History::default() || self.mark != 0;
+        let is_needed =
+            self.history != History::default() || self.mark != 0 || self.borrowed.is_some();
         is_needed.then(|| Record::Lineage(*self).encode())
     }
 }

@@ -176,7 +176,12 @@ impl ViewLog {
                 None => recovered.vote = Some((version, acceptor.clone())),
             },
             Record::Closed(incarnation, token) => self.closed = Some((incarnation, token)),
-            Record::Lineage(stored) => self.lineage.replay(stored),
+            Record::Lineage(stored) => {
+                if stored.is_given_up {
+                    (*recovered, self.clocks, self.has_gap) = (Recovered::default(), None, true);
+                }
+                self.lineage.replay(stored);
+            }
             Record::Copies(copies) => self.copies = copies,
             Record::Clocks(clocks) => (recovered.clocks, self.clocks) = (clocks, Some(bytes)),
         }
@@ -341,7 +346,9 @@ impl ViewLog {
 
     /// Records `view`, by its encoded change if it follows the one before.
     pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
-        self.has_view = true;
+        if !core::mem::replace(&mut self.has_view, true) {
+            self.lineage.borrowed = Some(view.version());
+        }
         // The first release would take a change to newer rules for damage, and erase all that follows.
         self.has_gap |= Some(view.rules()) > self.snapshot_rules;
         let is_listed = |&peer| view.member(peer).is_some_and(Member::is_listed);
@@ -433,6 +440,12 @@ impl ViewLog {
         // file's records. So the snapshot, by which it would refuse the folder, is not in the last.
         self.journal.begin_checkpoint();
         (self.has_gap, self.snapshot_rules) = (false, view.map(View::rules));
+    }
+
+    /// Has the next start find no view.
+    pub fn give_up_history(&mut self) {
+        self.lineage.is_given_up = true;
+        self.journal.append(Record::Lineage(self.lineage).encode());
     }
 
     /// Ends the journal, with the token if this process has anything to stand by.

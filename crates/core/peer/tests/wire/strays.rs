@@ -4,8 +4,8 @@ use super::fabric::{CLIENT, Fabric, PEERS};
 use super::restores::{CHUNK, FOUNDERS, run, settled};
 use selvedge_peer::{Input, Restoring};
 use selvedge_store::testing::Disk;
-use selvedge_types::Hash;
 use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::{Duration, Hash};
 
 const JOINER: usize = PEERS - 1;
 
@@ -193,16 +193,53 @@ fn a_stray_of_an_earlier_restore_captures_no_host_that_was_away_then() {
     }
 }
 
+/// Waits for a minute, in which `empty` is started again whenever it asks for that.
+fn let_start_over(fabric: &mut Fabric, empty: usize) {
+    let end = fabric.now().time + Duration::from_secs(60);
+    while fabric.now().time < end {
+        fabric.step(&mut |fabric, _| {
+            if fabric.peers[empty].as_ref().unwrap().starts_over()
+                && fabric.fatal.pop_if(|cause| cause.contains("no data yet")).is_some()
+            {
+                fabric.start(empty);
+            }
+        });
+    }
+}
+
 #[test]
-#[should_panic(expected = "the empty folder follows the stray")]
-fn known_issue_a_host_without_an_archive_takes_its_first_view_from_a_stray() {
+fn a_host_without_an_archive_joins_the_restore_though_it_has_first_met_a_stray() {
+    for has_restarted in [false, true] {
+        let (mut fabric, backup) = backed_up();
+        take_down_and_end(&mut fabric);
+        fabric.disks[0] = Disk::new(0);
+        [0, 3].into_iter().for_each(|node| fabric.start(node));
+        fabric.wait(10);
+        if has_restarted {
+            fabric.start(0);
+        }
+        restore(&mut fabric, &backup, 1..3);
+        let_start_over(&mut fabric, 0);
+        restore(&mut fabric, &backup, [3]);
+        let_start_over(&mut fabric, 0);
+        assert_eq!(fabric.fatal, [""; 0]);
+        assert_whole(&mut fabric);
+    }
+}
+
+#[test]
+fn a_new_disk_joins_its_fabric_though_it_has_first_met_a_folder_that_was_marked_by_mistake() {
     let (mut fabric, backup) = backed_up();
-    take_down_and_end(&mut fabric);
-    fabric.disks[0] = Disk::new(0);
-    [0, 3].into_iter().for_each(|node| fabric.start(node));
+    fabric.start(JOINER);
+    fabric.wait(60);
+    fabric.net.partition(&[0, 1]);
+    restore(&mut fabric, &backup, [0]);
+    fabric.disks[1] = Disk::new(0);
+    fabric.start(1);
     fabric.wait(10);
-    restore(&mut fabric, &backup, 1..3);
-    fabric.wait(30);
-    let [empty, stray] = [0, 3].map(|node| fabric.peers[node].as_ref().unwrap().history());
-    assert_ne!(empty, stray, "the empty folder follows the stray");
+    assert!(fabric.peers[1].as_ref().unwrap().history().is_restoring());
+    fabric.net.heal();
+    let_start_over(&mut fabric, 1);
+    assert!(!fabric.peers[1].as_ref().unwrap().history().is_restoring());
+    assert_eq!(fabric.peers[JOINER].as_ref().unwrap().view().unwrap().up_count(), PEERS - 1);
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_gateway::{Budgets, Gateway, Server};
-use selvedge_live::{Credentials, Host, Limits, Removed, Replaced, Running, Settings};
+use selvedge_live::{Credentials, Host, Limits, Removed, Replaced, Running, Settings, StartsOver};
 use std::cell::Cell;
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -238,7 +238,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
         }
     };
     if let Err(error) = &ending
-        && (error.is::<Replaced>() || error.to_string() == selvedge_peer::SHELVES_ARE_DAMAGED)
+        && (error.is::<Replaced>() || error.is::<StartsOver>())
         && !is_stopping.get()
     {
         // Relative paths must lead where they would for a new process.
