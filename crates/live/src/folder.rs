@@ -5,9 +5,9 @@ use anyhow::{Context, Result, bail, ensure};
 use selvedge_peer::holds_votes;
 use selvedge_types::{Bytes, FabricId};
 use selvedge_view::{RULES, View};
-use std::fs::{self, DirBuilder, File, Metadata, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -46,6 +46,13 @@ impl DataFolder {
             path.parent().into_iter().try_for_each(fs::create_dir_all)?;
             DirBuilder::new().recursive(true).mode(PRIVATE).create(path)?;
             let lock = Mutex::new(lock(path)?);
+            if !path.join(LABEL).try_exists()? {
+                // Some file systems have no modes, and a mount point may be another user's.
+                let _ = fs::set_permissions(
+                    path,
+                    Permissions::from_mode(path.metadata()?.mode() & PRIVATE),
+                );
+            }
             claim(path, fabric, name)?;
             // The working folder may be replaced too, and a relative path would stay in the old one.
             Ok(DataFolder { path: std::path::absolute(path)?, fabric, name: name.into(), lock })
@@ -132,18 +139,22 @@ fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
         Some((.., rules)) if rules > RULES => {
             bail!("a later release has used it (view rules {rules}, and this build has {RULES})")
         }
-        // In place, which needs no room on a full disk. No earlier label is longer.
-        Some(_) => {
-            let mut file = File::options().write(true).open(folder.join(LABEL))?;
-            file.write_all(label_of(fabric, name).as_bytes())?;
-            Ok(file.sync_data()?)
-        }
+        Some(_) => Ok(shut_out_earlier_releases(folder)?),
         // A rotten label must not keep a peer down. The core checks its own files' fabric too.
         None => {
             write_synced(&folder.join(LABEL), &[label_of(fabric, name).into()])?;
             Ok(durable::sync_name(&folder.join(LABEL))?)
         }
     }
+}
+
+/// Writes the label in place, which needs no room on a full disk. No earlier one is longer.
+pub fn shut_out_earlier_releases(folder: &Path) -> std::io::Result<()> {
+    let label = fs::read(folder.join(LABEL))?;
+    let Some((fabric, name, ..RULES)) = read_label(&label) else { return Ok(()) };
+    let mut file = File::options().write(true).open(folder.join(LABEL))?;
+    file.write_all(label_of(fabric, name).as_bytes())?;
+    file.sync_data()
 }
 
 fn label_of(fabric: FabricId, name: &str) -> String {
@@ -206,10 +217,23 @@ mod tests {
     }
 
     #[test]
+    fn no_earlier_release_takes_a_vacated_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let label = folder.path().join(LABEL);
+        fs::write(&label, sealed(&format!("selvedge-1 1 a{USED_UNDER}4"))).unwrap();
+        crate::mark_vacated(folder.path()).unwrap();
+        assert_eq!(read_label(&fs::read(&label).unwrap()), Some((FabricId(1), "a", RULES)));
+    }
+
+    #[test]
     fn a_new_folder_is_its_users_alone() {
         let home = tempfile::tempdir().unwrap();
-        let folder = DataFolder::open(&home.path().join("data/a"), FabricId(1), "a").unwrap();
-        assert_eq!(folder.path().metadata().unwrap().mode() & 0o077, 0);
+        fs::create_dir(home.path().join("empty")).unwrap();
+        fs::set_permissions(home.path().join("empty"), Permissions::from_mode(0o755)).unwrap();
+        for name in ["data/a", "empty"] {
+            let folder = DataFolder::open(&home.path().join(name), FabricId(1), "a").unwrap();
+            assert_eq!(folder.path().metadata().unwrap().mode() & 0o077, 0);
+        }
     }
 
     /// A mount point has `lost+found`, which only root may open. Nobody can open a dangling link.

@@ -4,6 +4,7 @@
 //! chunks, journals and the site's cache, so that a slow chunk sync never holds up a role or a vote.
 //! Reads that the page cache can't answer have threads of their own, and so do probes of the disk.
 
+mod belonging;
 mod boot_record;
 mod build;
 mod disk;

@@ -85,6 +85,8 @@ pub enum MembershipMessage {
     StillServing,
     /// Between a peer that has moved and a process at its old address.
     Twin(TwinMessage),
+    /// The sender's history has a majority, so a receiver of an earlier one should exit.
+    Outlived,
 }
 
 /// What two processes of one name say to each other.

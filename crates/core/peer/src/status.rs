@@ -250,6 +250,11 @@ impl Peer {
             || self.view().is_some_and(|view| view.was_removed(&self.state.identity.name))
     }
 
+    /// Whether its view lists this very process.
+    pub fn is_listed(&self) -> bool {
+        self.state.membership.me().is_some()
+    }
+
     /// Whether a new process must follow this one's fatal end at once.
     pub fn starts_over(&self) -> bool {
         self.state.membership.starts_over()

@@ -17,6 +17,16 @@ pub struct History {
 }
 
 impl History {
+    /// Its form as one number.
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.parent) << 32 | u64::from(self.name)
+    }
+
+    /// Reads that form.
+    pub fn from_bits(bits: u64) -> History {
+        History { parent: (bits >> 32) as u32, name: bits as u32 }
+    }
+
     /// What a backup from this one belongs to, from its restore until the skip.
     pub fn restoring(self) -> History {
         if self.is_restoring() { self } else { History { parent: self.name, name: PENDING } }

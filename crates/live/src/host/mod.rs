@@ -5,6 +5,7 @@ mod resources;
 mod round;
 mod switch;
 
+use crate::belonging::Belonging;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
@@ -105,6 +106,7 @@ pub struct Host {
     disk: Disk,
     boot_record: BootRecord,
     restored: Option<Mark>,
+    belonging: Belonging,
     logbook: Logbook,
     listen: SocketAddr,
     address: SocketAddr,
@@ -132,13 +134,14 @@ pub fn start(settings: Settings) -> Result<Running> {
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
     let keyring = Arc::new(ProcessKeyring::draw(&credentials)?);
+    let (restored, may_be_copied) = (Mark::find(folder.path())?, folder.may_be_copied());
     let mark = last_restore(folder.path())?;
     // A restored folder begins another history, and so makes no other folder an old copy.
     let peer =
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
-    let (restored, may_be_copied) = (Mark::find(folder.path())?, folder.may_be_copied());
+    let belonging = Belonging::find(folder.path()).context("can't list the data folder")?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
     if settings.spinning_disk {
         disk.spin();
@@ -192,6 +195,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         disk,
         boot_record,
         restored,
+        belonging,
         logbook,
         listen: settings.listen,
         address,
@@ -199,6 +203,9 @@ pub fn start(settings: Settings) -> Result<Running> {
     };
     if let Some(stage) = host.restored.as_ref().and_then(Mark::stage) {
         host.handle(Input::Restored { stage, mark });
+    }
+    if let Some(history) = host.belonging.history() {
+        host.handle(Input::HasDataOf(history));
     }
     if may_be_copied {
         host.handle(Input::MayBeCopied);

@@ -209,6 +209,9 @@ impl EventLoop {
     fn dispatch(&mut self) {
         crate::watchdog::on_round(&self.host.peer);
         self.host.restored.iter_mut().for_each(|mark| mark.follow(self.host.peer.restoring()));
+        if self.host.peer.is_listed() {
+            self.host.belonging.follow(Some(self.host.peer.history()));
+        }
         let Host { peer, out, links, disk, boot_record, logbook, is_leaving, is_parting, .. } =
             &mut self.host;
         if let Err(error) = out.boot_record.drain(..).try_for_each(|it| boot_record.write(&it)) {

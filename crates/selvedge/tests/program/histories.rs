@@ -108,6 +108,57 @@ fn a_missed_host_is_refused_and_ends_no_peer_that_it_saw_removed() {
     await_ready(&fabric, 0..4);
 }
 
+/// Four hosts of five are put back by `restore`, to undo a takedown and a call. The fifth starts with
+/// them, on what `harm` leaves of its old folder.
+fn restore_beside_a_stray(restore: &str, harm: &str) {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "5"]);
+    fs::write(fabric.path("chunk"), "kept").unwrap();
+    let hash = fabric.json(&["put", "chunk"])["hash"].as_str().unwrap().to_owned();
+    fabric.json(&["call", "list/0", "append", r#"{"value":1}"#]);
+    await_health(&fabric);
+    (0..5).for_each(|peer| fabric.stop(peer));
+    (0..4).for_each(|peer| shell(&fabric, peer, BACK_UP));
+    start(&mut fabric, 0..5);
+    fabric.json(&["takedown", "--chunk", "--for-good", &hash]);
+    fabric.json(&["call", "list/0", "append", r#"{"value":2}"#]);
+    (0..5).for_each(|peer| fabric.stop(peer));
+    (0..4).for_each(|peer| shell(&fabric, peer, restore));
+    shell(&fabric, 4, harm);
+
+    (0..4).for_each(|peer| fabric.restart(peer));
+    let said = fabric.run_to_their_ends([command_of(&fabric, 4)]).concat();
+    assert!(said.contains("was restored in view") && said.contains("an empty folder"), "{said}");
+    let assert_whole = |fabric: &Fabric| {
+        assert_eq!(fabric.run(&["get", "--no-cache", &hash]).stdout, b"kept");
+        assert_eq!(fabric.json(&["call", "list/0", "read"])["result"]["length"], 1);
+    };
+    let start_after = |fabric: &mut Fabric, peer, script| {
+        shell(fabric, peer, script);
+        start(fabric, peer..peer + 1);
+        await_health(fabric);
+        assert_whole(fabric);
+    };
+    start_after(&mut fabric, 4, "rm -r $1");
+    // A sound member gets over the same harm.
+    fabric.stop(0);
+    start_after(&mut fabric, 0, harm);
+}
+
+fn await_health(fabric: &Fabric) {
+    let is_healthy = |text: String| text.contains(r#""condition":"healthy""#);
+    eventually("health", || fabric.get(1, "/v1/health").is_some_and(is_healthy));
+}
+
+#[test]
+fn a_stray_that_has_lost_its_views_brings_no_data_into_a_restored_fabric() {
+    restore_beside_a_stray(RESTORE, "rm $1/views-*");
+}
+
+#[test]
+fn the_mark_of_an_earlier_release_keeps_a_stray_out_too() {
+    restore_beside_a_stray("rm -r $1; mv $1.backup $1; : > $1/RESTORED", "");
+}
+
 #[test]
 fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);

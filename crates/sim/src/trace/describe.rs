@@ -150,6 +150,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Seeds(_) => "new seeds".into(),
         Input::FirstJoiner(name) => format!("credentials that let {name} join"),
         Input::Restored { .. } => "a restored folder".into(),
+        Input::HasDataOf(history) => format!("a folder of {history}"),
         Input::MayBeCopied => "a folder that may have been copied".into(),
     }
 }

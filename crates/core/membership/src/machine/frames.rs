@@ -157,7 +157,7 @@ impl Membership {
             Message::Twin(message) if self.shares(sender.history) => {
                 self.on_twin(cx, from, message)
             }
-            Message::Twin(_) => {}
+            Message::Twin(_) | Message::Outlived => {}
             Message::RemovalAck => self.end_removal(cx),
             Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),

@@ -45,18 +45,29 @@ impl Membership {
         self.view_log.lineage.offer(mark);
     }
 
+    /// Takes word, right after the boot, of the history that the folder's data belongs to.
+    pub fn has_data_of(&mut self, history: History) {
+        self.view_log.lineage.of_data = Some(history);
+    }
+
+    /// Whether the folder has neither views nor data, and so may join any history.
+    fn is_unbound(&self) -> bool {
+        self.view.is_none() && (self.view_log.lineage.of_data.is_none() || !self.view_log.is_open())
+    }
+
     /// Whether the word of a peer of `history` counts here.
     pub fn shares(&self, history: History) -> bool {
-        self.view_log.is_open() && (self.view.is_none() || history == self.history())
+        self.view_log.is_open() && (self.is_unbound() || history == self.history())
     }
 
     /// Whether a peer's frame may be read. No machine may see one that is not.
     #[inline]
     pub fn admits(&mut self, cx: &mut Cx, from: Endpoint, envelope: &Envelope) -> bool {
         let (own, theirs) = (self.history(), envelope.sender.history);
-        if envelope.sender.view.0 == 0 || own == theirs && self.view.is_some() {
+        let is_newcomer = envelope.sender.view.0 == 0;
+        if is_newcomer || own == theirs && !self.is_unbound() {
             return true;
-        } else if self.view.is_none() {
+        } else if self.is_unbound() {
             return self.view_log.lineage.shunned != Some(theirs)
                 || cx.now - self.booted_at >= TRIAL;
         }
@@ -64,15 +75,19 @@ impl Membership {
         let is_refused = self.strangers.refused.is_some_and(|it| it.0 == theirs && cx.now < it.1);
         let is_behind = own.may_become(theirs) && !is_refused;
         let is_ahead = theirs.may_become(own);
+        let outlives = !is_ahead && self.outlives_others(cx.now);
         let telling = &mut self.strangers.telling;
         if (is_ahead || own.is_later_than(theirs)) && telling.debt(cx.now) < TELL_BURST {
             telling.charge(cx.now, TELL_EVERY);
-            Message::Nudge.send(cx, address);
+            if outlives { Message::Outlived } else { Message::Nudge }.send(cx, address);
         }
         if is_behind {
             self.heard(cx, from, envelope.sender);
         } else if !is_ahead {
-            self.on_stranger(cx, address, theirs);
+            let is_told = theirs.is_later_than(own)
+                && envelope.protocol == Protocol::Membership
+                && matches!(envelope.message(), Ok(Message::Outlived));
+            self.on_stranger(cx, address, theirs, is_told);
         }
         (is_behind || is_ahead) && matches!(envelope.protocol, Protocol::Follow | Protocol::Path)
     }
@@ -87,6 +102,12 @@ impl Membership {
         let member = self.view.as_ref().and_then(|view| self.presence.member(view));
         let is_unused = |first| member.is_none_or(|it| it.admitted <= first);
         !self.presence.was_admitted && self.view_log.lineage.borrowed.is_some_and(is_unused)
+    }
+
+    /// Whether this peer may end those of earlier histories. A restore that has decided nothing may be one
+    /// folder that was marked by mistake, and a peer without a majority a stray whose skip went further.
+    pub(super) fn outlives_others(&self, now: Time) -> bool {
+        self.history().restored_in().is_some() && self.has_majority(now)
     }
 
     pub(super) fn history(&self) -> History {
@@ -131,15 +152,15 @@ impl Membership {
         result
     }
 
-    fn on_stranger(&mut self, cx: &mut Cx, address: SocketAddr, theirs: History) {
+    fn on_stranger(&mut self, cx: &mut Cx, address: SocketAddr, theirs: History, is_told: bool) {
         let own = self.history();
         let found =
             || format!("this folder belongs to {own}, and the peer at {address} to {theirs}");
-        // A restore that has decided nothing may be one folder that was marked by mistake.
-        let is_outlived =
-            !theirs.is_restoring() && theirs.is_later_than(own) && !self.has_majority(cx.now);
-        let since = self.strangers.outlived_since.unwrap_or(cx.now);
-        self.strangers.outlived_since = is_outlived.then_some(since);
+        let is_adrift = !self.has_majority(cx.now);
+        let is_outlived = is_told && is_adrift;
+        let since = self.strangers.outlived_since.or(is_told.then_some(cx.now));
+        self.strangers.outlived_since = since.filter(|_| is_adrift);
+        let since = since.unwrap_or(cx.now);
         if self.is_borrowing() {
             let is_due = is_outlived || cx.now - self.booted_at >= TRIAL;
             if is_due && self.presence.ending == Ending::No {

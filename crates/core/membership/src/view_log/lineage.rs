@@ -19,6 +19,9 @@ pub(crate) struct Lineage {
     /// The one that this start was given, or 0.
     #[serde(skip)]
     offered: u64,
+    /// That of the folder's data, if it has any.
+    #[serde(skip)]
+    pub of_data: Option<History>,
     /// The history that the last process gave up.
     #[serde(skip)]
     pub shunned: Option<History>,
@@ -30,15 +33,17 @@ impl Lineage {
     }
 
     pub(super) fn replay(&mut self, stored: Lineage) {
-        *self = Lineage { offered: self.offered, ..stored };
+        *self = Lineage { offered: self.offered, of_data: self.of_data, ..stored };
     }
 
     /// Takes the view that the folder has turned out to hold. Says whether a history begins.
     pub(super) fn begin(&mut self, view: Option<&View>) -> bool {
         let is_new = ![0, self.mark].contains(&self.offered);
         self.shunned = core::mem::take(&mut self.is_given_up).then_some(self.history);
+        self.of_data = self.of_data.filter(|_| self.shunned.is_none());
         // A crash may have cut off the snapshot that followed the record.
-        self.history = view.map_or(History::default(), |view| self.history.at(view.version()));
+        self.history =
+            view.map_or(self.of_data.unwrap_or_default(), |view| self.history.at(view.version()));
         if is_new {
             (self.history, self.mark) = (self.history.restoring(), self.offered);
             self.backed_up = view.map_or(ViewVersion(0), View::version);

@@ -346,7 +346,7 @@ impl ViewLog {
 
     /// Records `view`, by its encoded change if it follows the one before.
     pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
-        if !core::mem::replace(&mut self.has_view, true) {
+        if !core::mem::replace(&mut self.has_view, true) && self.lineage.of_data.is_none() {
             self.lineage.borrowed = Some(view.version());
         }
         // The first release would take a change to newer rules for damage, and erase all that follows.

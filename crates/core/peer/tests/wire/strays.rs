@@ -4,8 +4,8 @@ use super::fabric::{CLIENT, Fabric, PEERS};
 use super::restores::{CHUNK, FOUNDERS, run, settled};
 use selvedge_peer::{Input, Restoring};
 use selvedge_store::testing::Disk;
+use selvedge_types::Hash;
 use selvedge_types::operation::{Done, Operation, Order};
-use selvedge_types::{Duration, Hash};
 
 const JOINER: usize = PEERS - 1;
 
@@ -193,18 +193,31 @@ fn a_stray_of_an_earlier_restore_captures_no_host_that_was_away_then() {
     }
 }
 
-/// Waits for a minute, in which `empty` is started again whenever it asks for that.
-fn let_start_over(fabric: &mut Fabric, empty: usize) {
-    let end = fabric.now().time + Duration::from_secs(60);
-    while fabric.now().time < end {
-        fabric.step(&mut |fabric, _| {
-            if fabric.peers[empty].as_ref().unwrap().starts_over()
-                && fabric.fatal.pop_if(|cause| cause.contains("no data yet")).is_some()
-            {
-                fabric.start(empty);
-            }
-        });
+#[test]
+fn a_stray_whose_skip_went_further_ends_no_peer_of_a_later_restore() {
+    let (mut fabric, first) = backed_up();
+    restore(&mut fabric, &first, FOUNDERS);
+    fabric.wait(40);
+    let second = fabric.disks.clone();
+    restore(&mut fabric, &second, FOUNDERS);
+    fabric.wait(40);
+    fabric.peers.fill_with(|| None);
+    fabric.wait(1);
+    restore(&mut fabric, &first, 0..3);
+    fabric.wait(40);
+    for node in [3, 0, 1, 2] {
+        fabric.start(node);
+        fabric.wait(15);
     }
+    let [sound, stray] = [0, 3].map(|node| fabric.peers[node].as_ref().unwrap().history());
+    assert!(stray.is_later_than(sound));
+    assert_eq!(fabric.fatal, [""; 0]);
+}
+
+/// Waits for a minute, in which processes end only to start over.
+fn let_start_over(fabric: &mut Fabric) {
+    fabric.wait(60);
+    assert!(fabric.fatal.iter().all(|cause| cause.contains("no data yet")), "{:?}", fabric.fatal);
 }
 
 #[test]
@@ -219,10 +232,9 @@ fn a_host_without_an_archive_joins_the_restore_though_it_has_first_met_a_stray()
             fabric.start(0);
         }
         restore(&mut fabric, &backup, 1..3);
-        let_start_over(&mut fabric, 0);
+        let_start_over(&mut fabric);
         restore(&mut fabric, &backup, [3]);
-        let_start_over(&mut fabric, 0);
-        assert_eq!(fabric.fatal, [""; 0]);
+        let_start_over(&mut fabric);
         assert_whole(&mut fabric);
     }
 }
@@ -239,7 +251,7 @@ fn a_new_disk_joins_its_fabric_though_it_has_first_met_a_folder_that_was_marked_
     fabric.wait(10);
     assert!(fabric.peers[1].as_ref().unwrap().history().is_restoring());
     fabric.net.heal();
-    let_start_over(&mut fabric, 1);
+    let_start_over(&mut fabric);
     assert!(!fabric.peers[1].as_ref().unwrap().history().is_restoring());
     assert_eq!(fabric.peers[JOINER].as_ref().unwrap().view().unwrap().up_count(), PEERS - 1);
 }
