@@ -76,3 +76,12 @@ fn a_tree_that_is_built_path_by_path_is_the_same_however_large() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "it asked about every chunk")]
+fn known_issue_an_unchanged_tree_costs_a_request_for_each_chunk() {
+    let (fabric, tree) = (Memory::default(), draw(1, 60));
+    (0..2).for_each(|_| _ = fabric.publish("obs", &tree, None).unwrap());
+    let chunks = fabric.stored().len() as u64;
+    assert!(fabric.world().keeps < chunks, "it asked about every chunk");
+}
