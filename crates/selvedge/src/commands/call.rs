@@ -37,7 +37,10 @@ pub fn run(
     Args { role, method, argument, key, fabric }: Args,
     program: &Program,
 ) -> Result<ExitCode> {
-    let is_query = program.registry().is_query(role.kind(), &method);
+    let is_query = match selvedge_role::Control::named(&method) {
+        Some(_) => Some(false),
+        None => program.registry().is_query(role.kind(), &method),
+    };
     fabric.run(async |session| {
         let invocation = Invocation { role, method: method.into(), args: read(argument)?.into() };
         let key = key.map(Into::into);

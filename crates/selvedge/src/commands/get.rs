@@ -79,6 +79,11 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
     // From here on a signal ends the command through its error, which deletes the draft.
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // A handler would undo `nohup`.
+    let ignored = procfs::process::Process::myself().and_then(|it| it.status());
+    let heeds =
+        |kind: &SignalKind| ignored.is_ok_and(|it| it.sigign >> (kind.as_raw_value() - 1) & 1 == 0);
+    let mut hangup = Some(SignalKind::hangup()).filter(heeds).map(signal).transpose()?;
     let draft =
         tempfile::Builder::new().permissions(mode).tempfile_in(folder).with_context(cannot)?;
     let mut file = tokio::fs::File::from_std(draft.reopen()?);
@@ -88,6 +93,7 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
         fetched = fetch(client, list, &mut file) => fetched?,
         _ = interrupt.recv() => return Err(Session::failed("interrupted")),
         _ = terminate.recv() => return Err(Session::failed("terminated")),
+        Some(()) = async { hangup.as_mut()?.recv().await } => return Err(Session::failed("hung up")),
     }
     file.sync_all().await.with_context(cannot)?;
     draft.persist(path).map(drop).with_context(cannot)

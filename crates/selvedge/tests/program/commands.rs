@@ -224,11 +224,26 @@ fn a_terminated_get_leaves_no_draft() {
         Vec::from_iter(fs::read_dir(fabric.path("out")).unwrap().map(|it| it.unwrap().file_name()))
     };
     let get = ["get", stored["hash"].as_str().unwrap(), "--output", "out/file"];
-    let mut get = fabric.command(&get).spawn().unwrap();
-    eventually("the draft", || !names().is_empty());
-    support::signal(get.id().into(), "TERM");
-    get.wait().unwrap();
-    assert!(names().iter().all(|name| name == "file"), "{:?}", names());
+    for (signal, handling) in [("TERM", "default"), ("HUP", "default"), ("HUP", "ignore")] {
+        let (get, mut env) = (fabric.command(&get), std::process::Command::new("env"));
+        env.arg(format!("--{handling}-signal={signal}")).arg(PROGRAM).args(get.get_args());
+        env.envs(get.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let _absent = fs::remove_file(fabric.path("out/file"));
+        let mut get = env.current_dir(fabric.path("")).spawn().unwrap();
+        eventually("the draft", || !names().is_empty());
+        support::signal(get.id().into(), signal);
+        assert!(get.wait().unwrap().success() || handling == "default");
+        assert!(names().iter().all(|name| name == "file"), "{signal}: {:?}", names());
+    }
+}
+
+#[test]
+fn a_reader_is_told_that_it_may_not_resume_a_role() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "1"]);
+    fabric.json(&["call", "list/0", "$suspend"]);
+    let address = &fabric.peer(0)["address"];
+    let reader = ["--client", "fabric/fabric/read.toml", "--seed", address.as_str().unwrap()];
+    support::assert_refused(fabric.command(&["call", "list/0", "$resume"]).args(reader), "token");
 }
 
 #[test]
