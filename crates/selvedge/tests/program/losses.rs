@@ -39,3 +39,29 @@ fn a_lost_chunk_is_recovered_from_a_folder_that_is_no_longer_in_use() {
     assert!(fabric.run(&["get", &hash]).stdout == body);
     eventually("an empty list", || fabric.json(&["lost-chunks"])["chunks"][0].is_null());
 }
+
+#[test]
+fn so_is_one_that_nobody_can_name() {
+    let (mut fabric, body) =
+        (Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]), noise(5000));
+    fs::write(fabric.path("file"), &body).unwrap();
+    let hash = fabric.json(&["put", "file"])["hash"].as_str().unwrap().to_owned();
+    let name = "chunks-000000001.seg";
+    let segments = [0, 1, 2].map(|it| fabric.path(&format!("fabric/fabric/peer-{it}/data/{name}")));
+    let list: selvedge_types::Hash = hash.parse().unwrap();
+    eventually("three copies", || {
+        segments.iter().all(|it| {
+            fs::read(it).is_ok_and(|it| it.len() > 5000 && it.windows(32).any(|it| it == list.0))
+        })
+    });
+    fabric.end();
+    fs::create_dir(fabric.path("kept")).unwrap();
+    segments.iter().for_each(|it| fs::rename(it, fabric.path("kept").join(name)).unwrap());
+    fabric.start(&["--peers", "3"], &[]);
+    // The slots of its list and its part may be listed after others.
+    eventually("a recovery", || {
+        assert!(!fabric.run(&["get", &hash]).status.success());
+        fabric.json(&["lost-chunks", "--recover-from", "kept"]);
+        fabric.run(&["get", &hash]).stdout == body
+    });
+}
