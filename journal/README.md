@@ -463,6 +463,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The catalog believed any commit](commit-was-believed.md)
 - [A commit acted long after its publisher had gone](commit-outlasted-its-publisher.md)
 - [An upload that a proxy had held was published](held-upload-was-published.md)
+- [The manual's `aws s3 sync` left a mixed copy](manuals-sync-left-a-mixed-copy.md)
 - [A hangup left a draft, and a refusal named the wrong cause](hangup-left-a-draft.md)
 - [Python's `publish` never ended](python-published-for-ever.md)
 - [Four faults of `dataset fetch` and `ls`](four-faults-of-fetch-and-ls.md)

@@ -102,6 +102,12 @@ def test_a_sync_sees_other_bytes_of_the_same_size_and_time(fabric: Fabric, tool:
         assert contents(Path("copy")) == {"gauge": text}
 
 
+def test_the_manuals_sync_keeps_no_file_of_the_version_before(fabric: Fabric) -> None:
+    for files in [{"a": b"1", "b": b"2"}, {"a": b"1"}]:
+        run(*manual("aws", fabric.peers[0]["s3"], publish(fabric, files)))
+        assert contents(Path("copy")) == files
+
+
 def test_a_sync_follows_latest_back_to_an_older_version(fabric: Fabric) -> None:
     def sync() -> bytes:
         run("wget", "-qN", f"{fabric.url(0)}/d/obs/latest/gauge")
