@@ -1,26 +1,30 @@
 //! Finding out which peer listens at an address, whatever links there are.
 
-use crate::stream;
 use crate::trust::tls::{self, ANY_PEER};
+use crate::{pool::EXCHANGE, stream};
 use rustls::{ClientConfig, ClientConnection, Connection};
 use selvedge_types::{AddressCheck, SmolStr};
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{net::TcpStream, time::timeout};
 
 /// The one of the check's names whose certificate is shown at its address. No hello is sent, so the
 /// connection never becomes a link.
 pub async fn identify(config: Arc<ClientConfig>, check: AddressCheck) -> Option<SmolStr> {
-    let handshake = tokio::time::timeout(check.timeout, shake_hands(config, check.address));
-    let tls = handshake.await.ok()?.ok()?;
+    timeout(check.timeout, dial_back(config, check)).await.ok()?
+}
+
+/// The same, with a timeout that is for connecting alone. A busy peer is slow to shake hands.
+pub async fn dial_back(config: Arc<ClientConfig>, check: AddressCheck) -> Option<SmolStr> {
+    let socket = timeout(check.timeout, stream::dial(check.address, true)).await.ok()?.ok()?;
+    let tls = timeout(EXCHANGE, shake_hands(config, socket)).await.ok()?.ok()?;
     check.names.into_iter().find(|name| tls::is_peer(&tls, name))
 }
 
-async fn shake_hands(config: Arc<ClientConfig>, address: SocketAddr) -> io::Result<Connection> {
+async fn shake_hands(config: Arc<ClientConfig>, mut socket: TcpStream) -> io::Result<Connection> {
     let name = ANY_PEER.try_into().map_err(io::Error::other)?;
     let mut tls = ClientConnection::new(config, name).map_err(io::Error::other)?;
-    let mut socket = stream::dial(address, true).await?;
     let mut buffer = vec![0; 4096];
     while tls.is_handshaking() {
         let mut unsent = Vec::new();

@@ -50,16 +50,24 @@ pub fn dial(address: SocketAddr, is_narrow: bool) -> Dial {
     })
 }
 
-/// Makes `second` if this machine has no way to make `first`. Its failure says nothing of the peer,
-/// which may have left that address.
-pub fn or_else(first: Dial, second: Dial) -> Dial {
+/// Makes `twin` too if `first` fails or is slow, since this machine may have no way to make it. The
+/// peer may have left the twin's address long ago, so a refusal there counts only if its link `was_open`.
+pub fn either(mut first: Dial, mut twin: Dial, was_open: bool) -> Dial {
+    const HEAD_START: Duration = Duration::from_millis(300);
+    let is_refusal = |error: &io::Error| error.kind() == ErrorKind::ConnectionRefused;
+    let is_final =
+        move |result: &io::Result<TcpStream>| result.as_ref().err().is_none_or(is_refusal);
+    let counts =
+        move |result: &io::Result<TcpStream>| result.is_ok() || was_open && is_final(result);
     Box::pin(async move {
-        match first.await {
-            Err(error) if error.kind() != ErrorKind::ConnectionRefused => {
-                second.await.or(Err(error))
-            }
-            result => result,
-        }
+        let result = match tokio::time::timeout(HEAD_START, &mut first).await {
+            Ok(result) => result,
+            Err(_) => tokio::select! {
+                result = &mut first => result,
+                other = &mut twin => return if counts(&other) { other } else { first.await },
+            },
+        };
+        if is_final(&result) { result } else { Some(twin.await).filter(counts).unwrap_or(result) }
     })
 }
 
@@ -302,5 +310,19 @@ impl Write for Nonblocking<'_, '_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_twin_is_dialled_beside_a_silent_address_and_its_refusal_shows_a_crash() {
+    let listener = crate::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let twin = dial(listener.local_addr().unwrap(), false);
+    let beside_silence = either(Box::pin(std::future::pending()), twin, false);
+    tokio::time::timeout(Duration::from_secs(20), beside_silence).await.unwrap().unwrap();
+    let (unreachable, refused) = (ErrorKind::NetworkUnreachable, ErrorKind::ConnectionRefused);
+    for (was_open, expected) in [(false, unreachable), (true, refused)] {
+        let failing = |kind: ErrorKind| -> Dial { Box::pin(async move { Err(kind.into()) }) };
+        let error = either(failing(unreachable), failing(refused), was_open).await.unwrap_err();
+        assert_eq!(error.kind(), expected);
     }
 }

@@ -22,9 +22,9 @@ pub struct Outputs {
     pub datagrams: Vec<Datagram>,
     /// In a simulation, the frames that have been taken from datagrams, with their senders.
     pub opened: Vec<(Endpoint, Frame)>,
-    /// Addresses to open a bare connection to and close again, whatever links there are, to see
-    /// whether they can be dialled. Each has its own timeout.
-    pub dials: Vec<(SocketAddr, Duration)>,
+    /// Members to dial, whatever links there are, to see whether they are the ones that answer.
+    /// These timeouts are for connecting alone.
+    pub dials: Vec<AddressCheck>,
     /// Questions about who listens at this peer's own address. Each must be answered.
     pub address_checks: Vec<AddressCheck>,
     /// Probes of other machines' kernels.
@@ -53,7 +53,7 @@ impl Outputs {
 pub struct AddressCheck {
     /// Where to connect.
     pub address: SocketAddr,
-    /// The peers that may be there, with the one that asks last.
+    /// The peers that may be there, with the one that asks last, if it is one.
     pub names: Vec<crate::SmolStr>,
     /// How long an answer may take.
     pub timeout: Duration,

@@ -51,6 +51,7 @@ impl Links {
             }
         }
         self.view = Some(view);
+        self.close_mistaken();
     }
 
     pub(super) fn deliver_datagrams(&mut self, Run { header, from, bytes, stride, arrived }: Run) {

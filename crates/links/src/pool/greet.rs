@@ -82,8 +82,14 @@ impl Links {
             let path = shaper.path(endpoint, hello.site.as_ref());
             (link.emulated.path, link.emulated.last_due) = (path, self.now + 5 * path.one_way);
         }
-        link.remote =
-            Some(Remote { instance: hello.instance, name, site: hello.site, access, greeted });
+        link.remote = Some(Remote {
+            instance: hello.instance,
+            name,
+            claimed,
+            site: hello.site,
+            access,
+            greeted,
+        });
         let limit = if access == Access::Peer { MAX_FRAME_BYTES } else { LARGEST_CLIENT_FRAME };
         link.inbox.limit = Some(limit);
         let dialled = link.dialled;
@@ -123,6 +129,7 @@ impl Links {
                 Err(Rejection::Removed(format!("the peer {name} was removed from the fabric")))
             }
             Who::Peer { name, address } => match link.endpoint {
+                Some(dialled) if self.is_anothers(dialled, name, endpoint_of(hello)) => Err(reject(&format!("the peer {name} has answered at another member's address"))),
                 // Peers know each other by one address, so a second would split their traffic.
                 Some(Endpoint::Peer(dialled)) if dialled != *address && self.listening.is_some() => Err(
                     reject(&format!("the peer {name} advertises {address}: use that, not {dialled}")),
@@ -140,6 +147,22 @@ impl Links {
                 .and_then(|it| it.token_keys.as_ref()?.access(proof.signer(tls)?))
                 .ok_or_else(bad_token),
         }
+    }
+
+    /// Whether the peer `name`, which says that it is at `claimed`, has answered a dial for another
+    /// member. Two homes can have the same private address.
+    pub(super) fn is_anothers(&self, dialled: Endpoint, name: &str, claimed: Endpoint) -> bool {
+        let meant = || self.view.as_ref().and_then(|view| view.member(view.peer_at(dialled)?));
+        dialled != claimed && meant().is_some_and(|member| member.name != name)
+    }
+
+    /// Closes such links. A client opens its first ones before it has a view.
+    pub(super) fn close_mistaken(&mut self) {
+        let mistaken = self.links.iter().filter_map(|(key, link)| {
+            let (dialled, remote) = link.endpoint.zip(link.remote.as_ref())?;
+            self.is_anothers(dialled, remote.name.as_ref()?, remote.claimed).then_some(key)
+        });
+        Vec::from_iter(mistaken).into_iter().for_each(|key| self.break_off(key, LinkEvent::Broken));
     }
 
     /// Decides where frames for `endpoint` go, now that it has dialled the link `new`.

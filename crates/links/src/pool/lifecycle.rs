@@ -37,7 +37,8 @@ impl Links {
         let is_narrow = self.quirks.is_narrow(to);
         let mut dial = stream::dial(address, is_narrow);
         if let Some(&twin) = self.twins.get(&address) {
-            dial = stream::or_else(dial, stream::dial(twin, is_narrow));
+            let was_open = self.failed.get(&to).is_some_and(|failed| failed.was_open);
+            dial = stream::either(dial, stream::dial(twin, is_narrow), was_open);
         }
         let key = self.insert(Socket::Resting(dial), Some(to));
         self.routes.insert(to, key);
@@ -187,7 +188,7 @@ impl Links {
         let Some(endpoint @ Endpoint::Peer(to)) = link.endpoint else {
             return tracing::debug!(cause, "refused a link");
         };
-        let fresh = Failed { at: self.now, site: None, cause: None };
+        let fresh = Failed { at: self.now, site: None, cause: None, was_open: false };
         let known = &mut self.failed.entry(endpoint).or_insert(fresh).cause;
         if known.as_deref() != Some(cause) {
             *known = Some(cause.into());
@@ -212,10 +213,11 @@ impl Links {
         }
         let mut site = link.site().cloned();
         if let Endpoint::Peer(_) = to {
-            let fresh = Failed { at: self.now, site: None, cause: None };
+            let fresh = Failed { at: self.now, site: None, cause: None, was_open: false };
             let failed = self.failed.entry(to).or_insert(fresh);
             site = site.or(failed.site.take());
             failed.site.clone_from(&site);
+            failed.was_open |= link.remote.is_some();
             // A link that was open is dialled again at once, to learn whether the peer is dead.
             failed.at = if link.remote.is_some() { self.now - REST } else { self.now };
         }

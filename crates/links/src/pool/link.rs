@@ -26,6 +26,8 @@ pub enum Socket {
 pub struct Remote {
     pub instance: u64,
     pub name: Option<SmolStr>,
+    /// Where it says that it is.
+    pub claimed: Endpoint,
     pub site: Option<SmolStr>,
     pub access: Access,
     /// When the hello came, on the pool's count of happenings.

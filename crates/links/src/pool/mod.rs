@@ -18,6 +18,7 @@ use crate::trust::{ClientCredentials, Credentials, TokenDigests, tls};
 use crate::wake::{Key, ReadyList};
 use crate::wire::{Hello, KNOWN_RULES, Who};
 use anyhow::Context as _;
+pub(crate) use lifecycle::EXCHANGE;
 use link::Link;
 use quirks::Quirks;
 use rustls::{ClientConfig, ServerConfig};
@@ -148,6 +149,8 @@ struct Failed {
     at: Instant,
     site: Option<SmolStr>,
     cause: Option<String>,
+    /// Whether a link to it was open until these failures began.
+    was_open: bool,
 }
 
 /// Says whether a peer of this name has been removed from the fabric.
@@ -431,6 +434,12 @@ impl Links {
     /// Which of the check's peers answers a new connection to its address, if any does in time.
     pub fn identify(&self, check: AddressCheck) -> impl Future<Output = Option<SmolStr>> + use<> {
         crate::listener::identify(self.config.clone(), check)
+    }
+
+    /// Whether a new connection opens in time, and one of the check's peers then answers it.
+    pub fn dial_back(&self, check: AddressCheck) -> impl Future<Output = bool> + use<> {
+        let found = crate::listener::dial_back(self.config.clone(), check);
+        async { found.await.is_some() }
     }
 
     /// Breaks every link, and gives `new` as this peer's address on those that follow.

@@ -3,6 +3,7 @@
 use super::{End, any_port, until};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use selvedge_links::{Arrival, Authority, Credentials, Limits, Links};
+use selvedge_types::AddressCheck;
 use selvedge_types::net::{Access, Frame, Lane, LinkEvent, Outgoing};
 use std::io::{Read, Write};
 use std::sync::Arc;
@@ -181,4 +182,41 @@ async fn clients_keep_neither_a_member_nor_an_operator_out() {
         until(from, to, |_, to| to.numbers().contains(&number)).await;
         assert!(peer.open() <= 8);
     }
+}
+
+#[tokio::test]
+async fn a_connection_to_a_members_address_counts_only_if_that_member_answers() {
+    let (authority, listener) =
+        (Authority::generate().unwrap(), selvedge_links::listen(any_port()).unwrap());
+    let (address, router) = (listener.local_addr().unwrap(), ([127, 0, 0, 9], 7000).into());
+    let links = Links::of_peer(
+        &authority.issue("a").unwrap(),
+        "a".into(),
+        router,
+        listener,
+        Limits::default(),
+    );
+    let mut peer = End { links: links.unwrap(), address, arrivals: Vec::new() };
+    let mut client = End::client(&authority.client(Access::Read));
+    client.send(address, 0, 0);
+    until(&mut peer, &mut client, |peer, _| peer.numbers() == [0]).await;
+    for (name, answers) in [("a", true), ("b", false)] {
+        let check =
+            AddressCheck { address, names: vec![name.into()], timeout: Duration::from_secs(9) };
+        let dial = tokio::spawn(client.links.dial_back(check));
+        until(&mut peer, &mut client, |_, _| dial.is_finished()).await;
+        assert_eq!(dial.await.unwrap(), answers);
+    }
+
+    let members = [("a", router), ("b", address)].map(|(name, address)| selvedge_view::Applicant {
+        name: name.into(),
+        site: name.into(),
+        address,
+        weight: 1,
+        kinds: vec![],
+    });
+    client.links.locate(Arc::new(selvedge_testkit::running_view(members.into(), 64)));
+    assert_eq!(client.open(), 0);
+    client.send(address, 1, 0);
+    until(&mut peer, &mut client, |_, client| client.rejection().is_some()).await;
 }

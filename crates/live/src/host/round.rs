@@ -8,7 +8,7 @@ use selvedge_links::{Arrival, Command, Mailbox, Next};
 use selvedge_peer::{Inbox, Input, Pressure};
 use selvedge_role::Registry;
 use selvedge_types::disk::{DiskOp, DiskRequest};
-use selvedge_types::net::{KernelProbe, SocketAddr};
+use selvedge_types::net::KernelProbe;
 use selvedge_types::{Duration, Event, Time};
 use std::collections::VecDeque;
 use std::task::Context;
@@ -260,8 +260,12 @@ impl EventLoop {
         }
         out.sends.drain(..).for_each(|outgoing| links.send(outgoing));
         out.datagrams.drain(..).for_each(|datagram| links.send_datagram(datagram));
-        for (to, timeout) in out.dials.drain(..) {
-            tokio::spawn(dial_back(self.handle.clone(), to, timeout));
+        for dial in out.dials.drain(..) {
+            let (to, handle, answers) = (dial.address, self.handle.clone(), links.dial_back(dial));
+            tokio::spawn(async move {
+                let input = Input::Dialled { to, connected: answers.await };
+                handle.visit(move |host| host.handle(input)).await
+            });
         }
         for check in out.address_checks.drain(..) {
             let (address, handle) = (check.address, self.handle.clone());
@@ -280,11 +284,4 @@ impl EventLoop {
             });
         }
     }
-}
-
-/// Tells the core whether a new connection to `to` opens.
-async fn dial_back(handle: PeerHandle, to: SocketAddr, timeout: Duration) {
-    let dial = tokio::time::timeout(timeout, tokio::net::TcpStream::connect(to));
-    let connected = matches!(dial.await, Ok(Ok(_)));
-    handle.visit(move |host| host.handle(Input::Dialled { to, connected })).await;
 }

@@ -507,7 +507,7 @@ impl Node {
                 local.mailer.send(&shared.net, ends, id, self.boot, Happening::Input(input));
             }
         }
-        for (to, timeout) in out.dials.drain(..) {
+        for selvedge_types::AddressCheck { address: to, timeout, .. } in out.dials.drain(..) {
             let (takes, connected) = shared.net.dial(id, to, timeout);
             let input = Happening::Input(Box::new(Input::Dialled { to, connected }));
             local.mailer.send(&shared.net, at + takes, id, self.boot, input);

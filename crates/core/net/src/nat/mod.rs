@@ -2,10 +2,12 @@
 
 mod dialback;
 mod directory;
+mod fallen;
 mod newcomers;
 mod relays;
 
 pub use dialback::{DialBack, Finding, dial_timeout};
 pub use directory::{Directory, Listing};
+pub use fallen::Fallen;
 pub use newcomers::Newcomers;
 pub use relays::{RelayCx, Relays};

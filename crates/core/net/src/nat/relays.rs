@@ -2,12 +2,10 @@
 //! through them adds.
 
 use super::Directory;
-use crate::PathMessage;
 use crate::ends::Ends;
 use crate::trunks::{Trunks, rendezvous};
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
-use selvedge_types::net::Lane;
 use selvedge_types::{Backoff, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
@@ -22,8 +20,8 @@ const CHOICES: usize = 2;
 const WORTH_A_CHANGE: Duration = Duration::from_millis(10);
 /// A second relay in the first one's site fails with it, which counts as this much distance.
 const SAME_SITE: Duration = Duration::from_millis(150);
-/// About this many peers behind NAT dial each member that is down, in each round.
-const VISITORS: usize = 4;
+/// How many others a search that has found too little adds in each round.
+const WIDENED: usize = 4;
 
 /// What the choice of relays depends on.
 pub struct RelayCx<'a> {
@@ -40,6 +38,8 @@ pub struct Relays {
     pub due: Time,
     /// Rounds in a row with a relay missing.
     misses: u32,
+    /// How far the search has gone round the members.
+    searched: usize,
 }
 
 impl Relays {
@@ -59,12 +59,12 @@ impl Relays {
         shunned: Option<SiteId>,
         RelayCx { ends, trunks, directory }: RelayCx,
     ) {
-        let is_fit = |peer| {
+        let is_open = |peer| {
             peer != me
                 && view.member(peer).is_some_and(|it| Some(it.site) != shunned)
                 && directory.hidden(peer).is_none()
-                && !ends.is_lately_silent(cx.now, peer)
         };
+        let is_fit = |peer| is_open(peer) && !ends.is_lately_silent(cx.now, peer);
         self.chosen.retain(|&mut relay| is_fit(relay));
         let old = core::mem::take(&mut self.chosen);
         for _ in 0..2 {
@@ -111,27 +111,26 @@ impl Relays {
         let firsts = unknown.iter().take(SURVEYED).chain(known.iter().take(2)).map(|it| it.1[0]);
         let second = known.first().and_then(|it| it.1.get(1)).filter(|_| self.chosen.len() < 2);
         self.candidates = firsts.chain(second.copied()).collect();
+        // The best offers may be dead or out of reach for good, so the search goes round all others.
+        if !self.chosen.is_full() && self.misses > 0 {
+            let (up, down) = view.succession().split_at(view.up_count());
+            for (peers, count) in [(up, WIDENED), (down, usize::from(self.chosen.is_empty()))] {
+                let others = peers.iter().filter(|&&peer| {
+                    is_open(peer)
+                        && (self.chosen.is_empty()
+                            || is_usable(peer) && view.weakness(peer) <= weakest)
+                });
+                let first = (me.0 as usize + self.searched * count) % others.clone().count().max(1);
+                self.candidates.extend(others.clone().chain(others).skip(first).take(count));
+            }
+            self.searched += 1;
+        }
         for &peer in self.chosen.iter().chain(&self.candidates) {
             ends.ping(cx, view, peer, None);
         }
-        visit_fallen(cx, view, me, directory);
         let is_settled = self.chosen.is_full() && self.chosen == old;
         self.misses = if self.chosen == old { self.misses.saturating_add(1) } else { 0 };
         let search = Backoff::new(SEARCH, 5).wait(self.misses).min(KEEPALIVE);
         self.due = cx.now + if is_settled { KEEPALIVE } else { search };
-    }
-}
-
-/// Dials a member that is down. It may run, and be cut from all but peers that it can't dial.
-fn visit_fallen(cx: &mut Cx, view: &View, me: PeerId, directory: &Directory) {
-    let down = &view.succession()[view.up_count()..];
-    let visitors = directory.hidden_count().max(1) as u64;
-    if down.is_empty() || cx.rng.below(visitors) >= (VISITORS * down.len()) as u64 {
-        return;
-    }
-    let peer = cx.rng.pick(down);
-    if let Some(to) = view.endpoint(peer).filter(|_| peer != me && directory.hidden(peer).is_none())
-    {
-        cx.send(to, Lane::Control, &PathMessage::Probe);
     }
 }

@@ -10,7 +10,7 @@ use crate::nat::{DialBack, Finding, Listing, RelayCx, dial_timeout};
 use crate::{Forward, Leg, PathMessage};
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol, SocketAddr};
-use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_types::{AddressCheck, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 /// How this peer is reached.
@@ -28,6 +28,11 @@ impl Paths {
     /// Begins to find out whether this peer can be dialled.
     pub fn check_reach(&mut self, now: Time) {
         self.dial_back = Some(DialBack::new(now));
+    }
+
+    /// Says where this peer's seeds are at present.
+    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
+        self.fallen.seeds = seeds;
     }
 
     /// Takes the result of a dial that was asked for in [`Outputs::dials`](selvedge_types::Outputs).
@@ -170,9 +175,12 @@ impl Paths {
         from: SocketAddr,
         is_hurried: bool,
     ) {
-        if view.peer_at(Endpoint::Peer(from)).is_some() && !self.dialling.contains(&from) {
+        if let Some(member) = view.peer_at(Endpoint::Peer(from)).and_then(|it| view.member(it))
+            && !self.dialling.contains(&from)
+        {
             self.dialling.push(from);
-            cx.out.dials.push((from, dial_timeout(is_hurried)));
+            let (names, timeout) = ([member.name.clone()].into(), dial_timeout(is_hurried));
+            cx.out.dials.push(AddressCheck { address: from, names, timeout });
         }
     }
 
@@ -231,6 +239,9 @@ impl Paths {
         if cx.now >= self.newcomers.deadline() {
             self.newcomers.dial(cx, view);
         }
+        if cx.now >= self.fallen.deadline() {
+            self.fallen.visit(cx, view, me, &self.directory);
+        }
         if cx.now >= self.directory.deadline() {
             self.directory.gossip(cx, view, &self.links);
         }
@@ -239,7 +250,8 @@ impl Paths {
     pub(super) fn nat_deadline(&self) -> Time {
         let dial_back = self.dial_back.as_ref().map_or(Time::NEVER, DialBack::deadline);
         let relays = self.relays.as_ref().map_or(Time::NEVER, |relays| relays.due);
-        let gossip = self.directory.deadline().min(self.newcomers.deadline());
+        let gossip =
+            self.directory.deadline().min(self.newcomers.deadline()).min(self.fallen.deadline());
         self.me.map_or(Time::NEVER, |_| dial_back.min(relays).min(gossip))
     }
 

@@ -301,8 +301,8 @@ impl Mesh {
         let paths = &mut self.peers[index];
         paths.on_view(cx, &self.view);
         let result = input(paths, cx);
-        for (to, _) in core::mem::take(&mut cx.out.dials) {
-            paths.on_dialled(cx, to, !self.dials_fail);
+        for dial in core::mem::take(&mut cx.out.dials) {
+            paths.on_dialled(cx, dial.address, !self.dials_fail);
         }
         paths.route(cx, 0);
         paths.flush(cx);

@@ -5,5 +5,6 @@ mod detours;
 mod gates;
 mod guests;
 mod mesh;
+mod nat;
 mod trunks;
 mod uplinks;

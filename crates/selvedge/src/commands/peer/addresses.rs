@@ -4,6 +4,7 @@ use super::options::Options;
 use crate::cli::{is_name, parse_seed, resolve_peer, resolve_seeds};
 use anyhow::Result;
 use selvedge_live::{Alarm, Host, PeerHandle};
+use selvedge_types::net::Endpoint;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -67,9 +68,9 @@ impl Addresses {
         }
         loop {
             alarm.sleep(INTERVAL).await;
-            // A peer that has a majority asks no seed, so a large fabric spares its name servers.
-            let is_lost = peer.visit(|host| !host.peer().has_majority(host.now().time)).await?;
-            let old_seeds = self.seeds.clone();
+            let (seeds, old_seeds) = (self.seeds.clone(), self.seeds.clone());
+            let is_short = seeds.len() < self.given_seeds.len();
+            let is_lost = peer.visit(move |host| doubts_seeds(host, &seeds, is_short)).await?;
             self = tokio::task::spawn_blocking(move || self.renewed(is_lost)).await.ok()?;
             let (listen, address, seeds) = (self.listen, self.advertise, self.seeds.clone());
             let update = move |host: &mut Host| {
@@ -94,6 +95,16 @@ impl Addresses {
         self.advertise = self.own().unwrap_or(self.advertise);
         self
     }
+}
+
+/// Whether a seed may have moved where this peer must call it. Otherwise none is looked up, so that
+/// a large fabric spares its name servers.
+fn doubts_seeds(host: &Host, seeds: &[SocketAddr], is_short: bool) -> bool {
+    let view = host.peer().view().filter(|_| host.peer().has_majority(host.now().time));
+    view.is_none_or(|view| {
+        let is_up = |&seed| view.peer_at(Endpoint::Peer(seed)).is_some_and(|it| view.is_up(it));
+        view.up_count() < view.roster_len() && (is_short || !seeds.iter().all(is_up))
+    })
 }
 
 fn is_local(mut address: SocketAddr) -> bool {

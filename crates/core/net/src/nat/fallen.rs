@@ -1,0 +1,50 @@
+//! Dialling members that are down. One may run, and be unable to dial those that it needs.
+//!
+//! Every peer does so, since one that some member can dial may still be hidden from that one.
+
+use super::Directory;
+use crate::PathMessage;
+use alloc::vec::Vec;
+use selvedge_types::net::{Endpoint, Lane, SocketAddr};
+use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_view::View;
+
+const INTERVAL: Duration = Duration::from_secs(5);
+/// About this many peers dial each member that is down in each interval, and as many behind NAT.
+const VISITORS: usize = 4;
+
+#[derive(Clone, Default)]
+pub struct Fallen {
+    pub seeds: Vec<SocketAddr>,
+    due: Option<Time>,
+}
+
+impl Fallen {
+    pub fn on_view(&mut self, now: Time, view: &View) {
+        self.due =
+            (view.up_count() < view.roster_len()).then(|| self.due.unwrap_or(now + INTERVAL));
+    }
+
+    pub fn visit(&mut self, cx: &mut Cx, view: &View, me: PeerId, directory: &Directory) {
+        self.due = Some(cx.now + INTERVAL);
+        let down = view.succession()[view.up_count()..].iter();
+        let open = down.filter(|&&peer| peer != me && directory.hidden(peer).is_none());
+        let listed = Vec::from_iter(open.filter_map(|&peer| view.endpoint(peer)));
+        let fellows =
+            if directory.hidden(me).is_some() { directory.hidden_count() } else { view.up_count() };
+        if cx.rng.below(fellows.max(1) as u64) >= (VISITORS * listed.len()) as u64 {
+            return;
+        }
+        // A seed at an address that no member has may be one of them, which has moved.
+        let seeds = self.seeds.iter().map(|&seed| Endpoint::Peer(seed));
+        let unlisted = Vec::from_iter(seeds.filter(|&seed| view.peer_at(seed).is_none()));
+        for addresses in [listed, unlisted].iter().filter(|it| !it.is_empty()) {
+            let to = cx.rng.pick(addresses);
+            cx.send(to, Lane::Control, &PathMessage::Probe);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.due.unwrap_or(Time::NEVER)
+    }
+}
