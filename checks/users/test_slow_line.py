@@ -8,8 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from urllib.request import Request, urlopen
 
-import pytest
-
 from .conftest import LIMIT_S, PROGRAM, Fabric
 
 
@@ -37,8 +35,7 @@ def list_peers(fabric: Fabric, pause_s: float) -> subprocess.CompletedProcess[st
         return subprocess.run(line, capture_output=True, text=True, timeout=LIMIT_S, check=False)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
-def test_known_issue_a_client_waits_for_a_first_view_that_still_arrives(fabric: Fabric) -> None:
+def test_a_client_waits_for_a_first_view_that_still_arrives(fabric: Fabric) -> None:
     def pin(number: int) -> None:
         headers = {"Authorization": f"Bearer {fabric.token}"}
         url = f"{fabric.url(0)}/v1/pins/p{number:059}"
@@ -49,6 +46,4 @@ def test_known_issue_a_client_waits_for_a_first_view_that_still_arrives(fabric: 
         list(pool.map(pin, range(1000)))
     fast, slow = list_peers(fabric, 0), list_peers(fabric, 0.1)
     assert fast.returncode == 0, fast.stderr
-    if "no peer answered" in slow.stderr:
-        pytest.fail("the client gave up while its view arrived")
     assert slow.returncode == 0, slow.stderr

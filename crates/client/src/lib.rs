@@ -54,7 +54,7 @@ pub struct Options {
     // ms at 1,000 peers. Turn it on in a long-lived client whose first requests must be quick. The
     // gain itself is not measured. See journal/earlier-simulations.md, "Cold links".
     pub keep_links: Option<Duration>,
-    /// How long [`Client::connect`] waits for a view.
+    /// How long [`Client::connect`] waits for a view, or for more of one.
     pub connect_timeout: Duration,
     /// Lets many clients in one process share their views.
     pub views: Arc<dyn Views>,
@@ -105,11 +105,18 @@ impl Client {
         let (seeds, timeout) = (options.seeds.clone(), options.connect_timeout);
         ensure!(!seeds.is_empty(), "give the address of at least one peer");
         let mut client = Client::start(options)?;
-        let settled = client.connecting.wait_for(|connecting| {
+        let is_settled = |connecting: &Connecting| {
             connecting.view.is_some()
                 || seeds.iter().all(|seed| connecting.rejections.contains_key(seed))
-        });
-        drop(tokio::time::timeout(timeout, settled).await);
+        };
+        let mut arrived = 0;
+        while tokio::time::timeout(timeout, client.connecting.wait_for(is_settled)).await.is_err() {
+            // A large view on a slow line may take any time, as long as it moves.
+            match client.handle.visit(|state| state.links.arriving()).await {
+                Some(bytes) if bytes > arrived => arrived = bytes,
+                _ => break,
+            }
+        }
         let Connecting { view, rejections } = client.connecting.borrow().clone();
         match rejections.first_key_value() {
             _ if view.is_some() => Ok(client),

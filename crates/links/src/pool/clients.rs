@@ -18,11 +18,20 @@ pub struct Unfinished {
     pub changed: Instant,
 }
 
+fn arrived_part(link: &Link) -> usize {
+    link.inbox.unfinished() + link.quic.as_ref().map_or(0, |it| it.unfinished())
+}
+
 impl Links {
+    /// How much has come of frames that have yet to end.
+    pub fn arriving(&self) -> usize {
+        self.links.values().map(|link| arrived_part(link)).sum()
+    }
+
     /// Keeps unfinished frames to their budget, after the link `key` has been read.
     pub(super) fn limit_unfinished(&mut self, key: Key) {
         let Some(link) = self.links.get_mut(key).filter(|link| link.is_client()) else { return };
-        let bytes = link.inbox.unfinished() + link.quic.as_ref().map_or(0, |it| it.unfinished());
+        let bytes = arrived_part(link);
         if bytes != link.unfinished.bytes {
             self.unfinished_bytes = self.unfinished_bytes - link.unfinished.bytes + bytes;
             link.unfinished = Unfinished { bytes, changed: self.now };
