@@ -3,7 +3,7 @@
 //! Every peer does so, since one that some member can dial may still be hidden from that one.
 
 use super::Directory;
-use crate::PathMessage;
+use crate::{PathMessage, detour::Detours};
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Lane, SocketAddr};
 use selvedge_types::{Cx, Duration, PeerId, Time};
@@ -12,26 +12,42 @@ use selvedge_view::View;
 const INTERVAL: Duration = Duration::from_secs(5);
 /// About this many peers dial each member that is down in each interval, and as many behind NAT.
 const VISITORS: usize = 4;
+/// In a large roster, handshakes would delay the many that come back by themselves. So only peers
+/// behind NAT begin before this.
+const PATIENCE: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Default)]
 pub struct Fallen {
     pub seeds: Vec<SocketAddr>,
-    due: Option<Time>,
+    /// Since when some member has been down.
+    since: Option<Time>,
+    visited: Time,
+    is_large: bool,
 }
 
 impl Fallen {
-    pub fn on_view(&mut self, now: Time, view: &View) {
-        self.due =
-            (view.up_count() < view.roster_len()).then(|| self.due.unwrap_or(now + INTERVAL));
+    pub fn on_view(&mut self, cx: &Cx, view: &View) {
+        self.is_large = view.roster_len() > cx.probe.scale.thrifty_searches;
+        self.since = (view.up_count() < view.roster_len()).then(|| self.since.unwrap_or(cx.now));
     }
 
-    pub fn visit(&mut self, cx: &mut Cx, view: &View, me: PeerId, directory: &Directory) {
-        self.due = Some(cx.now + INTERVAL);
+    pub fn visit(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        me: PeerId,
+        directory: &Directory,
+        detours: &Detours,
+    ) {
+        self.visited = cx.now;
+        let is_hidden = directory.hidden(me).is_some();
+        if !is_hidden && detours.is_thrifty(cx, view, me) {
+            return;
+        }
         let down = view.succession()[view.up_count()..].iter();
         let open = down.filter(|&&peer| peer != me && directory.hidden(peer).is_none());
         let listed = Vec::from_iter(open.filter_map(|&peer| view.endpoint(peer)));
-        let fellows =
-            if directory.hidden(me).is_some() { directory.hidden_count() } else { view.up_count() };
+        let fellows = if is_hidden { directory.hidden_count() } else { view.up_count() };
         if cx.rng.below(fellows.max(1) as u64) >= (VISITORS * listed.len()) as u64 {
             return;
         }
@@ -44,7 +60,8 @@ impl Fallen {
         }
     }
 
-    pub fn deadline(&self) -> Time {
-        self.due.unwrap_or(Time::NEVER)
+    pub fn deadline(&self, is_hidden: bool) -> Time {
+        let first = if self.is_large && !is_hidden { PATIENCE } else { INTERVAL };
+        self.since.map_or(Time::NEVER, |since| (since + first).max(self.visited + INTERVAL))
     }
 }

@@ -239,8 +239,8 @@ impl Paths {
         if cx.now >= self.newcomers.deadline() {
             self.newcomers.dial(cx, view);
         }
-        if cx.now >= self.fallen.deadline() {
-            self.fallen.visit(cx, view, me, &self.directory);
+        if cx.now >= self.fallen.deadline(self.relays.is_some()) {
+            self.fallen.visit(cx, view, me, &self.directory, &self.detours);
         }
         if cx.now >= self.directory.deadline() {
             self.directory.gossip(cx, view, &self.links);
@@ -250,8 +250,11 @@ impl Paths {
     pub(super) fn nat_deadline(&self) -> Time {
         let dial_back = self.dial_back.as_ref().map_or(Time::NEVER, DialBack::deadline);
         let relays = self.relays.as_ref().map_or(Time::NEVER, |relays| relays.due);
-        let gossip =
-            self.directory.deadline().min(self.newcomers.deadline()).min(self.fallen.deadline());
+        let gossip = self
+            .directory
+            .deadline()
+            .min(self.newcomers.deadline())
+            .min(self.fallen.deadline(self.relays.is_some()));
         self.me.map_or(Time::NEVER, |_| dial_back.min(relays).min(gossip))
     }
 
