@@ -480,6 +480,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Clients, commands and the gateway
 
+- [`status` missed peers that had the old tokens](status-missed-old-tokens.md)
 - [One client took all of a gateway's connections or memory](one-client-took-a-gateway.md)
 - [A stop cut clients that moved, and waited for one that had left](a-stop-misjudged-its-clients.md)
 - [Clients took all of a peer's links, or its visits](clients-took-links-and-visits.md)

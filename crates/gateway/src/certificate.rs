@@ -1,6 +1,8 @@
 //! The operator's HTTPS certificate.
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use rustls::CertificateError::{BadSignature, UnknownIssuer};
+use rustls::Error::InvalidCertificate;
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::{self, PemObject};
@@ -62,8 +64,18 @@ fn check_chain(chain: &[CertificateDer], provider: &CryptoProvider) -> Result<()
         return Ok(());
     }
     let (now, algorithms) = (UnixTime::now(), provider.signature_verification_algorithms.all);
-    verify_server_cert_signed_by_trust_anchor(&own.try_into()?, &signers, &[], now, algorithms)
-        .context("no certificate of the chain that is valid now vouches for the first")
+    let verdict =
+        verify_server_cert_signed_by_trust_anchor(&own.try_into()?, &signers, &[], now, algorithms);
+    // Clients may well take what this verifier merely can't judge, such as RSA-PSS. Names decide then.
+    let is_false = matches!(verdict, Err(InvalidCertificate(UnknownIssuer | BadSignature)));
+    let (_, own) = x509_parser::parse_x509_certificate(own)?;
+    let mut later = later.iter().flat_map(|it| x509_parser::parse_x509_certificate(it));
+    let is_named = later.any(|(_, it)| it.subject() == own.issuer() && it.validity().is_valid());
+    ensure!(
+        is_named && !is_false,
+        "no certificate of the chain that is valid now vouches for the first"
+    );
+    Ok(())
 }
 
 /// The outer error is for a certificate that can't be read.

@@ -5,7 +5,7 @@ use hyper::HeaderMap;
 use selvedge_live::PeerHandle;
 use selvedge_types::{Table, net::subscriber, op_id::Patron};
 use std::hash::{BuildHasher, RandomState};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{LazyLock, Mutex};
 use tokio::sync::Semaphore;
 
@@ -27,8 +27,9 @@ fn origin(from: IpAddr, headers: &HeaderMap, proxies: &[IpAddr]) -> IpAddr {
     let lists = headers.get_all("x-forwarded-for").iter().rev();
     let mut hops = lists.flat_map(|list| list.to_str().unwrap_or("").rsplit(','));
     let mut origin = from;
+    let address = |hop: &str| hop.parse().or_else(|_| hop.parse().map(|it: SocketAddr| it.ip()));
     while proxies.contains(&origin.to_canonical())
-        && let Some(Ok(before)) = hops.next().map(|hop| hop.trim().parse())
+        && let Some(Ok(before)) = hops.next().map(str::trim).map(address)
     {
         origin = before;
     }
@@ -126,6 +127,7 @@ mod tests {
         assert!(same([("2001:db8::1", &[]), ("2001:db8::2", &[agent, via("192.0.2.9")])]));
         assert!(same([("127.0.0.1", &[]), ("127.0.0.1", &[agent, via("192.0.2.9")])]));
         let proxied = ("10.0.0.1", &[via("192.0.2.1")][..]);
+        assert!(same([proxied, ("10.0.0.1", &[via("192.0.2.1:4711")])]));
         assert!(!same([proxied, ("10.0.0.1", &[via("192.0.2.2")])]));
         assert!(same([proxied, ("10.0.0.1", &[agent, via("192.0.2.2, 192.0.2.1")])]));
     }

@@ -43,6 +43,9 @@ async fn a_renewal_needs_a_sound_signer_and_ignores_one_that_has_expired() {
     let takes = |chain: &[String]| renew(&fabric, &chain.concat(), &key.serialize_pem()).is_ok();
     let damaged = sound.pem().replace(&format!("{}\n", sound.pem().lines().nth(3).unwrap()), "");
     assert!(takes(&[signed(&key, &sound), sound.pem(), expired.pem()]));
+    let mut odd = CertificateParams::new(["localhost".into()]).unwrap();
+    odd.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    assert!(takes(&[odd.signed_by(&key, &sound).unwrap().pem(), sound.pem()]));
     assert!(!takes(&[signed(&key, &sound), damaged]));
     assert!(!takes(&[signed(&key, &sound), other.pem()]));
     assert!(!takes(&[signed(&key, &expired), expired.pem()]));

@@ -33,7 +33,7 @@ pub struct Fabric {
     #[arg(long, env = "SELVEDGE_DIR", default_value = selvedge_local::DEFAULT_DIR)]
     dir: PathBuf,
     /// A client's credentials, for any other fabric
-    #[arg(long, env = "SELVEDGE_CLIENT", value_name = "FILE", requires = "seeds")]
+    #[arg(long, env = "SELVEDGE_CLIENT", value_name = "FILE")]
     client: Option<PathBuf>,
     /// A peer to contact first; may be repeated
     #[arg(long = "seed", env = "SELVEDGE_SEEDS", value_name = "HOST:PORT")]
@@ -144,6 +144,7 @@ impl Fabric {
             Some(failure) => return Err(failure),
             None => found,
         };
+        ensure!(!seeds.is_empty(), "--client needs --seed (SELVEDGE_SEEDS)");
         Ok(Options {
             site: self.near.as_deref().map(SmolStr::new),
             ..Options::new(credentials, seeds)

@@ -5,6 +5,7 @@
 mod address;
 mod fabric;
 pub(crate) mod output;
+pub(crate) mod rotation;
 pub(crate) mod sites;
 pub(crate) mod wording;
 

@@ -1,7 +1,7 @@
 //! `selvedge status`.
 
 use crate::Program;
-use crate::cli::{Fabric, Session, output, sites, wording};
+use crate::cli::{Fabric, Session, output, rotation, sites, wording};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use selvedge_peer::survey::{self, SAMPLE, SiteSurvey};
@@ -52,7 +52,7 @@ struct Report {
     /// Whether any peer asked has a fresh proof that a majority is in reach.
     majority: bool,
     redundant: bool,
-    /// Those asked that still accept the tokens that a rotation replaces.
+    /// Those that still accept the tokens that a rotation replaces.
     peers_with_old_tokens: BTreeSet<String>,
     declared: BTreeMap<SmolStr, u32>,
     slots: Slots,
@@ -133,7 +133,9 @@ async fn survey(session: &Session, all: bool) -> Report {
         redundant: view.is_redundant(),
         peers_with_old_tokens: (answers.iter())
             .filter(|(_, it)| it.as_ref().is_some_and(|it| it["accepts_old_tokens"] == true))
-            .map(|(peer, _)| wording::name(&view, *peer).to_string())
+            .map(|(peer, _)| *peer)
+            .chain(rotation::unfinished(&view))
+            .map(|peer| wording::name(&view, peer).to_string())
             .collect(),
         declared: view.declared().iter().cloned().collect(),
         slots,

@@ -34,6 +34,18 @@ fn a_rotation_is_shown_until_it_is_finished_and_a_second_one_fails_meanwhile() {
 }
 
 #[test]
+fn a_peer_that_is_not_asked_is_named_too_while_it_has_the_old_tokens() {
+    let mut fabric = Fabric::up(PROGRAM, &["--peers", "3"]);
+    let rotated = selvedge(&fabric.path("fabric/fabric"), "rotate --dir .").output().unwrap();
+    assert!(rotated.status.success());
+    fabric.end();
+    fabric.start(&[], &[]);
+    fabric.pause(2);
+    let all = json!(["peer-0", "peer-1", "peer-2"]);
+    eventually("all three", || fabric.json(&["status"])["peers_with_old_tokens"] == all);
+}
+
+#[test]
 fn no_error_quotes_a_secret_file_that_is_damaged_or_misplaced() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
