@@ -25,9 +25,9 @@ pub(crate) use spans::Spans;
 use crate::Workload;
 use selvedge_types::{Duration, Time};
 use serde::Serialize;
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, panic::Location};
 
-/// A report spells out this many violations of each promise, and counts the rest.
+/// A report spells out this many violations of each promise by each check, and counts the rest.
 const MOST_DETAILS: u64 = 5;
 
 /// What can be broken.
@@ -107,7 +107,7 @@ impl fmt::Display for Violation {
 #[derive(Debug, Default)]
 pub(crate) struct Verdict {
     pub violations: Vec<Violation>,
-    counts: BTreeMap<Promise, u64>,
+    counts: BTreeMap<(Promise, &'static Location<'static>), u64>,
     pub excused: BTreeMap<Excuse, u64>,
     pub acknowledged_lost: u64,
     pub lost_beyond_promise: u64,
@@ -131,8 +131,10 @@ impl Verdict {
         minority::check(&case, &mut verdict);
         gaps::check(&case, &mut verdict);
         stops::check(&case, &mut verdict);
-        for (&promise, count) in verdict.counts.iter().filter(|(_, count)| **count > MOST_DETAILS) {
-            let detail = format!("and {} more", count - MOST_DETAILS);
+        for (&(promise, _), count) in
+            verdict.counts.iter().filter(|(_, count)| **count > MOST_DETAILS)
+        {
+            let detail = format!("and {} more of the same", count - MOST_DETAILS);
             verdict.violations.push(Violation { promise, detail });
         }
         verdict
@@ -142,8 +144,9 @@ impl Verdict {
         *self.excused.entry(excuse).or_default() += 1;
     }
 
+    #[track_caller]
     fn broke(&mut self, promise: Promise, detail: fmt::Arguments<'_>) {
-        let count = self.counts.entry(promise).or_default();
+        let count = self.counts.entry((promise, Location::caller())).or_default();
         *count += 1;
         if *count <= MOST_DETAILS {
             self.violations.push(Violation { promise, detail: detail.to_string() });

@@ -11,7 +11,9 @@ pub fn run(text: &str, seed: u64, known: impl Fn(&Violation) -> bool) -> Report 
     let report =
         Simulator::new(Registry::stock()).run_with(&scenario, seed, options).unwrap().report;
     println!("{report}");
-    assert!(report.violations.iter().all(known), "another promise is broken");
+    let mut spelled =
+        report.violations.iter().filter(|it| !it.detail.ends_with("more of the same"));
+    assert!(spelled.all(known), "another promise is broken");
     report
 }
 
