@@ -8,7 +8,7 @@
 | It cut `curl --limit-rate` | That reads megabytes, and then keeps its window shut for over 10 s | Bytes that a reader takes earn it a rest, at 16 KiB/s and up to 2 minutes. The first 256 KiB earn nothing, since a kernel takes those unread |
 | A peer still ran 75 s after SIGTERM, cutting a sparse 4 TiB file for a client that had gone | The gateway answers clients that shut their side, so hyper never looks for the end | The socket's state is read every 2 s while a request runs. 30 s after its client has closed, the request ends, stop or no stop |
 
-Timing a stop from the socket's last byte was the first idea for the third. It would cut a publication whose client still waits, and leave an abandoned one running when there is no stop.
+An independent test of the third fix left amid a longer upload. Its goodbye then waited behind the unread body, and the stop hung as before. So a stop also ends a request that has moved no byte for 60 s, even a publication whose client still waits. Keepalives end it when there is no stop.
 
 **Cost.** A stop can wait 130 s for a reader that took much and then died in silence. A client that shuts its side gets no answer that takes over 30 s.
 

@@ -6,9 +6,11 @@
 
 **Cause.** Accepting and dialling stopped at the limit, whoever was at the other end.
 
-**Fix.** `pool/room.rs` replaces the queue of strangers. A quarter of the links is kept for connections that have yet to say who they are, since any may be a member's. A member displaces a client. A client displaces one of an address and token that has more, or one that has been quiet for a second, and is otherwise closed. Strangers displace the oldest of the address that has most.
+**Fix.** `pool/room.rs` replaces the queue of strangers. A sixteenth of the links is kept for connections that have yet to say who they are, since any may be a member's. A member displaces a client. A client displaces one of an address and token that has more, or one that has been quiet for a second, and is otherwise closed. Strangers displace the oldest of the address that has most.
 
-**Cost.** Clients get at most three quarters of the links. Beyond that they pay for more handshakes, and so does the peer.
+An independent test of the fix found two regressions. 4,000 bare connects a second saturated the peer, since each searched all links; strangers now go in batches. And a quarter was kept at first, so busy clients failed beside free links, with nothing in the log.
+
+**Cost.** Past the limit, quiet clients pay for more handshakes. Busy ones keep newcomers of their own address out, which the peer now logs.
 
 **Test.** `clients_keep_neither_a_member_nor_an_operator_out`, which fails without the fix.
 

@@ -7,13 +7,19 @@
 **Fix.** `connections/ledger.rs` counts connections, replies and uploads by client, and one rule takes all three.
 
 - What is idle or stalled goes first, from the client that has most. A client with less than the asker loses a transfer only after 30 s of silence.
-- Otherwise a client with over a sixteenth of the budget gives something up, if it still has as much as the asker afterwards.
+- Otherwise a client with over a sixteenth of the budget gives something up, if it still has far more than the asker afterwards.
 - Readers without a token have half of the replies' budget. Before, they were refused whenever anybody's replies took half.
 
 The listener's queue is first come, first served, so one of the large client's connections at its head blocked everybody behind it. Such a connection is now closed once it has waited 4 s, or at once if the queue is half full. The kernel gives both figures.
 
 **Options that were not built.** Taking from any client that has more would cut transfers in an ordinary crowd, where a 503 wastes less. A waiting room in the process would need file handles, which are what is short.
 
+**What an independent test of the fix found.** All three were regressions.
+
+- Four equal clients cut each other's transfers, 60 downloads or 430 uploads a run, since two transfers more counted as far more. It now takes three times as much. Shares also even out without cuts: after a refusal, clients that have their equal part begin nothing more.
+- A proxy's new connection asked as the proxy, whose share is always near nothing, so each one cut a running request. It now takes only spare ones.
+- Readers that stopped after a burst kept their room for their whole [rest](a-stop-misjudged-its-clients.md) of 2 minutes. Against a client with no more, they get 10 s.
+
 **Cost.** The large client loses connections: 47 of 17,773 requests in the test's pool. Behind a proxy that `--proxies` doesn't name, everybody is that client. Sixteen addresses together can still fill a budget. Others wait up to 4 s for a connection.
 
-**Tests.** The first three of `crates/gateway/tests/http/shares.rs`. Each fails without the fix.
+**Tests.** The first five of `crates/gateway/tests/http/shares.rs`.

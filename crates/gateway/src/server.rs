@@ -10,7 +10,7 @@ use hyper::service::service_fn;
 use hyper::{HeaderMap, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::ServerConfig;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::path::Path;
@@ -148,11 +148,13 @@ impl Acceptor {
     ) -> Option<Arc<Connection>> {
         let (connections, client) =
             (&self.gateway.connections, self.gateway.patron(from, &HeaderMap::new()));
+        let is_proxy = self.gateway.proxies.contains(&from.to_canonical());
         loop {
-            if let Some(connection) = connections.admit(client) {
+            if let Some(connection) = connections.admit(client, is_proxy) {
                 return Some(connection);
             }
-            if connections.is_hogged_by(client)
+            if !is_proxy
+                && connections.is_hogged_by(client)
                 && (selvedge_live::unanswered_for(socket).ok()? >= QUEUED
                     || selvedge_live::is_half_full(listener).ok()?)
             {
@@ -165,6 +167,9 @@ impl Acceptor {
 
     async fn open(self, socket: TcpStream, from: IpAddr, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
+        // Nothing else shows that a client has vanished while its request runs.
+        let _ = SockRef::from(&socket)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE).with_interval(HANDSHAKE));
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         let Ok(socket) = Watched::new(socket, connection) else { return };
         let socket = Capped::new(socket, self.gateway.cap.clone(), connection);

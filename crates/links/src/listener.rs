@@ -1,7 +1,7 @@
 //! Finding out which peer listens at an address, whatever links there are.
 
+use crate::stream;
 use crate::trust::tls::{self, ANY_PEER};
-use crate::{pool::EXCHANGE, stream};
 use rustls::{ClientConfig, ClientConnection, Connection};
 use selvedge_types::{AddressCheck, SmolStr};
 use std::io::{self, ErrorKind};
@@ -12,13 +12,18 @@ use tokio::{net::TcpStream, time::timeout};
 /// The one of the check's names whose certificate is shown at its address. No hello is sent, so the
 /// connection never becomes a link.
 pub async fn identify(config: Arc<ClientConfig>, check: AddressCheck) -> Option<SmolStr> {
-    timeout(check.timeout, dial_back(config, check)).await.ok()?
+    timeout(check.timeout, connect(config, check)).await.ok()?
 }
 
-/// The same, with a timeout that is for connecting alone. A busy peer is slow to shake hands.
+/// The same, with a timeout that is for connecting alone. A busy peer is slow to shake hands, and
+/// gets nearly all the time for which it awaits the report.
 pub async fn dial_back(config: Arc<ClientConfig>, check: AddressCheck) -> Option<SmolStr> {
+    timeout(selvedge_net::REPORT_WITHIN * 5 / 6, connect(config, check)).await.ok()?
+}
+
+async fn connect(config: Arc<ClientConfig>, check: AddressCheck) -> Option<SmolStr> {
     let socket = timeout(check.timeout, stream::dial(check.address, true)).await.ok()?.ok()?;
-    let tls = timeout(EXCHANGE, shake_hands(config, socket)).await.ok()?.ok()?;
+    let tls = shake_hands(config, socket).await.ok()?;
     check.names.into_iter().find(|name| tls::is_peer(&tls, name))
 }
 

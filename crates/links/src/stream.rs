@@ -64,7 +64,13 @@ pub fn either(mut first: Dial, mut twin: Dial, was_open: bool) -> Dial {
             Ok(result) => result,
             Err(_) => tokio::select! {
                 result = &mut first => result,
-                other = &mut twin => return if counts(&other) { other } else { first.await },
+                other = &mut twin => match other {
+                    Ok(socket) => return Ok(socket),
+                    failure => {
+                        twin = Box::pin(std::future::ready(failure));
+                        first.await
+                    }
+                },
             },
         };
         if is_final(&result) { result } else { Some(twin.await).filter(counts).unwrap_or(result) }

@@ -28,6 +28,7 @@ pub use gates::GateMessage;
 pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;
+pub use nat::REPORT_WITHIN;
 pub use paths::{Delivery, Notice, Paths, Reach};
 pub use rtt::{BaseRtt, CommonDelay, Lateness, RttEstimator};
 pub use selvedge_datagram as datagram;

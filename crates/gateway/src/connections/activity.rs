@@ -87,10 +87,13 @@ impl Activity {
         now - if self.is_blocked { since.max(self.rests_until) } else { since }
     }
 
-    /// Whether its client would keep the gateway from closing. The gateway's own waits end by themselves.
+    /// Whether it would keep the gateway from closing. A request that runs gets far more time than
+    /// the fabric may take, but not all time: its client's goodbye may wait behind an unread body.
     pub fn holds_up_closing(&self) -> bool {
-        (self.stage == Stage::Unused || self.is_idle() || self.holds_up(Resource::Connections))
-            && self.quiet(self.advanced, Instant::now()) >= CLOSING
+        let quiet = self.quiet(self.advanced, Instant::now());
+        let awaits_client =
+            self.stage == Stage::Unused || self.is_idle() || self.holds_up(Resource::Connections);
+        awaits_client && quiet >= CLOSING || self.stage == Stage::Answering && quiet >= 2 * SILENT
     }
 
     /// Notes that its reader has taken so many more bytes.

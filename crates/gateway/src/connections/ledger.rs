@@ -6,11 +6,17 @@ use selvedge_types::{Table, op_id::Patron};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// A client with up to one part in so many of a budget loses nothing that moves. In a crowd of such
 /// clients, newcomers wait or are refused.
 const SAFE_PART: usize = 16;
+/// Nor does any that would not keep so many times the asker's memory or connections.
+const FAR_MORE: usize = 3;
+/// For how long room is kept for a client that was refused.
+const WANTED_FOR: Duration = Duration::from_secs(5);
+/// The longest rest of a reader that keeps a client with no more from being served.
+const SHORT_REST: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Ledger {
@@ -18,6 +24,8 @@ pub struct Ledger {
     admitted: u64,
     all: Held,
     each: Table<Patron, Held>,
+    /// When each client was last refused each resource.
+    refused: [Table<Patron, Instant>; 4],
 }
 
 impl Ledger {
@@ -64,10 +72,32 @@ impl Ledger {
         self.share(client, resource) > most / SAFE_PART
     }
 
-    /// Closes connections until `more` fits in `most`, and says whether it does.
+    pub fn note_refusal(&mut self, client: Patron, resource: Resource) {
+        self.refused[resource as usize].insert(client, Instant::now());
+    }
+
+    /// Whether `client` has its equal part while one that was refused has not. It then begins
+    /// nothing more, so shares even out as transfers end, and none need be cut.
+    pub fn must_yield(&mut self, client: Patron, resource: Resource, most: usize) -> bool {
+        self.refused[resource as usize].retain(|_, at| at.elapsed() < WANTED_FOR);
+        let refused = &self.refused[resource as usize];
+        if refused.is_empty() || self.all[resource as usize] < most - most / 4 {
+            return false;
+        }
+        let others = self
+            .each
+            .iter()
+            .filter(|(it, held)| held[resource as usize] > 0 && !refused.contains_key(*it));
+        let equal = most / (others.count() + refused.len());
+        self.share(client, resource) >= equal
+            && refused.keys().any(|&it| self.share(it, resource) < equal)
+    }
+
+    /// Closes connections until `more` fits in `most`, and says whether it does. An asker that is
+    /// not known yet counts as one that has much.
     pub fn make_room(
         &mut self,
-        asker: Patron,
+        asker: Option<Patron>,
         resource: Resource,
         more: usize,
         most: usize,
@@ -84,23 +114,33 @@ impl Ledger {
     /// Either way it is taken from the client that has most.
     fn choose(
         &self,
-        asker: Patron,
+        asker: Option<Patron>,
         resource: Resource,
         more: usize,
         most: usize,
     ) -> Option<Arc<Connection>> {
-        let (now, own) = (Instant::now(), self.share(asker, resource));
+        let (now, own) =
+            (Instant::now(), asker.map_or(most / SAFE_PART + 1, |it| self.share(it, resource)));
         // A crowd that only connects displaces itself, and not the clients that have work.
         let unused =
             self.connections.values().filter(|it| lock(&it.activity).stage == Stage::Unused);
         let is_crowd = resource == Resource::Connections && unused.count() > most / 4;
         let rank = |it: &Activity| {
             let held = Some(it.held[resource as usize]).filter(|&held| held > 0)?;
-            let (share, quiet) = (self.share(it.client, resource), it.quiet(it.moved, now));
+            let (share, mut quiet) = (self.share(it.client, resource), it.quiet(it.moved, now));
+            if share >= own {
+                quiet = quiet.max((now - it.moved).saturating_sub(SHORT_REST));
+            }
             let is_spare = it.timeout(resource).is_some_and(|timeout| quiet >= timeout)
                 && (it.stage == Stage::Unused || !is_crowd)
                 && (share >= own || it.is_idle() || quiet >= SILENT);
-            let is_excess = self.has_much(it.client, resource, most) && share - held >= own + more;
+            let is_excess = share > most / SAFE_PART
+                && asker.is_some_and(|asker| {
+                    let [theirs, ours] =
+                        [it.client, asker].map(|it| self.share(it, Resource::Connections));
+                    share - held
+                        >= (own + more) * if theirs > FAR_MORE * ours.max(1) { 1 } else { FAR_MORE }
+                });
             let is_empty = it.is_idle() || it.stage == Stage::Unused;
             (is_spare || is_excess).then_some((is_spare, share, is_empty, quiet))
         };

@@ -81,9 +81,14 @@ impl Connections {
     }
 
     /// Makes room for one more connection of `client`'s, unless all are in use.
-    pub fn admit(&self, client: Patron) -> Option<Arc<Connection>> {
+    pub fn admit(&self, client: Patron, is_proxy: bool) -> Option<Arc<Connection>> {
         let mut ledger = lock(&self.ledger);
-        let has_room = ledger.make_room(client, Resource::Connections, 1, self.budgets.connections);
+        let has_room = ledger.make_room(
+            (!is_proxy).then_some(client),
+            Resource::Connections,
+            1,
+            self.budgets.connections,
+        );
         has_room.then(|| ledger.open(client))
     }
 
@@ -188,7 +193,9 @@ impl Charge {
                 Resource::AnonymousReplies => ("downloads", self.most / 2),
                 _ => ("downloads", self.most),
             };
-            if !ledger.make_room(client, resource, more, most) {
+            let yields = self.bytes == 0 && ledger.must_yield(client, resource, most);
+            if yields || !ledger.make_room(Some(client), resource, more, most) {
+                ledger.note_refusal(client, resource);
                 let cause = format!("{what} under way take this gateway's {} MiB", most >> 20);
                 return Err(Error::refused(cause, STALLED));
             }

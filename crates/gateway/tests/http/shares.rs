@@ -5,6 +5,7 @@ use selvedge_gateway::Budgets;
 use selvedge_types::{Bytes, Duration, MAX_CHUNK_BYTES, net::Access};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 const GREEDY: u8 = 2;
@@ -97,6 +98,68 @@ async fn downloads_that_move_lock_nobody_out_and_cut_no_lesser_clients_that_paus
     sleep(30 * STEP).await;
     download_four().await;
     pausing.read_exact(&mut vec![0; MAX_CHUNK_BYTES]).await.expect("it was cut off");
+}
+
+/// Begins a download that moves slowly for 3 s. The task says whether it was whole.
+async fn download(
+    fabric: &Fabric,
+    client: u8,
+    line: &str,
+    header: &str,
+) -> Option<JoinHandle<bool>> {
+    let (mut stream, mut status) = (connect(fabric, client).await, [0; 12]);
+    let head = format!("{line} HTTP/1.1\r\n{}\r\n{header}\r\n", fabric.bearer(Access::Read));
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream.read_exact(&mut status).await.unwrap();
+    (&status == b"HTTP/1.1 200").then(|| {
+        tokio::spawn(async move {
+            let mut body = vec![0; MAX_CHUNK_BYTES];
+            let (start, rest) = body.split_at_mut(60_000);
+            for piece in start.chunks_mut(2000) {
+                let _seen_below = stream.read_exact(piece).await;
+                sleep(STEP).await;
+            }
+            stream.read_exact(rest).await.is_ok()
+        })
+    })
+}
+
+#[tokio::test]
+async fn neither_a_near_equal_nor_a_proxys_newcomer_cuts_a_download() {
+    let mut fabric = Fabric::start().await;
+    let line = format!("GET /v1/chunks/{}", fabric.put(vec![7; MAX_CHUNK_BYTES]).await);
+    let budgets = Budgets { reply_bytes: 4 * MAX_CHUNK_BYTES, ..Budgets::default() };
+    fabric.http = fabric.serve_within(budgets, None);
+    let mut downloads = Vec::new();
+    for client in [MODEST, GREEDY, GREEDY, GREEDY, MODEST] {
+        downloads.extend(download(&fabric, client, &line, "").await);
+    }
+    let gateway = fabric.gateway().with_budgets(Budgets { connections: 8, ..Budgets::default() });
+    fabric.http = fabric.open(gateway.behind(vec![[127, 0, 0, GREEDY].into()]), None);
+    for _ in 0..10 {
+        downloads.push(
+            download(&fabric, GREEDY, &line, "x-forwarded-for: 192.0.2.1\r\n").await.unwrap(),
+        );
+    }
+    for (number, download) in downloads.into_iter().enumerate() {
+        assert!(download.await.unwrap(), "download {number} was cut off");
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_stops_for_good_after_a_burst_soon_gives_way() {
+    let mut fabric = Fabric::start().await;
+    fabric.http =
+        fabric.serve_within(Budgets { reply_bytes: MAX_CHUNK_BYTES, ..Budgets::default() }, None);
+    let line = format!("GET /v1/chunks/{}", fabric.put(vec![7; MAX_CHUNK_BYTES]).await);
+    let mut stream = begin(&fabric, GREEDY, &line, 0).await;
+    stream.read_exact(&mut vec![0; 3 << 20]).await.unwrap();
+    let served = async {
+        while ask(&fabric, &line, "").await != 200 {
+            sleep(5 * STEP).await;
+        }
+    };
+    timeout(400 * STEP, served).await.expect("it kept its room");
 }
 
 #[tokio::test]

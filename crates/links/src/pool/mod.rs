@@ -18,7 +18,6 @@ use crate::trust::{ClientCredentials, Credentials, TokenDigests, tls};
 use crate::wake::{Key, ReadyList};
 use crate::wire::{Hello, KNOWN_RULES, Who};
 use anyhow::Context as _;
-pub(crate) use lifecycle::EXCHANGE;
 use link::Link;
 use quirks::Quirks;
 use rustls::{ClientConfig, ServerConfig};

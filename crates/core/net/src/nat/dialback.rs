@@ -11,8 +11,8 @@ use selvedge_view::View;
 const FIRST_WAIT: Duration = Duration::from_millis(150);
 const LONGEST_WAIT: Duration = Duration::from_secs(64);
 const RECHECK_AFTER: Duration = Duration::from_secs(60);
-/// A report that takes longer may have met a cut, and says nothing.
-const REPORT_WITHIN: Duration = Duration::from_secs(3);
+/// A dial's report that takes longer may have met a cut, and says nothing.
+pub const REPORT_WITHIN: Duration = Duration::from_secs(3);
 
 /// How long a helper waits for its dial. The first dials hurry, since nobody reaches a peer behind
 /// NAT until it knows. If they misjudge it, a later one, which allows for a lost packet, does not.

@@ -6,7 +6,7 @@ mod fallen;
 mod newcomers;
 mod relays;
 
-pub use dialback::{DialBack, Finding, dial_timeout};
+pub use dialback::{DialBack, Finding, REPORT_WITHIN, dial_timeout};
 pub use directory::{Directory, Listing};
 pub use fallen::Fallen;
 pub use newcomers::Newcomers;
