@@ -16,7 +16,7 @@ A command that operators must know of is no safe default. So the removal of a pe
 | Read every slot that has ever moved | In an old fabric every peer would read its whole disk for each removal |
 | Always ask for `declare-lost` | Operators would learn to give data up by habit |
 
-The cost is one read of the dead peer's share on each of three disks, and a few seconds. The peer keeps its vote and its credentials until then, unless it is declared lost. Rot after the removal, or in a slot that had moved before the peer last went down, still takes `--recover-from`.
+The cost is one read of the dead peer's share on each of three disks, and a few seconds. The peer keeps its vote and its credentials until then, unless it is declared lost. Rot after the removal, or in a leftover from before the peer went, still takes `--recover-from`. A first version counted from its last going down, and so missed a peer that had been back for a moment since it was replaced.
 
 Views now record each leaver's *parting*: since when it has had no slot, and whether it has handed over since. That replaces two maps in the proposer's memory, and costs one more view for each removal.
 

@@ -312,14 +312,27 @@ fn a_holder_that_has_caught_up_makes_good_no_later_loss() {
     assert!(is_right(None) && !is_right(Some("level-forgives-later-loss")));
 }
 
-#[test]
-fn a_refilled_slot_runs_no_role_while_a_body_may_be_only_on_a_disk_that_cannot_be_read() {
+/// Both missing holders are back, and a role has been read.
+fn a_refilled_slot_lacks_a_body() -> World {
     let mut world = World::new(None);
     world.play(&[Append(X, 1), Kill(B), Down(B), Out(B), Up(B), Kill(C), Down(C), Out(C), Down(B)]);
     // Only `A` gets this write.
     world.play(&[Refill, Hold(Link(X, D)), Hold(Link(A, D)), Put(X, 1), FailReads(A)]);
     world.play(&[Cut(X), Release(Link(A, D)), Restart(B), Restart(C)]);
     world.play(&[TakeBack]).play(&[Wait; 24]).play(&[Read(Y), Wait, Wait]);
+    world
+}
+
+#[test]
+#[should_panic(expected = "the role waits for a body")]
+fn known_issue_a_refilled_slot_runs_its_roles_although_a_body_has_yet_to_come() {
+    let world = a_refilled_slot_lacks_a_body();
+    assert_eq!(world.history.values(2), Some([1].into()), "the role waits for a body");
+}
+
+#[test]
+fn a_refilled_slot_runs_no_role_while_a_body_may_be_only_on_a_disk_that_cannot_be_read() {
+    let mut world = a_refilled_slot_lacks_a_body();
     assert!(world.is_moving() && !world.history.succeeded(2));
     world
         .play(&[Mend(A)])

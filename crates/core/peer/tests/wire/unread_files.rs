@@ -70,8 +70,14 @@ fn a_skipped_segment_and_its_peer_stay_once_a_loss_is_listed() {
 
 #[test]
 fn a_dead_peer_is_removed_only_once_the_holders_have_read_their_copies() {
-    for have_rotted in [true, false] {
+    for (have_rotted, was_back) in [(true, false), (true, true), (false, false)] {
         let (mut fabric, former, other) = replaced();
+        if was_back {
+            fabric.start(former);
+            fabric.wait(5);
+            fabric.peers[former] = None;
+            fabric.wait(15);
+        }
         let (name, view) = (format!("p{former}"), peer(&fabric, other).view().unwrap());
         let holders = view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders;
         holders.iter().filter(|_| have_rotted).for_each(|it| rot(&mut fabric, it.0 as usize));

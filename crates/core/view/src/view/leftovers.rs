@@ -70,6 +70,7 @@ impl Draft<'_> {
     pub fn repay(&mut self, peer: PeerId, since: ViewVersion) -> Applied {
         require(self.member(peer)?.owes == Some(since), "the peer owes no such handover")?;
         self.change_member(peer, |member| member.owes = None);
+        self.on_no_leftovers(peer, since);
         Ok(())
     }
 }

@@ -1,5 +1,5 @@
-//! How far each leaving member has come, from rules 5 on. Whatever permits its removal must have
-//! been said since it last held a slot, and a view knows when that was.
+//! How far each member that is draining or out has come, from rules 5 on. Whatever permits its removal
+//! must have been said since it last held a slot, and a view knows when that was.
 
 use super::View;
 use super::draft::{Applied, Draft, require};
@@ -14,7 +14,7 @@ pub(super) type Partings = BTreeMap<PeerId, Parting>;
 pub(super) struct Parting {
     /// It may not have handed over any slot that has moved since this version.
     began: ViewVersion,
-    /// The version since which it has had no slot, and the same process and reach.
+    /// The version since which it has been leaving with no slot, and the same process and reach.
     idle: Option<ViewVersion>,
     /// Whether it has said since then that it has no leftovers.
     has_handed_over: bool,
@@ -77,18 +77,23 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Call it once the slots are indexed, with the members that may have begun to leave.
+    /// `peer` has nothing left of the slots that it had lost before view `since`.
+    pub fn on_no_leftovers(&mut self, peer: PeerId, since: ViewVersion) {
+        Arc::make_mut(&mut self.body.partings).entry(peer).and_modify(|it| it.began = since);
+    }
+
+    /// Call it once the slots are indexed, with the members that may have begun to drain, or gone out.
     pub fn follow_partings(&mut self, changed: impl Iterator<Item = PeerId>) {
         let (base, version) = (self.base, self.version());
         let peers = base.body.partings.keys().copied().chain(changed);
         let parting = |peer| {
-            let member = self.member(peer).ok().filter(|it| it.leaving)?;
+            let member = self.member(peer).ok().filter(|it| it.draining || it.out)?;
             let old = self.body.partings.get(&peer);
             let went = if member.is_out_of_reach() { member.since } else { version };
             // A peer that never ran has nothing.
             let began = old
                 .map_or(member.incarnation.map_or(ViewVersion(u64::MAX), |_| went), |it| it.began);
-            let is_idle = self.body.slots_of(peer).is_empty();
+            let is_idle = member.leaving && self.body.slots_of(peer).is_empty();
             let standing = |it: &Member| (it.since, it.is_out_of_reach(), it.lost);
             let is_same = is_idle && base.member(peer).map(standing) == Some(standing(member));
             let fresh = Parting { began, idle: is_idle.then_some(version), has_handed_over: false };
