@@ -11,3 +11,5 @@
 **Test.** `crates/core/role/tests/engine/costs.rs`. Before, a pop took 15 µs among 100 entries and 757 µs among 6,400.
 
 **Cost.** Three more searches for each removal, in a turn of over 16 writes.
+
+**What failed.** The test first measured elapsed time. On a busy machine only the longer run waits for a processor, so it now measures its thread's time.

@@ -4,7 +4,6 @@ use crate::world::{World, id};
 use selvedge_role::{Context, Error, Flow, Input, Map, Registry, Result, role, stored};
 use selvedge_types::request::CallId;
 use selvedge_types::{Bytes, Duration, Fence, Generation};
-use std::time::Instant;
 
 #[stored]
 #[derive(Default)]
@@ -60,6 +59,11 @@ fn world() -> World {
     World::new(Registry::default().with_role::<Heap>())
 }
 
+/// For how long this thread has run. A wait for a processor would count against the longer work.
+fn computed() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
 /// `work` gives the time for a size. Quadratic work takes 64 times as long for each unit.
 fn assert_linear(small: u32, work: impl Fn(u32) -> Duration) {
     let each = |size| (0..3).map(|_| work(size) / size).min().unwrap();
@@ -72,9 +76,9 @@ fn popping_a_map_costs_the_same_however_much_the_turn_has_removed() {
     assert_linear(50, |count| {
         let mut world = world();
         world.call(Heap::at(0).fill(count)).unwrap();
-        let began = Instant::now();
+        let began = computed();
         assert_eq!(world.call(Heap::at(0).drain(count)), Ok(2 * count));
-        began.elapsed()
+        computed() - began
     });
 }
 
@@ -83,14 +87,14 @@ fn a_waiting_callers_question_costs_the_same_however_many_wait() {
     assert_linear(50, |callers| {
         let mut world = world();
         let mut all_send = |seq, method, args: &'static str| {
-            let began = Instant::now();
+            let began = computed();
             for caller in 0..callers {
                 let from = Fence { role: id(&format!("heap/{caller}")), generation: Generation(1) };
                 let (call, args) = (CallId::Message { from, seq, backlog: 0 }, &Bytes::from(args));
                 let turn = world.turn(&id("heap/hub"), Input::Call { id: &call, method, args });
                 assert!(matches!(turn.reply, Some(Ok((_, Ok(_))))) && !turn.has_effects);
             }
-            began.elapsed()
+            computed() - began
         };
         all_send(1, "?7:wait", "{}");
         all_send(2, "?0:", "[7]")
