@@ -6,9 +6,12 @@
 
 **Causes.** nginx strips `Range`, and cuts the range only from an answer that it may keep. The header that had it keep one as expired does not pass another nginx. And a 304 renews none of the headers that it keeps.
 
-**Fix.** The answer also has `max-age=1` and `Age: 1`. By the standard it is stale on arrival, but nginx keeps it. It no longer names a version, which the manual promises only under `/d/`.
+**Fix.** The answer also has `max-age=1` and `Age: 1`. By the standard it is stale on arrival, but nginx keeps it. A cache that asks again with a date gets 304 only if no earlier version has that date.
+
+**A wrong guess.** The first fix left `Selvedge-Version` out, since the manual promises it only under `/d/`. An independent checker relied on it.
 
 **Cost.** nginx ignores `Age`, so behind two of them `latest/` can lag for up to 2 s. That is a known issue. The old bug was worse, since it corrupted every large file with no publication near.
+For a file that is older than its version, nginx now fetches all of `latest/PATH` for each range, as it does by default. Numbered keys are not affected.
 
 **What can't work.** The gateway can't tell a stripped range from a request for the whole file. S3's tools follow no redirect to a numbered key. `Expires` equal to `Date` fails whenever the second turns on the way.
 

@@ -199,7 +199,7 @@ def test_s3_names_no_old_version_behind_a_cache(fabric: Fabric, cache: str) -> N
     for text in [b"1", b"1", b"2"]:
         number = str(publish(fabric, {"a": text}))
         answer = urllib3.request("GET", f"http://{cache}/obs/latest/a", timeout=LIMIT_S)
-        assert (answer.data, answer.headers.get("Selvedge-Version", number)) == (text, number)
+        assert (answer.data, answer.headers["Selvedge-Version"]) == (text, number)
 
 
 @pytest.mark.parametrize("door", ["http"])

@@ -11,9 +11,10 @@ use crate::error::Error;
 use crate::reply::{self, Reply};
 use crate::{Gateway, caching, public};
 use buckets::Buckets;
+use headers::{HeaderMapExt, IfModifiedSince};
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
-use hyper::header::HeaderValue;
+use hyper::header::{HeaderValue, IF_NONE_MATCH};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
@@ -128,16 +129,20 @@ async fn object(
     let entry = datasets.find(&dataset.version, &address.path).await.map_err(failed)?;
     let entry = entry.ok_or_else(absent)?;
     let Kind::File(file) = &entry.kind else { return Err(absent()) };
+    // At a 304, nginx would keep the number of the version that it first had the file from.
+    let is_older = |it: IfModifiedSince| it.is_modified(datasets::date(dataset.version.date()));
+    let head = &mut head.clone();
+    if address.version.is_none() && head.headers.typed_get().is_some_and(is_older) {
+        head.headers.remove(IF_NONE_MATCH);
+    }
     let mut reply =
         datasets::file(datasets, head, &address, &dataset, &entry, file).await.map_err(failed)?;
-    if address.version.is_some() {
-        datasets::label(&mut reply, &address, &dataset);
-    } else {
-        // It names no version, since nginx renews no header of a file that has not changed.
+    if address.version.is_none() {
         for (name, value) in caching::CHANGING_IN_RANGES {
             reply.headers_mut().insert(name, HeaderValue::from_static(value));
         }
     }
+    datasets::label(&mut reply, &address, &dataset);
     for name in CHOSEN {
         if let Some(value) = datasets::parameter(head, &format!("response-{name}=")) {
             let invalid = |_| s3_error!(InvalidArgument, "response-{name} is no header's value");
