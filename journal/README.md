@@ -286,9 +286,12 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A full role cost its holders their slots](a-full-role-cost-its-holders-their-slots.md)
 - [Names left more room than role records](names-left-more-room-than-role-records.md)
 - [A fabric that filled on mergerfs did not return from a restart](volumes-that-make-no-files.md)
+- [A volume that stayed full ran out of spare files](spare-files-ran-out.md)
 - [A full fabric freed no retired version](freeing-needed-what-it-frees.md)
 - [A peer with a lowered size kept its deleted roles](no-room-to-shrink-roles.md)
 - [Copies of roles filled a disk for good](copies-filled-the-role-journal.md)
+- [Role journals that could not shrink](role-journals-that-could-not-shrink.md)
+- [A folder just under its size passed it, or never shrank](folders-just-under-their-size.md)
 
 ### Pins and takedowns
 

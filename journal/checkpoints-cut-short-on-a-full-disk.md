@@ -26,7 +26,7 @@ Each of six parts of the fix was taken out in turn, and one of the two failed. N
 full disk drops the cut-short copies of sound bodies, though the seed that failed was not traced.
 The copy could have its room only from what is kept for compaction, or from the peer's own older copy. A crash would then leave a disk that can't carry out a deletion, or one that has lost records which it acknowledged. Waiting costs only the third copy's being current, and health says so.
 Two variants with drawn tunings also fail in 2 to 4 seeds of 100. In the one that was traced, a checkpoint did not fit after all and the journal took nothing more. It wrote 250 files of about 5 kB, and a size counts whole blocks of 4 KiB, which the budget does not foresee. The usual tuning has files of 8 MiB.
-`known_issue_a_full_peer_with_tiny_journal_files_may_never_catch_up` searches drawn tunings for a peer that stays behind.
+That was [fixed later](role-journals-that-could-not-shrink.md).
 
 **Cost.** A start waits for the first survey of the disk before it opens the role journal, and keeps a table of the roles until it is admitted. A full disk has more and smaller files. No format or protocol changes.
 A torn batch under 16 KiB stays until the next checkpoint. If the last batch can't be proven in place, because its sync or read fails, it is still written again, whatever the size.

@@ -14,4 +14,4 @@
 
 **A wrong guess.** The first rule still let one role too many in. We blamed copies that end together, but the slices of a record that was not yet whole were not counted.
 
-**Not shown.** That this also ends the rarer case with moves, which was never traced.
+**Not shown.** That this also ends the rarer case with moves, which was never traced. [Other ways](role-journals-that-could-not-shrink.md) to fill the journal were left.

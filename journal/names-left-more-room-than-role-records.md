@@ -8,4 +8,4 @@ leave only the room for a compaction.
 Names now leave the larger of the two rooms, and both only while a checkpoint is under way. Either can still run, and
 each gives its room back. A standing allowance of a few names was not chosen, since it limits each write and not their sum.
 
-This does not cover a role that grows until its records are refused, as names still give way to role records.
+This does not cover a role that grows until its records are refused, which was [fixed later](role-journals-that-could-not-shrink.md).

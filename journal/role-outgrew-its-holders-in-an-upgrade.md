@@ -16,4 +16,4 @@ A holder can't keep room for the deletion by refusing the large records, since t
 
 The same tester saw the other way into that state: peers of 020da4d that were killed in checkpoints had journals of 33 MB for 10 MB of roles, and about 100 kB free. Upgraded, they stayed behind until a pin was dropped, and were then healthy.
 [Resuming a checkpoint](checkpoints-cut-short-on-a-full-disk.md) needs room for its rest. No file can go before that is written, since later records lie among those of the unfinished checkpoints, and need the older files.
-`known_issue_a_role_journal_that_has_filled_its_disk_takes_no_deletion` shows such a disk.
+Such a disk [now takes deletions](role-journals-that-could-not-shrink.md).

@@ -14,4 +14,4 @@
 
 **Limits.** Each start, checkpoint and compaction uses some. On mergerfs they come back only once a drop has freed enough, so a pool that stays full through many restarts still runs out. A folder that was already full under an earlier release has none.
 
-**Not chosen.** Turning removed files into spares would make them last. But readers keep handles by name, and would read another file's bytes.
+**Not chosen.** Turning removed files into spares would make them last. But readers keep handles by name, and would read another file's bytes. It was [done later](spare-files-ran-out.md).

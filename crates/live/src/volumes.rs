@@ -140,11 +140,10 @@ async fn a_volume_that_makes_no_more_files_is_full_and_still_takes_journals() {
         ("a/data", "cd a; seq $(df --output=iavail . | tail -1) | xargs touch"),
     ] {
         let Some(machine) = Machine::new() else { return };
-        let free = async |disk: &mut Disk| match run(disk, DiskOp::Survey).await {
-            DiskReply::Space { free, .. } => free >> 20,
-            other => panic!("{other:?}"),
+        let lacks_files = async |disk: &mut Disk| {
+            matches!(run(disk, DiskOp::Survey).await, DiskReply::Space { lacks_files: true, .. })
         };
-        assert!(free(&mut machine.start("a/old")).await > 300);
+        assert!(!lacks_files(&mut machine.start("a/old")).await);
         machine.sh(&format!("cp -r a/old a/data; {fill}"));
         let mut disk = machine.start(folder);
         let make = |name: String| DiskOp::Append { file: name.into(), parts: vec![], sync: true };
@@ -152,25 +151,38 @@ async fn a_volume_that_makes_no_more_files_is_full_and_still_takes_journals() {
         while attempt(&mut disk, make(format!("chunks-{made}"))).await.is_ok() {
             made += 1;
         }
-        assert!(made > 0 && free(&mut disk).await < 25);
+        assert!(made > 0 && lacks_files(&mut disk).await);
         assert!(attempt_in(Area::Views, &mut disk, make("views-1".into())).await.is_ok());
     }
 }
 
 #[tokio::test]
-async fn known_issue_a_pool_that_stays_full_runs_out_of_spare_files() {
+async fn a_pool_that_stays_full_makes_as_many_files_as_it_removes() {
     let Some(machine) = Machine::new() else { return };
     run(&mut machine.start("a/old"), DiskOp::Survey).await;
     machine.sh("cp -r a/old a/data; umount pool; mergerfs -o minfreespace=1G $PWD/a pool");
     let mut disk = machine.start("pool/data");
-    for _ in 0..100 {
-        let make = DiskOp::Append { file: "views-1".into(), parts: vec![], sync: true };
-        if attempt_in(Area::Views, &mut disk, make).await == Err(DiskError::Full) {
-            return;
-        }
-        attempt_in(Area::Views, &mut disk, DiskOp::Remove { file: "views-1".into() })
-            .await
-            .unwrap();
+    for number in 0..100 {
+        let (file, bytes) = (format!("views-{}", number % 2), format!("{number}"));
+        let (file, parts) = (|| file.as_str().into(), vec![bytes.clone().into()]);
+        let mut run = async |op| attempt_in(Area::Views, &mut disk, op).await.unwrap();
+        run(DiskOp::Append { file: file(), parts, sync: false }).await;
+        let read = run(DiskOp::Read { file: file(), offset: 0, len: 9 }).await;
+        assert_eq!(read, DiskReply::Data(bytes.into()));
+        run(DiskOp::Remove { file: file() }).await;
+    }
+}
+
+#[tokio::test]
+async fn known_issue_a_folder_that_an_earlier_release_filled_has_no_spare_files() {
+    let Some(machine) = Machine::new() else { return };
+    run(&mut machine.start("a/old"), DiskOp::Survey).await;
+    machine.sh("cp -r a/old a/data; rm a/data/ballast-*");
+    machine.sh("umount pool; mergerfs -o minfreespace=1G $PWD/a pool");
+    let make = DiskOp::Append { file: "views-1".into(), parts: vec![], sync: true };
+    if attempt_in(Area::Views, &mut machine.start("pool/data"), make).await == Err(DiskError::Full)
+    {
+        return;
     }
     // Without root it does nothing, so it can't be marked as one that should panic.
     panic!("the known issue is fixed");

@@ -27,6 +27,8 @@ pub struct Disk {
     pub full: bool,
     /// How many bytes the files may take. It must not be less than they do.
     pub size: usize,
+    /// How many files there may be, on a volume that has only spares left.
+    pub most_files: Option<usize>,
     /// This many of the next syncs fail.
     pub failing_syncs: u32,
     /// This many of the next reads fail.
@@ -48,6 +50,7 @@ impl Disk {
             rng,
             full: false,
             size: AMPLE_BYTES,
+            most_files: None,
             failing_syncs: 0,
             failing_reads: 0,
             is_dead: false,
@@ -208,6 +211,11 @@ impl Disk {
             DiskOp::ReadUncached { file, offset, len } => {
                 return self.read(&file, offset, len, false);
             }
+            DiskOp::Append { file, .. }
+                if self.most_files == Some(self.files.len()) && !self.files.contains_key(&file) =>
+            {
+                return Err(DiskError::Full);
+            }
             DiskOp::Append { file, parts, .. } if self.exceeds(&parts) => {
                 let (room, bytes) = (self.size - self.bytes(), parts.concat());
                 self.files.entry(file).or_default().bytes.extend_from_slice(&bytes[..room]);
@@ -236,7 +244,8 @@ impl Disk {
             DiskOp::Probe => {}
             DiskOp::Survey => {
                 let free = if self.full { 0 } else { (self.size - self.bytes()) as u64 };
-                return Ok(DiskReply::Space { free, total: self.size as u64 });
+                let lacks_files = self.most_files.is_some();
+                return Ok(DiskReply::Space { free, total: self.size as u64, lacks_files });
             }
         }
         Ok(DiskReply::Done)

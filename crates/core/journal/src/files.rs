@@ -117,6 +117,12 @@ impl Files {
         file > self.start.file.max(self.unread)
     }
 
+    /// How many files the next start would read.
+    pub fn count(&self) -> u64 {
+        let files = self.sizes.range(File::Log(self.start.file)..);
+        files.take_while(|(file, _)| matches!(file, File::Log(_))).count() as u64
+    }
+
     pub fn is_tidying(&self) -> bool {
         self.marking.is_some() || !self.removing.is_empty()
     }

@@ -116,6 +116,7 @@ pub struct Journal {
     has_tried_proof: bool,
     /// How many bytes may be wasted, once that is known.
     spare: Option<u64>,
+    lacks_files: bool,
     replayed_file: u64,
     /// What replay found: where a checkpoint could go on from, and the files that have nothing whole.
     resumable: Vec<Start>,
@@ -163,6 +164,7 @@ impl Journal {
             unproven_at: None,
             has_tried_proof: false,
             spare: Some(u64::MAX),
+            lacks_files: false,
             replayed_file: 0,
             resumable: Vec::new(),
             torn_files: Vec::new(),
@@ -366,13 +368,13 @@ impl Journal {
         }
         self.spare_space(cx);
         let is_large = self.commit.as_ref().is_some_and(|it| self.begins_file(it.batch.size()));
+        let is_long = self.files.open_bytes() >= self.file_bytes();
         if !self.awaits_measure()
             && let Some(commit) = &mut self.commit
             && !commit.in_flight
             && cx.now >= self.backoff.until
         {
             commit.in_flight = true;
-            let is_long = self.files.open_bytes() >= self.tuning.journal_file_bytes;
             if commit.begins || is_large || is_long {
                 self.files.roll();
             }

@@ -9,6 +9,15 @@ use selvedge_types::Cx;
 /// A batch of this size that can't be spared begins a file, which can be removed if it is torn.
 const LARGE_BATCH: u64 = 16 << 10;
 
+/// A file takes whole blocks. From this size on, that wastes little of a checkpoint's room.
+const THRIFTY_FILE: u64 = 256 << 10;
+
+/// How long a file may grow on a volume that makes no more.
+const LONGEST_FILE: u64 = 256 << 20;
+
+/// Each start leaves a short file. There, more than this many are worth a checkpoint.
+const SHORT_FILES: u64 = 3;
+
 impl Journal {
     /// Has a start write nothing again until [`set_spare`](Journal::set_spare) is called. Call that
     /// once replay is over, if the answer depends on what it gave.
@@ -19,6 +28,16 @@ impl Journal {
     /// Says how many bytes may be wasted.
     pub fn set_spare(&mut self, bytes: u64) {
         self.spare = Some(bytes);
+    }
+
+    /// Says whether the volume makes only a few more files than are removed.
+    pub fn set_lacks_files(&mut self, lacks_files: bool) {
+        self.lacks_files = lacks_files;
+    }
+
+    /// Whether a checkpoint would give such a volume some back.
+    pub fn wastes_files(&self) -> bool {
+        self.lacks_files && self.files.count() > SHORT_FILES + self.bytes() / LONGEST_FILE
     }
 
     /// Whether files are still to be read.
@@ -48,7 +67,13 @@ impl Journal {
     }
 
     pub(super) fn begins_file(&self, batch_bytes: u64) -> bool {
-        batch_bytes >= LARGE_BATCH && self.lacks(batch_bytes)
+        batch_bytes >= LARGE_BATCH && self.lacks(batch_bytes) && !self.lacks_files
+    }
+
+    /// The size at which a file ends.
+    pub(super) fn file_bytes(&self) -> u64 {
+        let least = if self.lacks(self.bytes()) { THRIFTY_FILE } else { 0 };
+        self.tuning.journal_file_bytes.max(if self.lacks_files { LONGEST_FILE } else { least })
     }
 
     fn lacks(&self, bytes: u64) -> bool {

@@ -235,7 +235,7 @@ mod tests {
         }
 
         it.doze = doze;
-        it.store.set_size_exceeded(true);
+        it.store.set_size(true, 0);
         assert!(it.awake(now).is_some());
 
         it.doze = doze;

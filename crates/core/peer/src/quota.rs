@@ -5,6 +5,7 @@
 
 use alloc::collections::BTreeMap;
 use alloc::{format, vec::Vec};
+use selvedge_holder::local_store::LocalStore;
 use selvedge_store::has_segment;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest, DiskTag};
 use selvedge_types::{Cx, MAX_CHUNK_BYTES, SmolStr};
@@ -50,6 +51,10 @@ pub struct Quota {
     size: u64,
     /// The size, unless the folder has been too full for it ever since the start.
     limit: u64,
+    /// What the file system had free beyond the limit, at the last survey.
+    beyond: u64,
+    /// Whether the limit may be passed, since nothing could be freed otherwise.
+    is_overdrawn: bool,
     census: Census,
     /// Each file's length once the changes under way have ended.
     lengths: BTreeMap<SmolStr, u64>,
@@ -71,6 +76,8 @@ impl Quota {
         Quota {
             size: size - UNSEEN_BYTES.min(size / 64),
             limit: u64::MAX,
+            beyond: 0,
+            is_overdrawn: false,
             census: Census::Needed,
             lengths: BTreeMap::new(),
             used: 0,
@@ -110,7 +117,8 @@ impl Quota {
                 let length = self.lengths.entry(file.clone()).or_default();
                 let added: u64 = parts.iter().map(|part| part.len() as u64).sum();
                 let growth = blocks(*length + added) - blocks(*length);
-                if growth > self.limit.saturating_sub(self.used) {
+                let is_free = self.is_overdrawn && tag.area != Area::Cache;
+                if growth > self.limit.saturating_sub(self.used) && !is_free {
                     cx.mark("size-refuses-append");
                     (*parts, *sync) = (Vec::new(), false);
                     Change::Refused
@@ -153,8 +161,9 @@ impl Quota {
             }
         }
         match &mut done.result {
-            Ok(DiskReply::Space { free, total }) => {
+            Ok(DiskReply::Space { free, total, .. }) => {
                 let left = self.limit.saturating_sub(self.used);
+                self.beyond = free.saturating_sub(left);
                 // Some file systems give no size.
                 (*free, *total) = match *total {
                     0 => (left, self.size),
@@ -181,6 +190,10 @@ impl Quota {
         let is_first = self.limit == u64::MAX;
         self.used = files.iter().map(|&(_, length)| blocks(length)).sum();
         (self.lengths, self.census) = (files.into_iter().collect(), Census::Exact);
+        if is_first && self.used <= self.size + START_BYTES {
+            // It comes out of what is left for the folder itself.
+            self.size = self.size.max(self.used + START_BYTES).min(self.size + START_BYTES);
+        }
         if is_first && self.used + self.room_to_shrink() <= self.size {
             self.limit = self.size;
         } else if is_first && self.used > self.size {
@@ -197,15 +210,21 @@ impl Quota {
         let usual = (self.size / 16).max(blocks(MAX_CHUNK_BYTES as u64 + 1));
         let segments = self.lengths.iter().filter(|it| has_segment(core::slice::from_ref(it.0)));
         let largest = segments.map(|(_, &length)| length).max().filter(|&length| length > usual);
-        largest.map_or(START_BYTES, |length| length + self.leeway())
+        largest.map_or(0, |length| length + self.leeway())
     }
 
     fn leeway(&self) -> u64 {
         LEEWAY_BYTES.min(self.size / 16)
     }
 
+    /// Tells the store where the folder stands, and hears whether that must pass the size.
+    pub fn settle_with(&mut self, store: &mut LocalStore) {
+        store.set_size(self.is_exceeded(), self.beyond);
+        self.is_overdrawn = store.overdraws();
+    }
+
     /// Whether the folder was too full for the size at the start, and has yet to shrink enough.
-    pub fn is_exceeded(&self) -> bool {
+    fn is_exceeded(&self) -> bool {
         self.limit > self.size && self.limit < u64::MAX
     }
 
@@ -246,7 +265,7 @@ mod tests {
                     *files.entry(file).or_default() += parts.concat().len() as u64;
                 }
                 DiskOp::Remove { file } => _ = files.remove(&file),
-                _ => reply = DiskReply::Space { free: 1 << 40, total: 1 << 40 },
+                _ => reply = DiskReply::Space { free: 1 << 40, total: 1 << 40, lacks_files: false },
             }
             if let Some(done) = quota.on_disk(cx, DiskDone { tag, result: Ok(reply) }).pop() {
                 assert_eq!(done.tag, TAG);
@@ -263,7 +282,7 @@ mod tests {
     #[test]
     fn an_append_past_the_size_fails_until_a_file_is_removed() {
         let (quota, files) = (&mut Quota::new(64 * MIB), &mut [("old".into(), 62 * MIB)].into());
-        let space = DiskReply::Space { free: MIB, total: 63 * MIB };
+        let space = DiskReply::Space { free: MIB, total: 63 * MIB, lacks_files: false };
         assert_eq!(run(quota, files, DiskOp::Survey).result, Ok(space));
         assert_eq!(run(quota, files, append(MIB)).result, Ok(DiskReply::Done));
         assert_eq!(run(quota, files, append(1)).result, Err(DiskError::Full));
@@ -274,13 +293,19 @@ mod tests {
 
     #[test]
     fn a_peer_that_starts_within_its_size_but_could_not_shrink_has_room_to() {
-        for (file, bytes) in [("chunks-000000001.seg", 40 * MIB), ("old", 63 * MIB)] {
-            let (quota, files) = (&mut Quota::new(64 * MIB), &mut [(file.into(), bytes)].into());
-            assert_eq!(run(quota, files, append(30 * MIB)).result, Ok(DiskReply::Done));
-            run(quota, files, DiskOp::Remove { file: file.into() });
-            run(quota, files, DiskOp::Remove { file: "new".into() });
-            assert!(!quota.is_exceeded());
-        }
+        let file = "chunks-000000001.seg";
+        let (quota, files) = (&mut Quota::new(64 * MIB), &mut [(file.into(), 40 * MIB)].into());
+        assert_eq!(run(quota, files, append(30 * MIB)).result, Ok(DiskReply::Done));
+        run(quota, files, DiskOp::Remove { file: file.into() });
+        run(quota, files, DiskOp::Remove { file: "new".into() });
+        assert!(!quota.is_exceeded());
+    }
+
+    #[test]
+    fn a_peer_that_starts_at_its_size_can_record_that_and_no_more() {
+        let (quota, files) = (&mut Quota::new(64 * MIB), &mut [("old".into(), 63 * MIB)].into());
+        assert_eq!(run(quota, files, append(START_BYTES)).result, Ok(DiskReply::Done));
+        assert_eq!(run(quota, files, append(1)).result, Err(DiskError::Full));
     }
 
     #[test]
@@ -295,15 +320,6 @@ mod tests {
         }
         (0..15).for_each(|number| _ = run(quota, files, DiskOp::Remove { file: name(number) }));
         assert!(!quota.is_exceeded());
-    }
-
-    #[test]
-    #[should_panic(expected = "the checkpoint does not fit")]
-    fn known_issue_roles_that_just_fit_a_lowered_size_have_no_room_for_their_checkpoint() {
-        let name = |number| SmolStr::from(format!("roles-{number:08}.log"));
-        let mut files = (0..15).map(|number| (name(number), 6 * MIB)).collect();
-        let done = run(&mut Quota::new(100 * MIB), &mut files, append(30 * MIB));
-        assert_ne!(done.result, Err(DiskError::Full), "the checkpoint does not fit");
     }
 
     #[test]

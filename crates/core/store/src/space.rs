@@ -22,6 +22,8 @@ pub struct Space {
     pub is_short: bool,
     /// Whether even roles have no room, so that the records of added pins are worth a compaction.
     pub is_cramped: bool,
+    /// Whether the volume makes no more files, so that even a few small segments are worth merging.
+    pub lacks_files: bool,
     /// A segment of several names stays within this size, so that compacting one fits in the reserve.
     pub segment_bytes: u64,
 }
@@ -38,6 +40,7 @@ impl Space {
         is_measured: true,
         is_short: false,
         is_cramped: false,
+        lacks_files: false,
         segment_bytes: u64::MAX,
     };
 

@@ -85,9 +85,10 @@ pub enum DiskReply {
     Data(Bytes),
     /// Names and lengths, sorted by name.
     Files(Vec<(SmolStr, u64)>),
-    /// The bytes that this user may still write, and the size of the file system.
+    /// The bytes that this user may still write, and the size of the file system. One that
+    /// `lacks_files` makes only a few more than are removed.
     #[allow(missing_docs)]
-    Space { free: u64, total: u64 },
+    Space { free: u64, total: u64, lacks_files: bool },
 }
 
 /// Why an operation failed.

@@ -4,12 +4,12 @@ use super::append::{Appender, Bypass};
 use super::ballast::{self, Ballast};
 use super::handles::Handles;
 use super::reading::{self, open_waiting};
-use super::spares;
+use super::spares::Spares;
 use crate::folder::Replaced;
 use lru::LruCache;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use selvedge_types::disk::{Area, DiskError, DiskOp, DiskReply, base_reserve};
+use selvedge_types::disk::{Area, DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -40,6 +40,7 @@ struct Appending {
 pub struct Files {
     path: PathBuf,
     ballast: Arc<Ballast>,
+    spares: Arc<Spares>,
     open: LruCache<SmolStr, Appending>,
     /// How much of each file with unsynced bytes is safe.
     unsynced: BTreeMap<SmolStr, u64>,
@@ -57,10 +58,17 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(path: &Path, ballast: Arc<Ballast>, switch: Arc<Switch>, seed: u64) -> Files {
+    pub fn new(
+        path: &Path,
+        ballast: Arc<Ballast>,
+        spares: Arc<Spares>,
+        switch: Arc<Switch>,
+        seed: u64,
+    ) -> Files {
         Files {
             path: path.into(),
             ballast,
+            spares,
             open: LruCache::new(OPEN_FOR_APPEND),
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
@@ -81,7 +89,7 @@ impl Files {
             DiskOp::Read { .. } | DiskOp::ReadUncached { .. } => {
                 reading::run(&Handles::new(&self.path), op, Vec::new())
             }
-            DiskOp::Remove { file } => self.remove(file).map(done),
+            DiskOp::Remove { file } => self.remove(area, file).map(done),
             DiskOp::Survey => self.survey(),
             DiskOp::Probe => super::probe::run(&self.path, &mut self.probed).map(done),
         });
@@ -118,10 +126,8 @@ impl Files {
         let free = self.ballast.survey(space.f_bavail * space.f_frsize);
         let free = if self.switch.full.load(SeqCst) { 0 } else { free };
         let total = space.f_blocks * space.f_frsize;
-        // With only the reserve left, the core keeps the spare files for starting and freeing.
-        let is_out_of_files = spares::top_up(&self.path).is_err_and(|it| is_full(&it));
-        let free = if is_out_of_files { free.min(base_reserve(total)) } else { free };
-        Ok(DiskReply::Space { free, total })
+        let lacks_files = self.spares.top_up().is_err_and(|it| is_full(&it));
+        Ok(DiskReply::Space { free, total, lacks_files })
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(SmolStr, u64)>> {
@@ -164,7 +170,7 @@ impl Files {
             is_full(error) && self.ballast.give(area, bytes as u64)
         };
         if let Err(error) = appending(&mut self.open, &self.path, name)
-            && !(is_full(&error) && spares::take(&self.path, area, name))
+            && !(is_full(&error) && self.spares.take(area, name))
             && !makes_room(&error, 0)
         {
             return Err(error);
@@ -205,12 +211,12 @@ impl Files {
         Ok(())
     }
 
-    fn remove(&mut self, name: &SmolStr) -> io::Result<()> {
-        match fs::remove_file(self.path_of(name)) {
+    fn remove(&mut self, area: Area, name: &SmolStr) -> io::Result<()> {
+        self.open.pop(name);
+        match self.spares.remove(area, name) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             result => result?,
         }
-        self.open.pop(name);
         self.unsynced.remove(name);
         self.poisoned.remove(name);
         open_waiting(&self.path, OFlags::empty())?.sync_all()

@@ -28,6 +28,7 @@ use readers::Readers;
 use selvedge_links::{PeerFaults, random};
 use selvedge_types::SmolStr;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
+use spares::Spares;
 use spinning::Spinning;
 use std::collections::VecDeque;
 use std::io;
@@ -53,7 +54,7 @@ pub(crate) fn thread(name: &str) -> std::thread::Builder {
 /// What the disk threads share.
 struct Shared {
     folder: Weak<DataFolder>,
-    handles: Handles,
+    handles: Arc<Handles>,
     readers: Readers,
     inventory: Mutex<Inventory>,
     is_replaced: AtomicBool,
@@ -100,7 +101,10 @@ impl Shared {
     }
 
     fn read(&self, op: &DiskOp, buffer: Vec<u8>) -> Result<DiskReply, DiskError> {
-        let result = reading::run(&self.handles, op, buffer).map_err(disk_error);
+        let read = || reading::run(&self.handles, op, buffer).map_err(disk_error);
+        let Some(result) = self.handles.unless_reused(read) else {
+            return self.read(op, Vec::new());
+        };
         if let (Err(error), DiskOp::Read { file, .. } | DiskOp::ReadUncached { file, .. }) =
             (&result, op)
         {
@@ -199,14 +203,15 @@ impl Disk {
         let (weak, inventory) = (Arc::downgrade(&folder), Mutex::default());
         let shared = Arc::new(Shared {
             folder: weak,
-            handles: Handles::new(path),
+            handles: Arc::new(Handles::new(path)),
             readers: Readers::default(),
             inventory,
             is_replaced: AtomicBool::new(false),
             finished: sender,
         });
         let ballast = Arc::new(Ballast::new(path));
-        let files = || Files::new(path, ballast.clone(), switch.clone(), random());
+        let spares = Arc::new(Spares::new(shared.handles.clone()));
+        let files = || Files::new(path, ballast.clone(), spares.clone(), switch.clone(), random());
         let worker = |name| Worker::start(name, files(), shared.clone());
         Ok(Disk {
             journals: worker("journals")?,
@@ -226,11 +231,12 @@ impl Disk {
 
     /// Starts an operation. A read from the page cache ends at once.
     pub fn submit(&mut self, request: DiskRequest) -> Option<DiskDone> {
+        let handles = &self.shared.handles;
         if let DiskOp::Read { file, offset, len } = &request.op
             && self.delay.is_zero()
             && self.spinning.is_none()
-            && let Some(bytes) =
-                self.cached.read(&self.shared.handles, file, *offset, *len as usize)
+            && let Some(Some(bytes)) =
+                handles.unless_reused(|| self.cached.read(handles, file, *offset, *len as usize))
         {
             return Some(DiskDone { tag: request.tag, result: Ok(DiskReply::Data(bytes)) });
         }

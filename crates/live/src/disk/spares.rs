@@ -1,36 +1,130 @@
 //! Empty files that stand in for new ones, on a volume that has free bytes but makes no more files.
 //!
-//! mergerfs does so below its `minfreespace`, and any file system once its inodes are used up.
+//! mergerfs does so below its `minfreespace`, and any file system once its inodes are used up. A file
+//! that is removed meanwhile becomes a spare, since no other could be made in its place.
 
+use super::handles::Handles;
+use super::reading::open_waiting;
+use rustix::fs::OFlags;
+use selvedge_types::SmolStr;
 use selvedge_types::disk::Area;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub const SPARES: usize = 48;
+/// The number of a file that has yet to be emptied, or that shows whether one more can be made.
+const PASSING: usize = SPARES;
 
-fn spare(folder: &Path, number: usize) -> PathBuf {
-    folder.join(format!("{}-{number}", super::ballast::NAME))
+/// The spare files of one data folder.
+pub struct Spares {
+    handles: Arc<Handles>,
+    /// Whether the volume made a file when it was last asked to.
+    makes_files: Mutex<bool>,
 }
 
-/// Makes those that are missing. The first is taken first and made last, so it vouches for the rest.
-pub fn top_up(folder: &Path) -> io::Result<()> {
-    if spare(folder, 0).exists() {
-        return Ok(());
+impl Spares {
+    pub fn new(handles: Arc<Handles>) -> Spares {
+        Spares { handles, makes_files: Mutex::new(false) }
     }
-    let all = (0..SPARES).rev().map(|number| spare(folder, number));
-    all.filter(|it| !it.exists()).try_for_each(|it| File::create(it).map(drop))
+
+    fn lock(&self) -> MutexGuard<'_, bool> {
+        self.makes_files.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn spare(&self, number: usize) -> PathBuf {
+        self.handles.folder.join(format!("{}-{number}", super::ballast::NAME))
+    }
+
+    /// Those that `area` may have, beginning with the ones that the lesser areas may not.
+    fn of(&self, area: Area) -> impl Iterator<Item = PathBuf> {
+        let most = match area {
+            Area::Views => SPARES,
+            Area::Roles => SPARES - 12,
+            Area::Chunks => SPARES / 2,
+            Area::Cache => 0,
+        };
+        (0..most).rev().map(|number| self.spare(number))
+    }
+
+    /// Makes those that are missing. It fails unless the volume would make one more.
+    pub fn top_up(&self) -> io::Result<()> {
+        let mut makes_files = self.lock();
+        if !*makes_files || !self.spare(0).exists() {
+            *makes_files = false;
+            self.reuse(Area::Views)?;
+            let missing = self.of(Area::Views).filter(|it| !it.exists());
+            missing.chain([self.spare(PASSING)]).try_for_each(|it| File::create(it).map(drop))?;
+            fs::remove_file(self.spare(PASSING))?;
+            *makes_files = true;
+        }
+        Ok(())
+    }
+
+    /// Gives one the `name`, unless all that `area` may have are gone. Says whether it did.
+    pub fn take(&self, area: Area, name: &str) -> bool {
+        let (mut makes_files, path) = (self.lock(), self.handles.folder.join(name));
+        *makes_files = false;
+        path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
+            && self.of(area).any(|spare| fs::rename(spare, &path).is_ok())
+    }
+
+    /// Removes the file, or makes a spare of it if `area` lacks one.
+    pub fn remove(&self, area: Area, name: &SmolStr) -> io::Result<()> {
+        let (makes_files, path) = (self.lock(), self.handles.folder.join(name.as_str()));
+        // Another name for the same bytes may be a backup's.
+        let is_own = || path.symlink_metadata().is_ok_and(|it| it.is_file() && it.nlink() == 1);
+        if !*makes_files
+            && self.of(area).any(|it| !it.exists())
+            && is_own()
+            && fs::rename(&path, self.spare(PASSING)).is_ok()
+        {
+            self.handles.on_reused(name);
+            return self.reuse(area);
+        }
+        drop(makes_files);
+        fs::remove_file(path)
+    }
+
+    /// Empties the file that is passing, if there is one, and makes it a spare.
+    fn reuse(&self, area: Area) -> io::Result<()> {
+        let passing = self.spare(PASSING);
+        if !passing.exists() {
+            return Ok(());
+        }
+        let Some(spare) = self.of(area).find(|it| !it.exists()) else {
+            return fs::remove_file(passing);
+        };
+        // No power cut may leave it empty under its old name, or with its bytes under a new one.
+        open_waiting(&self.handles.folder, OFlags::empty())?.sync_all()?;
+        open_waiting(&passing, OFlags::WRONLY | OFlags::TRUNC)?.sync_all()?;
+        fs::rename(passing, spare)
+    }
 }
 
-/// Gives one the `name`, unless all that `area` may have are gone. Says whether it did.
-pub fn take(folder: &Path, area: Area, name: &str) -> bool {
-    let most = match area {
-        Area::Views => SPARES,
-        Area::Roles => SPARES - 8,
-        Area::Chunks => SPARES / 2,
-        Area::Cache => 0,
-    };
-    let path = folder.join(name);
-    path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
-        && (0..most).any(|number| fs::rename(spare(folder, number), &path).is_ok())
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removed_file_becomes_an_empty_spare_unless_it_has_another_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let (handles, path) = (Arc::new(Handles::new(folder.path())), |it| folder.path().join(it));
+        let spares = Spares::new(handles.clone());
+        ["own", "linked"].into_iter().for_each(|name| fs::write(path(name), "old").unwrap());
+        fs::hard_link(path("linked"), path("backup")).unwrap();
+        spares.remove(Area::Chunks, &"linked".into()).unwrap();
+        assert!(!spares.take(Area::Chunks, "new") && fs::read(path("backup")).unwrap() == b"old");
+
+        let read = handles.unless_reused(|| spares.remove(Area::Chunks, &"own".into()).unwrap());
+        assert!(read.is_none(), "a read under way may have met another file's bytes");
+        assert!(spares.take(Area::Chunks, "new") && fs::read(path("new")).unwrap().is_empty());
+
+        fs::write(spares.spare(PASSING), "left by a crash").unwrap();
+        spares.top_up().unwrap();
+        assert!(!spares.spare(PASSING).exists());
+        assert!(spares.of(Area::Views).all(|it| fs::read(it).unwrap().is_empty()));
+    }
 }

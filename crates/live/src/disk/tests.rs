@@ -10,6 +10,11 @@ fn start(folder: &tempfile::TempDir) -> Disk {
     Disk::start(DataFolder::open(folder.path(), FabricId(1), "a").unwrap()).unwrap()
 }
 
+fn files_in(folder: &tempfile::TempDir, switch: Arc<Switch>) -> Files {
+    let spares = Spares::new(Handles::new(folder.path()).into());
+    Files::new(folder.path(), Ballast::new(folder.path()).into(), spares.into(), switch, 1)
+}
+
 async fn run(disk: &mut Disk, op: DiskOp) -> Result<DiskReply, DiskError> {
     let request = DiskRequest { tag: DiskTag { area: Area::Chunks, id: 0 }, op };
     match disk.submit(request) {
@@ -103,7 +108,7 @@ async fn the_failed_sync_of_an_empty_file_can_be_made_good() {
 fn the_switch_fails_its_share_of_the_syncs() {
     let (folder, switch) = (tempfile::tempdir().unwrap(), Arc::<Switch>::default());
     switch.failing_sync_ppm.store(750_000, SeqCst);
-    let mut files = Files::new(folder.path(), Ballast::new(folder.path()).into(), switch, 1);
+    let mut files = files_in(&folder, switch);
     let fails =
         |file: &u32| files.run(Area::Chunks, &append(&file.to_string(), "x", true)).is_err();
     assert!((65..=85).contains(&(0..100).filter(fails).count()));
@@ -120,8 +125,7 @@ fn a_read_waits_until_the_process_may_open_a_file() {
         return assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     }
     let folder = tempfile::tempdir().unwrap();
-    let mut files =
-        Files::new(folder.path(), Ballast::new(folder.path()).into(), Arc::default(), 1);
+    let mut files = files_in(&folder, Arc::default());
     files.run(Area::Chunks, &append("a", "kept", true)).unwrap();
     let usual = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
@@ -135,8 +139,7 @@ fn a_read_waits_until_the_process_may_open_a_file() {
 #[test]
 fn a_file_that_the_user_may_not_read_fails_the_listing() {
     let folder = tempfile::tempdir().unwrap();
-    let mut files =
-        Files::new(folder.path(), Ballast::new(folder.path()).into(), Arc::default(), 1);
+    let mut files = files_in(&folder, Arc::default());
     files.run(Area::Chunks, &append("a", "kept", true)).unwrap();
     for (name, mode) in [(".", 0o777), ("a", 0)] {
         std::fs::set_permissions(folder.path().join(name), Permissions::from_mode(mode)).unwrap();
@@ -240,8 +243,7 @@ async fn the_model_of_a_spinning_disk_takes_a_seek_for_each_scattered_read() {
 #[test]
 fn a_sync_fails_if_the_file_was_deleted_or_cut_short() {
     let folder = tempfile::tempdir().unwrap();
-    let mut files =
-        Files::new(folder.path(), Ballast::new(folder.path()).into(), Arc::default(), 1);
+    let mut files = files_in(&folder, Arc::default());
     for name in ["a", "b"] {
         files.run(Area::Chunks, &append(name, "old", true)).unwrap();
     }

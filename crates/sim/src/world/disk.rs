@@ -227,7 +227,11 @@ impl Disk {
         let files = &mut self.files.0;
         match op {
             DiskOp::Survey => {
-                return Ok(DiskReply::Space { free: self.free(), total: self.total() });
+                return Ok(DiskReply::Space {
+                    free: self.free(),
+                    total: self.total(),
+                    lacks_files: false,
+                });
             }
             DiskOp::Probe => {}
             DiskOp::List { prefix } => {

@@ -2,7 +2,6 @@
 
 use crate::support::each_seed;
 use selvedge_role::Registry;
-use selvedge_scenario::Violation;
 use selvedge_sim::{Run, Scenario, Simulator};
 
 #[test]
@@ -117,21 +116,15 @@ fn a_full_peer_that_keeps_losing_power_finds_the_room_to_copy_a_large_role() {
     });
 }
 
-/// Some drawn tunings make the journal's files a few kB long. A size counts whole blocks, which the
-/// room for a checkpoint does not allow for.
+/// Some drawn tunings make the journal's files a few kB long, and a size counts whole blocks.
 #[test]
-#[should_panic(expected = "peer-0 stays behind")]
-fn known_issue_a_full_peer_with_tiny_journal_files_may_never_catch_up() {
+fn a_full_peer_with_tiny_journal_files_catches_up() {
     let text = KILLED_IN_CHECKPOINTS.replace("peer:2", "peer:0").replace("40ms", "20ms");
     each_seed(1..=1000, |seed| {
         let text = text.replace("sim = {", &format!("sim = {{ tuning = {seed},"));
         let scenario = Scenario::parse(&text).unwrap();
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
-        // Which check sees it first depends on the seed.
-        let signs = ["peer-0 has not caught up", "peer-0 is behind with its copy"];
-        let is_behind = |it: &Violation| signs.iter().any(|sign| it.detail.contains(sign));
-        assert!(report.violations.iter().all(is_behind), "seed {seed}: {report}");
-        assert!(report.ok, "peer-0 stays behind at seed {seed}: {report}");
+        assert!(report.ok, "seed {seed}: {report}");
     });
 }
 

@@ -2,7 +2,7 @@
 //!
 //! As a disk fills, it refuses new chunks and pins, then the bodies that it lacks, then calls that
 //! make a role larger, then names from other holders, then other role records. None of these takes
-//! the room that compacting a segment needs. What is left is for takedowns, seals and votes.
+//! the room that compacting a segment needs. What is left is for deletions, seals and votes.
 
 use selvedge_store::Space;
 use selvedge_types::MAX_CHUNK_BYTES;
@@ -10,7 +10,7 @@ use selvedge_types::MAX_CHUNK_BYTES;
 const MIB: u64 = 1 << 20;
 
 /// A record of this size may be the first of a generation, which a role needs even to be read.
-const SMALL_RECORD: u64 = 512;
+pub const SMALL_RECORD: u64 = 512;
 
 /// A few names, without which a holder can't catch up.
 const FEW_NAMES: u64 = 4096;
@@ -28,6 +28,12 @@ pub struct Budget {
     pub rewritten: Option<u64>,
     /// Whether the peer holds more than its size, so that what is free is only for shrinking.
     pub is_exceeded: bool,
+    /// What the file system has free beyond the size.
+    pub beyond: u64,
+    /// How much of that compaction may use.
+    pub loan: u64,
+    /// Whether the volume makes no more files, so that the spare ones are only for starting and freeing.
+    pub lacks_files: bool,
     /// The most that compacting one segment takes.
     pub segment: u64,
     /// Whether compaction is using that room.
@@ -51,6 +57,9 @@ impl Default for Budget {
             checkpoint: 0,
             rewritten: None,
             is_exceeded: false,
+            beyond: 0,
+            loan: 0,
+            lacks_files: false,
             segment: 0,
             is_copying: false,
             views: 0,
@@ -64,6 +73,11 @@ impl Budget {
     /// The part of the reserve that does not depend on the roles.
     pub fn base(&self) -> u64 {
         selvedge_types::disk::base_reserve(self.total)
+    }
+
+    /// How much of what is `free` can be used. Without files, that is no more than the reserve.
+    pub fn usable(&self, free: u64) -> u64 {
+        if self.lacks_files { free.min(self.base() + self.left_to_write()) } else { free }
     }
 
     /// What only seals and votes may use.
@@ -92,10 +106,16 @@ impl Budget {
         self.checkpoint.saturating_sub(self.rewritten.unwrap_or(0))
     }
 
+    /// That, or what the one under way has given back by removing files, which the next one needs.
+    fn kept(&self) -> u64 {
+        let journal = self.for_roles.saturating_sub(self.free);
+        (2 * self.checkpoint).saturating_sub(journal).clamp(self.left_to_write(), self.checkpoint)
+    }
+
     /// What chunks must leave free.
     pub fn reserve(&self) -> u64 {
         let base = self.base() + self.segment.saturating_sub(self.base() / 2);
-        let usual = base + self.views + self.repinning + self.checkpoint / 4 + self.left_to_write();
+        let usual = base + self.views + self.repinning + self.checkpoint / 4 + self.kept();
         if self.is_exceeded { usual.max(self.free) } else { usual }
     }
 
@@ -104,29 +124,43 @@ impl Budget {
         (self.total / 16).min(MAX_CHUNK_BYTES as u64)
     }
 
+    /// What names may use. They leave room for a compaction or the next checkpoint, but not for both
+    /// at once, or a role that grew would keep its holder from ever catching up.
+    fn unclaimed(&self) -> u64 {
+        let beside_compaction = self.spare().saturating_sub(self.promised());
+        let beside_either = beside_compaction.min(self.free.saturating_sub(self.left_to_write()));
+        beside_either.saturating_sub(self.floor() * 3 / 2)
+    }
+
     pub fn for_chunks(&self, is_short: bool, is_measured: bool) -> Space {
-        // Names leave room for a compaction or the next checkpoint, but not for both at once. Role
-        // records leave no more, so a role that grew would keep its holder from ever catching up.
-        let unclaimed = (self.spare().saturating_sub(self.promised()))
-            .min(self.free.saturating_sub(self.left_to_write()));
         let for_names = match self.is_overrun() {
             true => self.free.saturating_sub(self.bottom()).min(FEW_NAMES),
-            false => unclaimed.saturating_sub(self.floor() * 3 / 2),
+            false => self.unclaimed(),
         };
         // The same chunks take a little more room on one holder than on another.
-        let leeway = if self.is_exceeded { 0 } else { self.base() / 16 + self.repinning };
+        let only_frees = self.is_exceeded || self.lacks_files;
+        let leeway = if only_frees { 0 } else { self.base() / 16 + self.repinning };
         Space {
             for_bodies: self.free.saturating_sub(self.reserve()),
             for_repair: self.free.saturating_sub(self.reserve() - leeway),
             for_names,
             for_pins: for_names.saturating_sub(if self.is_copying { self.segment } else { 0 }),
             for_copies: self.free.saturating_sub(self.left_to_write() + 2 * self.floor()),
-            for_deletion: self.free.saturating_sub(self.promised() + self.bottom() / 2),
+            for_deletion: (self.free + self.loan)
+                .saturating_sub(self.promised() + self.bottom() / 2),
             is_measured,
             is_short,
             is_cramped: !self.lets_roles_grow(),
+            lacks_files: self.lacks_files,
             segment_bytes: self.base() / 2,
         }
+    }
+
+    /// Lets compaction pass a size that leaves it no room, as after that was lowered.
+    pub fn review_loan(&mut self) {
+        let lacks_room = if self.is_copying { self.loan > 0 } else { self.free < self.segment };
+        let is_stuck = lacks_room && self.rewritten.is_none();
+        self.loan = if is_stuck { self.beyond.min(self.segment + self.floor()) } else { 0 };
     }
 
     /// The least garbage that is worth a checkpoint when space is short.
@@ -140,6 +174,33 @@ impl Budget {
         let after = Budget { free: self.free + garbage, ..*self };
         self.is_tight() && garbage > self.least_garbage()
             || self.refused.is_some_and(|it| after.takes_records(it) && !self.takes_records(it))
+    }
+
+    /// Whether its garbage has taken half of the room that names and the next checkpoint can spare.
+    pub fn is_last_chance(&self, bytes: u64) -> bool {
+        let garbage = bytes.saturating_sub(self.checkpoint);
+        self.is_tight() && garbage > self.unclaimed().max(self.least_garbage() / 8)
+    }
+
+    /// Whether a journal of `bytes` is freed only by a checkpoint that passes the peer's size, as
+    /// after that was lowered. It must be of use, and leave room for the next within the size.
+    pub fn must_overdraw(&self, bytes: u64) -> bool {
+        let garbage = bytes.saturating_sub(self.checkpoint);
+        let with = |more: u64| Budget { free: self.free.saturating_add(more), ..*self };
+        !self.fits_checkpoint(0)
+            && garbage > if self.is_exhausted() { self.least_garbage() } else { self.checkpoint }
+            && with(garbage).fits_checkpoint(0)
+            && with(self.beyond).fits_checkpoint(0)
+    }
+
+    /// Whether a copy of `bytes`, which makes so much garbage, leaves no room for a checkpoint
+    /// unless it is a part of that.
+    pub fn displaces_checkpoint(&self, bytes: u64, garbage: u64) -> bool {
+        let without = |less: u64| Budget { free: self.free.saturating_sub(less), ..*self };
+        let growth = bytes - garbage;
+        garbage > self.least_garbage() / 8
+            && without(growth).fits_checkpoint(0)
+            && !without(bytes + growth + self.floor()).fits_checkpoint(0)
     }
 
     /// Whether the disk is full, or nearly.
@@ -177,11 +238,28 @@ impl Budget {
         self.spare() > bytes + self.floor() + self.promised()
     }
 
-    /// The room that the copy of one more role needs. Unless the next checkpoint fits beside it, no
-    /// deletion could ever free the journal.
-    pub fn cost_of_new_role(&self, bytes: u64) -> u64 {
-        let checkpoint = (self.checkpoint + bytes).saturating_sub(self.free - self.spare());
-        if bytes <= SMALL_RECORD { bytes } else { bytes + checkpoint }
+    /// The same, where a checkpoint is wanted if it would make the room.
+    pub fn ask_for(&mut self, bytes: u64) -> bool {
+        let fits = self.takes_records(bytes);
+        self.refused = self.refused.or((!fits).then_some(bytes));
+        fits
+    }
+
+    /// The same for records that make a role smaller.
+    pub fn takes_shrinking(&self, bytes: u64) -> bool {
+        self.takes_records(bytes) || self.spare() > bytes + self.bottom() / 2 + self.promised()
+    }
+
+    /// The room that roles need to grow by `bytes`. Unless the next checkpoint fits beside them and
+    /// some garbage, no deletion could ever free the journal. Names need a little more.
+    pub fn cost_of_growth(&self, bytes: u64) -> u64 {
+        let checkpoint = self.checkpoint + bytes + self.least_garbage() / 4;
+        bytes + checkpoint.saturating_sub(self.free - self.spare()) + self.floor()
+    }
+
+    /// Counts a write until the budget is next made.
+    pub fn spend(&mut self, bytes: u64) {
+        self.free = self.free.saturating_sub(bytes);
     }
 
     /// Whether ordinary role records must wait for space.
@@ -215,8 +293,46 @@ fn names_leave_room_for_a_compaction_or_a_checkpoint_but_not_for_both() {
 #[test]
 fn copies_of_new_roles_leave_room_for_a_checkpoint() {
     let mut budget = Budget { total: 100 * MIB, free: 100 * MIB, ..Budget::default() };
-    while budget.takes_records(budget.cost_of_new_role(6 * MIB)) {
+    while budget.takes_records(budget.cost_of_growth(6 * MIB)) {
         (budget.free, budget.checkpoint) = (budget.free - 6 * MIB, budget.checkpoint + 6 * MIB);
     }
     assert!(budget.fits_checkpoint(0) && budget.checkpoint == 48 * MIB);
+}
+
+#[test]
+fn a_checkpoint_is_due_before_garbage_has_taken_its_room() {
+    for free in (47..56).map(|it| it * MIB) {
+        let mut budget =
+            Budget { total: 100 * MIB, free, checkpoint: 45 * MIB, ..Budget::default() };
+        let mut bytes = budget.checkpoint;
+        while !budget.wants_checkpoint(bytes) && !budget.is_last_chance(bytes) {
+            (budget.free, bytes) = (budget.free - 10_000, bytes + 10_000);
+        }
+        assert!(budget.fits_checkpoint(0), "with {free} bytes free");
+    }
+}
+
+#[test]
+fn roles_that_grew_until_they_were_refused_leave_room_for_names() {
+    for free in (4..40).map(|it| it * MIB) {
+        let mut budget = Budget { total: 64 * MIB, free, segment: 2 * MIB, ..Budget::default() };
+        while budget.takes_records(budget.cost_of_growth(1000)) {
+            (budget.free, budget.checkpoint) = (budget.free - 1000, budget.checkpoint + 1000);
+        }
+        let mut bytes = budget.checkpoint;
+        while !budget.wants_checkpoint(bytes) && !budget.is_last_chance(bytes) {
+            assert!(budget.for_chunks(true, true).for_names >= FEW_NAMES, "with {free} bytes free");
+            (budget.free, bytes) = (budget.free - 1000, bytes + 1000);
+        }
+    }
+}
+
+#[test]
+fn chunks_do_not_take_what_a_checkpoint_has_just_given_back() {
+    let (total, free, checkpoint) = (64 * MIB, 16 * MIB, 10 * MIB);
+    let full =
+        Budget { total, free, for_roles: free + checkpoint, checkpoint, ..Budget::default() };
+    for rewritten in [None, Some(checkpoint)] {
+        assert_eq!(Budget { rewritten, ..full }.for_chunks(true, true).for_repair, 0);
+    }
 }

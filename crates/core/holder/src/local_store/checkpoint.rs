@@ -7,10 +7,10 @@ use super::log::Log;
 use super::partial::Page;
 use super::replicas::Replicas;
 use super::shelves::Key;
-use alloc::vec::Vec;
+use alloc::{collections::BTreeSet, vec::Vec};
 use selvedge_role::Lifecycle;
 use selvedge_store::Lsn;
-use selvedge_types::{Cx, Duration, Fence, Generation, RoleId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Fence, Generation, RoleId, Time, ViewVersion};
 
 /// Roughly what a checkpoint writes for each role besides its state, and for each slot.
 pub const ROLE_BYTES: u64 = 64;
@@ -32,6 +32,8 @@ const SHELVES_AHEAD: usize = 64;
 pub struct Checkpoint {
     /// While one runs: the roles still to write.
     remaining: Option<Vec<RoleId>>,
+    /// Those whose copies from other holders have been written since it began.
+    installed: BTreeSet<RoleId>,
     /// After those it goes through the shelves. This is the last point of the last one listed.
     shelved_to: Option<Key>,
     /// What the start found, while that may save space, and when to look at it next.
@@ -41,12 +43,14 @@ pub struct Checkpoint {
     is_damaged: bool,
     /// The last part of a role that it gave the journal.
     last_part: Lsn,
-    /// What the last one has written.
+    /// What the last one has written, counting a key that changed meanwhile only once.
     written: u64,
     /// How much more than estimated that was, for each of the slots that there were.
     excess_per_slot: u64,
     /// Its last record.
     end: Lsn,
+    /// Whether the one under way may pass the peer's size.
+    pub overdraws: bool,
 }
 
 impl Checkpoint {
@@ -59,6 +63,19 @@ impl Checkpoint {
         replicas.journal.begin_checkpoint();
         replicas.forget_carried();
         self.write_rest(replicas, &Coverage::default(), u64::MAX, 0);
+    }
+
+    /// Begins one now, unless one is under way.
+    pub fn begin_early(&mut self, cx: &mut Cx, replicas: &mut Replicas) {
+        if self.progress(replicas).is_none() {
+            cx.mark("roles-checkpoint");
+            self.begin(replicas);
+        }
+    }
+
+    /// The journal has been given the role's whole state, which need not be written twice.
+    pub fn on_installed(&mut self, role: &RoleId) {
+        self.installed.extend(self.remaining.is_some().then(|| role.clone()));
     }
 
     /// Where space is short, goes on with what earlier processes have written, if the rest fits.
@@ -81,6 +98,7 @@ impl Checkpoint {
         let before = replicas.journal.pending_bytes();
         replicas.copying.take_if(|it| !found.has_parts(file) || found.has_state(file, &it.role));
         self.remaining = Some(write_slots(replicas, found, file));
+        self.installed.clear();
         self.written = done + replicas.journal.pending_bytes() - before;
         (self.found, self.is_damaged) = (None, false);
         (self.shelved_to, replicas.shelves.in_checkpoint) = (None, None);
@@ -101,27 +119,32 @@ impl Checkpoint {
         let is_running = self.remaining.is_some()
             || journal.durable() < self.end
             || journal.is_replacing_files();
-        is_running.then_some(self.written)
+        let owed = replicas.copying.as_ref().map_or(0, |it| it.owed);
+        is_running.then_some(self.written.saturating_sub(owed))
     }
 
     fn is_due(&self, replicas: &Replicas, budget: &Budget) -> bool {
         let least = replicas.tuning.checkpoint_bytes.min(budget.base());
         let usual = least.max(3 * replicas.totals.state_bytes).max(2 * budget.checkpoint);
         let bytes = replicas.journal.bytes();
-        let is_large =
-            bytes > usual.max(LEAST_BYTES) || bytes > LEAST_BYTES && budget.wants_checkpoint(bytes);
-        (is_large || replicas.carried.wants_checkpoint)
-            && budget.fits_checkpoint(0)
+        // So little garbage may be an error of the estimate, which no checkpoint would end.
+        let is_wanted = budget.wants_checkpoint(bytes)
+            || budget.is_last_chance(bytes) && replicas.journal.last() > self.end;
+        let is_large = bytes > usual.max(LEAST_BYTES) || bytes > LEAST_BYTES && is_wanted;
+        (is_large || replicas.journal.wastes_files() || replicas.carried.wants_checkpoint)
+            && (budget.fits_checkpoint(0) || budget.must_overdraw(bytes))
             && self.progress(replicas).is_none()
     }
 
     /// Starts or continues a checkpoint, if one is due. Each batch that is written calls this
     /// again, so the disk sets the pace.
     pub fn step(&mut self, cx: &mut Cx, replicas: &mut Replicas, budget: &Budget) {
+        self.overdraws &= self.progress(replicas).is_some();
         if !self.resume(cx, replicas, budget)
             && (self.is_needed(replicas) || self.is_due(replicas, budget))
         {
             cx.mark("roles-checkpoint");
+            self.overdraws = budget.must_overdraw(replicas.journal.bytes());
             return self.begin(replicas);
         }
         // Only one share is unwritten at a time, so a call's record is never behind more.
@@ -151,6 +174,7 @@ impl Checkpoint {
             replicas.journal.end_checkpoint();
             let excess = self.written.saturating_sub(estimate(replicas));
             self.excess_per_slot = excess.div_ceil(replicas.slots.len().max(1) as u64);
+            self.installed.clear();
             (self.remaining, self.end) = (None, replicas.journal.last());
         }
     }
@@ -187,6 +211,11 @@ impl Checkpoint {
         };
         let spent = bytes.min(ROLE_BYTES + replica.log.state_bytes());
         let generation = replica.seal;
+        if self.installed.remove(&role) && !replica.was_away {
+            remaining.pop();
+            self.last_part = replicas.write(&Entry::Seal { role, generation });
+            return Some(ROLE_BYTES);
+        }
         let mut page = match replicas.copying.as_ref().filter(|it| it.role == role) {
             Some(copying) => copying.next_page(&replica.log, bytes),
             None => Page::of(&replica.log, None, bytes),
@@ -197,6 +226,9 @@ impl Checkpoint {
         if cx.bug("checkpoint-skips-changes") {
             page.changes.clear();
         }
+        let again =
+            page.changes.iter().map(|(key, it)| key.len() + it.as_ref().map_or(0, Bytes::len));
+        self.written = self.written.saturating_sub(again.sum::<usize>() as u64);
         let is_last = page.cursor().is_none();
         self.last_part = replicas.write(&Entry::Copy { role: role.clone(), page });
         if is_last {

@@ -6,14 +6,16 @@
 use super::entry::Entry;
 use super::log::{Log, entry_size};
 use super::partial::{Cursor, Page};
-use alloc::collections::BTreeSet;
+use alloc::collections::BTreeMap;
 use selvedge_types::{Bytes, RoleId};
 
 pub struct Copying {
     pub role: RoleId,
     cursor: Cursor,
-    /// The keys so far that have been written since the last part.
-    changed: BTreeSet<Bytes>,
+    /// The keys so far that have been written since the last part, with their entries' sizes.
+    changed: BTreeMap<Bytes, u64>,
+    /// The sum of those, which the next part writes again.
+    pub owed: u64,
     /// About what the parts so far take in memory.
     pub bytes: u64,
 }
@@ -29,15 +31,27 @@ impl Copying {
                 };
                 let added: u64 = page.pairs().map(|(key, it)| entry_size(key, it.len())).sum();
                 let (role, cursor) = (role.clone(), page.cursor()?);
-                Some(Copying { role, cursor, changed: BTreeSet::new(), bytes: before + added })
+                Some(Copying {
+                    role,
+                    cursor,
+                    changed: BTreeMap::new(),
+                    owed: 0,
+                    bytes: before + added,
+                })
             }
             (Entry::Patch { role, rewind, records, .. }, Some(copying))
                 if copying.role == *role =>
             {
-                let undone = rewind.iter().flat_map(|it| &it.writes).map(|(key, _)| &key[..]);
-                let keys = undone.chain(records.iter().flat_map(|record| record.keys()));
-                let covered = keys.filter(|key| copying.cursor.covers(key));
-                copying.changed.extend(covered.map(Bytes::copy_from_slice));
+                let undone = rewind.iter().flat_map(|it| &it.writes);
+                let undone = undone.map(|(key, value)| (&key[..], value.as_deref()));
+                for (key, value) in undone.chain(records.iter().flat_map(|it| it.borrowed_writes()))
+                {
+                    if copying.cursor.covers(key) {
+                        let size = entry_size(key, value.map_or(0, <[u8]>::len));
+                        let earlier = copying.changed.insert(Bytes::copy_from_slice(key), size);
+                        copying.owed = copying.owed + size - earlier.unwrap_or(0);
+                    }
+                }
                 this
             }
             (Entry::Page { role, last: true, .. }, Some(copying)) if copying.role == *role => None,
@@ -52,6 +66,6 @@ impl Copying {
 
     /// The next part, of about `bytes`.
     pub fn next_page(&self, log: &Log, bytes: u64) -> Page {
-        Page::with(log, Some(self.cursor.clone()), self.changed.iter().map(|key| &key[..]), bytes)
+        Page::with(log, Some(self.cursor.clone()), self.changed.keys().map(|key| &key[..]), bytes)
     }
 }

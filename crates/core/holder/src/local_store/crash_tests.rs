@@ -118,7 +118,7 @@ fn state(rng: &mut Rng, keys: u64, len: u64) -> State {
 }
 
 /// Makes one change of any kind that the journal records.
-fn change(replicas: &mut Replicas, rng: &mut Rng) {
+fn change(Process { replicas, checkpoint, .. }: &mut Process, rng: &mut Rng) {
     let (role, slot) = (role(rng.below(4)), SlotId(rng.below(SLOTS.into()) as u32));
     let (last, next) = (replicas.last_of(&role), Generation(replicas.seal_of(&role).0 + 1));
     match rng.below(40) {
@@ -131,6 +131,7 @@ fn change(replicas: &mut Replicas, rng: &mut Rng) {
         9..12 => {
             let pos = Pos { generation: next, index: last.index + 1 };
             assert!(replicas.install(&role, pos, state(rng, 12, 20)));
+            checkpoint.on_installed(&role);
         }
         kind => {
             let earlier =
@@ -174,7 +175,7 @@ fn whatever_was_durable_survives_any_crash_in_checkpoints_that_are_resumed() {
                 }
                 if process.is_open {
                     if bench.rng.one_in(busy) {
-                        change(&mut process.replicas, &mut bench.rng);
+                        change(&mut process, &mut bench.rng);
                         allowed.push((process.replicas.journal.last(), process.image()));
                     }
                     let durable = process.replicas.journal.durable();

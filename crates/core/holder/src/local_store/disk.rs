@@ -4,8 +4,7 @@ use super::LocalStore;
 use super::gauge::Traffic;
 use alloc::vec::Vec;
 use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
-use selvedge_types::{Cx, Hash, PeerId, RoleId, SlotId, Time};
-use selvedge_view::Condition;
+use selvedge_types::{Cx, Hash, SlotId, Time};
 
 /// Roughly what a slot takes in a whole view.
 const VIEW_BYTES_PER_SLOT: u64 = 8;
@@ -30,9 +29,20 @@ impl LocalStore {
         self.gauge.views_failure = failure;
     }
 
-    /// Takes whether the data folder holds more than the peer's size.
-    pub fn set_size_exceeded(&mut self, is_exceeded: bool) {
-        self.gauge.budget.is_exceeded = is_exceeded;
+    /// Takes whether the data folder holds more than the peer's size, and what the file system has
+    /// free beyond that size.
+    pub fn set_size(&mut self, is_exceeded: bool, beyond: u64) {
+        (self.gauge.budget.is_exceeded, self.gauge.budget.beyond) = (is_exceeded, beyond);
+    }
+
+    /// Whether a checkpoint or a compaction may pass the peer's size, which has no room for it.
+    pub fn overdraws(&self) -> bool {
+        self.checkpoint.overdraws || self.gauge.budget.loan > 0
+    }
+
+    /// Whether the volume made no more files at the last survey.
+    pub fn lacks_files(&self) -> bool {
+        self.gauge.budget.lacks_files
     }
 
     /// How the disk was doing at the last flush.
@@ -70,29 +80,6 @@ impl LocalStore {
         self.replicas.journal.is_failing() || self.chunks.store().unreadable_since().is_some()
     }
 
-    /// Whether role records can't be written, and no checkpoint is about to change that.
-    pub fn refuses_records(&self) -> bool {
-        self.replicas.journal.is_failing() || self.gauge.exhausted_since.is_some()
-    }
-
-    /// Whether the disk has room for roles to grow.
-    pub fn lets_roles_grow(&self) -> bool {
-        self.gauge.budget.lets_roles_grow()
-    }
-
-    /// Whether this peer lets `role` grow, whoever owns it. With no room it rather falls behind, if
-    /// the other holders can do without it until it has been replaced.
-    pub fn has_disk_for(&self, role: &RoleId) -> bool {
-        let is_full = |&peer: &PeerId| {
-            let member = self.view.member(peer).filter(|_| Some(peer) != self.me);
-            member.is_some_and(|it| it.disk.condition == Condition::Full)
-        };
-        self.lets_roles_grow()
-            || self.gauge.budget.is_overrun()
-            || !self.view.slot(self.slot_of(role)).holders.iter().any(is_full)
-                && !self.view.is_full()
-    }
-
     pub(super) fn share_space(&mut self, cx: &mut Cx) {
         let is_writing = self.replicas.journal.stalled_since().is_some();
         self.chunks.store_mut().set_disk_shared(cx.now, is_writing);
@@ -121,8 +108,10 @@ impl LocalStore {
         let (journal_bytes, is_compacting) = (journal.written_bytes(), progress.is_some());
         let traffic = Traffic { journal_bytes, chunk_bytes, removed_segments, is_compacting };
         self.gauge.reckon(cx, journal, traffic);
+        self.gauge.budget.review_loan();
         let space = self.gauge.budget.for_chunks(self.gauge.is_short, self.gauge.has_surveyed());
         self.chunks.store_mut().set_space(space);
+        self.replicas.journal.set_lacks_files(self.gauge.budget.lacks_files);
         if self.gauge.has_surveyed() && !self.replicas.journal.is_replaying() {
             self.replicas.journal.set_spare(self.gauge.budget.slack());
         }

@@ -83,7 +83,8 @@ impl Gauge {
     pub fn on_surveyed(&mut self, cx: &mut Cx, done: DiskDone) {
         let baseline = self.running.take().expect("a survey was running");
         (self.surveyed_at, self.is_fresh) = (Some(cx.now), true);
-        if let Ok(DiskReply::Space { free, total }) = done.result {
+        if let Ok(DiskReply::Space { free, total, lacks_files }) = done.result {
+            self.budget.lacks_files = lacks_files;
             (self.surveyed, self.health.total) = (Some((baseline, free)), total);
             self.budget.rewritten.take_if(|_| !baseline.traffic.is_compacting);
         }
@@ -100,6 +101,7 @@ impl Gauge {
             // Some file systems give no size.
             if self.health.total > 0 {
                 self.budget.total = self.health.total;
+                self.health.free = self.budget.usable(self.health.free);
                 self.budget.free = self.health.free.saturating_sub(journal.pending_bytes());
                 self.budget.for_roles = (free + journal_size).saturating_sub(chunks);
             }
@@ -136,7 +138,9 @@ impl Gauge {
         };
         if (state == DiskState::Sound) != (self.health.state == DiskState::Sound) {
             self.health.since = cx.now;
-            if self.is_short {
+            if self.budget.lacks_files {
+                cx.warn("the disk makes no more files, and so takes no more chunks; free some space or inodes, or lower a pool's minfreespace".into());
+            } else if self.is_short {
                 cx.mark("disk-down-to-reserve");
                 let free = self.health.free >> 20;
                 cx.warn(format!("the disk is full but for {free} MiB, and takes no more chunks"));

@@ -1,5 +1,6 @@
 //! What the peer holds: its slots, and their role replicas, fences and chunks.
 
+mod admission;
 mod budget;
 mod by_point;
 mod carried;
@@ -270,7 +271,7 @@ impl LocalStore {
     }
 
     fn has_room_for_shelves(&self) -> bool {
-        self.gauge.has_surveyed() && self.lets_roles_grow()
+        self.gauge.has_surveyed() && self.lets_roles_grow() && !self.lacks_files()
     }
 
     /// Moves deleted roles between memory and disk. One that `is_in_use` stays in memory.
@@ -518,33 +519,6 @@ impl LocalStore {
     /// Whether another method's result may wait for the journal.
     pub fn has_room_for_result(&self) -> bool {
         self.gated_bytes < 32 << 20
-    }
-
-    fn is_behind(&self) -> bool {
-        self.replicas.journal.pending_bytes() > 64 << 20 || self.gated.len() > 1 << 18
-    }
-
-    /// Whether the journal is too far behind, or too short of space, to be given more.
-    pub fn is_backlogged(&self) -> bool {
-        self.is_behind() || self.gauge.budget.is_exhausted()
-    }
-
-    /// Whether the journal takes a seal that comes with `records`.
-    pub fn takes(&self, records: &[Record]) -> bool {
-        !self.is_behind() && self.gauge.budget.takes_records(records.iter().map(Record::size).sum())
-    }
-
-    /// Whether the disk has room for so much of a role's copy. If not, a checkpoint may make some.
-    pub fn takes_copy(&mut self, role: &RoleId, bytes: u64) -> bool {
-        let budget = &mut self.gauge.budget;
-        // A role that is here must be kept up to date, or it could not be shrunk or deleted.
-        let is_new = self.replicas.last_of(role).index == 0;
-        // Other copies may have ended since the budget was made.
-        let since = self.checkpoint.size(&self.replicas).saturating_sub(budget.checkpoint);
-        let bytes = if is_new { budget.cost_of_new_role(bytes + since) } else { bytes };
-        let fits = budget.takes_records(bytes);
-        budget.refused = budget.refused.or((!fits).then_some(bytes));
-        fits
     }
 
     /// Starts the writes that a batch of inputs has called for.

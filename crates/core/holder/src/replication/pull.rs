@@ -89,7 +89,7 @@ impl Pull {
                 (_, Added::More) => true,
                 (pos, Added::All(state)) => {
                     cx.mark("replica-installs-image");
-                    store.replicas.install(role, pos, state)
+                    store.install(cx, role, pos, state)
                 }
             },
         }
@@ -294,9 +294,7 @@ impl Pulls {
         // A copy is written all at once, when it is whole.
         let bytes = pull.partial.bytes() + pull.stream.assembler.bytes() + slice.bytes.len() as u64;
         if !store.takes_copy(role, bytes) {
-            cx.mark("replica-copy-waits-for-room");
-            let pull = self.stop(role).expect("it is running");
-            return self.orphan(cx, store, role, pull.partial);
+            return self.wait_for_room(cx, store, role);
         }
         self.silent -= usize::from(core::mem::take(&mut pull.is_silent));
         (pull.heard_at, pull.probe_at) = (cx.now, cx.now + store.tuning.resend);
@@ -311,6 +309,10 @@ impl Pulls {
         pull.stream.answered += 1;
         let (mut has_helped, is_empty) = (false, parts.is_empty());
         for part in parts {
+            if matches!(&part, Part::Records { records, .. } if !store.has_room_for(role, records))
+            {
+                return self.wait_for_room(cx, store, role);
+            }
             has_helped |= pull.take(cx, store, role, part);
         }
         pull.stream.has_helped |= has_helped;
@@ -325,6 +327,12 @@ impl Pulls {
             source.turns.push_back((role.clone(), pull.stream.id));
         }
         self.news.push_back((role.clone(), from));
+    }
+
+    fn wait_for_room(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId) {
+        cx.mark("replica-copy-waits-for-room");
+        let pull = self.stop(role).expect("it is running");
+        self.orphan(cx, store, role, pull.partial);
     }
 
     fn end_stream(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId, may_retry: bool) {
@@ -363,7 +371,7 @@ impl Pulls {
             }
             self.queued.insert((role.point(), role), (source, goal));
         }
-        if store.is_backlogged() {
+        if store.is_backlogged() && !store.takes_deletion() {
             return;
         }
         while !self.queued.is_empty() && self.running.len() - self.silent < BUSY {

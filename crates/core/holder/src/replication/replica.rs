@@ -30,7 +30,7 @@ pub fn on_append(
     let open = store
         .trusted_slot(store.slot_of(role))
         .is_some_and(|slot| generation.view() >= slot.config.floor);
-    if open && store.takes(log.as_ref().map_or(&[], |(_, records)| records)) {
+    if open && store.takes(role, log.as_ref().map_or(&[], |(_, records)| records)) {
         store.replicas.seal(role, generation);
         let current = store.replicas.seal_of(role) == generation;
         if !current {

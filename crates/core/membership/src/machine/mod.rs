@@ -269,6 +269,11 @@ impl Membership {
         self.view_log.stopped_by()
     }
 
+    /// Takes whether the volume makes no more files.
+    pub fn set_lacks_files(&mut self, lacks_files: bool) {
+        self.view_log.journal.set_lacks_files(lacks_files);
+    }
+
     /// Why the last write of its journal failed, if it did.
     pub fn disk_failure(&self) -> Option<&DiskError> {
         self.view_log.journal.failure()

@@ -372,9 +372,11 @@ impl ViewLog {
 
     /// Rewrites the journal if it has grown long. `vote` is on the version after `view`.
     pub fn compact(&mut self, cx: &mut Cx, view: &View, vote: Option<(ViewVersion, &Acceptor)>) {
-        if self.journal.bytes() > self.compact_at && self.journal.durable() >= self.checkpoint_end {
+        let is_long =
+            |it: &ViewLog| it.journal.bytes() > it.compact_at || it.journal.wastes_files();
+        if is_long(self) && self.journal.durable() >= self.checkpoint_end {
             self.compact_at = 2 * view.snapshot().len() as u64 + self.compact_bytes;
-            if self.journal.bytes() > self.compact_at && self.has_room() {
+            if is_long(self) && self.has_room() {
                 cx.mark("member-compacted");
                 self.checkpoint(Some(view), vote);
             }

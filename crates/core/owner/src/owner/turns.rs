@@ -122,7 +122,8 @@ impl Activation {
         work: Work,
     ) {
         let store = &mut *ocx.store;
-        if let Some(refusal) = self.refusal(store, work.id.is_some()) {
+        let frees = work.invocation.method == Control::Delete.method() && store.takes_deletion();
+        if let Some(refusal) = self.refusal(store, work.id.is_some() && !frees) {
             return caller.refuse(cx, store.epoch(self.slot), refusal);
         }
         if self.phase != Phase::Running {
@@ -373,7 +374,8 @@ impl Activation {
             if cx.now < self.timer_at || !shared.pace.has_time() {
                 return;
             }
-            if !ocx.quorum_check.majority || self.is_backlogged(ocx.store) {
+            let frees = || ocx.store.is_deleting(&self.role);
+            if !ocx.quorum_check.majority || self.is_backlogged(ocx.store) && !frees() {
                 self.timer_at = cx.now + ocx.store.tuning.resend;
                 return;
             }

@@ -1,5 +1,7 @@
 //! A full fabric reads, runs roles and deletes, also after a restart.
 
+mod journals;
+
 use super::fabric::{Fabric, PEERS, list};
 use selvedge_peer::Input;
 use selvedge_role::Control;
@@ -367,18 +369,6 @@ fn the_mark_of_a_start_tells_its_folder_from_an_earlier_copy() {
     assert!(counts_as_lost(false, Some("member-starts-unmarked")));
 }
 
-/// An older build could let the role journal fill its disk. Deleting the role would free most of it.
-#[test]
-#[should_panic(expected = "the role could not be deleted")]
-fn known_issue_a_role_journal_that_has_filled_its_disk_takes_no_deletion() {
-    let mut full = Full::with_disks_of(16 * SIZE);
-    full.append(&"x".repeat(900_000)).unwrap();
-    FOUNDERS.for_each(|node| full.0.disks[node].size = full.0.disks[node].bytes() + (64 << 10));
-    full.restart();
-    let outcome = full.run(Control::Delete.operation(list("read", "{}").role));
-    assert!(outcome.is_ok(), "the role could not be deleted: {outcome:?}");
-}
-
 #[test]
 fn the_fences_of_dropped_chunks_fill_no_disk() {
     let mut full = Full::with_disks_of(SIZE / 2);
@@ -397,18 +387,41 @@ fn the_fences_of_dropped_chunks_fill_no_disk() {
 }
 
 #[test]
-fn a_disk_that_is_too_small_for_its_roles_keeps_room_to_compact_them() {
-    let mut full = Full::with_disks_of(16 * SIZE);
-    let args = format!(r#"{{"value":"{}"}}"#, "x".repeat(200_000));
-    for number in 0..40 {
-        let mut invocation = list("append", &args);
-        invocation.role = format!("list/{number}").parse().unwrap();
-        full.run(Operation::Call { invocation, key: None }).unwrap();
+fn a_few_spare_files_last_through_any_number_of_starts_and_calls() {
+    let mut full = Full::with_disks_of(64 * SIZE);
+    let (old, new) = (full.pin("old"), full.pin("new"));
+    let puts = (0..100).map(|it| put(chunk(it, 200_000), if it % 4 == 0 { new } else { old }));
+    puts.for_each(|it| drop(full.run(it).unwrap()));
+    full.0.disks.iter_mut().for_each(|it| it.most_files = Some(it.files().count() + 24));
+    for start in 0..40 {
+        full.restart();
+        let secret = Hash::of(&chunk(1000 + start, 32));
+        full.run(Operation::Order(Order::TakeDown(secret))).unwrap();
+        let calls = if start == 0 { 40 } else { 1 };
+        (0..calls).for_each(|_| drop(full.append(&"x".repeat(20_000)).unwrap()));
     }
-    full.0.disks[1] = Disk::new(1);
-    full.0.disks[1].size = SIZE;
-    full.0.start(1);
-    full.0.wait(10);
-    let used = full.0.disks[1].bytes();
-    assert!((SIZE / 4..SIZE / 2).contains(&used), "it holds {used} bytes");
+    let free = full.least_free();
+    full.drop_pin(old);
+    full.0.wait(60);
+    assert!(full.least_free() > free + 40 * 200_000);
+    full.assert_reads(chunk(0, 200_000));
+}
+
+#[test]
+fn chunks_that_just_fit_a_lowered_size_are_freed_by_a_drop() {
+    for free in [200_000, 10_000] {
+        let mut full = Full::with_disks_of(4 * SIZE);
+        let (old, new) = (full.pin("old"), full.pin("new"));
+        full.fill(20_000, 4, |number| if number % 3 == 0 { old } else { new });
+        full.restart();
+        let used = |disk: &Disk| disk.files().map(|it| it.1.len().next_multiple_of(4096)).sum();
+        let before: usize = used(&full.0.disks[1]);
+        // A sixty-fourth of so small a size is not for files.
+        full.0.tuning.data_plane.size = Some((before + free) as u64 * 64 / 63);
+        full.0.start(1);
+        full.0.wait(10);
+        full.drop_pin(old);
+        full.0.wait(120);
+        assert!(used(&full.0.disks[1]) < before * 4 / 5, "with {free} bytes free");
+    }
 }

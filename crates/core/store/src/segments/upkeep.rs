@@ -351,7 +351,7 @@ impl<T> Segments<T> {
             }
             true
         });
-        if small.len() > SMALL_SEGMENTS {
+        if small.len() > if space.lacks_files { 1 } else { SMALL_SEGMENTS } {
             sparse.extend(small);
         }
         if sparse.is_empty() || !matches!(self.upkeep.pass, Pass::Idle) {

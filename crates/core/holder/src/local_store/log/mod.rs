@@ -142,6 +142,16 @@ impl Log {
         new.saturating_sub(last.keys().map(|&key| size(key, state.get(key))).sum()) as u64
     }
 
+    /// The size that its state would have, if `records` followed.
+    pub fn state_bytes_after(&self, records: &[Record]) -> u64 {
+        let last: BTreeMap<_, _> = records.iter().flat_map(Record::borrowed_writes).collect();
+        let state = self.state();
+        last.into_iter().fold(self.state_bytes, |total, (key, value)| {
+            let size = |value: Option<&[u8]>| value.map_or(0, |it| entry_size(key, it.len()));
+            (total + size(value)).saturating_sub(size(state.get(key).map(|it| &it[..])))
+        })
+    }
+
     /// Where it ends.
     pub fn last(&self) -> Pos {
         self.tail.back().map_or(self.base, |applied| applied.record.pos)

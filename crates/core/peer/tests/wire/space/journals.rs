@@ -1,0 +1,153 @@
+//! However a role journal has grown, deleting roles frees it.
+
+use super::{Control, Disk, FOUNDERS, Full, Operation, PinId, SIZE, list};
+use selvedge_types::RoleId;
+use selvedge_types::operation::{Invocation, Outcome};
+
+const VALUE_BYTES: usize = 200_000;
+
+fn role(number: u32) -> RoleId {
+    RoleId::new("list", number).unwrap()
+}
+
+impl Full {
+    fn add_to(&mut self, number: u32, bytes: usize) -> Outcome {
+        let args = format!(r#"{{"value":"{}"}}"#, "x".repeat(bytes));
+        let invocation = Invocation { role: role(number), ..list("append", &args) };
+        self.run(Operation::Call { invocation, key: None })
+    }
+
+    fn grow(&mut self, numbers: impl IntoIterator<Item = u32>) {
+        numbers.into_iter().for_each(|it| drop(self.add_to(it, VALUE_BYTES).unwrap()));
+    }
+
+    fn delete(&mut self, number: u32) {
+        self.run(Control::Delete.operation(role(number))).unwrap();
+    }
+
+    /// The role's holders that don't own it.
+    fn replicas_of(&self, number: u32) -> Vec<usize> {
+        let view = self.0.peers[0].as_ref().unwrap().view().unwrap();
+        let holders = view.slot(role(number).slot(view.slot_count())).holders;
+        let replicas = holders.into_iter().filter(|&it| Some(it) != view.owner(&role(number)));
+        replicas.map(|it| it.0 as usize).collect()
+    }
+}
+
+#[test]
+fn a_disk_that_is_too_small_for_its_roles_keeps_room_to_compact_them() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    full.grow(0..40);
+    full.0.disks[1] = Disk::new(1);
+    full.0.disks[1].size = SIZE;
+    full.0.start(1);
+    full.0.wait(10);
+    let used = full.0.disks[1].bytes();
+    assert!((SIZE / 4..SIZE / 2).contains(&used), "it holds {used} bytes");
+}
+
+#[test]
+fn a_holder_that_a_role_outgrows_falls_behind_while_it_can_still_compact() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    let small = full.replicas_of(7)[0];
+    full.grow([7]);
+    let fourth = FOUNDERS.min_by_key(|&it| full.0.disks[it].bytes()).unwrap();
+    (full.0.disks[small].size, full.0.disks[fourth].size) = (SIZE, SIZE / 16);
+    full.0.wait(5);
+    for _ in 0..16 {
+        full.grow([7]);
+        let used = full.0.disks[small].bytes();
+        assert!(used < SIZE / 2, "it holds {used} bytes");
+    }
+    full.0.start(small);
+    full.0.wait(5);
+    full.grow([7; 20]);
+    full.delete(7);
+    full.0.wait(20);
+    assert!(full.0.disks[small].bytes() < VALUE_BYTES, "it has not heard of the deletion");
+}
+
+#[test]
+fn a_role_does_not_outgrow_a_holder_that_it_cannot_do_without() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    let [small, dead] = full.replicas_of(7)[..] else { panic!("a role has two replicas") };
+    full.0.disks[small].size = SIZE;
+    full.0.wait(5);
+    full.0.peers[dead] = None;
+    full.0.wait(3);
+    for _ in 0..30 {
+        // It is refused until one of the two has been replaced.
+        drop(full.add_to(7, VALUE_BYTES));
+        assert!(full.0.disks[small].bytes() < SIZE / 2, "no checkpoint would fit");
+    }
+    full.delete(7);
+}
+
+#[test]
+fn the_copy_of_a_large_role_takes_the_place_of_the_older_one() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    let node = full.replicas_of(7)[0];
+    full.grow([7; 20]);
+    full.0.peers[node] = None;
+    full.delete(7);
+    full.grow([7; 21]);
+    full.0.disks[node].size = 55 * VALUE_BYTES;
+    full.0.start(node);
+    full.0.wait(5);
+    assert_eq!(full.0.disks[node].bytes() / VALUE_BYTES, 21);
+}
+
+/// An older build could let the role journal fill its disk.
+#[test]
+fn a_role_journal_that_has_filled_its_disk_is_freed_by_a_deletion() {
+    for (count, free, is_missed) in [(1, 64, false), (300, 48, false), (300, 48, true)] {
+        let mut full = Full::with_disks_of(16 * SIZE);
+        let node = full.replicas_of(7)[0];
+        (0..count).for_each(|_| drop(full.add_to(7, 900_000 / count).unwrap()));
+        FOUNDERS.for_each(|it| full.0.disks[it].size = full.0.disks[it].bytes() + (free << 10));
+        full.restart();
+        full.0.peers[node].take_if(|_| is_missed);
+        full.delete(7);
+        full.0.wait(5);
+        if is_missed {
+            full.0.start(node);
+        }
+        full.0.wait(10);
+        assert!(full.0.disks.iter().all(|disk| disk.bytes() < VALUE_BYTES), "{count}, {is_missed}");
+    }
+}
+
+#[test]
+fn roles_that_just_fit_a_lowered_size_are_compacted_once_most_are_deleted() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    full.grow(2..62);
+    let most = |full: &Full| full.0.disks.iter().map(Disk::bytes).max().unwrap();
+    let size = most(&full) + 4 * VALUE_BYTES;
+    full.0.tuning.data_plane.size = Some(size as u64);
+    full.restart();
+    assert!(most(&full) < size);
+    (2..47).for_each(|number| full.delete(number));
+    full.0.wait(10);
+    assert!(most(&full) < size / 2, "{} bytes of {size} are left", most(&full));
+}
+
+#[test]
+#[should_panic(expected = "the deleted roles keep their room")]
+fn known_issue_a_disk_with_no_room_for_a_checkpoint_frees_no_deleted_role() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    full.grow(2..42);
+    FOUNDERS.for_each(|it| full.0.disks[it].size = full.0.disks[it].bytes() + VALUE_BYTES);
+    full.restart();
+    (2..32).for_each(|number| full.delete(number));
+    full.0.wait(10);
+    assert!(full.least_free() > VALUE_BYTES, "the deleted roles keep their room");
+}
+
+#[test]
+#[should_panic(expected = "has a full disk")]
+fn known_issue_one_role_can_take_the_room_that_all_have_to_grow_in_a_full_fabric() {
+    let mut full = Full::with_disks_of(SIZE);
+    full.fill(20_000, 4, |_| PinId::PERMANENT);
+    while full.add_to(7, 10_000).is_ok() {}
+    (8..28).for_each(|number| drop(full.add_to(number, 10).unwrap()));
+}
