@@ -194,6 +194,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The download of a large view waited for a dead source](large-view-waited-for-a-dead-source.md)
 - [Two joiners were an empty quorum](joiners-are-an-empty-quorum.md)
 - [Two leaders outbid each other faster than a slow disk could vote](two-leaders-outran-a-slow-disk.md)
+- [Proposers across a cut link outbid each other beside a slow disk](slow-voters-say-so.md)
 - [A dead proposer plans nothing](a-dead-proposer-plans-nothing.md)
 
 ### Operators' orders

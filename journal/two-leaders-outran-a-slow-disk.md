@@ -11,8 +11,7 @@
 **Cost.** After such a contest, a live rival that can't reach a quorum holds the other up for 32 s at a time, unless that one holds a `declare-lost`. The answer is a body on `Nudge`, which older builds ignore and never send.
 
 **Limit.** Two leaders that can't reach each other at all still give each other only 3 s.
-With a lasting cut between two of five peers, and no detour, the slowest of 1,200 cases takes 59 s beside a disk of 2 s, and 158 s beside one of 4 s. At 8 s, two cases have no view after 400 s:
-`known_issue_proposers_on_both_sides_of_a_cut_link_outbid_each_other_beside_a_very_slow_disk`.
+With a lasting cut between two of five peers, and no detour, the slowest of 1,200 cases takes 59 s beside a disk of 2 s, and 158 s beside one of 4 s. At 8 s, two cases have no view after 400 s. [That has since been mended](slow-voters-say-so.md).
 
 **Failed attempt.** Doubling the wait for a rival that has never answered, with each further loss. It freed one of those two cases, and stalled one at 4 s.
 In the cases that stayed stuck, one peer began a new ballot every few seconds, often with no rival's in between. So the wait for a rival is not the only cause.

@@ -87,6 +87,8 @@ pub enum MembershipMessage {
     Twin(TwinMessage),
     /// The sender's history has a majority, so a receiver of an earlier one should exit.
     Outlived,
+    /// From a voter that has heard a call: its disk may take so long for each vote on this version.
+    Slow { version: ViewVersion, vote_time: Duration },
 }
 
 /// What two processes of one name say to each other.

@@ -84,6 +84,16 @@ impl Lead {
         })
     }
 
+    /// Takes a voter's word on its disk.
+    pub fn on_slow_voter(&mut self, vote_time: Duration) {
+        self.slowest_vote = self.slowest_vote.max(vote_time.min(LONGEST_GRACE / 2));
+    }
+
+    /// What such voters are given. Most quorums don't need them, so that waits until ballots have failed.
+    pub fn slow_vote_time(&self) -> Duration {
+        if self.losses + self.withdrawals > 1 { self.slowest_vote } else { Duration::ZERO }
+    }
+
     /// How long one phase of a rival's ballot may take.
     pub(super) fn grace(&self, pcx: &ProposerCx) -> Duration {
         let Tuning { timeout, delegate_timeout, .. } = *pcx.tuning;

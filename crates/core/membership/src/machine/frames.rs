@@ -138,6 +138,9 @@ impl Membership {
                     Message::Nudge.send_with(cx, from, &dating::encode(&[], &(version, ballot)));
                 }
             }
+            Message::Slow { version, vote_time } if version == self.next_version() => {
+                self.lead.on_slow_voter(vote_time);
+            }
             Message::Nudge => {
                 let pressed = dating::decode::<(ViewVersion, _)>(&body);
                 if let Some((_, ballot)) = pressed.filter(|it| it.0 == self.next_version()) {
@@ -145,7 +148,10 @@ impl Membership {
                 }
             }
             Message::AskToForget => self.on_ask_to_forget(cx, from),
-            Message::MayForget(_) | Message::Ceded { .. } | Message::Deferring { .. } => {}
+            Message::MayForget(_)
+            | Message::Ceded { .. }
+            | Message::Deferring { .. }
+            | Message::Slow { .. } => {}
             Message::Addresses { sightings, is_reply } => {
                 if !is_reply {
                     self.addresses.share(cx, from, true);
@@ -267,6 +273,13 @@ impl Membership {
         self.presence.has_helped_decide = true;
         if paxos_call.topic.phase == Phase::Prepare && !paxos_call.value.is_empty() {
             self.detector.on_vote(version);
+        }
+        // One write may only have waited for room or through a pause, so the next must be as slow.
+        let journal = &self.view_log.journal;
+        let began = journal.stalled_since().filter(|_| journal.failure().is_none());
+        let vote_time = self.own_vote_time().min(2 * (cx.now - began.unwrap_or(cx.now)));
+        if vote_time > self.tuning.stuck_after && paxos_call.hop == Hop::Direct {
+            Message::Slow { version, vote_time }.send(cx, paxos_call.from);
         }
         self.voter.hear(cx, &mut self.view_log, paxos_call, id, trust_level);
     }

@@ -27,6 +27,9 @@ impl Membership {
         // An offer is seen through even if no request is left, or the next would only begin again.
         let offered = self.lead.offering_since().filter(|_| self.pending.is_empty());
         let until = self.help_until.max(offered.map_or(Time(0), |at| at + self.tuning.stuck_after));
+        // So is a call that a slow disk is working on.
+        let slow = self.lead.unanswered_since().map(|at| at + self.lead.slowest_vote);
+        let until = until.max(slow.unwrap_or_default());
         let Some(id) = id.filter(|_| is_first || cx.now < until) else {
             let heir = self.proposer_client.leader().and_then(|peer| self.addresses.of(view, peer));
             if let Some((ballot, heir)) = self.lead.stop_proposing().zip(heir) {
@@ -114,8 +117,13 @@ impl Membership {
         due
     }
 
-    /// A vote may wait for one write and then need its own, and the other disks may be as slow.
+    /// How long the votes that are needed may wait for disks, which may be as slow as this peer's.
     pub(super) fn vote_time(&self) -> Duration {
+        self.own_vote_time().max(self.lead.slow_vote_time())
+    }
+
+    /// A vote may wait for one write and then need its own.
+    pub(super) fn own_vote_time(&self) -> Duration {
         (2 * self.view_log.journal.commit_time()).min(LONGEST_GRACE / 2)
     }
 

@@ -51,6 +51,11 @@ impl Proposer {
         &self.call
     }
 
+    /// Whether it offers a value that it has found, which a higher ballot would only find again.
+    pub fn offers_inherited(&self) -> bool {
+        self.call.phase == Phase::Accept && !self.is_author
+    }
+
     /// The answers to that call so far.
     pub fn votes(&self) -> &Votes {
         &self.votes

@@ -231,8 +231,8 @@ fn proposers_on_both_sides_of_a_cut_link_leave_a_somewhat_slow_disk_time_to_vote
 }
 
 #[test]
-#[should_panic(expected = "not within 400s")]
-fn known_issue_proposers_on_both_sides_of_a_cut_link_outbid_each_other_beside_a_very_slow_disk() {
+fn proposers_on_both_sides_of_a_cut_link_leave_a_very_slow_disk_time_to_vote() {
+    mark_a_peer_down_across_a_cut(4000, 200_000);
     mark_a_peer_down_across_a_cut(8000, 400_000);
 }
 
