@@ -401,6 +401,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The manual's backups of linked data folders were empty](backups-of-linked-folders-were-empty.md)
 - [The service user could not read the mark of a restore](restore-mark-was-unreadable.md)
 - [A folder of an abandoned history undid or wedged a restore](old-folder-undid-a-restore.md)
+- [A restore took folders of two moments](folders-of-two-moments.md)
 - [A stray ended the sound peers](a-stray-ended-the-sound-peers.md)
 - [The marks of a restore and a move did not hold across releases](marks-across-releases.md)
 - [A stray that had lost its views undid a restore](a-stray-without-views-undid-a-restore.md)

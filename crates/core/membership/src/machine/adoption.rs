@@ -64,6 +64,7 @@ impl Membership {
                     if !self.presence.is_closing() {
                         self.view_log.record_view(cx, &view, change);
                     }
+                    self.check_backup(cx, &view);
                     self.adopt(cx, view, skipped);
                 }
                 Followed::Diverged(cause) => self.disagree(cx, cause),

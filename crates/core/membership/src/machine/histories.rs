@@ -33,6 +33,8 @@ pub(super) struct Strangers {
     outlived_since: Option<Time>,
     /// Why the process ends, once its folder has given up a borrowed history.
     pub starts_over: Option<String>,
+    /// Whether it has met a later backup than its own.
+    is_older: bool,
     telling: RateLimit,
     warn_at: Time,
 }
@@ -95,6 +97,20 @@ impl Membership {
     /// Whether the process has ended only to be started again, with no view.
     pub fn starts_over(&self) -> bool {
         self.strangers.starts_over.is_some()
+    }
+
+    /// Warns if `view`, which another host's backup has, lists a process that this folder never had.
+    pub(super) fn check_backup(&mut self, cx: &mut Cx, view: &View) {
+        let listed = self.presence.member(view).and_then(|member| member.incarnation);
+        if self.history().is_restoring()
+            && self.view_log.lineage.backed_up.0 > 0
+            && listed.is_some_and(|process| !self.view_log.was_used_by(process))
+            && !core::mem::replace(&mut self.strangers.is_older, true)
+        {
+            let text = "this folder is from an earlier backup than another host's, and counts as \
+                lost. Restore all hosts from one backup";
+            cx.warn(text.into());
+        }
     }
 
     /// Whether the folder has nothing but the views that it took when it was empty.

@@ -5,7 +5,7 @@ use super::restores::{CHUNK, FOUNDERS, run, settled};
 use selvedge_peer::{Input, Restoring};
 use selvedge_store::testing::Disk;
 use selvedge_types::Hash;
-use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::operation::{Done, Operation, Order, Outcome};
 
 const JOINER: usize = PEERS - 1;
 
@@ -254,4 +254,36 @@ fn a_new_disk_joins_its_fabric_though_it_has_first_met_a_folder_that_was_marked_
     let_start_over(&mut fabric);
     assert!(!fabric.peers[1].as_ref().unwrap().history().is_restoring());
     assert_eq!(fabric.peers[JOINER].as_ref().unwrap().view().unwrap().up_count(), PEERS - 1);
+}
+
+/// Restores the holders of the chunk from before its write, and the fourth host from after it. Gives
+/// what a read then finds.
+fn restore_two_moments(has_restarted: bool) -> (Fabric, Outcome) {
+    let (mut fabric, holders) = settled();
+    let mut backup = fabric.disks.clone();
+    FOUNDERS.filter(|_| has_restarted).for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
+    let later = FOUNDERS.into_iter().find(|node| !holders.contains(node)).unwrap();
+    backup[later] = fabric.disks[later].clone();
+    fabric.peers.fill_with(|| None);
+    fabric.wait(1);
+    restore(&mut fabric, &backup, FOUNDERS);
+    fabric.wait(40);
+    fabric.start(CLIENT);
+    let found = run(&mut fabric, Operation::Get(Hash::of(&CHUNK)));
+    (fabric, found)
+}
+
+#[test]
+fn folders_of_two_backups_with_a_stop_between_them_deny_nothing_and_say_why() {
+    let (fabric, found) = restore_two_moments(true);
+    assert!(found.is_err(), "{found:?}");
+    assert_eq!(fabric.warnings.iter().filter(|it| it.contains("an earlier backup")).count(), 3);
+}
+
+#[test]
+#[should_panic(expected = "the folders pass for one moment's")]
+fn known_issue_snapshots_of_two_moments_are_restored_as_one_if_no_peer_restarted_between_them() {
+    assert_ne!(restore_two_moments(false).1, Ok(Done::Absent), "the folders pass for one moment's");
 }
