@@ -154,6 +154,7 @@ mod tests {
     #[test]
     fn a_record_that_is_removed_is_put_back_unless_its_folder_was_left_behind() -> Result<()> {
         let (folder, other) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        [&folder, &other].iter().for_each(|it| erase_boot_record(it.path()));
         let peer = Hash::of(folder.path().as_os_str().as_encoded_bytes());
         let (mut record, _) = BootRecord::open(folder.path(), peer);
         let log_out = || {

@@ -45,7 +45,9 @@ impl DataFolder {
         let open = || -> Result<_> {
             path.parent().into_iter().try_for_each(fs::create_dir_all)?;
             DirBuilder::new().recursive(true).mode(PRIVATE).create(path)?;
-            let lock = Mutex::new(lock(path)?);
+            // The working folder may be replaced too, and a relative path would stay in the old one.
+            let (absolute, lock) = (std::path::absolute(path)?, Mutex::new(lock(path)?));
+            let folder = DataFolder { path: absolute, fabric, name: name.into(), lock };
             if !path.join(LABEL).try_exists()? {
                 // Some file systems have no modes, and a mount point may be another user's.
                 let _ = fs::set_permissions(
@@ -53,9 +55,7 @@ impl DataFolder {
                     Permissions::from_mode(path.metadata()?.mode() & PRIVATE),
                 );
             }
-            claim(path, fabric, name)?;
-            // The working folder may be replaced too, and a relative path would stay in the old one.
-            Ok(DataFolder { path: std::path::absolute(path)?, fabric, name: name.into(), lock })
+            claim(path, fabric, name).map(|()| folder)
         };
         open().with_context(|| format!("can't use the data folder {}", path.display()))
     }
