@@ -17,7 +17,7 @@ A client must still get a view from a seed whose address another member has inhe
 
 At first every peer began these dials after 5 s. Two simulated tests of hosts that handshakes starve then failed. So among over 32 peers, those that are not behind NAT wait 25 s, and dial nobody while they are late. A version whose timer fired meanwhile, and did nothing, still gave `roles_on_a_saturated_machine_get_owners_in_time` gaps of 24 s against its 22. So the system has little margin there, whatever moves the schedule.
 
-An independent test of the fix found two holes. A service that accepted a dial back in silence made its report too late to count, so the handshake now gets under 3 s. And a peer that always dialled first had no known address in the other family, so that is now taken from where it calls from.
+An independent test of the fix found two holes. A service that accepted a dial back in silence made its report too late to count, so the handshake now gets under 3 s. And beside two peers with only IPv4, the third's crash still costs 5 s. Taking its other address from where it calls from was a wrong guess, and is undone. By reading, nobody can dial its IPv6 address back, so it counts as behind NAT, where refusals prove nothing. That stays open.
 
 **Cost.** Each member that is down gets about four more dials every 5 s, and no peer makes more than two. A dial back takes a TLS handshake.
 

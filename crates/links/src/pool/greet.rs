@@ -71,13 +71,6 @@ impl Links {
             }
         };
         let (greeted, claimed) = (self.happening(), endpoint_of(&hello));
-        // A peer that always dials first shows its other family only by where it calls from.
-        if let (Endpoint::Peer(address), Some(source)) = (claimed, self.links[key].source)
-            && address.is_ipv6()
-            && source.is_ipv4()
-        {
-            self.twins.entry(address).or_insert((source, address.port()).into());
-        }
         let link = &mut self.links[key];
         let endpoint = *link.endpoint.get_or_insert(claimed);
         let name = match hello.who {
