@@ -21,8 +21,12 @@ Checked for the same mistake: rebalancing, drains, spares, stand-ins, holders wi
 ## What was weighed
 
 - Never to move before writes are refused would leave a full small site's slots with two copies of all new data, for good. So a peer whose own data passes nine tenths still gives up what does not fit, and a disk that stays full gives way after 10 minutes, as a dead one would.
-- A cut to exactly what fits left no room for two peers to exchange slots. It leaves a 128th.
+- A cut to exactly what fits left no room for two peers to exchange slots. It leaves a 128th, or five slots if that is more and no more than an eighth. With one free slot, 4,000 small peers moved three times as much.
 - To wait until the incoming peer had been sound for 15 s missed a peer that was 99% full and sound. The wait is now for room.
+
+## What the first version broke
+
+Nine of 1,850 more seeds of the drawn fabrics came to rest with a slot in one site or on one host, beside room elsewhere. A holder that stayed could take only a newcomer's place in the goal, and now takes the best. Small rations had no slack. And the target spent rations on slots that a full holder kept, so a slot on one host now takes what is unspent. All 3,000 seeds pass, and the test keeps four of those.
 
 ## Cost
 

@@ -1,11 +1,13 @@
 //! When a move may bring a slot's copies together. Every move of a complete slot must pass this,
 //! from its start to its end, whatever the target says.
 
-use super::steps::without_memory;
+use super::room::{Room, with};
+use super::steps::{has_holder, without_memory};
 use super::{Roster, Round};
 use crate::view::Row;
-use crate::{Condition, View};
-use selvedge_types::{Cx, PeerId, Time};
+use crate::{Condition, Member, View};
+use alloc::vec::Vec;
+use selvedge_types::{Cx, Holders, PeerId, Time};
 
 /// Whether the slot may go from `holders` to `next` now. If only time is lacking, the planner wakes then.
 pub(super) fn allows(
@@ -26,6 +28,30 @@ pub(super) fn leaves_to_one_host(view: &View, holders: &[PeerId], next: &[PeerId
     !next.iter().any(is_elsewhere)
         && holders.iter().any(is_elsewhere)
         && view.members().any(|(peer, member)| !member.draining && is_elsewhere(&peer))
+}
+
+/// The peers with rations to spare. The target may have spent those on slots that stay on a holder
+/// that is out, and so left others to one host.
+pub(super) fn unspent(view: &View, room: &Room) -> Vec<PeerId> {
+    let has_kept = has_holder(view, |it| it.out && it.is_readable());
+    let has_spare = |&(peer, member): &(PeerId, &Member)| {
+        let held = view.slots_of(peer).len() as u32;
+        has_kept && member.ration.slots.is_some_and(|most| held < most) && room.admits(peer)
+    };
+    view.takers().filter(has_spare).map(|(peer, _)| peer).collect()
+}
+
+/// `goal` with one of those, if it and the `holders` are all on one host.
+pub(super) fn off_one_host(
+    view: &View,
+    holders: &[PeerId],
+    goal: &Holders,
+    unspent: &[PeerId],
+) -> Holders {
+    let is_elsewhere = |peer: &&PeerId| view.host_of(**peer) != view.host_of(holders[0]);
+    let is_alone = || !holders.iter().chain(goal).any(|it| is_elsewhere(&it));
+    let spare = unspent.iter().find(is_elsewhere).filter(|_| goal.is_full() && is_alone());
+    spare.map_or_else(|| goal.clone(), |&peer| with(goal, Some(0), peer))
 }
 
 fn held_until(

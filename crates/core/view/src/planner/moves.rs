@@ -263,6 +263,7 @@ impl Moves {
         let (mut repairs, mut others) = (Vec::new(), Vec::new());
         let (mut balanced, mut room) = (true, Room::new(view));
         overdrawn.iter().for_each(|&peer| room.close(peer));
+        let unspent = apart::unspent(view, &room);
         for ((slot, row), goal) in view.rows().zip(target.iter()) {
             let complete = row.missing().is_empty();
             let holders = match row.next() {
@@ -274,6 +275,7 @@ impl Moves {
                     next
                 }
             };
+            let goal = &apart::off_one_host(view, holders, goal, &unspent);
             let is_placed = holders.len() == goal.len() && goal.iter().all(|p| holders.contains(p));
             let is_short = without_memory(view, row, holders).is_some();
             if complete && is_placed && down_beside_bad_disk(view, holders).is_none() && !is_short {

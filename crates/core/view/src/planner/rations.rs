@@ -16,6 +16,8 @@ const MARGIN: u64 = 8;
 
 /// Any other cut leaves one part in this many free, so that peers can still exchange slots.
 const SLACK: u64 = 128;
+/// That is at least so many slots, within the margin.
+const LEAST_SLACK: u64 = 5;
 
 /// The longest wait for a rise is this many doublings of the probation.
 const MAX_RELAPSES: u8 = 8;
@@ -82,7 +84,11 @@ impl Rations {
             if !is_rise && !is_cut || is_full && !has_outgrown {
                 continue;
             }
-            let next = if is_rise || is_full { next } else { fit - fit / SLACK };
+            let next = if is_rise || is_full {
+                next
+            } else {
+                fit - (fit / SLACK).max(LEAST_SLACK).min(fit / MARGIN)
+            };
             let since = wishes.get(&peer).filter(|it| it.0 == is_rise).map_or(round.now, |it| it.1);
             let wait = if is_rise {
                 Backoff::new(round.tuning.probation, MAX_RELAPSES.into()).wait(past.relapses)

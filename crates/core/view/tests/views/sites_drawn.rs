@@ -156,7 +156,7 @@ fn check(seed: u64) {
 #[test]
 fn copies_come_to_rest_as_far_apart_as_there_is_room_for() {
     // Each of the later seeds has a shape that few others have.
-    (0..150).chain([207, 490, 1189, 1190, 2228, 2941]).for_each(check);
+    (0..150).chain([163, 207, 213, 217, 490, 1189, 1190, 1744, 2228, 2941]).for_each(check);
 }
 
 #[test]
