@@ -21,6 +21,16 @@ const STALL: Duration = Duration::from_millis(250);
 /// No stall is believed in for longer.
 const LONGEST_STALL: Duration = Duration::from_millis(1500);
 
+/// All members together remind a late peer of one kind of upkeep this often.
+const REMINDERS_APART: Duration = Duration::from_millis(100);
+/// However large the roster, a peer has only some hundred fellows.
+const LONGEST_SPACING: Duration = Duration::from_secs(20);
+
+/// How far apart one member's reminders to a late peer are.
+pub fn upkeep_spacing(view: &View) -> Duration {
+    REMINDERS_APART.saturating_mul(view.roster_len() as u32).min(LONGEST_SPACING)
+}
+
 /// A run of overdue answers.
 #[derive(Clone, Default)]
 struct Silences {

@@ -23,7 +23,7 @@ mod tests;
 mod trunks;
 mod uplink;
 
-pub use delays::Delays;
+pub use delays::{Delays, upkeep_spacing};
 pub use gates::GateMessage;
 pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};

@@ -85,10 +85,10 @@ impl DataPlane {
     }
 
     /// Apart from `tick`, since the model of the slot protocol has no use for it.
-    pub fn tick_health(&mut self, cx: &mut Cx) {
+    pub fn tick_health(&mut self, cx: &mut Cx, delays: &Delays) {
         let DataPlane { health, store, pulls, anti_entropy, handover, owners, upcalls, .. } = self;
         let repairs = (&*anti_entropy, &*handover);
-        health.tick(cx, store, pulls, repairs, || owners.refused_effects(), upcalls);
+        health.tick(cx, store, (pulls, delays), repairs, || owners.refused_effects(), upcalls);
         for chunk in self.health.receipts.take_complete() {
             self.anti_entropy.on_receipts(&self.store, chunk);
         }

@@ -14,6 +14,8 @@ use selvedge_view::View;
 
 /// The largest head that fits a datagram, with a [`Forward`] around it.
 pub(super) const LARGEST_HEAD: usize = ROOM - 128;
+/// A host that is this late loses packets because it gets too many, and a copy would be one more.
+const SWAMPED: Duration = Duration::from_millis(500);
 
 impl Paths {
     /// Lets this peer use datagrams, once a view lists the keyring's card.
@@ -90,7 +92,9 @@ impl Paths {
         let manner = inner.open().map_or(Manner::Ordered, |envelope| envelope.manner);
         let is_urgent = forward.is_urgent();
         let round_trip = manner.asks().then(|| self.trunks.distance(site).unwrap_or_default());
-        let terms = Terms { round_trip, is_doubled: !self.shortcuts.is_lossless(cx.now, site) };
+        let is_doubled = !self.shortcuts.is_lossless(cx.now, site)
+            && self.detours.delays.with(cx.now, view, peer) < SWAMPED;
+        let terms = Terms { round_trip, is_doubled };
         let bytes = cx.probe.size_of(&body);
         let Some(send) = self.last_hop(cx, view, Leg::Last, forward, body) else { return };
         if bytes == 0 && manner == Manner::Mentions {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `backlog` | The slots that this peer has yet to catch up on |
 //! | `receipts` | Whether the other holders have what was lately written here |
+//! | `reminders` | When they are asked again |
 //! | `checking` | Reading the copies that a dead peer's removal rests on |
 //! | `summary` | What a set of peers has found |
 //! | `clock` | The clock that summaries are dated by |
@@ -20,6 +21,7 @@ mod clock;
 mod drains;
 mod gather;
 mod receipts;
+mod reminders;
 mod summary;
 mod verdict;
 
@@ -34,6 +36,7 @@ use gather::Gather;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
+use selvedge_net::Delays;
 
 use receipts::Receipts;
 use receipts::Write;
@@ -150,7 +153,7 @@ impl Health {
         &mut self,
         cx: &mut Cx,
         store: &mut LocalStore,
-        pulls: &Pulls,
+        (pulls, delays): (&Pulls, &Delays),
         (anti_entropy, handover): (&AntiEntropy, &Handover),
         refused_effects: impl FnOnce() -> (Vec<RefusedEffect>, u32),
         upcalls: &mut Upcalls,
@@ -189,7 +192,8 @@ impl Health {
         let uncompared = anti_entropy.uncompared(store).find(|&slot| !self.backlog.has(slot));
         let uncompared =
             uncompared.map(|_| Finding { peer: me, cause: Cause::Uncompared, slots: 0 });
-        let findings = own.chain(uncompared).chain(self.receipts.look(cx, store, me, missed));
+        let findings =
+            own.chain(uncompared).chain(self.receipts.look(cx, store, delays, me, missed));
         let made = self.clock.read(cx.now);
         let (effects, unlisted_effects) = refused_effects();
         let own = Summary {

@@ -5,12 +5,14 @@
 //! the holder before it, round the ring. It asks for a receipt that is late, and then names the peer.
 
 use super::HealthMessage;
+use super::reminders::Reminders;
 use super::summary::{Cause, Finding};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
 use selvedge_chunks::Presence;
 use selvedge_holder::local_store::{LocalStore, Pinned, Pos};
+use selvedge_net::Delays;
 use selvedge_types::net::{Lane, Manner, Mannered};
 use selvedge_types::{Cx, PeerId, RoleId, SlotConfig, SlotId, Table, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -88,6 +90,7 @@ pub struct Receipts {
     /// Whether the peer has come back since the last look.
     has_returned: bool,
     looks: u32,
+    reminders: Reminders,
 }
 
 /// What one look has to send and to report.
@@ -97,7 +100,8 @@ struct Late {
     /// No write counts fewer looks than this.
     least: u32,
     asks_again: bool,
-    checks: BTreeMap<PeerId, Vec<Write>>,
+    /// What each peer owes, and whether any of that has only now become late.
+    checks: BTreeMap<PeerId, (Vec<Write>, bool)>,
     slots: BTreeMap<(PeerId, Cause), BTreeSet<SlotId>>,
 }
 
@@ -116,9 +120,11 @@ impl Late {
             };
             self.slots.entry((peer, cause)).or_default().insert(slot);
         }
-        if looks == ASK_AFTER || looks > ASK_AFTER && self.asks_again {
-            let checks = self.checks.entry(peer).or_default();
-            checks.extend((checks.len() < CHECKS_PER_LOOK).then_some(write));
+        if looks >= ASK_AFTER {
+            let (checks, is_news) = self.checks.entry(peer).or_default();
+            *is_news |= looks == ASK_AFTER;
+            let is_due = looks == ASK_AFTER || self.asks_again;
+            checks.extend((is_due && checks.len() < CHECKS_PER_LOOK).then_some(write));
         }
     }
 }
@@ -171,6 +177,7 @@ impl Receipts {
     }
 
     pub fn on_have(&mut self, from: PeerId, writes: Vec<Write>) {
+        self.reminders.on_answer(from);
         for write in writes {
             match write {
                 Write::Chunk(chunk) => match self.chunks.get_mut(&chunk) {
@@ -191,6 +198,7 @@ impl Receipts {
         &mut self,
         cx: &mut Cx,
         store: &LocalStore,
+        delays: &Delays,
         me: PeerId,
         missed: u32,
     ) -> impl Iterator<Item = Finding> + use<> {
@@ -201,9 +209,14 @@ impl Receipts {
         let mut late = Late { missed, least, asks_again, ..Late::default() };
         self.look_at_chunks(cx, store, &mut late);
         self.look_at_roles(store, me, &mut late);
-        for (peer, writes) in late.checks {
-            cx.mark("health-asks-for-receipt");
-            store.send(cx, peer, Lane::Data, &HealthMessage::Check(writes));
+        self.reminders.retain(|peer| late.checks.contains_key(peer));
+        for (peer, (writes, is_news)) in late.checks {
+            if !writes.is_empty()
+                && self.reminders.take(cx.now, (&store.view, delays), peer, is_news)
+            {
+                cx.mark("health-asks-for-receipt");
+                store.send(cx, peer, Lane::Data, &HealthMessage::Check(writes));
+            }
         }
         if cx.bug("health-trusts-third-copy") {
             late.slots.clear();
