@@ -136,10 +136,16 @@ impl Delegates {
     }
 
     /// The delay that the delegates of a third of the groups have lately kept within. However many
-    /// dead ones were tried, they don't make the network look slow.
+    /// dead ones were tried, they don't make the network look slow. Nor does one other site, even
+    /// if it has lent every group its delegate.
     pub fn usual_delay(&self, dcx: &DetectorCx, now: Time) -> Duration {
-        let recent = self.records.values().filter(|record| now - record.asked < PROOF_LIFE);
-        let mut delays: Vec<_> = recent.map(|it| it.waited(now).max(it.took[0])).collect();
+        let recent = self.records.iter().filter(|(_, record)| now - record.asked < PROOF_LIFE);
+        let site_of = |peer| dcx.view.member(peer).map(|member| member.site);
+        let mut sites = recent.clone().map(|(&delegate, _)| site_of(delegate));
+        if sites.next().is_some_and(|one| one != site_of(dcx.me) && sites.all(|it| it == one)) {
+            return Duration::ZERO;
+        }
+        let mut delays: Vec<_> = recent.map(|(_, it)| it.waited(now).max(it.took[0])).collect();
         delays.sort_unstable();
         delays.get(delays.len().min(dcx.view.groups().len()) / 3).copied().unwrap_or_default()
     }

@@ -207,9 +207,9 @@ impl SiteMonitor {
             && since >= at
         {
             cx.mark("watch-site-confirming");
-            // After a long cut, links take a while to open again.
-            let long = cx.now - at > FIRST_TIMEOUT * 2;
-            let wait = self.timeout() + if long { dcx.tuning.longest_pause } else { SLACK };
+            // Links back off during a cut, so after a long one they may take as long to open again.
+            let cut = Some(cx.now - at).filter(|&cut| cut > FIRST_TIMEOUT * 2);
+            let wait = self.timeout() + cut.map_or(SLACK, |cut| cut.min(dcx.tuning.longest_pause));
             self.challenge(cx, dcx, Phase::Confirming, wait);
         }
     }

@@ -47,7 +47,7 @@ impl Listing {
 
 #[derive(Clone, Default)]
 pub struct Directory {
-    /// Whether this peer is weaker than others, and leaves most of the gossip to them.
+    /// Whether this peer is not strong, and leaves most of the gossip to those that are.
     pub is_lazy: bool,
     listings: BTreeMap<PeerId, Listing>,
     digest: u64,
@@ -69,6 +69,12 @@ impl Directory {
         self.listings.get(&peer).filter(|listing| listing.is_behind_nat)
     }
 
+    /// Whether `peer` passes news on at once. Any that could be a good relay does, since all the
+    /// best peers may be in one site, and its loss makes the most news.
+    pub fn is_strong(&self, view: &View, peer: PeerId) -> bool {
+        !view.is_outclassed(peer) || self.hidden(peer).is_none() && !view.speed(peer).is_thin()
+    }
+
     pub fn hidden_count(&self) -> usize {
         self.hidden
     }
@@ -81,13 +87,17 @@ impl Directory {
     }
 
     /// Lists this peer as `wanted` says, whatever its serial, unless it is so listed already.
-    pub fn publish(&mut self, now: Time, wanted: Listing) {
+    /// Returns whether that is news.
+    pub fn publish(&mut self, now: Time, wanted: Listing) -> bool {
         let known = self.listings.get(&wanted.peer);
         let serial = known.map_or(0, |known| known.serial);
-        if known.map_or(wanted.is_behind_nat, |it| *it != Listing { serial, ..wanted.clone() }) {
+        let is_news =
+            known.map_or(wanted.is_behind_nat, |it| *it != Listing { serial, ..wanted.clone() });
+        if is_news {
             self.merge(now, None, [Listing { serial: serial.saturating_add(1), ..wanted }]);
             self.gossip_at = self.gossip_at.min(now + BATCH);
         }
+        is_news
     }
 
     /// Takes the listings that are new, and returns whose they are.
@@ -139,6 +149,12 @@ impl Directory {
         }
     }
 
+    pub fn send_one(&self, cx: &mut Cx, to: Endpoint, peer: PeerId) {
+        if let Some(listing) = self.listings.get(&peer) {
+            cx.send(to, Lane::Control, &PathMessage::Listings([listing.clone()].into()));
+        }
+    }
+
     pub fn send_all(&self, cx: &mut Cx, to: Endpoint) {
         if !self.is_empty() {
             let all = self.listings.values().cloned().collect();
@@ -159,7 +175,7 @@ impl Directory {
         };
         let mut peers = links.draw_open(cx, count, |peer| view.member(peer).is_some());
         // News that reached only weak peers would rest there.
-        let is_strong = |peer| !view.is_outclassed(peer);
+        let is_strong = |peer| self.is_strong(view, peer);
         let lacking = peers.iter().filter(|&&peer| count > 1 && !is_strong(peer)).count();
         if lacking > 0 {
             let is_fit = |peer| is_strong(peer) && !peers.contains(&peer);

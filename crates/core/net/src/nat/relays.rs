@@ -44,9 +44,17 @@ pub struct Relays {
 
 impl Relays {
     /// A peer with no relay can't be reached, so it takes the first that answers.
-    pub fn on_pong(&mut self, now: Time, peer: PeerId) {
-        if self.chosen.is_empty() && self.candidates.contains(&peer) {
+    pub fn on_pong(&mut self, now: Time, view: &View, peer: PeerId) {
+        let is_better = |&relay: &PeerId| view.is_up(peer) && !view.is_up(relay);
+        if self.chosen.iter().all(is_better) && self.candidates.contains(&peer) {
             self.due = now;
+        }
+    }
+
+    /// Replaces a relay that `view` has marked down, without waiting for the next round.
+    pub fn on_view(&mut self, now: Time, view: &View) {
+        if self.chosen.iter().any(|&relay| !view.is_up(relay)) {
+            (self.due, self.misses) = (now, 0);
         }
     }
 
@@ -128,7 +136,8 @@ impl Relays {
         for &peer in self.chosen.iter().chain(&self.candidates) {
             ends.ping(cx, view, peer, None);
         }
-        let is_settled = self.chosen.is_full() && self.chosen == old;
+        let are_up = self.chosen.iter().all(|&relay| view.is_up(relay));
+        let is_settled = self.chosen.is_full() && self.chosen == old && are_up;
         self.misses = if self.chosen == old { self.misses.saturating_add(1) } else { 0 };
         let search = Backoff::new(SEARCH, 5).wait(self.misses).min(KEEPALIVE);
         self.due = cx.now + if is_settled { KEEPALIVE } else { search };

@@ -92,7 +92,7 @@ impl Paths {
                 {
                     self.ends.ping(cx, &view, peer, None);
                 }
-                self.relays.iter_mut().for_each(|relays| relays.on_pong(cx.now, peer));
+                self.relays.iter_mut().for_each(|relays| relays.on_pong(cx.now, &view, peer));
                 let own = self.ends.distance(peer).map(|distance| (site, distance));
                 for (site, distance) in own.into_iter().chain(distances) {
                     if usize::from(site.0) < view.site_count() && distance < ABSURD_DISTANCE {
@@ -219,7 +219,8 @@ impl Paths {
             Leg::ToRelay if self.unlinked(cx.now, view, receiver).is_none() => {
                 self.deliver(cx, view, Leg::FromRelay, forward, frame.body)
             }
-            Leg::Last | Leg::FromDetour | Leg::ToLinked | Leg::ToRelay | Leg::FromRelay => {}
+            Leg::ToRelay => self.directory.send_one(cx, link, receiver),
+            Leg::Last | Leg::FromDetour | Leg::ToLinked | Leg::FromRelay => {}
         }
         None
     }

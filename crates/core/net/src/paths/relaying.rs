@@ -82,12 +82,19 @@ impl Paths {
         for send in cx.out.sends.split_off(first) {
             let view = self.moved.view_for(&view, send.to).clone();
             let listing = view.peer_at(send.to).and_then(|peer| self.unlinked(cx.now, &view, peer));
-            let Some(relays) = listing.map(|listing| listing.relays.clone()) else {
+            let Some((relays, is_up)) = listing.map(|it| (it.relays.clone(), view.is_up(it.peer)))
+            else {
                 cx.out.sends.push(send);
                 continue;
             };
-            let mut known = relays.iter().copied().filter(|&it| view.member(it).is_some());
-            let last_resort = known.clone().find(|&relay| view.is_up(relay));
+            let known = relays.iter().copied().filter(|&it| view.member(it).is_some());
+            // If all are down the listing is old. Any open peer has a link, or sends the new one.
+            let last_resort = known.clone().find(|&relay| view.is_up(relay)).or_else(|| {
+                let is_open = |it| view.is_up(it) && self.directory.hidden(it).is_none();
+                self.links.draw_open(cx, 1, is_open).pop().filter(|_| is_up && !relays.is_empty())
+            });
+            let mut known =
+                known.filter(|&relay| view.is_up(relay) || !is_up || last_resort.is_none());
             let fit = known.find(|&relay| self.ends.is_fit(cx, &view, relay, Duration::MAX));
             let relay = fit.or(last_resort).and_then(|it| Some((it, view.endpoint(it)?)));
             let Some((relay, link)) = relay else {
@@ -215,7 +222,14 @@ impl Paths {
         self.relays.take_if(|_| !is_behind_nat);
         let relays = self.relays.as_ref().map(|it| it.chosen.clone()).unwrap_or_default();
         let listing = Listing { peer, serial: 0, is_behind_nat, is_open_to_site, relays };
-        self.directory.publish(cx.now, listing);
+        if self.directory.publish(cx.now, listing.clone())
+            && let Some(view) = &self.view
+        {
+            // Gossip may go to peers that have just failed with the old relays.
+            let relays = listing.relays.iter().filter_map(|&relay| view.endpoint(relay));
+            relays.for_each(|relay| self.directory.send_one(cx, relay, peer));
+            self.directory.is_lazy = !self.directory.is_strong(view, peer);
+        }
     }
 
     pub(super) fn tick_nat(&mut self, cx: &mut Cx, view: &View) {

@@ -6,11 +6,14 @@ use selvedge_types::PeerId;
 
 /// How many members of other sites a group of homes is given.
 const ANCHORS: usize = 3;
+/// The weakness of a home whose uplink is not thin.
+const AMPLE_HOME: u8 = 1;
 
 /// The members of `sites` in groups of about `size`, each with its least weak first.
 ///
 /// Small sites of weak peers are *homes*. They make groups twice as large, whose delegates are lent
 /// by the largest other sites. So a home answers one delegate and asks one, in a fabric of any size.
+/// A site fails as one, so it never lends a group all three, and lends two only to spare thin lines.
 pub(super) fn of(
     sites: &[Vec<PeerId>],
     size: usize,
@@ -28,10 +31,15 @@ pub(super) fn of(
     others.iter_mut().for_each(|site| site.sort_by_key(|&peer| Reverse(weakness(peer))));
     let mut lenders = Vec::from_iter(0..others.len());
     lenders.sort_by_key(|&site| Reverse(others[site].len()));
+    let mut lent = vec![Vec::new(); pools.len()];
     for turn in 0..ANCHORS {
-        for (nth, pool) in pools.iter_mut().enumerate() {
+        for (nth, (pool, lent)) in pools.iter_mut().zip(&mut lent).enumerate() {
             lenders.retain(|&site| others[site].last().is_some_and(|&peer| weakness(peer) == 0));
-            if let Some(nth) = (nth + turn).checked_rem(lenders.len().min(ANCHORS)) {
+            let most = if pool.iter().any(|&peer| weakness(peer) == AMPLE_HOME) { 1 } else { 2 };
+            if let Some(nth) = (nth + turn).checked_rem(lenders.len().min(ANCHORS))
+                && lent.iter().filter(|&&site| site == lenders[nth]).count() < most
+            {
+                lent.push(lenders[nth]);
                 pool.extend(others[lenders[nth]].pop());
             }
         }
