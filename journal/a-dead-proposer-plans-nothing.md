@@ -38,3 +38,11 @@ Now a peer that is down is out within a second. What is left is detection: 5 s o
 The test therefore times three quarters of the dead, and the simulator's checker still times each from when it is down.
 
 A stand-in that only put overdue peers out would satisfy that checker and repair nothing, since moves need the planner too.
+
+## The last quarter
+
+A member's silence counts only from when somebody watches it. So after a mass start, a peer whose older neighbour has not answered in half a second also watches that one's neighbours, and so on. A conviction still takes two reporters and the whole silence.
+
+All 44 are now out 9.9 to 12.0 s after the last restart, on the same eight seeds, and the first after 7.7 to 10.1 s. The test times all of them again.
+
+The cost is pings at a bad moment. So only a peer with a majority and no lag does it, the half second grows with the slack, and nobody watches over 12. That limit changed none of the figures. Without it, a fabric that is nearly half dead would have everyone ping all the dead.

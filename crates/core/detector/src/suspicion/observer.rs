@@ -1,6 +1,6 @@
 //! Watches single peers: its neighbours always, and any other while it is in question.
 
-use super::aggregators;
+use super::{aggregators, duties};
 use crate::context::DetectorCx;
 use crate::rhythm::EARLY;
 use crate::{DetectorMessage, Unreachable};
@@ -24,6 +24,12 @@ const DETOUR_LEAD: Duration = Duration::from_millis(1900);
 /// margin of the longest pause, or a pause that followed the loss would count from the beat before.
 const OVERDUE: Duration = Duration::from_millis(50);
 
+/// After much of the fabric has started, a member from before that has not answered in this time,
+/// and several times the slack, is likely dead.
+const NEVER_ANSWERED: Duration = Duration::from_millis(500);
+/// A peer that watches this many inherits no more. If half were dead, each would come to watch them all.
+const MOST_SUBJECTS: usize = 12;
+
 /// The time between the beats that one neighbour gets. Where they take turns, the half that was due
 /// the next beat misses it as soon as all would have, and two reporters make a conviction.
 fn period(dcx: &DetectorCx) -> Duration {
@@ -35,6 +41,10 @@ struct Subject {
     /// The version since which it has been up.
     since: ViewVersion,
     neighbour: bool,
+    /// Whether it is watched in place of a neighbour of its own that is likely dead.
+    is_inherited: bool,
+    /// Whether its own neighbours have been inherited.
+    has_heir: bool,
     /// When it last showed that it runs and hears this peer.
     heard: Option<Time>,
     /// Where its silence is counted from, this peer's own stalls left out.
@@ -54,6 +64,8 @@ impl Subject {
         Subject {
             since,
             neighbour: false,
+            is_inherited: false,
+            has_heir: false,
             heard: None,
             silent_from: now,
             pinged: false,
@@ -266,12 +278,46 @@ impl Observer {
         }
     }
 
+    /// Watches the neighbours of the likely dead until they answer. A member whose neighbours have
+    /// died with it would otherwise have its silence counted only from their conviction.
+    fn inherit(&mut self, cx: &mut Cx, dcx: &DetectorCx) {
+        let started = dcx.view.member(dcx.me).map_or(ViewVersion(0), |me| me.since);
+        let mut orphans = Vec::new();
+        for (&peer, subject) in &mut self.subjects {
+            if subject.heard.is_none()
+                && subject.since < started
+                && cx.now - subject.silent_from >= NEVER_ANSWERED + 3 * dcx.timeout_slack()
+                && !core::mem::replace(&mut subject.has_heir, true)
+            {
+                orphans.extend(duties::neighbours(&dcx.view, peer));
+            }
+        }
+        for peer in orphans {
+            if self.subjects.len() >= MOST_SUBJECTS {
+                break;
+            }
+            if let Some(member) = dcx.view.member(peer).filter(|it| it.since < started) {
+                cx.mark("watch-inherits");
+                self.subjects
+                    .entry(peer)
+                    .or_insert(Subject::new(member.since, cx.now))
+                    .is_inherited = true;
+            }
+        }
+    }
+
     fn beat(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, has_majority: bool) {
         self.next_beat = cx.now + dcx.tuning.beat;
         // Without a majority it gives no more, and its dials may be what keeps it from having one.
         let is_futile = !has_majority && dcx.local_health.is_starved();
+        let may_inherit = has_majority && dcx.startup_grace.is_some();
         let most = if is_futile { 1 } else { SECOND_OPINIONS };
-        self.subjects.retain(|_, subject| subject.neighbour || subject.suspicions < most);
+        self.subjects.retain(|_, subject| {
+            subject.neighbour || subject.suspicions < most || subject.is_inherited && may_inherit
+        });
+        if may_inherit && dcx.local_health.lag().is_zero() {
+            self.inherit(cx, dcx);
+        }
         let mut conviction_near = false;
         self.turn = !self.turn;
         let (period, mut is_due) = (period(dcx), self.turn);

@@ -166,19 +166,9 @@ fn dead_processes_in_the_first_ranks_are_soon_out_after_the_rest_restart() {
     assert!(mean < ms(12_000), "{mean:?}");
 }
 
-/// A tenth of them have one living neighbour or none, and a second opinion takes 5 s of its own.
 #[test]
 fn dark_hosts_in_the_first_ranks_are_soon_out_after_the_rest_restart() {
-    let took = (1..=3).map(|seed| restart_beside_the_dead(seed, World::cut_power, 33));
-    let mean = took.sum::<Duration>() / 3;
-    assert!(mean < ms(12_000), "the dead are out only after {mean:?}");
-}
-
-#[test]
-#[should_panic(expected = "the last of the dead is out only after")]
-fn known_issue_dark_hosts_whose_neighbours_are_dead_too_are_out_late() {
     let took = (1..=3).map(|seed| restart_beside_the_dead(seed, World::cut_power, 44));
     let mean = took.sum::<Duration>() / 3;
-    assert!(mean < ms(20_000), "it has become worse: {mean:?}");
-    assert!(mean < ms(12_000), "the last of the dead is out only after {mean:?}");
+    assert!(mean < ms(12_000), "the dead are out only after {mean:?}");
 }
