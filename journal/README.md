@@ -436,6 +436,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A client gave up while its first view arrived](first-view-on-a-slow-line.md)
 - [Peers stayed out because nobody dialled them](peers-that-nobody-dialled.md)
+- [Handshakes silenced a returning site](handshakes-silenced-a-returning-site.md)
 - [Questions for receipts kept a slow host behind](receipts-kept-a-slow-host-behind.md)
 - [A home's late start renewed a read's 10 s](a-homes-late-start-renewed-a-read.md)
 - [A link stayed on throttled UDP](link-stayed-on-throttled-udp.md)

@@ -2,6 +2,7 @@
 //!
 //! Any frame from such a peer shows that it runs, so one that is in steady use is never pinged.
 
+use crate::dials::Dials;
 use crate::{CommonDelay, Delays, PathMessage, RttEstimator, WIDE_AREA};
 use alloc::collections::BTreeSet;
 use selvedge_types::net::{Lane, Sender};
@@ -241,7 +242,13 @@ impl Ends {
     }
 
     /// Pings those that have been quiet for too long. Returns the next that has fallen silent.
-    pub fn poll_silent(&mut self, cx: &mut Cx, view: &View, delays: &Delays) -> Option<PeerId> {
+    pub fn poll_silent(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        delays: &Delays,
+        dials: &Dials,
+    ) -> Option<PeerId> {
         let now = cx.now;
         while let Some(&(due, peer)) = self.timers.first().filter(|(due, _)| *due <= now) {
             let end = self.ends[&peer].clone();
@@ -267,6 +274,8 @@ impl Ends {
             if !is_excused && now - due > SLACK {
                 // This process was paused or starved, and the pong may be waiting for it.
                 self.set(peer, Watch::Pinged { is_excused: true }, now + timeout);
+            } else if dials.awaits(now, peer) {
+                self.set(peer, end.watch, now + PING_INTERVAL);
             } else if now - sent < queues {
                 self.set(peer, end.watch, sent + timeout + queues);
             } else if (is_lively || is_line_late) && now - sent < timeout + BENEFIT_OF_DOUBT {

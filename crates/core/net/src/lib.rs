@@ -8,6 +8,7 @@ pub mod transport;
 mod custody;
 mod delays;
 mod detour;
+mod dials;
 mod ends;
 mod gates;
 mod links;

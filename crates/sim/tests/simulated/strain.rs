@@ -17,10 +17,6 @@ pub fn run(text: &str, seed: u64, known: impl Fn(&Violation) -> bool) -> Report 
     report
 }
 
-pub fn is_behind(violation: &Violation) -> bool {
-    violation.promise == Promise::Liveness && violation.detail.contains("has not caught up")
-}
-
 /// Picks the miss of the scenario's limit on this figure.
 fn misses(key: &str) -> impl Fn(&Violation) -> bool {
     move |it| it.promise == Promise::Expectation && it.detail.starts_with(&format!("{key} is "))
