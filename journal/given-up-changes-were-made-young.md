@@ -23,6 +23,6 @@
 - The runtime's word that a socket is empty: after a pause its timers can fire before it has asked the kernel.
 - Bytes as a sign of life: megabytes outlast a close in the two kernels, ahead of the FIN.
 
-**Cost.** An idle connection wakes once a second, and a request on one may count as a second older than it is. After a gateway's pause of 10 s, all changes that arrived during it are refused. A sender that shuts its side has only 10 s for a publication in one step. A `$` method of an idle role takes one more try. A quick request saves a `getsockopt`.
+**Cost.** An idle connection wakes once a second, and a request on one may count as a second older than it is. After a gateway's pause of 10 s, all changes that arrived during it are refused. A file whose lists take over 10 s to read, one for each 16 GiB, must be taken down with the command line. A sender that shuts its side has only 10 s for a publication in one step. A `$` method of an idle role takes one more try. A quick request saves a `getsockopt`.
 
 **Tests.** `later_bytes_do_not_make_a_change_young`, `a_late_body_counts_only_while_its_sender_is_known_to_wait`, `a_change_that_has_waited_gets_no_new_time`, `an_operators_call_gets_no_new_time_while_its_role_is_activated` and `a_deletion_that_has_waited_has_only_the_rest_of_its_time`.
