@@ -29,3 +29,5 @@ An independent test of orders found these.
 - `--recover-from` ignored losses that nobody can name, gave up a file for one bad sector, and skipped whole bodies behind a rotten list. It now stores every chunk of such a slot with the live pins that the folder records, reads by sectors, and names the bodies of a damaged list by their hashes. The tests are in `program/losses.rs`; the bad sector was tried only by hand.
 - A peer that was declared lost, and came back with an unreadable segment, waited in silence. The wait is right, since slots went on without what only that disk had. Health now names the remedy (`health_names_the_order_that_a_start_waits_for…`).
 - A takedown deleted a skipped segment while only unnamed losses were listed (`a_skipped_segment_stays_beside_losses_that_nobody_can_name`).
+
+An independent test of folders then broke the first of those fixes. A folder knows no pin that came after it, and retiring a version moves a dataset to a new pin, so the command stored nothing and exited with 0. Such chunks now also get the pin `recovered`. That brings back dropped chunks that the folder still has, until the operator drops it. The command also took in all of another fabric's chunks, and now checks the folder's label first. `so_is_one_that_nobody_can_name` covers both.

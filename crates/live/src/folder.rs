@@ -157,6 +157,11 @@ pub fn shut_out_earlier_releases(folder: &Path) -> std::io::Result<()> {
     file.sync_data()
 }
 
+/// The fabric that the folder's label names, if that is there and sound.
+pub fn fabric_of_folder(folder: &Path) -> Option<FabricId> {
+    Some(read_label(&fs::read(folder.join(LABEL)).ok()?)?.0)
+}
+
 fn label_of(fabric: FabricId, name: &str) -> String {
     sealed(&format!("selvedge-1 {fabric} {name}{USED_UNDER}{RULES}"))
 }

@@ -9,9 +9,13 @@ use selvedge_types::{Hash, PinId, Pins};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+
+/// Keeps the chunks that no view named, since any may have got a pin that the folder knows nothing of.
+const PIN: &str = "recovered";
 
 /// What a disk reads, or fails to, as a whole.
 const SECTOR: usize = 4096;
@@ -45,14 +49,29 @@ async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
     let mut left =
         BTreeMap::from_iter(view.lost_chunks().map(|(name, it)| (*name, it.pins.clone())));
     let (mut unread, has_unnamed) = (BTreeSet::new(), view.slots_with_unnamed_losses().len() > 0);
+    let mut spare = Pins::none();
+    if has_unnamed {
+        ensure!(
+            selvedge_live::fabric_of_folder(folder) == Some(view.fabric()),
+            "{} has no file OWNER that names this fabric, so its chunks may be another's",
+            folder.display()
+        );
+        spare = client.create_pin(PIN).await?.into();
+        _ = writeln!(
+            std::io::stderr(),
+            "the folder knows no later pins, so the pin `{PIN}` keeps its chunks too; drop that only once you have pinned what you need"
+        );
+    }
     // A chunk's pins may be recorded in other files than its body.
     for file in files.iter().filter(|_| has_unnamed) {
         let (name, bytes) = (file.file_name(), read_around_errors(&file.path(), &mut unread));
         for (hash, pins, _) in
             records_in(&name.to_string_lossy(), &bytes, |it| view.may_have_lost(it))
         {
-            let known = left.entry(hash).or_insert_with(Pins::none);
-            *known = known.join(&view.keeping(&hash, &pins));
+            if !pins.is_none() && pins != Pins::TakenDown {
+                let known = left.entry(hash).or_insert_with(Pins::none);
+                *known = known.join(&view.keeping(&hash, &pins.join(&spare)));
+            }
         }
     }
     left.retain(|_, pins| !pins.is_none());

@@ -45,7 +45,8 @@ fn so_is_one_that_nobody_can_name() {
     let (mut fabric, body) =
         (Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]), noise(5000));
     fs::write(fabric.path("file"), &body).unwrap();
-    let hash = fabric.json(&["put", "file"])["hash"].as_str().unwrap().to_owned();
+    fabric.json(&["pin", "create", "early"]);
+    let hash = fabric.json(&["put", "file", "--pin", "early"])["hash"].as_str().unwrap().to_owned();
     let name = "chunks-000000001.seg";
     let segments = [0, 1, 2].map(|it| fabric.path(&format!("fabric/fabric/peer-{it}/data/{name}")));
     let list: selvedge_types::Hash = hash.parse().unwrap();
@@ -54,10 +55,24 @@ fn so_is_one_that_nobody_can_name() {
             fs::read(it).is_ok_and(|it| it.len() > 5000 && it.windows(32).any(|it| it == list.0))
         })
     });
-    fabric.end();
     fs::create_dir(fabric.path("kept")).unwrap();
-    segments.iter().for_each(|it| fs::rename(it, fabric.path("kept").join(name)).unwrap());
+    fs::copy(&segments[0], fabric.path("kept").join(name)).unwrap();
+    // The copy knows only a pin that is gone.
+    fabric.json(&["pin", "create", "late"]);
+    fabric.json(&["put", "file", "--pin", "late"]);
+    fabric.json(&["pin", "drop", "early"]);
+    fabric.end();
+    for file in segments.iter().flat_map(|it| fs::read_dir(it.parent().unwrap()).unwrap()) {
+        let path = file.unwrap().path();
+        if path.extension().is_some_and(|it| it == "seg") {
+            fs::remove_file(path).unwrap();
+        }
+    }
     fabric.start(&["--peers", "3"], &[]);
+    eventually("a loss", || !fabric.json(&["lost-chunks"])["slots_with_more"][0].is_null());
+    let refused = fabric.run(&["lost-chunks", "--recover-from", "kept"]);
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("its chunks may be another's"));
+    fs::copy(segments[0].with_file_name("OWNER"), fabric.path("kept/OWNER")).unwrap();
     // The slots of its list and its part may be listed after others.
     eventually("a recovery", || {
         assert!(!fabric.run(&["get", &hash]).status.success());
