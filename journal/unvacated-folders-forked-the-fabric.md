@@ -9,13 +9,13 @@ Two of three did the same behind a cut, and when the sides met, the sound peers 
 
 **Fix.**
 
-- A copy reads its source, and the file system notes that. If the journal of views has been read since its last write, its vote is doubted whatever the boot record says. Two of three are then no quorum, and nor is one beside a peer that was declared lost.
+- A copy reads its source, and the file system notes that. If the journal of views has been read since its peer last ran, its vote is doubted whatever the boot record says. Two of three are then no quorum, and nor is one beside a peer that was declared lost.
   The journal records the finding, since the start's own write hides it from a service manager's next try.
 - If most members restart at new addresses, each goes on knocking at its old one, and a process of its name there exits. A folder that may have been copied waits 3 s before it votes, so the knock comes first.
   That also ends the second copy of a fabric of one, and first folders that are started where the founders were.
 - If old folders have run behind a cut, they are the ones to exit when it heals. The knock shows no view, so neither side fetches the other's.
 
-The mover first confirms its view, or one that was replaced at its old address would end its successor. It spares a process that has run since before the move, or a stray copy would end the real fabric.
+The mover first confirms its view, or one that was replaced at its old address would end its successor. It spares a folder that may have gone on before the move, or a stray copy would end the real fabric.
 
 ## What no protocol can do
 
@@ -30,6 +30,13 @@ A snapshot, a reflink or a volume with `noatime` leaves no trace. Two such folde
 
 **Wrong guess.** An earlier entry held that any old folder has exactly the inputs of a peer that restarts. It overlooked the times of access.
 
+An independent test of the first fix found three more, each of which now has its test.
+
+- The knock spared only a *process* that was older than the move, so a stray copy ended each real peer at its next restart. Now the folder counts. It exits only if it is as the mover left it, or recorded at a later time that it had been copied.
+  A mover that meets any other stops knocking, and logs the fork. So old folders that were copied unseen, forked behind a cut and restarted there go on running.
+- A backup of running peers cost them their boot records until the next view. The record now has the time at which its process last ran, and an earlier read does not count.
+- A change made beside it took any folder without `OWNER` for empty, and made a shared one private.
+
 **Not chosen.** A wait for every start that has no running member beside it would cover snapshots within reach, and add 3 s to every recovery from a power cut. They now exit at the first knock, and can act until then.
 Knocking after every change of address would have each home dial a stranger for weeks.
 
@@ -38,4 +45,4 @@ Knocking after every change of address would have each home dial a stranger for 
 **Tests.** `moves.rs` in membership's `fabric`, `the_folders_that_a_whole_fabric_has_left_behind_unvacated_exit_before_they_decide_anything` on live peers, and `a_copy_of_the_votes_shows_until_they_are_written_again_and_a_probe_does_not`.
 `a_rehearsed_restore_leaves_the_real_boot_records_valid` copied three stopped folders and then wanted a view from two, which is this very fork. Its fabric now runs between the backup and the rehearsal, as in the manual.
 
-**Cost.** After a backup of stopped peers, or anything else that reads their folders, the fabric starts 3 s later and needs the votes of a power cut: all three of three. A fabric that has moved dials each old address once a second for 30 days.
+**Cost.** After a backup of stopped peers, or anything else that then reads their folders, the fabric starts 3 s later and needs the votes of a power cut: all three of three. A fabric that has moved dials each old address once a second for 30 days.

@@ -10,6 +10,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
+use std::time::SystemTime;
 
 /// Says whose folder this is. The core's files never have this name.
 pub const LABEL: &str = "OWNER";
@@ -48,7 +49,8 @@ impl DataFolder {
             // The working folder may be replaced too, and a relative path would stay in the old one.
             let (absolute, lock) = (std::path::absolute(path)?, Mutex::new(lock(path)?));
             let folder = DataFolder { path: absolute, fabric, name: name.into(), lock };
-            if !path.join(LABEL).try_exists()? {
+            let is_mounts = |entry: fs::DirEntry| entry.file_name() == "lost+found";
+            if fs::read_dir(path).is_ok_and(|mut all| all.all(|it| it.is_ok_and(is_mounts))) {
                 // Some file systems have no modes, and a mount point may be another user's.
                 let _ = fs::set_permissions(
                     path,
@@ -90,14 +92,16 @@ impl DataFolder {
         if is_locked && is_labelled { Ok(()) } else { claim(&self.path, self.fabric, &self.name) }
     }
 
-    /// Whether all its files of votes have been read since they were written, as by a copy. Ask before
-    /// the core reads them. A snapshot leaves no such trace, nor does a volume with `noatime`.
-    pub fn may_be_copied(&self) -> bool {
+    /// Whether all its files of votes have been read, as by a copy, since they were written and since
+    /// its peer was `left_at`. Ask before the core reads them. A snapshot leaves no such trace, nor does
+    /// a volume with `noatime`.
+    pub fn may_be_copied(&self, left_at: Option<SystemTime>) -> bool {
         let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let votes = entries.filter(|it| it.file_name().to_str().is_some_and(holds_votes));
         let files = votes.filter_map(|it| it.metadata().ok()).filter(|it| it.len() > 0);
-        let was_read = |it: Metadata| (it.atime(), it.atime_nsec()) > (it.mtime(), it.mtime_nsec());
-        files.map(was_read).min().unwrap_or(false)
+        let read_at = |it: Metadata| it.accessed().ok().filter(|&at| Some(at) > it.modified().ok());
+        let reads: Option<Vec<_>> = files.map(read_at).collect();
+        reads.is_some_and(|it| it.into_iter().max() > left_at)
     }
 
     /// Where it is.
@@ -239,6 +243,15 @@ mod tests {
             let folder = DataFolder::open(&home.path().join(name), FabricId(1), "a").unwrap();
             assert_eq!(folder.path().metadata().unwrap().mode() & 0o077, 0);
         }
+    }
+
+    #[test]
+    fn a_folder_with_other_files_keeps_its_mode() {
+        let shared = tempfile::tempdir().unwrap();
+        fs::set_permissions(&shared, Permissions::from_mode(0o1777)).unwrap();
+        fs::write(shared.path().join("another's"), "").unwrap();
+        DataFolder::open(shared.path(), FabricId(1), "a").unwrap();
+        assert_eq!(shared.path().metadata().unwrap().mode() & 0o7777, 0o1777);
     }
 
     /// A mount point has `lost+found`, which only root may open. Nobody can open a dangling link.

@@ -95,10 +95,10 @@ pub enum MembershipMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum TwinMessage {
-    /// Asks whether a process of this name is there.
-    Knock(SmolStr),
-    /// This one is.
-    Here { incarnation: Incarnation, was_admitted: bool, uptime: Duration },
+    /// Asks whether a process of this name is there, where the sender left a folder with this view.
+    Knock(SmolStr, ViewVersion),
+    /// This one is. Its folder has been `apart` for so long, unless it has gone on and can't say when.
+    Here { incarnation: Incarnation, was_admitted: bool, apart: Option<Duration> },
     /// It must exit, unless it has been admitted since it answered.
     GiveWay { incarnation: Incarnation, was_admitted: bool },
 }

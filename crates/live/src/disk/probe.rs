@@ -74,7 +74,7 @@ mod tests {
         let votes = home.path().join("views-00000001.log");
         let shows_after = |act: &dyn Fn() -> io::Result<()>| {
             std::thread::sleep(std::time::Duration::from_millis(30));
-            act().map(|()| folder.may_be_copied()).unwrap()
+            act().map(|()| folder.may_be_copied(None)).unwrap()
         };
         assert!(!shows_after(&|| fs::read(home.path().join(LABEL)).map(drop)));
         for _ in 0..2 {

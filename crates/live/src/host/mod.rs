@@ -134,13 +134,14 @@ pub fn start(settings: Settings) -> Result<Running> {
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
     let keyring = Arc::new(ProcessKeyring::draw(&credentials)?);
-    let (restored, may_be_copied) = (Mark::find(folder.path())?, folder.may_be_copied());
+    let restored = Mark::find(folder.path())?;
     let mark = last_restore(folder.path())?;
     // A restored folder begins another history, and so makes no other folder an old copy.
     let peer =
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
+    let may_be_copied = folder.may_be_copied(boot_record.left_at);
     let belonging = Belonging::find(folder.path()).context("can't list the data folder")?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
     if settings.spinning_disk {

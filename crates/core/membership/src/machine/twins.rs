@@ -5,6 +5,7 @@
 //! under its name. A folder that may have been copied waits for such a knock before it votes.
 
 use super::Membership;
+use crate::view_log::Parting;
 use crate::wire::{MembershipMessage as Message, TwinMessage};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::net::{Sender, SocketAddr};
@@ -29,11 +30,12 @@ struct Twin {
 pub(super) struct Twins {
     /// Where the folder's view had the members, if this process is elsewhere, until most are.
     origins: Vec<(PeerId, SocketAddr)>,
+    /// The version of that view.
+    first_view: ViewVersion,
     knock_at: Time,
-    /// When another process of this name last knocked here.
-    knocked_at: Time,
+    /// When another process of this name first knocked here.
+    knocked_at: Option<Time>,
     found: Option<Twin>,
-    has_warned: bool,
 }
 
 impl Membership {
@@ -46,6 +48,7 @@ impl Membership {
     /// Takes the folder's view. A resumed folder has left no other behind, and the folders that a
     /// restore replaces are of another history.
     pub(super) fn note_origins(&mut self, view: &View) {
+        self.twins.first_view = view.version();
         let own = self.presence.identity.address;
         if self.presence.member(view).is_some_and(|it| it.address != own)
             && !self.is_resumed()
@@ -59,7 +62,8 @@ impl Membership {
     pub(super) fn listens_until(&self, view: &View) -> Time {
         match self.presence.member(view).filter(|it| self.view_log.copies.may_succeed(it)) {
             Some(_) => {
-                self.booted_at.max(self.twins.knocked_at) + self.tuning.repeat * KNOCKS_AWAITED
+                self.twins.knocked_at.unwrap_or(self.booted_at)
+                    + self.tuning.repeat * KNOCKS_AWAITED
             }
             None => Time(0),
         }
@@ -75,9 +79,13 @@ impl Membership {
             self.twins.knock_at = cx.now + self.tuning.repeat;
             self.note_move(cx, view, me);
             self.view_log.copies.left.retain(|&(_, at)| age(cx, at) < KNOCK_FOR);
-            for &(address, _) in &self.view_log.copies.left {
+            for &(address, parting) in &self.view_log.copies.left {
                 if !view.listed_at(address).any(|(_, member)| member.is_up()) {
-                    send(cx, address, TwinMessage::Knock(self.presence.identity.name.clone()));
+                    send(
+                        cx,
+                        address,
+                        TwinMessage::Knock(self.presence.identity.name.clone(), parting.view),
+                    );
                 }
             }
         }
@@ -92,7 +100,8 @@ impl Membership {
             let own = core::mem::take(origins).into_iter().find(|&(peer, _)| peer == me);
             let left = &mut self.view_log.copies.left;
             left.retain(|it| own.is_none_or(|(_, address)| it.0 != address));
-            left.extend(own.map(|(_, address)| (address, cx.wall_ms)));
+            let parting = Parting { view: self.twins.first_view, wall_ms: cx.wall_ms };
+            left.extend(own.map(|(_, address)| (address, parting)));
             left.drain(..left.len().saturating_sub(ADDRESSES_KEPT));
             self.view_log.record_copies();
         }
@@ -101,20 +110,28 @@ impl Membership {
     pub(super) fn on_twin(&mut self, cx: &mut Cx, from: SocketAddr, message: TwinMessage) {
         let (own, name) = (self.presence.incarnation, &self.presence.identity.name);
         match message {
-            TwinMessage::Knock(sought) if sought == *name => {
-                self.twins.knocked_at = cx.now;
-                let (was_admitted, uptime) = (self.presence.was_admitted, cx.now - self.booted_at);
-                send(cx, from, TwinMessage::Here { incarnation: own, was_admitted, uptime });
+            TwinMessage::Knock(sought, left_in) if sought == *name => {
+                let made = self.view_log.copies.made.filter(|it| it.view == left_in);
+                let uptime = (self.twins.first_view <= left_in).then_some(cx.now - self.booted_at);
+                let apart = made.map(|it| age(cx, it)).max(uptime);
+                let was_admitted = self.presence.was_admitted;
+                self.twins.knocked_at.get_or_insert(cx.now);
+                send(cx, from, TwinMessage::Here { incarnation: own, was_admitted, apart });
             }
-            TwinMessage::Here { incarnation, was_admitted, uptime } => {
-                let left = self.view_log.copies.left.iter().find(|it| it.0 == from);
-                // One that ran before the move is the original, and this process runs on a stray copy.
-                if left.is_some_and(|it| !was_admitted || uptime < age(cx, it.1)) {
+            TwinMessage::Here { incarnation, was_admitted, apart } => {
+                let left = &mut self.view_log.copies.left;
+                let Some(at) = left.iter().position(|it| it.0 == from) else { return };
+                if apart.is_some_and(|it| it < age(cx, left[at].1)) {
                     let twin = Twin { address: from, incarnation, was_admitted, heard_at: cx.now };
                     self.twins.found.get_or_insert(twin);
                     self.detector.confirm(cx, cx.now);
-                } else if !core::mem::replace(&mut self.twins.has_warned, true) {
-                    cx.warn(format!("peer {name:?} also runs at {from}, and has for longer"));
+                } else if was_admitted {
+                    left.remove(at);
+                    cx.warn(format!(
+                        "peer {name:?} also runs at {from}, which may have gone on first. \
+                         The fabric has forked, so stop one side for good"
+                    ));
+                    self.record_copies();
                 }
             }
             TwinMessage::GiveWay { incarnation, was_admitted }
@@ -133,12 +150,24 @@ impl Membership {
         if let Some(twin) = self.twins.found.take_if(|it| Some(it.heard_at) <= current_at) {
             let Twin { address, incarnation, was_admitted, .. } = twin;
             send(cx, address, TwinMessage::GiveWay { incarnation, was_admitted });
+            // Its own views must not make its next start pass for the original's.
+            let left = self.view_log.copies.left.iter_mut().find(|it| it.0 == address);
+            if let Some((_, parting)) = left.filter(|_| was_admitted) {
+                parting.view = ViewVersion(u64::MAX);
+                self.record_copies();
+            }
+        }
+    }
+
+    fn record_copies(&mut self) {
+        if !self.presence.is_closing() {
+            self.view_log.record_copies();
         }
     }
 }
 
-fn age(cx: &Cx, wall_ms: u64) -> Duration {
-    Duration::from_millis(cx.wall_ms.saturating_sub(wall_ms))
+fn age(cx: &Cx, since: Parting) -> Duration {
+    Duration::from_millis(cx.wall_ms.saturating_sub(since.wall_ms))
 }
 
 /// The envelope shows no view, since neither side must fetch the other's.

@@ -9,16 +9,23 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Copies {
-    /// The view that it held when a start last found that it may have been copied.
-    pub made_in: Option<ViewVersion>,
-    /// The addresses that its peer has left together with most members, and when, by the wall clock.
-    pub left: Vec<(SocketAddr, u64)>,
+    /// The last start that found that it may have been copied.
+    pub made: Option<Parting>,
+    /// The addresses that its peer has left together with most members.
+    pub left: Vec<(SocketAddr, Parting)>,
+}
+
+/// From which view a folder has gone on without its copy, and when.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Parting {
+    pub view: ViewVersion,
+    pub wall_ms: u64,
 }
 
 impl Copies {
     /// Whether one may have taken over from the process that `member` lists.
     pub fn may_succeed(&self, member: &Member) -> bool {
-        self.made_in.is_some_and(|version| member.admitted <= version)
+        self.made.is_some_and(|it| member.admitted <= it.view)
     }
 
     /// A folder that knows of none has no record.

@@ -5,6 +5,7 @@ mod lineage;
 mod record;
 mod start_marks;
 
+pub(crate) use copies::Parting;
 pub(crate) use record::Token;
 pub use record::{founding_files, holds_votes};
 
@@ -267,7 +268,10 @@ impl ViewLog {
             }
         }
         if self.was_read {
-            self.copies.made_in = recovered.view.as_ref().map(|view| view.version());
+            self.copies.made = recovered
+                .view
+                .as_ref()
+                .map(|it| Parting { view: it.version(), wall_ms: cx.wall_ms });
             self.record_copies();
         }
         self.started_at = Some(self.journal.last());
@@ -275,9 +279,7 @@ impl ViewLog {
     }
 
     pub fn record_copies(&mut self) {
-        if let Some(record) = self.copies.record() {
-            self.journal.append(record);
-        }
+        self.journal.append(Record::Copies(self.copies.clone()).encode());
     }
 
     /// Whether this process's start is on disk, so that it may ask to be admitted.

@@ -207,6 +207,9 @@ fn old_folders_that_have_run_behind_a_cut_exit_once_it_heals_and_the_fabric_stay
     let before = world.view(new[0]).digest();
     world.net.partition(&new);
     world.may_fork = true;
+    (0..3).for_each(|at| world.start(at));
+    show_copies(&mut world, 0..3);
+    world.run(ms(5000));
     // They get ahead of the fabric.
     for _ in 0..10 {
         (0..3).for_each(|at| move_away(&mut world, at));
@@ -218,8 +221,7 @@ fn old_folders_that_have_run_behind_a_cut_exit_once_it_heals_and_the_fabric_stay
     assert_eq!(world.view(new[0]).digest(), before);
 }
 
-#[test]
-fn copies_that_were_started_behind_a_cut_end_no_fabric_that_was_running() {
+fn restart_beside_stray_copies(is_copy_seen: bool, restarts_first: bool) {
     let mut world = World::running(1, 3, 3);
     (0..3).for_each(|at| world.with(at, Membership::stop));
     world.run(ms(5000));
@@ -234,12 +236,26 @@ fn copies_that_were_started_behind_a_cut_end_no_fabric_that_was_running() {
     world.may_fork = true;
     for side in [[0, 1, 2], copies] {
         side.into_iter().for_each(|at| world.start(at));
+        show_copies(&mut world, side.into_iter().filter(|_| is_copy_seen));
         world.run(ms(20_000));
     }
     assert!(world.hosts.iter().all(|host| host.trust_level.is_some()));
+    if restarts_first {
+        (0..3).for_each(|at| move_away(&mut world, at));
+    }
     world.net.heal();
-    world.run(ms(20_000));
-    assert!(world.hosts[..3].iter().all(|host| host.fatal.is_none()));
+    for at in [0, 1, 2, 0] {
+        world.run(ms(20_000));
+        assert!(world.hosts[..3].iter().all(|it| it.fatal.is_none() && it.trust_level.is_some()));
+        move_away(&mut world, at);
+    }
+}
+
+#[test]
+fn copies_that_were_started_behind_a_cut_end_no_fabric_that_went_on_first_though_it_restarts() {
+    for case in 0..4 {
+        restart_beside_stray_copies(case & 1 == 1, case & 2 == 2);
+    }
 }
 
 #[test]
@@ -271,4 +287,18 @@ fn folders_that_were_only_backed_up_go_on() {
     world.kill(2);
     leave_behind(&mut world, [0, 1])(&mut world);
     world.converge(ms(2500));
+}
+
+#[test]
+fn old_folders_that_were_copied_unseen_exit_at_every_start_within_reach() {
+    let mut world = World::running(1, 3, 3);
+    let new = move_all(&mut world);
+    world.may_fork = true;
+    for _ in 0..2 {
+        world.net.partition(&new);
+        (0..3).for_each(|at| world.start(at));
+        world.run(ms(3000));
+        world.net.heal();
+        assert_turned_away(&mut world, 3);
+    }
 }
