@@ -12,6 +12,7 @@ With it, none of 16 idle fabrics filled a disk, where 4 of 23 had. But several e
 | A holder that was too small was meant to fall behind, but did so only once its disk was full | It takes no record or copy that makes a role larger unless a checkpoint and some garbage still fit |
 | It meant to fall behind also while another holder was down, which would stop the role | It then tells the owner that it is full |
 | The copy of a large role lay beside the older one | It is written as the first part of a checkpoint |
+| Such a copy [waited for good](checkpoints-cut-short-on-a-full-disk.md) once names had left only the room for a checkpoint | With a size, it may use that room. Without one it still waits, since a crash would leave no room to compact |
 | A checkpoint waited for an eighth of garbage, though less might fit | It begins once garbage has taken half of what it can spare |
 | Keys that changed during a checkpoint were written again, and counted as its progress | They count as still to write |
 | A role that grew until it was refused left no room for names, without which a holder never catches up | Growth leaves more than names do, and garbage in their room brings a checkpoint on |
@@ -21,8 +22,9 @@ With it, none of 16 idle fabrics filled a disk, where 4 of 23 had. But several e
 | Roles just fitted a lowered size | A checkpoint that can't fit within the size may pass it, if it halves the journal or lets it take records again |
 
 A holder that the role can't do without still takes what was sent before its owner heard that it is full. Until that commits, the role could not be deleted.
+It also catches up with all that it had fallen behind with, which can take it past half of its disk.
 
-**Tests.** Five in `peer`'s `wire/space/journals.rs`, `a_checkpoint_is_due_before_garbage_has_taken_its_room`, `roles_that_grew_until_they_were_refused_leave_room_for_names`, and `a_full_peer_with_tiny_journal_files_catches_up` in the simulator.
+**Tests.** Six in `peer`'s `wire/space/journals.rs`, `a_checkpoint_is_due_before_garbage_has_taken_its_room`, `roles_that_grew_until_they_were_refused_leave_room_for_names`, and `a_full_peer_with_tiny_journal_files_catches_up` in the simulator.
 The crash tests of checkpoints now count copies as parts. Live, a peer with 86 MiB of roles was lowered to 100 MB, and three quarters were deleted. It stayed at 86 MiB and chunks got 503. Now it shrinks, and they are stored.
 
 **Cost.** A holder that is too small falls behind at half of its disk. Its roles stop growing while another holder is down. At that limit, a checkpoint may write 64 times the garbage that it frees. No format or message changed.
@@ -30,4 +32,5 @@ The crash tests of checkpoints now count copies as parts. Live, a peer with 86 M
 **Still open.** With no room for the remaining roles on the disk itself, nothing can be freed: every file has records that they need. For the same reason a folder that just fits a lowered size either passes it for a moment or never shrinks, and we chose the first.
 
 **Wrong guesses.** That whole blocks were all that failed the test of tiny files. Seed 64 then failed, with pages so small that changes outran the checkpoint, and seed 259 showed the room that counted twice.
+At first any records that left a role a byte smaller could use the last room, and at seed 727 ordinary ones did. We blamed the room for compaction, to no effect. They must now free half of what they take.
 One test first expected a role to be refused for good beside a dead holder and a small one. It went on growing, as that fabric has a fourth peer.

@@ -38,7 +38,7 @@ impl LocalStore {
     pub fn is_deleting(&self, role: &RoleId) -> bool {
         self.gauge.budget.is_exhausted()
             && self.takes_deletion()
-            && self.replicas.get(role).is_some_and(|it| Lifecycle::of(&it.log.state()).is_deleted())
+            && self.replicas.get(role).is_some_and(|it| is_deleted(&it.log))
     }
 
     /// Whether the disk has room for roles to grow.
@@ -91,10 +91,13 @@ impl LocalStore {
         }
         let empty = Log::default();
         let log = self.replicas.get(role).map_or(&empty, |it| &it.log);
-        match log.state_bytes_after(records).checked_sub(log.state_bytes()) {
-            None => budget.takes_shrinking(bytes),
-            Some(0) => budget.takes_records(bytes),
-            Some(growth) => self.takes_growth(role, bytes, growth, false),
+        let (before, after) = (log.state_bytes(), log.state_bytes_after(records));
+        if after > before {
+            self.takes_growth(role, bytes, after - before, false)
+        } else if before - after > bytes / 2 || after < before && is_deleted(log) {
+            budget.takes_shrinking(bytes)
+        } else {
+            budget.takes_records(bytes)
         }
     }
 
@@ -103,8 +106,14 @@ impl LocalStore {
         let (budget, is_new) = (&self.gauge.budget, self.replicas.last_of(role).index == 0);
         // Other copies may have ended since the budget was made.
         let since = self.checkpoint.size(&self.replicas).saturating_sub(budget.checkpoint);
-        match bytes.checked_sub(self.state_bytes_of(role)) {
-            None if bytes <= DELETION_BYTES => budget.takes_shrinking(bytes),
+        let older = self.state_bytes_of(role);
+        match bytes.checked_sub(older) {
+            _ if self.checkpoint.progress(&self.replicas).is_none()
+                && budget.takes_in_checkpoint(bytes, older) =>
+            {
+                true
+            }
+            None if bytes <= DELETION_BYTES.min(older / 2) => budget.takes_shrinking(bytes),
             None => self.gauge.budget.ask_for(bytes),
             Some(_) if budget.is_exhausted() && self.view.owner(role) != self.me => false,
             Some(growth) => {
@@ -129,8 +138,10 @@ impl LocalStore {
     /// next checkpoint is written as the first part of it.
     pub fn install(&mut self, cx: &mut Cx, role: &RoleId, pos: Pos, state: State) -> bool {
         let bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
-        let replaced = self.state_bytes_of(role).min(bytes);
-        if self.gauge.budget.displaces_checkpoint(bytes, replaced) {
+        let (budget, older) = (&self.gauge.budget, self.state_bytes_of(role));
+        if budget.displaces_checkpoint(bytes, older.min(bytes))
+            || !budget.takes_records(bytes) && budget.takes_in_checkpoint(bytes, older)
+        {
             self.checkpoint.begin_early(cx, &mut self.replicas);
         }
         let is_newer = self.replicas.install(role, pos, state);
@@ -140,4 +151,8 @@ impl LocalStore {
         }
         is_newer
     }
+}
+
+fn is_deleted(log: &Log) -> bool {
+    Lifecycle::of(&log.state()).is_deleted()
 }

@@ -203,6 +203,16 @@ impl Budget {
             && !without(bytes + growth + self.floor()).fits_checkpoint(0)
     }
 
+    /// Whether the copy of a large role may have the room for compaction too, as part of a
+    /// checkpoint. A crash would leave its pieces there, so only where the size could be passed.
+    pub fn takes_in_checkpoint(&self, bytes: u64, older: u64) -> bool {
+        let growth = bytes.saturating_sub(older);
+        older > self.least_garbage()
+            && !self.is_copying
+            && self.free > self.checkpoint + 2 * growth + self.floor()
+            && self.beyond > self.checkpoint + self.segment
+    }
+
     /// Whether the disk is full, or nearly.
     pub fn is_tight(&self) -> bool {
         self.slack() == 0

@@ -1,6 +1,6 @@
 //! However a role journal has grown, deleting roles frees it.
 
-use super::{Control, Disk, FOUNDERS, Full, Operation, PinId, SIZE, list};
+use super::{Control, Disk, FOUNDERS, Full, Operation, PinId, SIZE, chunk, list, put};
 use selvedge_types::RoleId;
 use selvedge_types::operation::{Invocation, Outcome};
 
@@ -95,6 +95,28 @@ fn the_copy_of_a_large_role_takes_the_place_of_the_older_one() {
     full.0.start(node);
     full.0.wait(5);
     assert_eq!(full.0.disks[node].bytes() / VALUE_BYTES, 21);
+}
+
+/// Names leave a full peer the room for a checkpoint or for a compaction, but not for both.
+#[test]
+fn a_full_peer_copies_a_large_role_in_the_room_for_a_checkpoint() {
+    let mut full = Full::with_disks_of(4 * SIZE);
+    let node = full.replicas_of(7)[0];
+    (0..100).for_each(|it| drop(full.run(put(chunk(it, 20_000), PinId::PERMANENT)).unwrap()));
+    full.grow([7; 20]);
+    // A start writes the last of each again, which must not be worth compacting.
+    (100..120).for_each(|it| drop(full.run(put(chunk(it, 32), PinId::PERMANENT)).unwrap()));
+    full.add_to(7, 10).unwrap();
+    full.restart();
+    full.0.peers[node] = None;
+    full.delete(7);
+    full.grow([7; 19]);
+    let before = full.0.disks[node].bytes();
+    full.0.tuning.data_plane.size = Some((before + 22 * VALUE_BYTES + 50_000) as u64);
+    full.0.start(node);
+    full.0.wait(2);
+    let journal = full.0.disks[node].files().filter(|it| it.0.starts_with("roles-"));
+    assert_eq!(journal.map(|it| it.1.len()).sum::<usize>() / VALUE_BYTES, 19);
 }
 
 /// An older build could let the role journal fill its disk.
