@@ -28,6 +28,8 @@ Checked for the same mistake: rebalancing, drains, spares, stand-ins, holders wi
 
 Nine of 1,850 more seeds of the drawn fabrics came to rest with a slot in one site or on one host, beside room elsewhere. A holder that stayed could take only a newcomer's place in the goal, and now takes the best. Small rations had no slack. And the target spent rations on slots that a full holder kept, so a slot on one host now takes what is unspent. All 3,000 seeds pass, and the test keeps four of those.
 
+An independent test also saw a sound peer emptied and refilled after a drop. In a full fabric without sizes all are out, and the target has only three stand-ins. A holder that is about to settle now keeps its slots meanwhile (`no_peer_is_emptied_for_stand_ins_when_all_have_room_again`).
+
 ## Cost
 
 Beside a full disk that is its site's only one, new chunks have two copies for 10 minutes instead of 15 s, under `degraded`. Small sites beside one large host now fill completely, and new chunks then have two copies on that host until a peer is added. Growing data cuts rations about twice as often.

@@ -66,8 +66,14 @@ fn held_until(
     let incoming = *next.iter().find(|peer| !holders.contains(peer))?;
     let leaver = view.member(peer)?;
     let is_readable = leaver.is_readable() && !leaver.lost;
-    if !is_readable || !row.missing().is_empty() || view.crowding(next) <= view.crowding(holders) {
+    if !is_readable || !row.missing().is_empty() {
         return None;
+    }
+    if view.crowding(next) <= view.crowding(holders) {
+        // In a fabric that was full all are out, and the target is a makeshift until they have settled.
+        let is_makeshift = || view.takers().nth(2).is_none() && view.is_about_to_return(leaver);
+        let settled = roster.roomy_for(peer, round.tuning.probation * 2);
+        return (leaver.out && settled != Time::NEVER && is_makeshift()).then_some(settled);
     }
     if leaves_to_one_host(view, holders, next) {
         return Some(Time::NEVER);

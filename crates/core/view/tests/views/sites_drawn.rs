@@ -397,3 +397,14 @@ fn a_peer_that_was_too_small_returns_once_the_others_have_less() {
         }
     }
 }
+
+#[test]
+fn no_peer_is_emptied_for_stand_ins_when_all_have_room_again() {
+    let mut fabric = Disks::new(&[0, 1, 2, 3].map(|it| (it, it, 500 * GB)), 256, false).fabric;
+    for condition in [Condition::Full, Condition::Sound] {
+        fabric.turn(&[0, 1, 2, 3], condition);
+        fabric.run(120);
+    }
+    fabric.assert_at_target();
+    assert_eq!(fabric.moves, 0);
+}
