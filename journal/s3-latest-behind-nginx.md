@@ -9,9 +9,10 @@
 **Fix.** The answer also has `max-age=1` and `Age: 1`. By the standard it is stale on arrival, but nginx keeps it. A cache that asks again with a date gets 304 only if no earlier version has that date.
 
 **A wrong guess.** The first fix left `Selvedge-Version` out, since the manual promises it only under `/d/`. An independent checker relied on it.
+The second kept the file's own date, so no 304 came even within a version, and a test saw nginx take 2,176 MiB for a file of 128. An object of `latest/` now states its version's date (`test_a_cache_need_not_fetch_latest_again_within_a_version`).
 
 **Cost.** nginx ignores `Age`, so behind two of them `latest/` can lag for up to 2 s. That is a known issue. The old bug was worse, since it corrupted every large file with no publication near.
-For a file that is older than its version, nginx now fetches all of `latest/PATH` for each range, as it does by default. Numbered keys are not affected.
+rclone fetches all of `latest/` again for each version. Listings and numbered keys keep the files' own dates.
 
 **What can't work.** The gateway can't tell a stripped range from a request for the whole file. S3's tools follow no redirect to a numbered key. `Expires` equal to `Date` fails whenever the second turns on the way.
 

@@ -164,6 +164,15 @@ def test_a_reader_chooses_headers_and_unknown_parameters_mean_nothing(
         s3.get_object_tagging(**file)
 
 
+def test_a_cache_need_not_fetch_latest_again_within_a_version(fabric: Fabric, s3: Any) -> None:
+    run("touch", "-d2020-01-01", "tree/a/old")
+    selvedge(fabric, "publish", "tides", "tree/a", "--public")
+    file = {"Bucket": "tides", "Key": "latest/old"}
+    head = s3.head_object(**file)
+    with refused("304"):
+        s3.get_object(**file, IfNoneMatch=head["ETag"], IfModifiedSince=head["LastModified"])
+
+
 def test_a_listing_by_virtual_host_is_not_an_empty_success(endpoint: str) -> None:
     for query in ["list-type=2&prefix=", "prefix=1%2F"]:
         answer = urllib3.request("GET", f"{endpoint}/?{query}", headers={"Host": "obs.localhost"})

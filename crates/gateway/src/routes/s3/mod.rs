@@ -127,7 +127,11 @@ async fn object(
     let dataset = open(datasets, bucket, address.as_ref().and_then(|it| it.version)).await?;
     let (address, dataset) = address.zip(dataset).ok_or_else(absent)?;
     let entry = datasets.find(&dataset.version, &address.path).await.map_err(failed)?;
-    let entry = entry.ok_or_else(absent)?;
+    let mut entry = entry.ok_or_else(absent)?;
+    if address.version.is_none() {
+        // A cache's date then says which version it has the file from.
+        entry.modified = dataset.version.date();
+    }
     let Kind::File(file) = &entry.kind else { return Err(absent()) };
     // At a 304, nginx would keep the number of the version that it first had the file from.
     let is_older = |it: IfModifiedSince| it.is_modified(datasets::date(dataset.version.date()));
