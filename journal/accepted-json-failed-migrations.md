@@ -11,3 +11,5 @@
 **Test.** `crates/core/role/tests/engine/odd_json.rs`.
 
 **Cost.** One more parse of each leaf in a migration.
+
+**What failed.** An independent test of this fix moved such JSON to a map, which then had the stand-in for good. Wide integers had always been rounded that way. Such a migration now fails, and loses nothing: `a_migration_that_would_store_a_stand_in_fails_and_loses_nothing`. Putting the original there could change an old entry that only looks like a stand-in.

@@ -13,3 +13,5 @@
 **Cost.** Two readings of the clock for each turn. The simulator has no stopwatch, so its turns never wait.
 
 **Not done.** One turn for each round needs no clock, but would cost every quick timer a flush.
+
+**What failed.** An independent test of this fix saw `timeout` give `None` for replies that had come in time, and only waited for their turns. A timer now waits for each result and message that may have come before it was due, and a round takes as many results as it has time for: `a_reply_that_waits_for_time_does_not_lose_to_its_timeout`.

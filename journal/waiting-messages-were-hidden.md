@@ -15,3 +15,5 @@
 **What was wrong.** The expected failure for memory never sent a message: its timer had no room to post one. Its replacement sends two in one turn, of which the first fills the memory.
 
 Discarding always at the sender would be one rule. But only a receiver knows whether it has taken a message, and a caller refunds on an error.
+
+**Still open.** An independent test of this fix found that the sender remembers such a discard's key. Once the kind has come, a repeat goes to the receiver, and runs again.

@@ -59,6 +59,8 @@ pub struct Activation {
     pub unfinished: Table<CallId, Caller>,
     /// When the role's next durable timer is due.
     pub timer_at: Time,
+    /// The same by the wall clock, which may be in the past.
+    pub timer_due_ms: u64,
     /// The time of this activation's entry in the owners' timers.
     pub armed: Time,
     pub is_declared: bool,
@@ -99,6 +101,7 @@ impl Activation {
             first_sort: 0,
             unfinished: Table::default(),
             timer_at: Time::NEVER,
+            timer_due_ms: 0,
             armed: Time::NEVER,
             is_declared: false,
             is_reloaded: false,

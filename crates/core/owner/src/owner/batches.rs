@@ -76,6 +76,8 @@ pub struct Taking {
     id: CallId,
     replies: Replies,
     rest: vec::IntoIter<Message>,
+    /// It has not come before this.
+    since: Time,
 }
 
 /// The batches that go on at the next step, since their turns may be slow.
@@ -112,12 +114,26 @@ impl Taking {
         id: CallId,
         first: Result<Bytes, RoleError>,
         rest: Vec<Message>,
+        since: Time,
     ) -> Taking {
-        Taking { caller, id, replies: vec![first], rest: rest.into_iter() }
+        Taking { caller, id, replies: vec![first], rest: rest.into_iter(), since }
     }
 }
 
 impl Activation {
+    /// Whether a result or a message that may have come by `due` has yet to get its turn.
+    pub fn has_input_from(&self, due: Time, longest_wait: Duration) -> bool {
+        let is_message = |id: &Option<CallId>| matches!(id, Some(CallId::Message { .. }));
+        let mut queued = self.queued.iter().take_while(|it| it.0.before(longest_wait) <= due);
+        queued.any(|(.., work)| is_message(&work.id))
+            || self.batches.taking.iter().any(|batch| batch.since <= due)
+            || self
+                .batches
+                .finishing
+                .iter()
+                .any(|(target, _)| self.outbox.sent(target) <= Some(due))
+    }
+
     /// Takes a batch further, if that is due.
     pub fn step_batches(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         if self.batches.step_at.take_if(|at| *at <= cx.now).is_none() {
@@ -126,8 +142,12 @@ impl Activation {
         if let Some(batch) = self.batches.taking.pop_front() {
             self.take_more(cx, ocx, shared, batch);
         }
-        if let Some((target, answer)) = self.batches.finishing.pop_front() {
+        for _ in 0..self.batches.finishing.len() {
+            let Some((target, answer)) = self.batches.finishing.pop_front() else { break };
             self.finish_effect(cx, ocx, shared, &target, Some(answer));
+            if !shared.pace.has_time() {
+                break;
+            }
         }
         let Batches { taking, finishing, step_at } = &mut self.batches;
         *step_at = (!taking.is_empty() || !finishing.is_empty()).then(|| cx.now + STEP);

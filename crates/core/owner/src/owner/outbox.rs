@@ -149,6 +149,11 @@ impl Outbox {
         failed.take(MOST_LISTED).collect()
     }
 
+    /// When the effect was sent that is under way to `target`.
+    pub fn sent(&self, target: &Target) -> Option<Time> {
+        self.queues.get(target)?.sent
+    }
+
     pub fn is_resting(&self, target: &Target) -> bool {
         self.resting.iter().any(|(_, it)| it == target)
     }

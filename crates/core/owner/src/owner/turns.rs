@@ -168,7 +168,13 @@ impl Activation {
         }
         match self.apply(cx, store, shared, turn, false) {
             Some(Ok((_, first))) if let Some(rest) = batch => {
-                return self.take_more(cx, ocx, shared, Taking::new(caller, id, first, rest));
+                let since = cx.now.before(store.tuning.timeout);
+                return self.take_more(
+                    cx,
+                    ocx,
+                    shared,
+                    Taking::new(caller, id, first, rest, since),
+                );
             }
             Some(Ok(reply)) => {
                 let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
@@ -335,6 +341,7 @@ impl Activation {
         let wait =
             |due: u64| Duration::from_millis(due.saturating_sub(cx.wall_ms)).min(TIMER_RECHECK);
         self.timer_at = turn.next_timer.map_or(Time::NEVER, |due| cx.now + wait(due));
+        self.timer_due_ms = turn.next_timer.unwrap_or_default();
         turn.reply
     }
 
@@ -378,6 +385,11 @@ impl Activation {
             if !ocx.quorum_check.majority || self.is_backlogged(ocx.store) && !frees() {
                 self.timer_at = cx.now + ocx.store.tuning.resend;
                 return;
+            }
+            // It may be the timeout of a reply that came in time.
+            let late = Duration::from_millis(cx.wall_ms.saturating_sub(self.timer_due_ms));
+            if self.has_input_from(cx.now.before(late), ocx.store.tuning.timeout) {
+                break;
             }
             self.turn(cx, ocx.store, shared, Input::Timer);
             self.revive_if_declared(cx, ocx.store, shared);

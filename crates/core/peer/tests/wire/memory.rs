@@ -305,6 +305,30 @@ fn a_message_for_a_missing_kind_is_listed_and_can_be_discarded() {
     fabric.wait(10);
 }
 
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
+struct Retired;
+
+#[role(kind = "retired", crate = selvedge_role)]
+impl Retired {
+    fn ask(&mut self) {}
+}
+
+#[test]
+#[should_panic(expected = "no message from list/0 waits for retired/x")]
+fn known_issue_a_keyed_discard_runs_again_once_its_missing_kind_has_come() {
+    let mut fabric = fabric();
+    fabric.submit(Depot::at(0).ask_nobody().into_operation().unwrap());
+    fabric.wait(2);
+    let (role, method) = ("retired/x".parse().unwrap(), Control::Discard.method().into());
+    let invocation = Invocation { role, method, args: r#"{"from": "list/0"}"#.into() };
+    let discard = Operation::Call { invocation, key: Some("once".into()) };
+    assert!(Call::<()>::decode_outcome(run(&mut fabric, discard.clone())).is_ok());
+    fabric.registry = fabric.registry.clone().with_role::<Retired>();
+    restart(&mut fabric);
+    Call::<()>::decode_outcome(run(&mut fabric, discard)).unwrap();
+}
+
 #[test]
 fn declared_roles_that_do_not_fit_are_reported_and_go_when_their_count_is_lowered() {
     for restarts in [false, true] {

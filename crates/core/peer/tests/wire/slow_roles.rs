@@ -49,6 +49,14 @@ impl Mill {
         Ok(())
     }
 
+    pub async fn hurry(cx: Flow<'_, Self>) -> Result<bool> {
+        let reply = cx.timeout(Duration::from_millis(300), cx.call(Mill::at(1).rest())).await?;
+        cx.step("grind", |me, _| {
+            me.grind();
+            Ok(reply.is_some())
+        })
+    }
+
     pub fn answer(&self) -> u32 {
         42
     }
@@ -96,6 +104,19 @@ fn so_do_the_calls_that_waited_for_their_roles_start() {
 #[test]
 fn so_do_the_starts_of_many_roles() {
     assert_one_turn_a_round((0..TURNS).map(|it| Mill::at(format!("slow{it}")).grind()), 2 * TURNS);
+}
+
+#[test]
+fn a_reply_that_waits_for_time_does_not_lose_to_its_timeout() {
+    let mut fabric = fabric(Registry::default().with_stopwatch(|| COMPUTED.get()));
+    (0..2).for_each(|name| _ = fabric.submit(Mill::at(name).rest().into_operation().unwrap()));
+    fabric.wait(1);
+    let ops =
+        [(); TURNS as usize].map(|()| fabric.submit(Mill::at(0).hurry().into_operation().unwrap()));
+    fabric.wait(8);
+    for op in ops {
+        assert_eq!(Call::decode_outcome(fabric.outcome(op).unwrap().clone()), Ok(true));
+    }
 }
 
 /// Each read ends at the tenth look, and only one runs at a time.

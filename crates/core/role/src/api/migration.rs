@@ -28,7 +28,9 @@ pub(crate) fn migrate(cx: &mut Context, from: u32, migration: Migrate) -> Result
     old.each_mut(&mut |node| node.replacement = stand_ins.get(node.text).cloned().map(Into::into));
     let mut value: Value = json::decode(WHAT, old.render().as_bytes())?;
     let before = value.to_string();
+    let writes = cx.store.len();
     migration(cx, from, &mut value)?;
+    check_no_stand_in(cx.store.values_since(writes), &stand_ins)?;
     let after = value.to_string();
     if !has_value && after == before {
         return Ok(());
@@ -90,6 +92,26 @@ fn find_raw_json<'a>(node: &Node<'a>, depth: usize, found: &mut BTreeSet<&'a str
         true => node.parts.iter().for_each(|part| find_raw_json(part, depth + 1, found)),
         false => drop(found.insert(node.text)),
     }
+}
+
+/// Only the role's value gets the originals back. Anywhere else, a stand-in would stay for good.
+fn check_no_stand_in<'w>(
+    written: impl Iterator<Item = &'w Bytes>,
+    stand_ins: &BTreeMap<&str, String>,
+) -> Result {
+    let originals = BTreeMap::from_iter(
+        stand_ins.iter().map(|(original, it)| (it.trim_matches('"'), original)),
+    );
+    for bytes in written.filter(|_| !originals.is_empty()) {
+        // The JSON may lie within one of the engine's records, or within a string.
+        let words = bytes.split(|byte| !byte.is_ascii_alphanumeric() && !b" .+-".contains(byte));
+        if let Some(lost) = words.flat_map(str::from_utf8).find_map(|word| originals.get(word)) {
+            return Err(Error::Crashed(format!(
+                "a `Value` can't hold {lost:.80}, so it can't leave {WHAT} in `on_migrate`; move it in `on_start`"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Replaces each stand-in by what it stands for.

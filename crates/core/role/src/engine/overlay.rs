@@ -170,6 +170,11 @@ impl<'a> Overlay<'a> {
         self.writes.len()
     }
 
+    /// The values that have been set since such a point.
+    pub(crate) fn values_since(&self, len: usize) -> impl Iterator<Item = &Bytes> {
+        self.writes[len..].iter().filter_map(|write| write.1.as_ref())
+    }
+
     pub(crate) fn truncate(&mut self, len: usize) {
         if len < self.writes.len() {
             self.bytes -= self.writes.drain(len..).map(|write| cost(&write)).sum::<usize>();

@@ -99,3 +99,28 @@ fn a_migration_keeps_and_moves_whatever_was_accepted() {
         assert_eq!(world.call(Rack::at(0).texts()), Ok(vec![value.clone(), format!("[{value}]")]));
     }
 }
+
+#[stored]
+#[derive(Default)]
+struct Bins;
+
+#[role(kind = "shelf", version = 2, crate = selvedge_role)]
+impl Bins {
+    fn on_migrate(cx: &mut Context, _from: u32, value: &mut Value) -> Result {
+        selvedge_role::Map::new("bins").insert(cx, &0u8, &value["raw"].take());
+        *value = Value::Null;
+        Ok(())
+    }
+}
+
+#[test]
+fn a_migration_that_would_store_a_stand_in_fails_and_loses_nothing() {
+    for value in [r#"{"text":"cut \ud83d"}"#, "[123456789012345678901235]", r#""raw JSON 0""#] {
+        let mut world = World::new(Registry::default().with_role::<Shelf>());
+        call(&mut world, "keep", value).unwrap();
+        world.deploy(Registry::default().with_role::<Bins>());
+        let mut stored = world.roles[&id("shelf/0")].state.values();
+        assert!(stored.any(|it| String::from_utf8_lossy(it).contains(value)), "{value} is lost");
+        assert_eq!(world.warnings.concat().contains("can't leave"), !value.contains("raw JSON"));
+    }
+}
