@@ -11,6 +11,8 @@ A draft commits once, so Python now repeats either step when its answer is lost,
 
 **Not chosen.** A stamp at the archive's end: a proxy may take over 10 s to pass on what it has buffered, and every try would then fail.
 
+**Missed at first.** An independent test found that both steps ignored an `Idempotency-Key`, and that JavaScript rounded a number in the draft of an unchanged tree. The key is now refused, and the number bounded (`a_draft_takes_no_key_and_its_answer_has_only_exact_numbers`).
+
 **Cost.** Two more round trips. If an operator drops the catalog's pin between the steps, Python raises an error where it used to upload again.
 
 **Tests.** The three tests of publications in `test_python_late.py`. The one for a lost answer replaces a test that expected `UnknownOutcomeError` there.

@@ -88,6 +88,9 @@ pub async fn publish(
 ) -> Answer {
     granted.require(Access::Write)?;
     let ((options, revision), key) = (options(head)?, roles::idempotency_key(head)?);
+    if is_draft {
+        refuse_key(head)?;
+    }
     let mut datasets = consent::of(gateway, given, revision).await?;
     datasets.0.upload = Some(body.connection().clone());
     selvedge_dataset::check_name(name)?;
@@ -154,6 +157,7 @@ pub async fn commit(
     else {
         return Err(Error::invalid("a commit takes only a revision; give the rest to its draft"));
     };
+    refuse_key(head)?;
     let prepared = serde_json::from_slice(&body.read("a commit", COMMIT_BYTES).await?);
     let prepared = prepared.ok().filter(|it: &Prepared| it.commit.draft.name == name);
     let no_draft = || Error::invalid(format!("the body is not the answer to a draft of {name}"));
@@ -169,7 +173,14 @@ struct Prepared {
     commit: Commit,
 }
 
-fn prepared(commit: Commit) -> Reply {
+fn refuse_key(head: &Parts) -> Result<(), Error> {
+    let cause = "a draft and its commit take no Idempotency-Key; a draft commits only once";
+    roles::idempotency_key(head)?.map_or(Ok(()), |_| Err(Error::invalid(cause)))
+}
+
+fn prepared(mut commit: Commit) -> Reply {
+    // JavaScript would round a larger number.
+    commit.oldest_change = commit.oldest_change.map(|it| it.clamp(-1 << 52, 1 << 52));
     let totals = commit.root.totals;
     reply::json(&Prepared { files: totals.files, bytes: totals.bytes, commit })
 }

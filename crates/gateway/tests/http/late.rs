@@ -195,3 +195,16 @@ async fn a_datasets_change_rests_on_its_revision_and_a_retry_is_the_same_change(
     );
     assert_eq!(fabric.ask("GET /d/obs/latest/", "").await.status, 404);
 }
+
+#[tokio::test]
+async fn a_draft_takes_no_key_and_its_answer_has_only_exact_numbers() {
+    let fabric = Fabric::start().await;
+    let keyed = [&fabric.bearer(Access::Write), "idempotency-key: monday"];
+    for line in ["POST /v1/datasets/obs/draft", "POST /v1/datasets/obs/commit"] {
+        fabric.send(line, &keyed, EMPTY_TAR).await.assert_error(400, "Idempotency-Key");
+    }
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
+    let draft = fabric.ask("POST /v1/datasets/obs/draft", EMPTY_TAR).await;
+    assert!(draft.json()["commit"]["oldest_change"].as_i64().unwrap() < 1 << 53);
+    assert_eq!(fabric.ask("POST /v1/datasets/obs/commit", draft.body).await.status, 201);
+}
