@@ -169,6 +169,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Views and membership
 
+- [Starved observers never counted a whole silence](starved-observers-never-counted-silence.md)
 - [Homes leaned on one site](homes-leaned-on-one-site.md)
 - [A copy from a fabric of one forked the views](copy-from-a-fabric-of-one.md)
 - [A folder that was left behind kept its boot record](folder-left-behind-kept-its-boot-record.md)

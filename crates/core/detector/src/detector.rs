@@ -3,7 +3,7 @@
 use crate::context::{DetectorCx, group, quiet_if};
 use crate::local_health::LocalHealth;
 use crate::quorum_check::{
-    Grade, OrderedCheck, Poller, ProofCache, Prover, Question, Renewer, Timing, Vote,
+    Grade, OrderedCheck, PROOF_LIFE, Poller, ProofCache, Prover, Question, Renewer, Timing, Vote,
 };
 use crate::rhythm::{EARLY, Rhythm};
 use crate::sleep::Sleep;
@@ -302,6 +302,7 @@ impl Listed {
     /// Runs `input`, and then whatever it sent to this same peer.
     fn step(&mut self, cx: &mut Cx, input: impl FnOnce(&mut Listed, &mut Cx)) {
         let late = cx.now - self.deadline;
+        let unusual = late.saturating_sub(2 * self.dcx.local_health.lag());
         if self.is_waiting && self.deadline <= cx.now {
             self.dcx.local_health.on_timer(cx.now, late);
         }
@@ -309,11 +310,13 @@ impl Listed {
             // What arrived during the stall may still be queued, so it gets time to be read.
             cx.mark("watch-own-stall");
             let span = late + late.min(STALL * 6);
-            self.observer.discount(cx.now, span);
             self.renewer.discount(cx.now, span);
             self.prover.discount(cx.now, span);
             self.confirmation.discount(cx.now, span);
             self.contact.discount(cx.now, span);
+            // Their timeouts allow for the usual lag. If every turn put them off too, they would never end.
+            let span = unusual + unusual.min(STALL * 6);
+            self.observer.discount(cx.now, span);
             self.site_monitors.iter_mut().for_each(|site_monitor| site_monitor.discount(span));
         }
         input(self, cx);
@@ -470,8 +473,13 @@ impl Listed {
             DetectorMessage::Proven { stamp, lead, roster } => {
                 let Some(asked) = dcx.read(stamp, now) else { return };
                 let (had_lapsed, timing) = (self.renewer.has_lapsed(now), timing(asked, lead));
+                let (last, slack) = (self.renewer.proven_since(), dcx.local_health.timeout_slack());
                 if self.renewer.on_proven(cx, dcx, &mut self.proof_cache, peer, timing, roster) {
-                    self.on_proof(cx, had_lapsed);
+                    // A starved peer's proofs come late. If each began soon after the last, no cut parts them.
+                    let is_next = |(last, new): (Time, Time)| new - last < PROOF_LIFE + slack;
+                    let was_late = dcx.local_health.is_starved()
+                        && last.zip(self.renewer.proven_since()).is_some_and(is_next);
+                    self.on_proof(cx, had_lapsed && !was_late);
                 }
             }
             DetectorMessage::Confirm(stamp) => {

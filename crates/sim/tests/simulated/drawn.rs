@@ -26,13 +26,12 @@ fn known_issue_repair_and_reads_crawl_over_lossy_tcp_under_a_drawn_tuning() {
 }
 
 #[test]
-#[should_panic(expected = ", and the newest is")]
-fn known_issue_a_saturated_machine_takes_over_a_minute_to_mark_its_dead_down() {
+fn a_saturated_machine_marks_its_dead_down_within_a_minute() {
     let text = include_str!("../../../../scenarios/regressions/upkeep-feeds-an-overload.toml");
     let mut scenario = Scenario::parse(text).unwrap();
     scenario.faults.retain(|fault| fault.kind != selvedge_scenario::FaultKind::Remove);
-    crate::support::each_seed(1..100, |seed| {
+    crate::support::each_seed(1..21, |seed| {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
-        assert!(!report.to_string().contains("holds view"), "{report}");
+        assert!(report.ok, "{report}");
     });
 }

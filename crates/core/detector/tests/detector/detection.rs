@@ -237,3 +237,17 @@ fn the_last_up_peer_gives_convictions_alone() {
     let up: Vec<u32> = (0..5).filter(|&peer| fabric.view.is_up(PeerId(peer))).collect();
     assert_eq!(up, [2, 3, 4]);
 }
+
+#[test]
+fn monitors_whose_every_turn_is_late_still_convict_a_silent_site() {
+    for seed in 0..4 {
+        let mut fabric = Fabric::new(&[10, 10, 10], seed);
+        fabric.starvation = ms(300);
+        fabric.run(ms(5000));
+        let (site, began) = (fabric.site(0), fabric.net.now());
+        fabric.power_off(&site);
+        fabric.run(ms(30_000));
+        let time = fabric.conviction_time(&site, began);
+        assert!(time < ms(6000), "{seed} {time:?}");
+    }
+}
