@@ -489,6 +489,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Clients, commands and the gateway
 
+- [A refusal outlasted its flood](a-refusal-outlasted-its-flood.md)
 - [`status` missed peers that had the old tokens](status-missed-old-tokens.md)
 - [One client took all of a gateway's connections or memory](one-client-took-a-gateway.md)
 - [A stop cut clients that moved, and waited for one that had left](a-stop-misjudged-its-clients.md)

@@ -547,7 +547,10 @@ impl Router {
         let mut wake = op.contacts.moved + self.tuning.budget;
         if let Some(view) = self.view.as_ref().filter(|_| !matches!(op.standing, Standing::Waiting))
         {
-            let (moved, is_refusing) = (op.contacts.moved, self.lobby.is_refusing(cx.now));
+            // A peer's bar outlasts a flood, and must only slow a caller that is back within its limit.
+            let is_refusing =
+                self.lobby.is_refusing(cx.now) && self.offered > self.tuning.max_queued;
+            let moved = op.contacts.moved;
             let mut run = Run {
                 cx,
                 view,
