@@ -26,3 +26,8 @@
 **Cost.** An idle connection wakes once a second, and a request on one may count as a second older than it is. After a gateway's pause of 10 s, all changes that arrived during it are refused. A file whose lists take over 10 s to read, one for each 16 GiB, must be taken down with the command line. A sender that shuts its side has only 10 s for a publication in one step. A `$` method of an idle role takes one more try. A quick request saves a `getsockopt`.
 
 **Tests.** `later_bytes_do_not_make_a_change_young`, `a_late_body_counts_only_while_its_sender_is_known_to_wait`, `a_change_that_has_waited_gets_no_new_time`, `an_operators_call_gets_no_new_time_while_its_role_is_activated` and `a_deletion_that_has_waited_has_only_the_rest_of_its_time`.
+
+## What an independent test of the fix found
+
+- **TLS has a goodbye of its own.** An `asyncio` client closed its connection, and its publication retired a newer version 22 s later. That client sends `close_notify` and keeps TCP open, so its kernel answered every keepalive. While a request takes long, `goodbye.rs` now looks ahead in the decrypted stream for its end. The test is `a_goodbye_in_tls_alone_shows_that_a_sender_has_left`.
+- **A fresh write got 503 on a kept connection,** a regression. After an early 401, hyper drained the body, and that read passed for the next request's arrival. An answer that leaves a body unread now ends its connection, which costs that client a new one. The test is `a_body_that_is_left_unread_ends_its_connection_and_so_dates_no_later_request`.

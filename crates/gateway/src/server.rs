@@ -1,7 +1,7 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
 use crate::capped::Capped;
-use crate::connections::{Connection, Connections, Watched};
+use crate::connections::{Connection, Connections, Heeded, Watched};
 use crate::{Gateway, certificate, routes};
 use anyhow::Result;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -178,7 +178,7 @@ impl Acceptor {
             None => self.serve(socket, from, connection).await,
             Some(tls) => {
                 if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {
-                    Box::pin(self.serve(stream, from, connection)).await;
+                    Box::pin(self.serve(Heeded(stream, connection), from, connection)).await;
                 }
             }
         }
@@ -203,7 +203,7 @@ impl Acceptor {
                     .headers_mut()
                     .entry("cache-control")
                     .or_insert(HeaderValue::from_static("no-store"));
-                if gateway.connections.is_hogged_by(patron) {
+                if on.has_unread_body() || gateway.connections.is_hogged_by(patron) {
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
                 Ok::<_, Infallible>(crate::reply::outgoing(reply, replying))

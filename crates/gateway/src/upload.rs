@@ -22,11 +22,20 @@ pub struct Upload {
     arrived: usize,
     /// How long its client has been waited for since it last made progress.
     waited: Duration,
+    has_ended: bool,
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        if !(self.has_ended || self.body.is_end_stream()) {
+            self.connection().note_unread_body();
+        }
+    }
 }
 
 impl Upload {
     pub fn new(body: Incoming, charge: Charge) -> Upload {
-        Upload { body, charge, arrived: 0, waited: Duration::ZERO }
+        Upload { body, charge, arrived: 0, waited: Duration::ZERO, has_ended: false }
     }
 
     pub fn connection(&self) -> &Arc<Connection> {
@@ -87,6 +96,7 @@ impl Upload {
         }
         let since = Instant::now() - self.waited;
         let frame = self.charge.connection().receiving(since, self.body.frame()).await;
+        self.has_ended = frame.is_none();
         let Some(frame) = frame else { return Ok(None) };
         let piece = frame.map_err(unreadable)?.into_data().unwrap_or_default();
         let steps = self.arrived / SMALL_BYTES;

@@ -50,6 +50,8 @@ pub struct Activity {
     is_capped: bool,
     /// Whether its last request was taken on, and is for a chunk, a file or a role.
     pub is_transfer: bool,
+    /// Whether a request's body was left unread. Its rest would pass for the next request's arrival.
+    has_unread_body: bool,
     pub held: Held,
 }
 
@@ -132,6 +134,7 @@ impl Connection {
             is_blocked: false,
             is_capped: false,
             is_transfer: false,
+            has_unread_body: false,
             held: Held::default(),
         });
         Connection { number, activity, closed: Notify::new() }
@@ -157,6 +160,14 @@ impl Connection {
 
     pub fn presence(&self) -> Presence {
         lock(&self.activity).presence
+    }
+
+    pub fn note_unread_body(&self) {
+        lock(&self.activity).has_unread_body = true;
+    }
+
+    pub fn has_unread_body(&self) -> bool {
+        lock(&self.activity).has_unread_body
     }
 
     /// Notes whether the request that is being answered is a transfer.

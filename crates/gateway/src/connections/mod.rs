@@ -1,11 +1,13 @@
 //! Budgets for connections, uploads and unread replies, which are shared out by client.
 
 mod activity;
+mod goodbye;
 mod ledger;
 mod presence;
 mod watched;
 
 pub use activity::{Connection, Replying};
+pub use goodbye::Heeded;
 pub use watched::Watched;
 
 use crate::error::Error;

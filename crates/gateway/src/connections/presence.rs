@@ -12,15 +12,20 @@ pub struct Presence {
     pub heard: Option<Instant>,
     /// The longest that nothing was heard. A close during that may still be on its way.
     pub silence: Duration,
+    has_said_goodbye: bool,
 }
 
 impl Presence {
     pub(super) fn since(arrived: Instant) -> Presence {
-        Presence { arrived, heard: None, silence: Duration::ZERO }
+        Presence { arrived, heard: None, silence: Duration::ZERO, has_said_goodbye: false }
+    }
+
+    pub(super) fn note_goodbye(&mut self) {
+        (self.heard, self.has_said_goodbye) = (None, true);
     }
 
     pub(super) fn note(&mut self, asked: Instant, silence: Option<Duration>) {
-        self.heard = silence.map(|it| asked - it);
+        self.heard = silence.filter(|_| !self.has_said_goodbye).map(|it| asked - it);
         self.silence = self.silence.max(silence.unwrap_or_default());
     }
 }

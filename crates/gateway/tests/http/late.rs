@@ -49,14 +49,19 @@ async fn a_change_is_dated_from_its_arrival_or_its_stamp() {
 }
 
 /// Sends the head of a request whose body has so many bytes.
-async fn send_head(to: &mut TcpStream, line: &str, headers: &[&str], bytes: usize) {
+async fn send_head(
+    to: &mut (impl AsyncWriteExt + Unpin),
+    line: &str,
+    headers: &[&str],
+    bytes: usize,
+) {
     let headers = headers.join("\r\n");
     let head = format!("{line} HTTP/1.1\r\n{headers}\r\ncontent-length: {bytes}\r\n\r\n");
     to.write_all(head.as_bytes()).await.unwrap();
 }
 
 /// Reads a short answer.
-async fn status(from: &mut TcpStream) -> u16 {
+async fn status(from: &mut (impl AsyncReadExt + Unpin)) -> u16 {
     let mut answer = [0; 4096];
     assert!(from.read(&mut answer).await.unwrap() > 12);
     str::from_utf8(&answer[9..12]).unwrap().parse().unwrap()
@@ -110,6 +115,35 @@ async fn a_late_body_counts_only_while_its_sender_is_known_to_wait() {
     assert_eq!(join_all(late).await, cases.map(|it| (it.0, it.4)));
     send_head(&mut idle, "DELETE /v1/roles/list/b", plain, 0).await;
     assert_eq!(status(&mut idle).await, 200);
+}
+
+#[tokio::test]
+async fn a_goodbye_in_tls_alone_shows_that_a_sender_has_left() {
+    let mut fabric = Fabric::start().await;
+    let mut links = Vec::new();
+    for leaves in [false, true] {
+        let mut link = crate::over_https(&mut fabric).await;
+        send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
+        links.push((link, leaves));
+    }
+    sleep(Duration::from_secs(11)).await;
+    for (mut link, leaves) in links {
+        link.write_all(&EMPTY_TAR).await.unwrap();
+        if leaves {
+            link.get_mut().1.send_close_notify();
+        }
+        link.flush().await.unwrap();
+        assert_eq!(status(&mut link).await, if leaves { 503 } else { 201 });
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_is_left_unread_ends_its_connection_and_so_dates_no_later_request() {
+    let fabric = Fabric::start().await;
+    let refused = fabric.send("POST /v1/chunks", &[], vec![0; 12_000]).await;
+    assert_eq!((refused.status, refused.headers["connection"].as_bytes()), (401, &b"close"[..]));
+    let stored = fabric.ask("POST /v1/chunks", vec![0; 12_000]).await;
+    assert!(stored.status == 201 && !stored.headers.contains_key("connection"));
 }
 
 #[tokio::test]

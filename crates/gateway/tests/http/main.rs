@@ -146,9 +146,8 @@ async fn every_described_read_is_served_with_its_fields() {
     }
 }
 
-#[tokio::test]
-async fn https_serves_with_the_operators_certificate() {
-    let mut fabric = Fabric::start().await;
+/// A connection to a new gateway that serves HTTPS.
+async fn over_https(fabric: &mut Fabric) -> tokio_rustls::client::TlsStream<tokio::net::TcpStream> {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let [certificate, key] = ["cert.pem", "key.pem"].map(|name| fabric.dir.path().join(name));
     std::fs::write(&certificate, made.cert.pem()).unwrap();
@@ -165,7 +164,13 @@ async fn https_serves_with_the_operators_certificate() {
         .with_no_client_auth();
     let socket = tokio::net::TcpStream::connect(address).await.unwrap();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-    let stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+    connector.connect("localhost".try_into().unwrap(), socket).await.unwrap()
+}
+
+#[tokio::test]
+async fn https_serves_with_the_operators_certificate() {
+    let mut fabric = Fabric::start().await;
+    let stream = over_https(&mut fabric).await;
     let answer =
         exchange(stream, "GET /v1/status", &[&fabric.bearer(Access::Read)], Bytes::new()).await;
     assert_eq!(answer.json()["id"], "a");
