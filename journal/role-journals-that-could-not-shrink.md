@@ -31,7 +31,7 @@ The crash tests of checkpoints now count copies as parts. Live, a peer with 86 M
 
 **Still open.** With no room for the remaining roles on the disk itself, nothing can be freed: every file has records that they need. For the same reason a folder that just fits a lowered size either passes it for a moment or never shrinks, and we chose the first.
 The test of tiny files passes its 1,000 seeds. Of 600 more, none hung, but at 1581 and 1597 the peer passed its size. Its checkpoint took seconds, and records were taken until a few more starts left no room for the rest.
-The likely cause is that the room for compaction counts as lost once a checkpoint has come into it.
+The cause is not known. Refusing records once a checkpoint has come into the room for compaction did not end it.
 
 **Wrong guesses.** That whole blocks were all that failed the test of tiny files. Seed 64 then failed, with pages so small that changes outran the checkpoint, and seed 259 showed the room that counted twice.
 At first any records that left a role a byte smaller could use the last room, and at seed 727 ordinary ones did. We blamed the room for compaction, to no effect. They must now free half of what they take.

@@ -128,6 +128,21 @@ fn a_full_peer_with_tiny_journal_files_catches_up() {
     });
 }
 
+#[test]
+#[should_panic(expected = "peer-0: its files take")]
+fn known_issue_a_full_peer_that_is_killed_in_a_slow_checkpoint_passes_its_size() {
+    let text = KILLED_IN_CHECKPOINTS.replace("peer:2", "peer:0").replace("40ms", "20ms");
+    each_seed(1581..=1780, |seed| {
+        for tuning in [1581, 1597] {
+            let text = text.replace("sim = {", &format!("sim = {{ tuning = {tuning},"));
+            let simulator =
+                Simulator::new(Registry::stock().with_role::<selvedge_dataset::Catalog>());
+            let report = simulator.run(&Scenario::parse(&text).unwrap(), seed).unwrap().report;
+            assert!(report.ok, "seed {seed}: {report}");
+        }
+    });
+}
+
 /// Peer 0 goes out while slots are small. Two drains then call for a stand-in.
 #[test]
 fn a_stand_in_that_is_too_small_is_not_filled_and_emptied_again_and_again() {

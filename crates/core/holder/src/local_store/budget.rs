@@ -346,13 +346,3 @@ fn chunks_do_not_take_what_a_checkpoint_has_just_given_back() {
         assert_eq!(Budget { rewritten, ..full }.for_chunks(true, true).for_repair, 0);
     }
 }
-
-#[test]
-#[should_panic(expected = "records take the room for compaction")]
-fn known_issue_records_take_the_room_that_a_slow_checkpoint_has_come_into() {
-    let (checkpoint, rewritten, segment) = (600_000, Some(550_000), 480_000);
-    let full = Budget { total: 3 * MIB, checkpoint, rewritten, segment, ..Budget::default() };
-    let takes = |free| Budget { free, ..full }.takes_records(20_000);
-    assert!(!takes(500_000));
-    assert!(!takes(450_000), "records take the room for compaction");
-}
