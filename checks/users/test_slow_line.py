@@ -10,6 +10,8 @@ from urllib.request import Request, urlopen
 
 from .conftest import LIMIT_S, PROGRAM, Fabric
 
+VIEW_BYTES = 460_000
+
 
 def carry(source: socket.socket, sink: socket.socket, pause_s: float) -> None:
     with suppress(OSError):
@@ -23,7 +25,10 @@ def list_peers(fabric: Fabric, pause_s: float) -> subprocess.CompletedProcess[st
     host, port = fabric.peers[0]["address"].rsplit(":", 1)
 
     def relay(listener: socket.socket) -> None:
-        with listener.accept()[0] as near, socket.create_connection((host, int(port))) as far:
+        with listener.accept()[0] as near, socket.socket() as far:
+            # A slow line takes a packet at a time. A large buffer would stay shut for seconds.
+            far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            far.connect((host, int(port)))
             threading.Thread(target=carry, args=(near, far, 0), daemon=True).start()
             carry(far, near, pause_s)
 
@@ -32,7 +37,8 @@ def list_peers(fabric: Fabric, pause_s: float) -> subprocess.CompletedProcess[st
         words = [f"--client={fabric.folder}/fabric/admin.toml"]
         words += [f"--seed=127.0.0.1:{listener.getsockname()[1]}"]
         line = [PROGRAM, "peers", *words]
-        return subprocess.run(line, capture_output=True, text=True, timeout=LIMIT_S, check=False)
+        limit_s = LIMIT_S + VIEW_BYTES / 512 * pause_s
+        return subprocess.run(line, capture_output=True, text=True, timeout=limit_s, check=False)
 
 
 def test_a_client_waits_for_a_first_view_that_still_arrives(fabric: Fabric) -> None:
@@ -41,7 +47,7 @@ def test_a_client_waits_for_a_first_view_that_still_arrives(fabric: Fabric) -> N
         url = f"{fabric.url(0)}/v1/pins/p{number:059}"
         urlopen(Request(url, headers=headers, method="PUT"), timeout=LIMIT_S).close()
 
-    # Their names make a view of over 60 kB, which takes 12 s at 5 kB/s.
+    # With their names, the view takes 90 s at 5 kB/s.
     with ThreadPoolExecutor(50) as pool:
         list(pool.map(pin, range(1000)))
     fast, slow = list_peers(fabric, 0), list_peers(fabric, 0.1)
