@@ -1,6 +1,6 @@
 # A hash table doubled and skipped an async method's steps
 
-**Found by** a lead of an independent test of roles.
+**Found by** an independent test of roles.
 
 **How it showed.** A method took one step for each element of a `HashSet`, with an await between them. Some elements got two steps and others none, and the call succeeded.
 
