@@ -435,6 +435,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Links and transfers
 
+- [Where slow chunks waited](where-slow-chunks-waited.md)
 - [A client gave up while its first view arrived](first-view-on-a-slow-line.md)
 - [Peers stayed out because nobody dialled them](peers-that-nobody-dialled.md)
 - [Handshakes silenced a returning site](handshakes-silenced-a-returning-site.md)

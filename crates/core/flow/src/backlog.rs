@@ -91,9 +91,9 @@ impl Backlog {
         now < self.full_until.max(self.overloaded_until)
     }
 
-    /// Whether a transfer that has begun, and has waited `since` then, then goes before later ones.
+    /// Whether a transfer that has begun, and has waited `since` then, goes before later ones.
     pub fn goes_first(&self, now: Time, since: Time) -> bool {
-        self.is_overloaded(now) || now - since > SPAN
+        self.is_overloaded(now) || self.is_full(now) && now - since > SPAN
     }
 
     pub fn is_overloaded(&self, now: Time) -> bool {

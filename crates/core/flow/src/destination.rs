@@ -23,6 +23,15 @@ impl Destination {
     }
 }
 
+/// Whom a cache's fetch has turned to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Supplier {
+    /// One of the chunk's holders.
+    Holder,
+    /// Another site's cache, to which a holder has referred it.
+    Cache(PeerId),
+}
+
 /// Where a process is.
 #[derive(Clone, Copy, Debug)]
 pub struct Place {

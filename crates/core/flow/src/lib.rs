@@ -25,7 +25,7 @@ mod window;
 
 pub use assembly::{Assembly, cut};
 pub use backlog::Waiter;
-pub use destination::{Destination, Place};
+pub use destination::{Destination, Place, Supplier};
 pub use laggards::Laggards;
 pub use queues::{Arrival, Flow, PartId, Stage};
 pub use recent::Recent;

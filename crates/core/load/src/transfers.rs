@@ -18,8 +18,12 @@ const LEAST: f64 = 4.0;
 struct Span {
     began: Time,
     offered: u32,
+    /// How many were offered while the hosts were busy.
+    on_busy_hosts: u32,
     served: u32,
-    /// Those of them that were slow, and the sum of their times.
+    /// Those of them that crossed a line, and were not slow.
+    quick: u32,
+    /// Those that were slow, and the sum of their times.
     slow: u32,
     taken: Duration,
     longest: Duration,
@@ -35,6 +39,11 @@ pub struct Transfers {
     size: Option<f64>,
     span: Span,
     spans_behind: u8,
+    surplus_until: Time,
+    /// Whether the caller has been past its limit since its transfers became slow.
+    was_past_limit: bool,
+    /// The most that have lately been served in a span.
+    served: u32,
     /// How many slow ones have lately been served in a span.
     moved: f64,
 }
@@ -47,7 +56,7 @@ impl Transfers {
             self.adjust(now);
         }
         let unfinished = self.unfinished.len();
-        if self.spans_behind >= SPANS_BEHIND && unfinished >= limit {
+        if self.spans_behind >= SPANS_BEHIND && (unfinished >= limit || self.was_past_limit) {
             self.size.get_or_insert(self.moved.max(LEAST));
         }
         // The size is a span old, and an outage that shrank it may have ended since.
@@ -56,8 +65,31 @@ impl Transfers {
             && (!is_patient || unfinished >= limit);
         self.span.offered += 1;
         self.span.has_surplus |= is_surplus;
+        if is_surplus {
+            self.surplus_until = now + 2 * SPAN;
+        }
         self.unfinished.extend((!is_surplus).then_some(now));
         !is_surplus
+    }
+
+    /// The caller has more requests open than its limit, of whatever kinds.
+    pub fn on_past_limit(&mut self) {
+        self.was_past_limit = true;
+    }
+
+    /// The last transfer has begun on busy hosts.
+    pub fn on_busy_hosts(&mut self) {
+        self.span.on_busy_hosts += 1;
+    }
+
+    /// A transfer that `began` then has been served, and has crossed a line for that.
+    pub fn on_crossed(&mut self, now: Time, began: Time) {
+        self.span.quick += u32::from(now - began <= SLOW);
+    }
+
+    /// Whether the caller has just offered more than it is held to.
+    pub fn has_surplus(&self, now: Time) -> bool {
+        now < self.surplus_until
     }
 
     /// A transfer that was counted when it `began` has ended.
@@ -74,12 +106,22 @@ impl Transfers {
     fn adjust(&mut self, now: Time) {
         let span = core::mem::replace(&mut self.span, Span { began: now, ..Span::default() });
         let taken = span.taken.checked_div(span.slow).unwrap_or(SLOW);
-        let is_behind = span.offered > span.served && taken > SPAN / 2;
+        // A backlog that has stopped growing is still one.
+        let stands = self.spans_behind >= SPANS_BEHIND && span.longest > SPAN;
+        // A full line delays all that cross it, and a paused peer only its own.
+        let are_slow = span.taken / (span.slow + span.quick).max(1) > SPAN / 2;
+        let is_behind = (span.offered > span.served || stands) && are_slow;
+        self.was_past_limit &= are_slow;
         self.spans_behind = if is_behind { self.spans_behind.saturating_add(1) } else { 0 };
         let moved = f64::from(span.slow) * SPAN.div_duration_f64(now - span.began);
         self.moved = (self.moved + moved) / 2.0;
+        // The queues that others leave behind must not hold a caller whose own flood is over.
+        let has_ebbed = 2 * span.offered < self.served;
+        self.served = span.served.max(self.served * 3 / 4);
+        // Time spent waiting for processors says nothing of the lines.
+        let is_void = has_ebbed || 4 * span.on_busy_hosts > span.offered;
         // A span ends only with an offer, so whole spans with none, and no surplus, may have passed.
-        if now - span.began >= 2 * SPAN {
+        if now - span.began >= 2 * SPAN || is_void {
             (self.size, self.spans_behind) = (None, 0);
         }
         self.size = self.size.filter(|_| span.has_surplus).map(|size| {

@@ -59,6 +59,8 @@ struct End {
     spared_until: Time,
     /// Since when its link has wanted a QUIC connection in vain, and when that was last so.
     lacks_quic: Option<(Time, Time)>,
+    /// Those that were told to send a chunk through it since it was last heard.
+    answerers: BTreeSet<PeerId>,
 }
 
 impl End {
@@ -102,6 +104,7 @@ impl Ends {
     pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender) {
         let Some(end) = self.ends.get_mut(&peer) else { return };
         (end.heard, end.body_bytes) = (Some(now), end.body_bytes / 2);
+        end.answerers.clear();
         if sender.is_overloaded() {
             end.spared_until = now + SPARED;
         }
@@ -193,6 +196,16 @@ impl Ends {
     /// Whether `peer` will be pinged unless it is heard soon.
     pub fn is_listened_for(&self, peer: PeerId) -> bool {
         self.ends.get(&peer).is_some_and(|end| matches!(end.watch, Watch::Listening { .. }))
+    }
+
+    /// Notes that `answerer` may send a chunk through `peer`.
+    pub fn rely_on(&mut self, peer: PeerId, answerer: PeerId) {
+        self.ends.entry(peer).or_default().answerers.insert(answerer);
+    }
+
+    /// Those whose chunks `peer` may have swallowed.
+    pub fn take_answerers(&mut self, peer: PeerId) -> BTreeSet<PeerId> {
+        self.ends.get_mut(&peer).map(|end| core::mem::take(&mut end.answerers)).unwrap_or_default()
     }
 
     /// Notes that `peer` has been given a body.

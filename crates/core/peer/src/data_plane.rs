@@ -246,7 +246,8 @@ impl DataPlane {
                 (hash, serving.get(cx, store, *quorum_check, caller, hash, Response::StillAbsent))
             }
             RequestKind::GetCached { hash, homes, may_fetch } => {
-                return home.get(cx, upcalls, Reader { caller, homes, may_fetch }, hash);
+                let reader = Reader::new(cx, &store.view, caller, homes, may_fetch);
+                return home.get(cx, upcalls, reader, hash);
             }
             RequestKind::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
             RequestKind::TakeDown(hash) => (hash, serving.take_down(cx, store, caller, hash)),

@@ -11,8 +11,8 @@ use crate::op::{Contacts, Op, Run, Standing, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
-use selvedge_flow::Place;
 use selvedge_flow::throttle::RetryBudget;
+use selvedge_flow::{Place, Supplier};
 use selvedge_load::patience::Bench;
 use selvedge_load::patrons::{Lobbies, Patrons};
 use selvedge_load::transfers::Transfers;
@@ -74,6 +74,7 @@ pub struct Router {
     lingering_bytes: usize,
     result_bytes: usize,
     moving: Vec<(OpId, Time)>,
+    turns: Vec<(OpId, Supplier)>,
     flows: Flows,
     window: Window,
     lobby: Lobbies,
@@ -116,6 +117,7 @@ impl Router {
             lingering_bytes: 0,
             result_bytes: 0,
             moving: Vec::new(),
+            turns: Vec::new(),
             flows: Flows::new(tuning.unit),
             window: Window::default(),
             lobby: Lobbies::default(),
@@ -281,6 +283,11 @@ impl Router {
     /// The fills and spreads whose chunks have moved since this was last called, and when.
     pub fn moving(&mut self) -> impl Iterator<Item = (OpId, Time)> {
         self.moving.drain(..)
+    }
+
+    /// The fills that have turned to another supplier since this was last called.
+    pub fn turns(&mut self) -> impl Iterator<Item = (OpId, Supplier)> {
+        self.turns.drain(..)
     }
 
     /// Takes another caller's request for a hot role, to pass it on with others.
@@ -474,7 +481,7 @@ impl Router {
                 cx.mark("router-gave-up");
                 let failure = op.give_up(cx.now, self.view.as_deref(), &self.health);
                 self.finish(cx, id, Err(failure));
-            } else {
+            } else if !self.refuse_if_outwaited(cx, id) {
                 self.step(cx, id, Task::drive);
             }
         }
@@ -595,6 +602,11 @@ impl Router {
             if op.contacts.moved > moved && op.task.is_on_behalf() {
                 self.moving.extend(op.caller.map(|caller| (caller, op.contacts.moved)));
             }
+            if let Task::Get(get) = &mut op.task
+                && get.is_fill()
+            {
+                self.turns.extend(op.caller.zip(get.turned_to.take()));
+            }
             if let Some(outcome) = settled.filter(|_| op.caller.is_some()) {
                 if self.lingering_bytes + op.bytes > LINGERING_BYTES {
                     cx.mark("router-leaves-copy-to-repair");
@@ -627,6 +639,9 @@ impl Router {
             self.result_bytes -= op.result_bytes;
             if let Some(began) = op.transfer_began {
                 self.transfers.end(cx.now, began, outcome.is_ok());
+                if matches!(&op.task, Task::Get(get) if get.has_crossed) {
+                    self.transfers.on_crossed(cx.now, began);
+                }
             }
             self.offered -= usize::from(!matches!(op.standing, Standing::Exempt));
             op.patron

@@ -4,14 +4,15 @@ use crate::heat::Heat;
 use crate::parts::{PROMPT_BYTES, SendChunk};
 use alloc::{collections::BTreeSet, vec::Vec};
 use selvedge_cache::{Cache, Lookup, Read, Usage};
-use selvedge_flow::Recent;
+use selvedge_flow::{Recent, Supplier};
 use selvedge_holder::caller::Caller;
 use selvedge_holder::upcalls::Upcalls;
 use selvedge_load::admission::{Place, ReadQueue};
 use selvedge_types::disk::{DiskDone, DiskHealth, DiskState};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::request::{Hints, Refusal, Response, Source};
-use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, Table, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, PeerId, Table, Time, ViewVersion};
+use selvedge_view::View;
 use serde::Serialize;
 
 /// The most readers that may wait for fetches at once.
@@ -53,11 +54,23 @@ pub struct CacheCounters {
 #[derive(Clone, Copy)]
 pub struct Reader {
     /// Where its answer goes.
-    pub caller: Caller,
+    caller: Caller,
     /// How many homes the reader spreads this chunk's reads over.
-    pub homes: u8,
+    homes: u8,
     /// False while too many of its reads wait for the line already.
-    pub may_fetch: bool,
+    may_fetch: bool,
+    /// Its id, if it is a peer of another site, which a holder has referred here.
+    stranger: Option<PeerId>,
+}
+
+impl Reader {
+    /// The one behind a request of `caller`'s.
+    pub fn new(cx: &Cx, view: &View, caller: Caller, homes: u8, may_fetch: bool) -> Reader {
+        let site = |peer: Option<PeerId>| Some(view.member(peer?)?.site);
+        let peer = if may_fetch { None } else { view.peer_at(caller.to) };
+        let stranger = peer.filter(|_| site(peer) != site(cx.sender.peer));
+        Reader { caller, homes, may_fetch, stranger }
+    }
 }
 
 struct Fetch {
@@ -65,10 +78,18 @@ struct Fetch {
     began: Time,
     /// When it last got further.
     moved: Option<Time>,
+    supplier: Option<Supplier>,
     readers: Vec<Reader>,
 }
 
 impl Fetch {
+    /// A holder refers to caches that once asked it, perhaps in an earlier fetch. So a stranger waits
+    /// only for one that has asked too, and that does not wait for the stranger.
+    fn takes(&self, reader: &Reader) -> bool {
+        let is_sound = |peer| self.supplier.is_some_and(|it| it != Supplier::Cache(peer));
+        reader.stranger.is_none_or(is_sound)
+    }
+
     /// A reader's time runs from the last movement. A start is none, and may be long after its own.
     fn news(&self, now: Time) -> Response {
         let idle_ms = self.moved.and_then(|at| (now - at).as_millis().try_into().ok());
@@ -134,7 +155,8 @@ impl Home {
     }
 
     fn fetch(&mut self, cx: &mut Cx, upcalls: &mut Upcalls, reader: Reader, hash: Hash) {
-        if self.cache.usage().limit == 0 || !reader.may_fetch && !self.fetches.contains_key(&hash) {
+        let may_wait = self.fetches.get(&hash).map_or(reader.may_fetch, |it| it.takes(&reader));
+        if self.cache.usage().limit == 0 || !may_wait {
             return reader.caller.refuse(cx, ViewVersion(0), Refusal::NotCached);
         } else if self.waiting >= MAX_WAITING || self.is_stuck(cx.now, &hash) {
             return reader.caller.refuse(cx, ViewVersion(0), BUSY);
@@ -142,7 +164,7 @@ impl Home {
         let fetch = self.fetches.entry(hash).or_insert_with(|| {
             let op = upcalls.submit(Operation::Fill(hash));
             self.operations.insert(op, hash);
-            Fetch { op, began: cx.now, moved: None, readers: Vec::new() }
+            Fetch { op, began: cx.now, moved: None, supplier: None, readers: Vec::new() }
         });
         fetch.readers.push(reader);
         self.waiting += 1;
@@ -153,6 +175,21 @@ impl Home {
     pub fn on_moved(&mut self, op: OpId, at: Time) {
         let fetch = self.operations.get(&op).and_then(|hash| self.fetches.get_mut(hash));
         fetch.into_iter().for_each(|fetch| fetch.moved = Some(at));
+    }
+
+    /// Notes whom the fetch `op` has turned to. If that is a cache, it may be waiting for this one by
+    /// way of any of the strangers here, so they are sent away.
+    pub fn on_turned(&mut self, cx: &mut Cx, op: OpId, supplier: Supplier) {
+        let Some(fetch) = self.operations.get(&op).and_then(|hash| self.fetches.get_mut(hash))
+        else {
+            return;
+        };
+        fetch.supplier = Some(supplier);
+        let must_go = |it: &mut Reader| it.stranger.is_some() && supplier != Supplier::Holder;
+        for reader in fetch.readers.extract_if(.., must_go) {
+            self.waiting -= 1;
+            reader.caller.refuse(cx, ViewVersion(0), Refusal::NotCached);
+        }
     }
 
     fn is_stuck(&self, now: Time, hash: &Hash) -> bool {

@@ -89,8 +89,7 @@ fn hosts_with_a_quarter_to_spare_refuse_nothing_through_stalls_and_a_sites_loss(
 }
 
 #[test]
-#[should_panic(expected = "the lines' queues stand")]
-fn known_issue_chunks_wait_over_3_s_when_the_sites_lines_are_offered_twice_what_they_carry() {
+fn chunks_wait_under_3_s_when_the_sites_lines_are_offered_twice_what_they_carry() {
     let runs = passing_runs(
         "name = 'x'
         duration = '24s'
@@ -111,7 +110,6 @@ fn known_issue_chunks_wait_over_3_s_when_the_sites_lines_are_offered_twice_what_
         let (p99, unserved) = (during.all.served_p99_ms, after.all.sent - after.all.served);
         assert!(during.all.refused > 0, "{during:?}");
         assert_eq!(run.marks.get("router-window-refuses"), None, "calls go before chunks");
-        assert!(p99 < Some(5000.0) && unserved <= 20, "it has got worse: {during:?} {after:?}");
         misses.extend((p99 >= Some(3000.0) || unserved > 0).then_some((p99, unserved)));
     }
     assert!(misses.is_empty(), "the lines' queues stand: {misses:?}");
@@ -148,5 +146,5 @@ fn a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth() {
         fault = [{ at = '8s', kind = 'power_loss', who = 'site:0', lasts = '10s' }]
         sim = { stand_ins = true, cpu_cost_percent = 300, host = { peers = 16, slowness_percent = [700, 1000], \
             packet_us = 55, megabyte_us = 3400, handshake_us = 800, view_us = 1000 } }";
-    assert_eq!(strain::run(text, 1, |_| false).running_marked_down, 0);
+    assert_eq!(strain::run(text, 1).running_marked_down, 0);
 }

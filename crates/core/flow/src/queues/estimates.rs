@@ -12,6 +12,16 @@ impl Flow {
         path.map_or(Duration::ZERO, |path| path.delay) + self.wait(now, to)
     }
 
+    /// The same for choosing a holder. On a full line, a path that is too slow to have delivered
+    /// anything lately must not pass for one with no queue.
+    pub fn backlog(&self, now: Time, to: Destination) -> Duration {
+        let path =
+            self.paths.get(&to).filter(|it| it.account.total() > 0 && self.is_congested(now, to));
+        let owed =
+            path.map(|it| (now - it.owes_since.max(it.moved.1)).saturating_sub(it.baseline.get()));
+        self.delay(now, to).max(owed.unwrap_or_default())
+    }
+
     /// Whether the window of `to`, or of its line, has lately had to shrink.
     pub fn is_congested(&self, now: Time, to: Destination) -> bool {
         self.accounts(to).any(|it| it.window.is_congested(now))

@@ -35,7 +35,11 @@ impl Flow {
     ) {
         self.forget(id);
         self.take_pass(now, to, stage);
-        self.path(to).sent = now;
+        let path = self.path(to);
+        path.sent = now;
+        if path.account.total() == 0 {
+            path.owes_since = now;
+        }
         let bytes = u64::from(bytes);
         let totals = [self.path(to).account.total() + bytes, self.lines[to.line()].total() + bytes];
         let (charged, held) = ([Some(overdue); 2], Some(Duration::ZERO));

@@ -100,6 +100,8 @@ struct Path {
     arrived: Time,
     /// When the last was sent or asked for.
     sent: Time,
+    /// Since when parts have been under way without a break.
+    owes_since: Time,
     /// How much longer than the baseline parts have lately taken.
     delay: Duration,
     /// What the last part took, and the average fall from one to the next.
@@ -130,6 +132,8 @@ pub struct Flow {
     paths: Table<Destination, Path>,
     /// The destinations that have a queue.
     queued: BTreeSet<Destination>,
+    /// The waiting transfers that are short, and so end before later ones begin.
+    short: BTreeSet<u64>,
     flights: BTreeMap<PartId, Flight>,
     stragglers: Stragglers,
     review_at: Time,
@@ -154,6 +158,7 @@ impl Flow {
             next_pass: [Time(0); 2],
             paths,
             queued,
+            short: BTreeSet::new(),
             flights,
             stragglers: Stragglers::default(),
             review_at,
@@ -177,6 +182,7 @@ impl Flow {
             moved: Default::default(),
             arrived: Time(0),
             sent: Time(0),
+            owes_since: Time(0),
             delay: Duration::ZERO,
             last_taken: Duration::ZERO,
             jitter: Duration::ZERO,

@@ -7,6 +7,9 @@ use crate::window::Class;
 use alloc::collections::BTreeMap;
 use selvedge_types::{Duration, Time};
 
+/// In units: a chunk of up to 256 KiB.
+const SHORT: u64 = 32;
+
 impl Flow {
     fn has_room(&self, now: Time, to: Destination, stage: Stage) -> bool {
         self.fits(now, to, stage) || self.is_due_a_pass(now, to)
@@ -69,19 +72,23 @@ impl Flow {
             let path = &self.paths[other];
             (*other == to || path.account.has_room(now, Stage::Bulk, true))
                 && now - path.arrived < DELAY_COUNTS_FOR
-                && path.waiting[Stage::Bulk as usize]
-                    .range(fresh..id)
-                    .next()
-                    .is_some_and(|(_, &since)| self.backlog.goes_first(now, since))
+                && path.waiting[Stage::Bulk as usize].range(fresh..id).next().is_some_and(
+                    |(id, &since)| self.short.contains(id) || self.backlog.goes_first(now, since),
+                )
         };
         match stage {
             Stage::Bulk => true,
             Stage::Opening if id < fresh => far.total() < far.window.size() / 4,
             Stage::Opening => {
-                !self.backlog.is_full(now)
+                self.short.is_empty() && !self.backlog.is_full(now)
                     || !self.queued.iter().filter(|it| it.line() == to.line()).any(has_older)
             }
         }
+    }
+
+    /// Transfer `id`, which has begun and waits, has `total` bytes. Nothing waits for a long one to end.
+    pub fn note_total(&mut self, id: u64, total: u32) {
+        self.short.extend((u64::from(total) <= SHORT * self.unit).then_some(id));
     }
 
     /// Queues a transfer whether or not there is room.
@@ -155,6 +162,7 @@ impl Flow {
 
     /// Takes transfer `id` out of every queue.
     pub fn leave(&mut self, id: u64) {
+        self.short.remove(&id);
         for to in &self.queued {
             let waiting = self.paths.get_mut(to).into_iter().flat_map(|path| &mut path.waiting);
             waiting.for_each(|waiting| _ = waiting.remove(&id));

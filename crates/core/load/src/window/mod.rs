@@ -100,8 +100,13 @@ impl Window {
     }
 
     /// Whether the hosts have lately had queues that matter.
-    pub fn are_hosts_busy(&self) -> bool {
+    fn have_hosts_queues(&self) -> bool {
         self.delay > BUSY
+    }
+
+    /// Whether chunks wait in those too. A cache behind a full uplink has one, yet answers at once.
+    pub fn are_hosts_busy(&self) -> bool {
+        self.have_hosts_queues() && self.lag.0 > BUSY
     }
 
     /// When an operation was last served.
@@ -206,7 +211,7 @@ impl Window {
             (self.is_tight || is_short) && (LATE_ANSWER..MOST_FROM_ONE).contains(&queue);
         let most = if self.is_tight || is_short { self.distance.get() } else { Duration::MAX };
         self.distance
-            .follow(lateness * (!self.are_hosts_busy()).into(), most * (!is_behind).into());
+            .follow(lateness * (!self.have_hosts_queues()).into(), most * (!is_behind).into());
         let (target, usual) = (self.distance.get() + TARGET, self.usual);
         let wanted = period.round_trip() + target;
         let fits = period.rate(now) * wanted.as_secs_f64();
@@ -228,7 +233,7 @@ impl Window {
         } else if common > target {
             self.size = (size + with_margin(fits)) / 2.0;
             let size = self.size() - LEAST_TIGHT;
-            if !self.are_hosts_busy() {
+            if !self.have_hosts_queues() {
                 self.is_tight = !self.distance.is_futile(now, size, lateness, usual);
                 return;
             }

@@ -6,9 +6,10 @@
 
 use super::Run;
 use super::visit::Visit;
+use selvedge_flow::Supplier;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome};
-use selvedge_types::request::{Refusal, Request, RequestKind, Response, Sharing};
+use selvedge_types::request::{Refusal, Request, RequestKind, Response, Sharing, Source};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, SlotConfig, ViewVersion};
 
 /// A read that has been sent to so many caches in vain insists on a holder.
@@ -35,11 +36,24 @@ pub(crate) struct Get {
     /// Whether a holder that lacks it has said that it was stored.
     pub is_lost: bool,
     referrals: u8,
+    /// Whether the chunk has come from another site, perhaps by way of a cache.
+    pub has_crossed: bool,
+    /// Whom it has turned to since the router last looked.
+    pub turned_to: Option<Supplier>,
 }
 
 impl Get {
     pub fn new(hash: Hash, purpose: Purpose) -> Get {
-        Get { hash, purpose, visit: None, lacked: None, is_lost: false, referrals: 0 }
+        Get {
+            hash,
+            purpose,
+            visit: None,
+            lacked: None,
+            is_lost: false,
+            referrals: 0,
+            has_crossed: false,
+            turned_to: None,
+        }
     }
 
     pub fn choose_home(&mut self, run: &mut Run) {
@@ -66,6 +80,7 @@ impl Get {
         if follows && run.view.is_up(cache) && run.contacts.heard(cache).is_none() {
             run.cx.mark("router-follows-referral");
             run.contacts.forget(holder);
+            self.turned_to = Some(Supplier::Cache(cache));
             self.visit = Some(Visit::referred(run, cache, self.hash));
         }
     }
@@ -149,6 +164,7 @@ impl Get {
                 let kind =
                     if self.lacked.is_some() { RequestKind::Confirm } else { RequestKind::Get };
                 run.ask(peer, config.epoch, kind(self.hash), Bytes::new());
+                self.turned_to.get_or_insert(Supplier::Holder);
                 if self.lacked.is_none() && run.spares_line(peer) && !down && !silent {
                     self.visit = Some(Visit::to(run, peer, 1));
                 }
@@ -198,6 +214,8 @@ impl Get {
             self.on_rotten(run, peer, op);
             return false;
         }
+        self.has_crossed = !run.spares_line(peer)
+            || matches!(response, Response::Cached { source: Source::Fetched { .. }, .. });
         true
     }
 

@@ -19,6 +19,9 @@ impl Router {
     pub(super) fn offer(&mut self, cx: &mut Cx, id: u64) {
         self.window.on_offered();
         self.offered += 1;
+        if self.offered > self.tuning.max_queued {
+            self.transfers.on_past_limit();
+        }
         // A thin line has no room to spare for a backlog, which would outlast the flood by many seconds.
         if self.offered > self.tuning.max_queued.saturating_mul(THIN_BACKLOG)
             && let Some((view, home)) = self.view.as_ref().zip(self.health.home)
@@ -59,8 +62,10 @@ impl Router {
         let is_counted = is_file.map(begin);
         op.transfer_began = (is_counted == Some(true)).then_some(cx.now);
         // Chunks that wait for busy hosts keep their places in the window, which limits them.
-        op.contacts.precedence.is_surplus =
-            is_counted == Some(false) && !self.window.are_hosts_busy();
+        match is_counted {
+            Some(_) if self.window.are_hosts_busy() => self.transfers.on_busy_hosts(),
+            _ => op.contacts.precedence.is_surplus = is_counted == Some(false),
+        }
         (op.standing, op.contacts.precedence.admitted) = (Standing::Admitted(ticket), cx.now);
         self.step(cx, id, Task::drive);
     }
@@ -76,6 +81,26 @@ impl Router {
             let retry_after = cx.rng.between(RETRY_AFTER[0], RETRY_AFTER[1]);
             self.finish(cx, id, Err(Failure::Refused { cause: OVERLOADED.into(), retry_after }));
         }
+    }
+
+    /// Refuses a read that has only queued for all its time, while its caller offers more than the lines
+    /// carry. Other callers' reads wait on while the queue moves, since that is all that slows them down.
+    pub(super) fn refuse_if_outwaited(&mut self, cx: &mut Cx, id: u64) -> bool {
+        let is_outwaited = self.ops.get(&id).is_some_and(|op| {
+            matches!(op.task, Task::Get(_))
+                && op.transfer_began.is_some_and(|began| cx.now - began >= self.tuning.budget)
+                && !op.contacts.precedence.is_modest
+                && !op.contacts.has_moved()
+        });
+        let refuses = is_outwaited && self.transfers.has_surplus(cx.now);
+        if refuses {
+            cx.mark("router-refuses-outwaited");
+            self.counters.shed += 1;
+            let (cause, retry_after) =
+                (Failure::LINE_IS_FULL.into(), cx.rng.between(RETRY_AFTER[0], RETRY_AFTER[1]));
+            self.finish(cx, id, Err(Failure::Refused { cause, retry_after }));
+        }
+        refuses
     }
 
     /// What the window learns from an answer that ends an operation.

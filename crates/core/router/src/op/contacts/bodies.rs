@@ -99,7 +99,7 @@ impl Run<'_, '_> {
 
     /// How long a chunk from `peer` may be expected to wait on its way.
     pub(super) fn queueing_delay(&self, peer: PeerId) -> Duration {
-        self.flows.down.delay(self.cx.now, self.destination(peer))
+        self.flows.down.backlog(self.cx.now, self.destination(peer))
     }
 
     /// Whether the read has nothing but a place in a queue that is too long.
@@ -267,9 +267,10 @@ impl Run<'_, '_> {
     pub fn download_more(&mut self, hash: Hash) {
         while let Some(Download { parts, source }) = self.contacts.download.as_deref()
             && let Some((op, progress)) = self.progress(*source)
-            && let (peer, Some(gap)) = (*source, parts.gap(progress.next))
+            && let (peer, total, Some(gap)) = (*source, parts.total(), parts.gap(progress.next))
         {
             if !self.has_room(peer, Stage::Bulk) {
+                self.flows.down.note_total(self.id, total);
                 return self.excuse(peer, op, 2 * LOOK_AGAIN);
             }
             let (now, to) = (self.cx.now, self.destination(peer));
