@@ -33,6 +33,8 @@ pub struct Aftermath {
     pub has_repaired: bool,
     /// The peers that were declared lost while views still had them up.
     pub lost_while_up: BTreeSet<NodeId>,
+    /// The peers whose last `declare-lost` nobody has confirmed, with its operations.
+    pub unconfirmed: BTreeMap<NodeId, Vec<OpId>>,
     pub next_glance: Nanos,
     /// Peers whose small disks have had room so far.
     roomy: BTreeSet<NodeId>,

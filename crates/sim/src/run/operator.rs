@@ -66,7 +66,7 @@ impl Runner<'_> {
 
     /// No view carries a `declare-lost` if a holder restarts, or its carrier goes down, while it waits.
     /// Nor does one if the dead peer is only then listed as down. The command then fails, so the
-    /// operator gives it again.
+    /// operator gives it again. One that was confirmed must do.
     pub(super) fn repeat_refused_orders(&mut self) {
         let view = self.checkers.chain.newest();
         let is_refused = |&node: &NodeId| {
@@ -78,7 +78,7 @@ impl Runner<'_> {
             };
             self.director.iter().any(may_have_failed) && member.is_some_and(|it| !it.lost)
         };
-        for node in Vec::from_iter((0..self.world.shared.net.peers).filter(is_refused)) {
+        for node in Vec::from_iter(self.aftermath.unconfirmed.keys().copied().filter(is_refused)) {
             self.order(node, &Order::DeclareLost(peer_name(node as usize)));
         }
     }
@@ -102,6 +102,10 @@ impl Runner<'_> {
         let runs = |&peer: &NodeId| peer != about && self.world.node(peer).process.is_some();
         let peers: Vec<_> =
             (0..self.world.shared.net.peers).filter(runs).take(PEERS_TOLD).collect();
+        if matches!(order, Order::DeclareLost(_)) {
+            let ops = (self.aftermath.orders + 1..).take(peers.len()).map(OpId);
+            self.aftermath.unconfirmed.insert(about, ops.collect());
+        }
         for peer in peers {
             self.aftermath.orders += 1;
             let operation = Operation::Order(order.clone());

@@ -530,6 +530,11 @@ impl Node {
             let detail = "called an acknowledged chunk absent after it had slept".into();
             local.see(id, Seen::Broken(Promise::Durability, detail));
         }
+        for (op, outcome) in out.outcomes.iter().filter(|_| id < shared.net.peers) {
+            if *outcome == Ok(Done::Ordered) {
+                local.see(id, Seen::Ordered(*op));
+            }
+        }
         local.outcomes.extend(out.outcomes.drain(..).filter(|_| id >= shared.net.peers));
         local.out = out;
 

@@ -50,6 +50,8 @@ pub enum Seen {
         progress: Progress,
     },
     Outside(OpId, Box<OutsideEffect>),
+    /// A peer told the operator that this order is carried out.
+    Ordered(OpId),
     /// The process reached a moment at which a fault is aimed.
     Tripped(&'static str),
     /// The process gave up, for this reason.

@@ -3,12 +3,14 @@
 use super::{Record, Setback, Tries, files, require};
 use crate::roles::{KEPT_RELEASES, Mesh};
 use selvedge::Duration;
-use selvedge::dataset::{Error, Version};
+use selvedge::dataset::{Catalog, Error, Version};
 use selvedge::sim::{User, Verdict};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How long messages and audits that are still under way get to end.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// A walk waits for the leases of publishers to end.
+const FREED_WITHIN: Duration = Duration::from_secs(600);
 
 pub(super) async fn check(user: &User, mesh: Mesh, records: Vec<Record>) -> Verdict {
     let mut all = Record::default();
@@ -31,6 +33,26 @@ pub(super) async fn check(user: &User, mesh: Mesh, records: Vec<Record>) -> Verd
     for (site, requested) in &all.requested {
         let completed = all.completed.get(site).unwrap_or(&none);
         by(user, deadline, || check_site(user, mesh, site, requested, completed)).await?;
+    }
+    let deadline = user.now() + FREED_WITHIN;
+    let freeings = all.published.iter().map(|(dataset, published)| async move {
+        let walk = || async { Ok(user.call(Catalog::of(dataset).free_now()).await?) };
+        by(user, deadline, walk).await?;
+        by(user, deadline, || check_freed(user, dataset, published)).await
+    });
+    futures_util::future::try_join_all(freeings).await.map(drop)
+}
+
+/// Each release has files of its own, so no kept one has the root of one that is retired.
+async fn check_freed(
+    user: &User,
+    dataset: &str,
+    published: &Tries<Version>,
+) -> Result<(), Setback> {
+    for &Version { number, root, .. } in &published.done {
+        let is_kept = files::root(user, dataset, number).await?.is_some();
+        let is_held = user.get_held(root.hash).await?.is_some();
+        require!(is_kept || !is_held, "{dataset}@{number} is retired, and is not freed");
     }
     Ok(())
 }
