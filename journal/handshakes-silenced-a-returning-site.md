@@ -12,3 +12,5 @@ A late peer also sends datagrams to a site before it has measured its distance, 
 **Test.** `a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth`. With only [the receipts spaced](receipts-kept-a-slow-host-behind.md), seed 1 marked 27 running peers down and broke a promise. With the budget it marks none down.
 
 **Cost.** On late hosts, whatever can't go as a datagram may wait seconds for its link. Roles still wait about 10 s for an owner in that scenario.
+
+**Still open.** Of two fresh seeds, 12 keeps every promise with a gap of 27 s. On 11 the first peer has not caught up a minute after the load. With the later rules for chunks 11 passes, and 12 leaves a role without an owner. Neither was traced.

@@ -2,6 +2,7 @@
 
 use crate::strain;
 use crate::support::passing_runs;
+use selvedge_scenario::{Promise, Violation};
 
 #[test]
 fn a_burst_of_role_requests_leaves_a_thin_line_free_when_it_ends() {
@@ -134,9 +135,7 @@ fn very_thin_lines_are_free_again_after_a_flood_of_small_chunks() {
     assert!(after.timely == after.sent, "the lines stayed full: {after:?}");
 }
 
-#[test]
-fn a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth() {
-    let text = "name = 'thousand'
+const THOUSAND: &str = "name = 'thousand'
         duration = '40s'
         fabric = { peers = 1000, sites = 30, largest_site = 200, roles = 3000, slots = 8192, wan_rtt = ['10ms', '120ms'] }
         load = { rate = 1500, preload_chunks = 1000, role_skew = 0.5, chunk_skew = 0.5, \
@@ -146,5 +145,23 @@ fn a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth() {
         fault = [{ at = '8s', kind = 'power_loss', who = 'site:0', lasts = '10s' }]
         sim = { stand_ins = true, cpu_cost_percent = 300, host = { peers = 16, slowness_percent = [700, 1000], \
             packet_us = 55, megabyte_us = 3400, handshake_us = 800, view_us = 1000 } }";
-    assert_eq!(strain::run(text, 1).running_marked_down, 0);
+
+#[test]
+fn a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth() {
+    assert_eq!(strain::run(THOUSAND, 1).running_marked_down, 0);
+}
+
+#[test]
+#[should_panic(expected = "a returned peer stays behind")]
+fn known_issue_one_of_a_thousand_overloaded_peers_can_stay_behind_after_its_sites_return() {
+    // Any change to the core shifts which seeds fail.
+    for seed in 11..31 {
+        let report = strain::report(THOUSAND, seed);
+        let is_late =
+            |it: &Violation| matches!(it.promise, Promise::Liveness | Promise::Convergence);
+        assert!(report.violations.iter().all(is_late), "{report}");
+        let is_behind =
+            report.violations.iter().any(|it| it.detail.contains("the faults have ended"));
+        assert!(!is_behind, "a returned peer stays behind: {report}");
+    }
 }

@@ -7,12 +7,15 @@ use selvedge_sim::{Options, Scenario, Simulator};
 
 /// Runs a scenario that must keep every promise, and its own limits.
 pub fn run(text: &str, seed: u64) -> Report {
-    let (scenario, options) =
-        (Scenario::parse(text).unwrap(), Options { threads: 1, ..Options::default() });
-    let report =
-        Simulator::new(Registry::stock()).run_with(&scenario, seed, options).unwrap().report;
+    let report = report(text, seed);
     assert!(report.ok, "{report}");
     report
+}
+
+pub fn report(text: &str, seed: u64) -> Report {
+    let (scenario, options) =
+        (Scenario::parse(text).unwrap(), Options { threads: 1, ..Options::default() });
+    Simulator::new(Registry::stock()).run_with(&scenario, seed, options).unwrap().report
 }
 
 #[test]
