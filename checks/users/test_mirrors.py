@@ -8,6 +8,7 @@ import subprocess
 import tarfile
 import time
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 
@@ -170,14 +171,22 @@ def cache(fabric: Fabric, tmp_path: Path, door: str, is_proxied: bool) -> Iterat
 def test_ranges_are_right_behind_a_cache(
     fabric: Fabric, cache: str, is_proxied: bool, is_latest: bool
 ) -> None:
-    for _ in range(2):
-        number = publish(fabric, {"large": (data := os.urandom(20 << 20))})
+    def download(version: str | int) -> bytes:
+        source = f"s3://obs/{version}/large"
+        run("aws", "s3", "cp", source, "copy", f"--endpoint-url=http://{cache}")
+        return Path("copy").read_bytes()
+
+    versions = [os.urandom(20 << 20) for _ in range(2)]
+    for data in versions:
+        number = publish(fabric, {"large": data})
         if is_proxied and is_latest and number > 1:
+            # While `latest/` lags, a copy may fail or be old, but must be whole.
+            with suppress(subprocess.CalledProcessError):
+                is_whole = download("latest") in versions
+                assert is_whole
             # nginx ignores `Age`, and counts whole seconds.
             time.sleep(2)
-        source = f"s3://obs/{'latest' if is_latest else number}/large"
-        run("aws", "s3", "cp", source, "copy", f"--endpoint-url=http://{cache}")
-        is_same = Path("copy").read_bytes() == data
+        is_same = download("latest" if is_latest else number) == data
         assert is_same
 
 

@@ -30,8 +30,15 @@ fn a_saturated_machine_marks_its_dead_down_within_a_minute() {
     let text = include_str!("../../../../scenarios/regressions/upkeep-feeds-an-overload.toml");
     let mut scenario = Scenario::parse(text).unwrap();
     scenario.faults.retain(|fault| fault.kind != selvedge_scenario::FaultKind::Remove);
-    crate::support::each_seed(1..21, |seed| {
+    crate::support::each_seed(1..100, |seed| {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
         assert!(report.ok, "{report}");
     });
+}
+
+#[test]
+fn a_saturated_machine_recovers_while_its_operator_repeats_removals() {
+    let text = include_str!("../../../../scenarios/regressions/upkeep-feeds-an-overload.toml");
+    let text = format!("{text}repeats_removals = true");
+    crate::support::each_seed(1..9, |seed| assert_ok(&text, seed));
 }

@@ -301,6 +301,16 @@ fn names_leave_room_for_a_compaction_or_a_checkpoint_but_not_for_both() {
 }
 
 #[test]
+fn a_volume_that_makes_no_files_has_only_its_reserve_free() {
+    let sound = Budget { total: 360 * MIB, free: 320 * MIB, ..Budget::default() };
+    assert_eq!(sound.usable(sound.free), sound.free);
+    let mut full = Budget { lacks_files: true, ..sound };
+    full.free = full.usable(full.free);
+    assert!(full.free < 25 * MIB && !full.is_exhausted());
+    assert_eq!(full.for_chunks(true, true).for_repair, 0);
+}
+
+#[test]
 fn copies_of_new_roles_leave_room_for_a_checkpoint() {
     let mut budget = Budget { total: 100 * MIB, free: 100 * MIB, ..Budget::default() };
     while budget.takes_records(budget.cost_of_growth(6 * MIB)) {

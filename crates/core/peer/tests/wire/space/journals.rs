@@ -148,7 +148,7 @@ fn roles_that_just_fit_a_lowered_size_are_compacted_once_most_are_deleted() {
     full.0.tuning.data_plane.size = Some(size as u64);
     full.restart();
     assert!(most(&full) < size);
-    (2..47).for_each(|number| full.delete(number));
+    (2..42).for_each(|number| full.delete(number));
     full.0.wait(10);
     assert!(most(&full) < size / 2, "{} bytes of {size} are left", most(&full));
 }
