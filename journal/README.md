@@ -164,6 +164,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Checking dozes and rebuffs](checking-dozes-and-rebuffs.md)
 - [Checking uplinks, quiet proofs and stand-ins](checking-uplinks-and-quiet-proofs.md)
 - [Weakened tests, put back](weakened-tests-put-back.md)
+- [Changed tests were reviewed](review-of-changed-tests.md)
 
 ## Bugs
 

@@ -3,6 +3,7 @@
 use crate::support::{Fabric, assert_refused, eventually};
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 const SELVEDGE: &str = env!("CARGO_BIN_EXE_selvedge");
 
@@ -81,6 +82,27 @@ fn a_rehearsed_restore_leaves_the_real_boot_records_valid() {
     // Two of three decide a view only with their records.
     (0..2).for_each(|peer| fabric.restart(peer));
     eventually("a view", || fabric.run(&["declare", "list", "3"]).status.success());
+}
+
+#[test]
+#[should_panic(expected = "two of three decide no view")]
+fn known_issue_a_backup_of_stopped_peers_costs_them_their_boot_records() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    (0..3).for_each(|peer| fabric.stop(peer));
+    (0..3).for_each(|peer| shell(&fabric, peer, BACK_UP));
+    // The test's own volume may have `noatime`.
+    (0..3).for_each(|peer| shell(&fabric, peer, "sleep 0.1; touch -a $1/*"));
+    (0..2).for_each(|peer| fabric.restart(peer));
+    (0..2).for_each(|peer| eventually("its start", || fabric.status(peer).is_some()));
+    let declares = |fabric: &Fabric| fabric.run(&["declare", "list", "3"]).status.success();
+    let (since, mut is_decided) = (Instant::now(), false);
+    while !is_decided && since.elapsed() < Duration::from_secs(15) {
+        is_decided = declares(&fabric);
+    }
+    // Nothing but the third was missing.
+    fabric.restart(2);
+    eventually("a view", || declares(&fabric));
+    assert!(is_decided, "two of three decide no view");
 }
 
 #[test]

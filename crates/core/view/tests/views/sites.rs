@@ -175,6 +175,33 @@ fn uneven_sites_fill_their_disks_and_give_up_no_more_than_they_must() {
 }
 
 #[test]
+#[should_panic(expected = "a small site is given more than it holds")]
+fn known_issue_small_sites_beside_one_large_host_fill_completely() {
+    let mut fabric = fabric(&[SMALL, LARGE].concat(), 6);
+    for gb in std::iter::successors(Some(650), |gb| Some(gb * 11 / 10)).take_while(|&gb| gb < 7600)
+    {
+        let fits = fabric.store(gb) < 100;
+        assert!(fits || gb > 1500, "{gb} GB");
+        assert!(fits, "at {gb} GB, a small site is given more than it holds");
+    }
+}
+
+#[test]
+#[should_panic(expected = "growth of 4% moves slots again")]
+fn known_issue_a_little_growth_where_the_small_sites_fill_moves_slots_again() {
+    let mut fabric = fabric(&[SMALL, LARGE].concat(), 6);
+    fabric.store(690);
+    let moves = fabric.moves;
+    assert!(moves > 0);
+    fabric.store(640);
+    assert_eq!(fabric.moves, moves);
+    for gb in [720, 650, 700] {
+        fabric.store(gb);
+    }
+    assert_eq!(fabric.moves, moves, "growth of 4% moves slots again");
+}
+
+#[test]
 fn data_that_hovers_where_the_small_sites_fill_moves_no_slot() {
     let mut fabric = fabric(&[SMALL, LARGE].concat(), 6);
     for gb in [690, 720] {

@@ -324,6 +324,19 @@ fn a_disk_that_another_program_fills_costs_no_site_until_that_has_lasted() {
 }
 
 #[test]
+#[should_panic(expected = "the full disk keeps its slots")]
+fn known_issue_a_full_disk_that_is_alone_in_its_site_keeps_its_slots_past_15_s() {
+    let slots_left = |number| {
+        let mut fabric = four_in_three_sites(false);
+        fabric.turn(&[number], Condition::Full);
+        fabric.run(30);
+        fabric.view.slots_of(PeerId(number)).len()
+    };
+    assert_eq!(slots_left(3), 0);
+    assert_eq!(slots_left(0), 0, "the full disk keeps its slots");
+}
+
+#[test]
 fn a_slot_that_refuses_writes_gives_up_one_site_and_no_more() {
     let peers = [0, 1, 2, 3, 4].map(|it| (it, it.min(2), 500 * GB));
     let mut disks = Disks::new(&peers, 256, false);
