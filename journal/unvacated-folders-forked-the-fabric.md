@@ -34,8 +34,19 @@ An independent test of the first fix found three more, each of which now has its
 
 - The knock spared only a *process* that was older than the move, so a stray copy ended each real peer at its next restart. Now the folder counts. It exits only if it is as the mover left it, or recorded at a later time that it had been copied.
   A mover that meets any other stops knocking, and logs the fork. So old folders that were copied unseen, forked behind a cut and restarted there go on running.
-- A backup of running peers cost them their boot records until the next view. The record now has the time at which its process last ran, and an earlier read does not count.
+- A backup of running peers cost them their boot records until the next view. A read after which the peer has run on no longer counts.
 - A change made beside it took any folder without `OWNER` for empty, and made a shared one private.
+
+A second independent test found that the first two of those were incomplete.
+
+- **A stray copy still ended a real fabric that had crashed once.** "As the mover left it" meant "in the same view", but a fabric takes writes without a new view.
+  A mover whose folder was not stopped in order now names the time at which its chunks or roles were last written, and the other's must be the same, or the same in whole seconds if the copy kept no more.
+  "No later" would not do, since a copy of an old copy can have new times. So crashed folders that were copied without their times are no longer turned away, and the fork is only logged.
+  A peer that ran on but wrote no data before its crash still has the folder that was copied, and exits. Telling it apart would take a steady write to an idle disk. Both are known issues.
+  The test is `copies_end_crashed_peers_only_if_those_have_written_nothing_since`.
+- **An earlier read hid the copy, and two old folders forked the fabric.** The start passed over a time of access from before its boot record's date, and `relatime` notes only the first read after a write.
+  A running peer now sets that time back within a second, on a thread of its own since a disk may hang, and the record's date is gone. A read in the last second before a crash counts as a copy.
+  This changes the file's `ctime`, which `tar` reports if it is still reading. `a_read_of_the_votes_counts_as_a_copy_only_if_the_peer_has_not_run_on` now has no write between its two reads.
 
 **Not chosen.** A wait for every start that has no running member beside it would cover snapshots within reach, and add 3 s to every recovery from a power cut. They now exit at the first knock, and can act until then.
 Knocking after every change of address would have each home dial a stranger for weeks.

@@ -13,7 +13,7 @@ const PREFIX: &str = "HISTORY-";
 /// Stands for the history of a folder that began without data, until its peer is admitted.
 const NONE: &str = "none";
 /// The files that a peer shares with the other holders of its slots.
-const DATA: [&str; 2] = ["chunks-", "roles-"];
+pub const DATA: [&str; 2] = ["chunks-", "roles-"];
 
 pub struct Belonging {
     folder: PathBuf,

@@ -6,7 +6,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// What `statfs` calls tmpfs.
 const TMPFS: u64 = 0x0102_1994;
@@ -21,8 +21,6 @@ pub struct BootRecord {
     peer: Hash,
     /// When it was last seen to have its name.
     checked: Option<Instant>,
-    /// When the process that left it last ran.
-    pub left_at: Option<SystemTime>,
 }
 
 /// A copy of a folder has another inode, and so never gets its record.
@@ -46,11 +44,7 @@ impl BootRecord {
             void_if_left_behind(&path, &file, peer).context("can't note the peer's folder")?;
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
-            let left_at = file.metadata()?.modified().ok().filter(|_| !bytes.is_empty());
-            Ok((
-                BootRecord { open: Some((path, file)), peer, checked: None, left_at },
-                bytes.into(),
-            ))
+            Ok((BootRecord { open: Some((path, file)), peer, checked: None }, bytes.into()))
         };
         open().unwrap_or_else(|error| {
             tracing::warn!("no boot record, so a crash will put the disk in doubt: {error:#}");
@@ -69,7 +63,7 @@ impl BootRecord {
         Ok(())
     }
 
-    /// Dates it, and puts it back if it was removed, as systemd does to a user's shared memory at a
+    /// Puts it back if it was removed, as systemd does to a user's shared memory at a
     /// logout. Call it often, and with `is_last` before the process ends.
     pub fn keep(&mut self, is_last: bool) {
         if !is_last && self.checked.is_some_and(|at| at.elapsed() < CHECK_EVERY) {
@@ -77,7 +71,6 @@ impl BootRecord {
         }
         self.checked = Some(Instant::now());
         let Some((path, file)) = &mut self.open else { return };
-        let _ = file.set_modified(SystemTime::now());
         if file.metadata().is_ok_and(|it| it.nlink() == 0) {
             match put_back(path, file, self.peer) {
                 Ok(()) => tracing::info!("the boot record was removed, and has been put back"),
@@ -179,30 +172,6 @@ mod tests {
         record.keep(true);
         assert_eq!(BootRecord::open(folder.path(), peer).1, "");
         Ok(log_out()?)
-    }
-
-    #[test]
-    fn a_read_of_the_votes_counts_as_a_copy_only_if_the_peer_has_not_run_on() -> Result<()> {
-        // Other volumes may have `noatime`.
-        let home = tempfile::tempdir_in("/dev/shm")?;
-        let folder =
-            crate::folder::DataFolder::open(home.path(), selvedge_types::FabricId(1), "a")?;
-        let (votes, peer) =
-            (home.path().join("views-1.log"), Hash::of(home.path().as_os_str().as_encoded_bytes()));
-        let pause = || std::thread::sleep(Duration::from_millis(30));
-        for runs_on in [true, false] {
-            let (mut record, _) = BootRecord::open(home.path(), peer);
-            record.write(b"head")?;
-            fs::write(&votes, "votes").map(|()| pause())?;
-            fs::read(&votes).map(|_| pause())?;
-            if runs_on {
-                record.keep(false);
-            }
-            let (mut record, _) = BootRecord::open(home.path(), peer);
-            assert_eq!(folder.may_be_copied(record.left_at), !runs_on);
-            record.erase();
-        }
-        Ok(())
     }
 
     #[test]

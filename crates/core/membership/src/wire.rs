@@ -96,7 +96,8 @@ pub enum MembershipMessage {
 #[allow(missing_docs)]
 pub enum TwinMessage {
     /// Asks whether a process of this name is there, where the sender left a folder with this view.
-    Knock(SmolStr, ViewVersion),
+    /// Unless that had been stopped in order, it also says when its data was last written.
+    Knock(SmolStr, ViewVersion, Option<u64>),
     /// This one is. Its folder has been `apart` for so long, unless it has gone on and can't say when.
     Here { incarnation: Incarnation, was_admitted: bool, apart: Option<Duration> },
     /// It must exit, unless it has been admitted since it answered.

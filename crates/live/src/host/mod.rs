@@ -141,7 +141,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
-    let may_be_copied = folder.may_be_copied(boot_record.left_at);
+    let (may_be_copied, written_ms) = (folder.may_be_copied(), folder.data_written_ms());
     let belonging = Belonging::find(folder.path()).context("can't list the data folder")?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
     if settings.spinning_disk {
@@ -208,6 +208,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     if let Some(history) = host.belonging.history() {
         host.handle(Input::HasDataOf(history));
     }
+    host.handle(Input::DataWrittenAt(written_ms));
     if may_be_copied {
         host.handle(Input::MayBeCopied);
     }

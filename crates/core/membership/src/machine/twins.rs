@@ -32,6 +32,8 @@ pub(super) struct Twins {
     origins: Vec<(PeerId, SocketAddr)>,
     /// The version of that view.
     first_view: ViewVersion,
+    /// Whether the process that it listed had stopped in order, and so can't have run on.
+    was_stopped: bool,
     knock_at: Time,
     /// When another process of this name first knocked here.
     knocked_at: Option<Time>,
@@ -45,10 +47,17 @@ impl Membership {
         self.view_log.was_read = true;
     }
 
+    /// Takes word, as early, of the wall time at which the folder's chunks or roles were last written.
+    pub fn data_written_at(&mut self, wall_ms: u64) {
+        self.view_log.written_ms = wall_ms;
+    }
+
     /// Takes the folder's view. A resumed folder has left no other behind, and the folders that a
     /// restore replaces are of another history.
     pub(super) fn note_origins(&mut self, view: &View) {
         self.twins.first_view = view.version();
+        let listed = self.presence.member(view).and_then(|it| it.incarnation);
+        self.twins.was_stopped = listed.is_some() && listed == self.view_log.stopped_by();
         let own = self.presence.identity.address;
         if self.presence.member(view).is_some_and(|it| it.address != own)
             && !self.is_resumed()
@@ -81,11 +90,8 @@ impl Membership {
             self.view_log.copies.left.retain(|&(_, at)| age(cx, at) < KNOCK_FOR);
             for &(address, parting) in &self.view_log.copies.left {
                 if !view.listed_at(address).any(|(_, member)| member.is_up()) {
-                    send(
-                        cx,
-                        address,
-                        TwinMessage::Knock(self.presence.identity.name.clone(), parting.view),
-                    );
+                    let name = self.presence.identity.name.clone();
+                    send(cx, address, TwinMessage::Knock(name, parting.view, parting.written_ms));
                 }
             }
         }
@@ -100,7 +106,8 @@ impl Membership {
             let own = core::mem::take(origins).into_iter().find(|&(peer, _)| peer == me);
             let left = &mut self.view_log.copies.left;
             left.retain(|it| own.is_none_or(|(_, address)| it.0 != address));
-            let parting = Parting { view: self.twins.first_view, wall_ms: cx.wall_ms };
+            let written_ms = (!self.twins.was_stopped).then_some(self.view_log.written_ms);
+            let parting = Parting { view: self.twins.first_view, wall_ms: cx.wall_ms, written_ms };
             left.extend(own.map(|(_, address)| (address, parting)));
             left.drain(..left.len().saturating_sub(ADDRESSES_KEPT));
             self.view_log.record_copies();
@@ -110,9 +117,17 @@ impl Membership {
     pub(super) fn on_twin(&mut self, cx: &mut Cx, from: SocketAddr, message: TwinMessage) {
         let (own, name) = (self.presence.incarnation, &self.presence.identity.name);
         match message {
-            TwinMessage::Knock(sought, left_in) if sought == *name => {
-                let made = self.view_log.copies.made.filter(|it| it.view == left_in);
-                let uptime = (self.twins.first_view <= left_in).then_some(cx.now - self.booted_at);
+            TwinMessage::Knock(sought, left_in, written_ms) if sought == *name => {
+                // A peer takes writes without a new view. Some copies keep only whole seconds.
+                let is_as_left = |view, own_ms: Option<u64>| {
+                    let is_same = |(theirs, own)| theirs == own || theirs == own / 1000 * 1000;
+                    view < left_in || view == left_in && written_ms.zip(own_ms).is_none_or(is_same)
+                };
+                let made = self.view_log.copies.made;
+                let made =
+                    made.filter(|it| it.view == left_in && is_as_left(it.view, it.written_ms));
+                let uptime = is_as_left(self.twins.first_view, Some(self.view_log.written_ms))
+                    .then_some(cx.now - self.booted_at);
                 let apart = made.map(|it| age(cx, it)).max(uptime);
                 let was_admitted = self.presence.was_admitted;
                 self.twins.knocked_at.get_or_insert(cx.now);
@@ -150,10 +165,14 @@ impl Membership {
         if let Some(twin) = self.twins.found.take_if(|it| Some(it.heard_at) <= current_at) {
             let Twin { address, incarnation, was_admitted, .. } = twin;
             send(cx, address, TwinMessage::GiveWay { incarnation, was_admitted });
-            // Its own views must not make its next start pass for the original's.
+            // Its own views and writes must not make its next start pass for the original's.
             let left = self.view_log.copies.left.iter_mut().find(|it| it.0 == address);
-            if let Some((_, parting)) = left.filter(|_| was_admitted) {
-                parting.view = ViewVersion(u64::MAX);
+            if let Some((_, parting)) = left.filter(|it| was_admitted || it.1.written_ms.is_some())
+            {
+                parting.written_ms = None;
+                if was_admitted {
+                    parting.view = ViewVersion(u64::MAX);
+                }
                 self.record_copies();
             }
         }

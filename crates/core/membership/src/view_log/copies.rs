@@ -20,6 +20,8 @@ pub(crate) struct Copies {
 pub(crate) struct Parting {
     pub view: ViewVersion,
     pub wall_ms: u64,
+    /// When its data had last been written, unless the other folder is known not to have run on.
+    pub written_ms: Option<u64>,
 }
 
 impl Copies {

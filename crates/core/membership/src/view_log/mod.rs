@@ -52,6 +52,8 @@ pub(crate) struct ViewLog {
     pub copies: Copies,
     /// Whether something else has read the journal since its last write, before this start.
     pub was_read: bool,
+    /// When the folder's data was last written, before this start.
+    pub written_ms: u64,
     fabric: FabricId,
     name: SmolStr,
     incarnation: Incarnation,
@@ -92,6 +94,7 @@ impl ViewLog {
             lineage: Lineage::default(),
             copies: Copies::default(),
             was_read: false,
+            written_ms: 0,
             fabric: me.fabric,
             name: me.name.clone(),
             incarnation,
@@ -268,10 +271,12 @@ impl ViewLog {
             }
         }
         if self.was_read {
-            self.copies.made = recovered
-                .view
-                .as_ref()
-                .map(|it| Parting { view: it.version(), wall_ms: cx.wall_ms });
+            self.copies.made = recovered.view.as_ref().map(|it| it.version()).map(|view| {
+                // A start that got no further view has acknowledged nothing, whatever it wrote.
+                let earlier = self.copies.made.filter(|it| it.view == view);
+                let written_ms = earlier.map_or(Some(self.written_ms), |it| it.written_ms);
+                Parting { view, wall_ms: cx.wall_ms, written_ms }
+            });
             self.record_copies();
         }
         self.started_at = Some(self.journal.last());

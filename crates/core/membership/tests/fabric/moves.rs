@@ -221,10 +221,7 @@ fn old_folders_that_have_run_behind_a_cut_exit_once_it_heals_and_the_fabric_stay
     assert_eq!(world.view(new[0]).digest(), before);
 }
 
-fn restart_beside_stray_copies(is_copy_seen: bool, restarts_first: bool) {
-    let mut world = World::running(1, 3, 3);
-    (0..3).for_each(|at| world.with(at, Membership::stop));
-    world.run(ms(5000));
+fn copy_behind_a_cut(world: &mut World) -> [usize; 3] {
     let copies = [0, 1, 2].map(|at| {
         let copy = world.add_host();
         world.hosts[copy].identity.name = world.hosts[at].identity.name.clone();
@@ -234,6 +231,14 @@ fn restart_beside_stray_copies(is_copy_seen: bool, restarts_first: bool) {
     });
     world.net.partition(&copies);
     world.may_fork = true;
+    copies
+}
+
+fn restart_beside_stray_copies(is_copy_seen: bool, restarts_first: bool) {
+    let mut world = World::running(1, 3, 3);
+    (0..3).for_each(|at| world.with(at, Membership::stop));
+    world.run(ms(5000));
+    let copies = copy_behind_a_cut(&mut world);
     for side in [[0, 1, 2], copies] {
         side.into_iter().for_each(|at| world.start(at));
         show_copies(&mut world, side.into_iter().filter(|_| is_copy_seen));
@@ -256,6 +261,41 @@ fn copies_that_were_started_behind_a_cut_end_no_fabric_that_went_on_first_though
     for case in 0..4 {
         restart_beside_stray_copies(case & 1 == 1, case & 2 == 2);
     }
+}
+
+/// Running peers are copied, and the copies start behind a cut. The originals crash, start again and
+/// meet them. Gives how many originals exit. Each side's data was last written at the given time.
+fn crash_beside_copies(original_ms: u64, copy_ms: u64, is_read: bool) -> usize {
+    let mut world = World::running(1, 3, 3);
+    let copies = copy_behind_a_cut(&mut world);
+    for (side, written_ms) in [(copies, copy_ms), ([0, 1, 2], original_ms)] {
+        for at in side {
+            move_away(&mut world, at);
+            world.with(at, |machine, _| machine.data_written_at(written_ms));
+        }
+        show_copies(&mut world, side.into_iter().filter(|_| is_read));
+        world.run(ms(20_000));
+    }
+    assert!(world.hosts.iter().all(|host| host.trust_level.is_some()));
+    world.net.heal();
+    world.run(ms(20_000));
+    world.hosts[..3].iter().filter(|it| it.fatal.is_some()).count()
+}
+
+#[test]
+fn copies_end_crashed_peers_only_if_those_have_written_nothing_since() {
+    for is_read in [false, true] {
+        // The last copy has not kept its files' times, so nothing is known.
+        for (copy_ms, exits) in [(5200, 3), (5000, 3), (5100, 0), (4000, 0), (9100, 0)] {
+            assert_eq!(crash_beside_copies(5200, copy_ms, is_read), exits, "{copy_ms} {is_read}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "both sides run on")]
+fn known_issue_crashed_folders_that_were_copied_without_their_times_are_not_turned_away() {
+    assert_eq!(crash_beside_copies(5200, 9100, true), 3, "both sides run on");
 }
 
 #[test]
@@ -301,4 +341,10 @@ fn old_folders_that_were_copied_unseen_exit_at_every_start_within_reach() {
         world.net.heal();
         assert_turned_away(&mut world, 3);
     }
+}
+
+#[test]
+#[should_panic(expected = "the idle originals exit")]
+fn known_issue_stray_copies_end_peers_that_wrote_nothing_between_the_copy_and_a_crash() {
+    assert_eq!(crash_beside_copies(5200, 5200, false), 0, "the idle originals exit");
 }
