@@ -55,5 +55,6 @@ Knocking after every change of address would have each home dial a stranger for 
 
 **Tests.** `moves.rs` in membership's `fabric`, `the_folders_that_a_whole_fabric_has_left_behind_unvacated_exit_before_they_decide_anything` on live peers, and `a_copy_of_the_votes_shows_until_they_are_written_again_and_a_probe_does_not`.
 `a_rehearsed_restore_leaves_the_real_boot_records_valid` copied three stopped folders and then wanted a view from two, which is this very fork. Its fabric now runs between the backup and the rehearsal, as in the manual.
+The live test failed in 1 run of 18, because an old folder got the moved fabric's views before the first knock and exited as "already running". It had decided nothing either, so the test now takes both causes.
 
 **Cost.** After a backup of stopped peers, or anything else that then reads their folders, the fabric starts 3 s later and needs the votes of a power cut: all three of three. A fabric that has moved dials each old address once a second for 30 days.

@@ -60,7 +60,9 @@ fn the_folders_that_a_whole_fabric_has_left_behind_unvacated_exit_before_they_de
         .reword(|text| text.replace("127.0.0.1:", "127.77.1.1:").replace("/data\"", "/data.new\""));
     start(&mut fabric, 0..3);
     for log in fabric.run_to_their_ends(old) {
-        assert!(log.contains("has moved away") && log.contains("must not run again"), "{log}");
+        let was_knocked = log.contains("has moved away") && log.contains("must not run again");
+        // The fabric's own views may reach it before the first knock does.
+        assert!(was_knocked || log.contains("is already running, at 127.77.1.1:"), "{log}");
     }
     await_ready(&fabric, 0..3);
 }
