@@ -59,7 +59,7 @@ async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
         spare = client.create_pin(PIN).await?.into();
         _ = writeln!(
             std::io::stderr(),
-            "the folder knows no later pins, so the pin `{PIN}` keeps its chunks too; drop that only once you have pinned what you need"
+            "the folder knows no later pins, so the pin `{PIN}` keeps its chunks too, even those that were dropped; drop that only once you have pinned what you need"
         );
     }
     // A chunk's pins may be recorded in other files than its body.
@@ -76,11 +76,13 @@ async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
     }
     left.retain(|_, pins| !pins.is_none());
     let wanted = left.len();
-    for file in files {
+    // Chunks whose known pins were all dropped come last, since they may fill the fabric.
+    let last = files.iter().filter(|_| has_unnamed).map(|file| (file, true));
+    for (file, is_last) in files.iter().map(|file| (file, false)).chain(last) {
         let (name, bytes) = (file.file_name(), read_around_errors(&file.path(), &mut unread));
-        for (hash, _, body) in
-            records_in(&name.to_string_lossy(), &bytes, |it| left.contains_key(it))
-        {
+        for (hash, _, body) in records_in(&name.to_string_lossy(), &bytes, |it| {
+            left.get(it).is_some_and(|pins| is_last || *pins != spare)
+        }) {
             let Some((body, pins)) = body.and_then(|it| Some((it, left.remove(&hash)?))) else {
                 continue;
             };
