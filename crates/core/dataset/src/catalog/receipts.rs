@@ -7,10 +7,12 @@ use alloc::{string::String, vec::Vec};
 use selvedge_role::{Context, Error, Map, Result, stored};
 
 const RECEIPTS: Map<(String, String), Receipt> = Map::new("k");
-/// Each one's dataset and key, by its time and draft.
+/// Each one's dataset and key, by its place in their order and its time.
 const BY_AGE: Map<(u64, u64), (String, String)> = Map::new("t");
 
 const KEPT_MS: u64 = 24 * 3600 * 1000;
+/// So many of the newest stay whatever their age, since an owner's clock may be wrong.
+const KEPT: u64 = 4096;
 
 /// What was asked under a key, and the answer.
 #[stored(closed, crate = selvedge_role)]
@@ -38,16 +40,18 @@ pub(super) fn find(cx: &Context, name: &str, key: &str) -> Result<Option<Receipt
     RECEIPTS.get(cx, &(name.into(), key.into()))
 }
 
-/// Remembers what `commit` has made, if it has a key, and forgets two that are over a day old.
+/// Remembers what `commit` has made, if it has a key, and forgets two that are old.
 pub(super) fn note(cx: &mut Context, commit: Commit, version: Version) -> Result {
     let Commit { key: Some(key), draft, keep, settings, .. } = commit else { return Ok(()) };
-    let old = BY_AGE.range(cx, ..(cx.now_ms().saturating_sub(KEPT_MS), 0)).take(2);
-    for (age, key) in old.collect::<Result<Vec<_>>>()? {
+    let (place, now) = (BY_AGE.last_key(cx)?.map_or(0, |(last, _)| last + 1), cx.now_ms());
+    let old = BY_AGE.range(cx, ..(place.saturating_sub(KEPT), 0)).take(2);
+    let old = old.collect::<Result<Vec<_>>>()?.into_iter();
+    for (age, key) in old.filter(|((_, at), _)| now.abs_diff(*at) > KEPT_MS) {
         BY_AGE.remove(cx, &age);
         RECEIPTS.remove(cx, &key);
     }
     let key = (draft.name, key);
-    BY_AGE.insert(cx, &(version.published_ms, draft.id), &key);
+    BY_AGE.insert(cx, &(place, now), &key);
     RECEIPTS.insert(cx, &key, &Receipt { keep, settings, version });
     Ok(())
 }

@@ -106,7 +106,11 @@ fn a_key_outlasts_a_freed_draft_and_gives_the_first_answer_for_a_day() {
     assert_eq!(publish_once(&fabric, "monday", 1), Ok(1));
     fabric.world().pass(2 * 3600);
     assert_eq!(publish_once(&fabric, "wednesday", 3), Ok(3));
-    assert_eq!(publish_once(&fabric, "monday", 4), Ok(4));
+    assert_eq!(publish_once(&fabric, "monday", 1), Ok(1), "a clock alone has ended a key");
+    let last =
+        (0..4096).map(|it| publish_once(&fabric, &it.to_string(), 3).unwrap()).max().unwrap();
+    assert_eq!(publish_once(&fabric, "tuesday", 2), Ok(2));
+    assert_eq!(publish_once(&fabric, "monday", 4), Ok(last + 1));
 }
 
 #[test]
