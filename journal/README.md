@@ -106,6 +106,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Testing and tools
 
+- [Work that was set aside](work-that-was-set-aside.md)
 - [The simulator](simulator.md)
 - [Making the simulator as slow as real machines](host-model.md)
 - [Modelling the internet](modelling-the-internet.md)
@@ -144,6 +145,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ## Checks and reviews
 
+- [The promises, checked on `3f238be4`](promises-of-3f238be4.md)
 - [Bugs that the simulator found](simulator-bugs.md)
 - [Each promise, checked from outside](promises-checked-from-outside.md)
 - [The outside check of `c39260df`](outside-check-of-c39260df.md)
