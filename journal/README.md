@@ -121,6 +121,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ## Measurements
 
+- [What the fixes up to `a75f23b4` cost](cost-of-the-fixes-to-a75f23b4.md)
 - [The baseline](baseline.md)
 - [Figures of the first three releases](figures-of-the-first-three-releases.md)
 - [Earlier figures from one machine](earlier-figures.md)
