@@ -9,7 +9,7 @@ An independent review read every change to an existing test, scenario, planted b
 | `a_rehearsed_restore_leaves_the_real_boot_records_valid` | `8fa7c176` | The fabric now runs between backup and restore. Without that, two of three peers no longer decide a view after an orderly stop and a backup. That prevents a fork, but P42 still promises the view | It fails: `known_issue_a_backup_of_stopped_peers_costs_them_their_boot_records`. The view must come once the third peer starts |
 | `uneven_sites_fill_their_disks_and_give_up_no_more_than_they_must` | `4b9a7773` | Past 1,500 GB a disk may be over 100% full, without bound. It is stricter about slots on one host | It fails: `known_issue_small_sites_beside_one_large_host_fill_completely`. No placement meets both demands past 1,500 GB, so a fix must refuse writes, and the model must learn that. Not done: stopping the model's holders at their capacity |
 | `data_that_hovers_where_the_small_sites_fill_moves_no_slot` | `4b9a7773` | Moves are counted after a visit to 720 GB, where they were counted after 690 | It fails: `known_issue_a_little_growth_where_the_small_sites_fill_moves_slots_again`. That is the price of keeping every copy that fits, which the ordinary test demands |
-| The simulator's audit, `keeps_copies_apart` in `check/balance.rs` | `4b9a7773` | Each slot needs its own excuse, but a holder with a full disk is a new one, for 640 s | Left, [see below](#the-audits-excuse) |
+| The simulator's audit, `keeps_copies_apart` in `check/balance.rs` | `4b9a7773` | Each slot needs its own excuse, but a holder with a full disk is a new one, for 640 s | Deleted, [see below](#the-audits-excuse) |
 | P60 and P45 in `checks/promises.md` | `4b9a7773` | P60 lets a full disk keep slots for 10 minutes, while new chunks get two copies. P45 promises 15 s | P45 stays, and fails: `known_issue_a_full_disk_that_is_alone_in_its_site_keeps_its_slots_past_15_s` |
 | `test_ranges_are_right_behind_a_cache` | `0dd15f13`, `00b08281` | The case with two proxies passed after a new wait of 2 s. Nothing checked for the old corruption during the lag | A copy before the wait must fail or be one whole version. It passes |
 | `a_volume_that_makes_no_more_files_is_full_and_still_takes_journals` | `3573efd8` | It checked that under 25 MiB count as free, and now checks only a flag. The rule moved to `budget.rs` | `a_volume_that_makes_no_files_has_only_its_reserve_free` asserts it there, and passes |
@@ -20,6 +20,8 @@ An independent review read every change to an existing test, scenario, planted b
 | `test_a_client_waits_for_a_first_view_that_still_arrives` | `5c19dee4`, `a75f23b4` | Its relay got a small buffer, since the link broke behind the usual one. A tunnel may buffer like that | Listed, with no test, since it is not steady. With `SO_RCVBUF` at 128 KiB, one run of three failed. At 64 KiB all three did, but after 30 to 50 s of the view's 90 |
 
 ### The audit's excuse
+
+The excuse for a full disk was at first left in, as judged here, and then deleted.
 
 It follows the new rule in `planner/apart.rs`. It holds only for a full holder that is up and out, and only if every peer of the target would bring copies together. Its 640 s cover the rule's 600.
 

@@ -3,7 +3,7 @@
 use super::{Chain, Checked, Promise};
 use crate::Settings;
 use selvedge_types::{PeerId, SlotId};
-use selvedge_view::{Condition, Disk, Member, Space, View};
+use selvedge_view::{Disk, Member, Space, View};
 
 /// Placement at the end of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -95,14 +95,11 @@ pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<Strin
 /// What [`unplaced`] says if no slot is out of place for any other cause.
 pub const KEPT_APART: &str = " to keep its copies apart";
 
-/// Whether each holder that should leave is out only for a while, on probation or with a full disk,
-/// and no peer of the target could take its place without bringing copies together.
+/// Whether each holder that should leave is only on probation, and no peer of the target
+/// could take its place without bringing copies together.
 fn keeps_copies_apart(view: &View, holders: &[PeerId], target: &[PeerId]) -> bool {
     holders.iter().filter(|peer| !target.contains(peer)).all(|&leaver| {
-        let waits = |it: &Member| {
-            it.is_returning() && view.may_settle(it)
-                || it.is_up() && it.disk.condition == Condition::Full
-        };
+        let waits = |it: &Member| it.is_returning() && view.may_settle(it);
         let crowds = |&incoming: &PeerId| {
             let next = holders.iter().map(|&it| if it == leaver { incoming } else { it });
             view.crowding(&Vec::from_iter(next)) > view.crowding(holders)
