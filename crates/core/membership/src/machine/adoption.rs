@@ -26,7 +26,6 @@ impl Membership {
         self.follower.start_from(view.clone());
         self.follower.set_history(self.history());
         self.adopt(cx, view.clone(), true);
-        self.note_origins(&view);
         self.adopted_at = None;
         self.view
             .iter()
