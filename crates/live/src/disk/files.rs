@@ -3,6 +3,7 @@
 use super::append::{Appender, Bypass};
 use super::ballast::{self, Ballast};
 use super::handles::Handles;
+use super::pool::Pool;
 use super::reading::{self, open_waiting};
 use super::spares::Spares;
 use crate::folder::Replaced;
@@ -123,10 +124,11 @@ impl Files {
         if space.f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY) {
             return Err(Errno::ROFS.into());
         }
-        let free = self.ballast.survey(space.f_bavail * space.f_frsize);
+        let usable = Pool::of(&self.path).map_or(u64::MAX, |pool| pool.free);
+        let free = self.ballast.survey(usable.min(space.f_bavail * space.f_frsize));
         let free = if self.switch.full.load(SeqCst) { 0 } else { free };
         let total = space.f_blocks * space.f_frsize;
-        let lacks_files = self.spares.top_up().is_err_and(|it| is_full(&it));
+        let lacks_files = self.spares.top_up().is_err_and(|it| makes_no_file(&it));
         Ok(DiskReply::Space { free, total, lacks_files })
     }
 
@@ -170,7 +172,7 @@ impl Files {
             is_full(error) && self.ballast.give(area, bytes as u64)
         };
         if let Err(error) = appending(&mut self.open, &self.path, name)
-            && !(is_full(&error) && self.spares.take(area, name))
+            && !(makes_no_file(&error) && self.spares.take(area, name))
             && !makes_room(&error, 0)
         {
             return Err(error);
@@ -225,6 +227,11 @@ impl Files {
 
 fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// A full pool calls itself read-only if it has a disk that takes no new files.
+fn makes_no_file(error: &io::Error) -> bool {
+    is_full(error) || error.kind() == ErrorKind::ReadOnlyFilesystem
 }
 
 pub fn disk_error(error: io::Error) -> DiskError {

@@ -7,6 +7,7 @@ mod cached;
 mod files;
 mod handles;
 mod inventory;
+mod pool;
 mod probe;
 mod readers;
 mod reading;
