@@ -68,6 +68,28 @@ fn a_holder_that_a_role_outgrows_falls_behind_while_it_can_still_compact() {
 }
 
 #[test]
+fn a_holder_that_had_no_room_to_catch_up_hears_that_its_roles_are_deleted() {
+    for (values, bytes) in [(11, VALUE_BYTES), (24, VALUE_BYTES), (60, VALUE_BYTES), (900, 5000)] {
+        let mut full = Full::with_disks_of(16 * SIZE);
+        let small = full.replicas_of(7)[0];
+        full.grow([7]);
+        let fourth = FOUNDERS.min_by_key(|&it| full.0.disks[it].bytes()).unwrap();
+        (full.0.disks[small].size, full.0.disks[fourth].size) = (SIZE, SIZE / 16);
+        full.0.wait(5);
+        (0..values).for_each(|_| drop(full.add_to(7, bytes).unwrap()));
+        // After a start, the others have only copies to give.
+        for node in FOUNDERS.filter(|&it| it != small) {
+            full.0.start(node);
+            full.0.wait(5);
+        }
+        full.delete(7);
+        full.0.wait(60);
+        let used = full.0.disks[small].bytes();
+        assert!(used < VALUE_BYTES, "it keeps {used} bytes of {values} values");
+    }
+}
+
+#[test]
 fn a_role_does_not_outgrow_a_holder_that_it_cannot_do_without() {
     let mut full = Full::with_disks_of(16 * SIZE);
     let [small, dead] = full.replicas_of(7)[..] else { panic!("a role has two replicas") };
