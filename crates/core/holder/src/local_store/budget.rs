@@ -187,10 +187,11 @@ impl Budget {
     pub fn must_overdraw(&self, bytes: u64) -> bool {
         let garbage = bytes.saturating_sub(self.checkpoint);
         let with = |more: u64| Budget { free: self.free.saturating_add(more), ..*self };
-        !self.fits_checkpoint(0)
+        !self.fits_checkpoint()
+            && self.rewritten.is_none()
             && garbage > if self.is_exhausted() { self.least_garbage() } else { self.checkpoint }
-            && with(garbage).fits_checkpoint(0)
-            && with(self.beyond).fits_checkpoint(0)
+            && with(garbage).fits_checkpoint()
+            && with(self.beyond).fits_checkpoint()
     }
 
     /// Whether a copy of `bytes`, which makes so much garbage, leaves no room for a checkpoint
@@ -199,8 +200,8 @@ impl Budget {
         let without = |less: u64| Budget { free: self.free.saturating_sub(less), ..*self };
         let growth = bytes - garbage;
         garbage > self.least_garbage() / 8
-            && without(growth).fits_checkpoint(0)
-            && !without(bytes + growth + self.floor()).fits_checkpoint(0)
+            && without(growth).fits_checkpoint()
+            && !without(bytes + growth + self.floor()).fits_checkpoint()
     }
 
     /// Whether the copy of a large role may have the room for compaction too, as part of a
@@ -223,10 +224,14 @@ impl Budget {
         self.free.saturating_sub(self.reserve() + 2 * self.margin())
     }
 
-    /// Whether the rest of a checkpoint fits, of which so much is `done`. One that did not would fill
-    /// the disk for good.
-    pub fn fits_checkpoint(&self, done: u64) -> bool {
-        self.free > self.checkpoint.saturating_sub(done) + self.floor() / 2
+    /// Whether a checkpoint fits. One that did not would fill the disk for good.
+    pub fn fits_checkpoint(&self) -> bool {
+        self.free > self.checkpoint + self.floor() / 2
+    }
+
+    /// The same for one of which so much is `done`. The starts since may have used its margin.
+    pub fn fits_rest(&self, done: u64) -> bool {
+        self.free > self.checkpoint.saturating_sub(done) + self.floor().min(self.free) / 2
     }
 
     /// Whether roles may grow, and still leave room to compact them and any segment.
@@ -294,7 +299,7 @@ fn names_leave_room_for_a_compaction_or_a_checkpoint_but_not_for_both() {
         let names = full.for_chunks(true, true).for_names;
         assert!(names >= FEW_NAMES);
         let after = Budget { free: full.free - names, ..full };
-        assert!(after.fits_checkpoint(0) && !after.is_exhausted());
+        assert!(after.fits_checkpoint() && !after.is_exhausted());
         assert!(after.for_chunks(true, true).for_deletion >= segment);
         assert_eq!(Budget { rewritten: Some(0), ..full }.for_chunks(true, true).for_names, 0);
     }
@@ -316,7 +321,7 @@ fn copies_of_new_roles_leave_room_for_a_checkpoint() {
     while budget.takes_records(budget.cost_of_growth(6 * MIB)) {
         (budget.free, budget.checkpoint) = (budget.free - 6 * MIB, budget.checkpoint + 6 * MIB);
     }
-    assert!(budget.fits_checkpoint(0) && budget.checkpoint == 48 * MIB);
+    assert!(budget.fits_checkpoint() && budget.checkpoint == 48 * MIB);
 }
 
 #[test]
@@ -328,7 +333,7 @@ fn a_checkpoint_is_due_before_garbage_has_taken_its_room() {
         while !budget.wants_checkpoint(bytes) && !budget.is_last_chance(bytes) {
             (budget.free, bytes) = (budget.free - 10_000, bytes + 10_000);
         }
-        assert!(budget.fits_checkpoint(0), "with {free} bytes free");
+        assert!(budget.fits_checkpoint(), "with {free} bytes free");
     }
 }
 
