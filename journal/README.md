@@ -298,6 +298,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A peer with a lowered size kept its deleted roles](no-room-to-shrink-roles.md)
 - [Copies of roles filled a disk for good](copies-filled-the-role-journal.md)
 - [Role journals that could not shrink](role-journals-that-could-not-shrink.md)
+- [A checkpoint filled one disk of a pool](checkpoint-filled-one-disk-of-a-pool.md)
+- [A refused copy kept a small holder from hearing of a deletion](refused-copy-hid-a-deletion.md)
+- [A checkpoint that was all but written began again](checkpoint-began-again-at-its-end.md)
+- [A recovery filled the fabric with dropped data](recovery-filled-the-fabric.md)
 - [A folder just under its size passed it, or never shrank](folders-just-under-their-size.md)
 
 ### Pins and takedowns
