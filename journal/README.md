@@ -310,6 +310,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A chunk was acknowledged after its takedown](acknowledged-after-its-takedown.md)
 - [A drop evicted every full peer](drop-evicted-full-peers.md)
 - [Copies were moved together for no cause](copies-were-moved-together.md)
+- [One host had the only copies of new chunks](one-host-had-the-only-copies.md)
 - [A file's takedown missed parts, or never ended](takedown-of-a-file-missed-parts.md)
 - [A pin came to rest on an index alone](pin-rested-on-an-index.md)
 - [A refused drop struck the next pin](refused-drop-struck-the-next-pin.md)

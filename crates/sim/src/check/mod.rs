@@ -27,7 +27,7 @@ mod work;
 
 pub use acks::Acks;
 pub use balance::Balance;
-pub(crate) use balance::{KEPT_APART, unplaced};
+pub(crate) use balance::unplaced;
 pub use capacity::within_size;
 pub use chain::Chain;
 pub use fences::Resources;

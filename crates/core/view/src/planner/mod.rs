@@ -12,6 +12,7 @@ mod room;
 mod roster;
 mod steps;
 
+pub(crate) use apart::leaves_to_one_host;
 pub use clocks::Clocks;
 pub(crate) use gathering::kept_data;
 

@@ -19,6 +19,10 @@ const SLACK: u64 = 128;
 /// That is at least so many slots, within the margin.
 const LEAST_SLACK: u64 = 5;
 
+/// A ration that is in place stays until it is too large by one part in this many. Each cut brings
+/// copies together, and a disk at 94% refuses no write.
+const OVERHANG: u64 = 24;
+
 /// The longest wait for a rise is this many doublings of the probation.
 const MAX_RELAPSES: u8 = 8;
 
@@ -78,7 +82,9 @@ impl Rations {
             let is_rise = !is_full
                 && !turns_firm
                 && (next > ration + ration / MARGIN || next == all && ration < all);
-            let is_cut = turns_firm || fit < load && (past.is_firm || load > dues[index]);
+            let overhang = if past.slots.is_some() && held >= load { fit / OVERHANG } else { 0 };
+            let is_over = fit < load.saturating_sub(overhang);
+            let is_cut = turns_firm || is_over && (past.is_firm || load > dues[index]);
             // Any other disk may be full for a moment only. If that lasts, the peer goes out.
             let has_outgrown = member.is_limited_by_size() && !turns_firm;
             if !is_rise && !is_cut || is_full && !has_outgrown {

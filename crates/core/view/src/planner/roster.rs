@@ -5,10 +5,7 @@ use super::clocks::{Clocks, Trouble};
 use crate::{CopyReports, Edit, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::operation::Order;
-use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
-
-/// The longest probation is this many doublings of the shortest.
-const MAX_FLAPS: u8 = 5;
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 
 /// A peer that fails this soon after the order to remove it may have been dead at the order.
 const UNNOTICED: Duration = Duration::from_secs(3);
@@ -142,8 +139,7 @@ impl Roster {
                 }
                 false
             } else if member.is_up() {
-                let probation =
-                    Backoff::new(round.tuning.probation, MAX_FLAPS.into()).wait(member.flaps);
+                let probation = round.tuning.probation_after(member.flaps);
                 let has_caught_up = has_caught_up || cx.bug("planner-settles-on-a-timer");
                 let is_ready = !member.settled && has_caught_up && view.may_settle(member);
                 if is_ready && round.reached(started + probation) {

@@ -324,16 +324,40 @@ fn a_disk_that_another_program_fills_costs_no_site_until_that_has_lasted() {
 }
 
 #[test]
-#[should_panic(expected = "the full disk keeps its slots")]
-fn known_issue_a_full_disk_that_is_alone_in_its_site_keeps_its_slots_past_15_s() {
-    let slots_left = |number| {
-        let mut fabric = four_in_three_sites(false);
-        fabric.turn(&[number], Condition::Full);
-        fabric.run(30);
-        fabric.view.slots_of(PeerId(number)).len()
-    };
-    assert_eq!(slots_left(3), 0);
-    assert_eq!(slots_left(0), 0, "the full disk keeps its slots");
+fn after_15_s_a_full_disk_keeps_only_the_slots_that_need_its_site_and_take_writes() {
+    // Each has the peers' hosts and sites, the one that is full, and how many slots it keeps.
+    let cases: [(&[_], _, _); 4] = [
+        (&[(0, 0), (1, 1), (2, 2), (3, 2)], 3, 0),
+        (&[(0, 0), (1, 1), (2, 2), (3, 3)], 0, 0),
+        (&[(0, 0), (1, 1), (2, 2), (3, 2)], 0, 256),
+        (&[(0, 0), (1, 0), (2, 0), (3, 0)], 0, 0),
+    ];
+    for (peers, full, kept) in cases {
+        let peers = Vec::from_iter(peers.iter().map(|&(host, site)| (host, site, 500 * GB)));
+        let mut fabric = Disks::new(&peers, 256, false).fabric;
+        let (crowded, held) = (fabric.crowded(), fabric.view.slots_of(PeerId(full)).len());
+        fabric.turn(&[full], Condition::Full);
+        for (seconds, left) in [(14, held), (16, kept)] {
+            fabric.run(seconds);
+            assert_eq!(fabric.view.slots_of(PeerId(full)).len(), left, "{peers:?}");
+            assert_eq!((fabric.crowded(), fabric.view.full_slots()), (crowded, 0), "{peers:?}");
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_that_is_a_slots_only_second_host_gives_way_to_another_after_15_s() {
+    let peers = [(0, 0), (1, 1), (1, 1)].map(|(host, site)| (host, site, 500 * GB));
+    let mut disks = Disks::new(&peers, 256, false);
+    let fabric = &mut disks.fabric;
+    fabric.turn(&[0], Condition::Full);
+    fabric.run(60);
+    assert_eq!(fabric.view.full_slots(), 256);
+    fabric.cast.push(Applicant { name: "h2-3".into(), ..applicant(3, 1) });
+    fabric.grow_to(4);
+    fabric.run(30);
+    assert_eq!(fabric.view.full_slots(), 0);
+    assert!(disks.fewest(host) >= 2);
 }
 
 #[test]
