@@ -311,6 +311,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A drop evicted every full peer](drop-evicted-full-peers.md)
 - [Copies were moved together for no cause](copies-were-moved-together.md)
 - [One host had the only copies of new chunks](one-host-had-the-only-copies.md)
+- [A dead peer's removal waited for the grace time](removal-waited-for-a-dead-peer.md)
+- [A drain went round a disk that was full for a moment](drain-went-round-a-brief-full-disk.md)
+- [Third copies went round for ever](third-copies-went-round.md)
+- [Small peers made a roomy fabric full](sizes-beside-peers-without.md)
 - [A file's takedown missed parts, or never ended](takedown-of-a-file-missed-parts.md)
 - [A pin came to rest on an index alone](pin-rested-on-an-index.md)
 - [A refused drop struck the next pin](refused-drop-struck-the-next-pin.md)

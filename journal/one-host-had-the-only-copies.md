@@ -12,6 +12,8 @@ No move may give one host every copy, so the small sites filled. The large host'
 
 One host still does if the other's holder is down, or its disk fails or stalls. That is the one loss that a slot must serve through, and a second is outside the promise. It also does while a drain moves the slot onto one host, and for a role's pins, which freeing needs. Sites are not judged: a small site's copy may go to a large one anyway, so a refusal would only hasten that.
 
+The first version also refused at once beside one full and one dead holder, where a write used to wait for the repair. A simulated test caught that.
+
 **The old check can't hold.** It stored 7,600 GB, with no disk over 100%. The hosts beside the large one have 1,500 GB together. If no slot is on the large host alone, they hold a copy of everything, which is then at most 1,500 GB. So past that, either one host has every copy or writes are refused.
 `small_sites_beside_one_large_host_are_given_no_more_than_they_hold` offers the same 7,600 GB, and stores what the view does not refuse. It has the old limit of 100%, and also demands that nothing is refused below 1,450 GB and that no slot is on one host.
 

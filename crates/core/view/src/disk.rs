@@ -153,7 +153,11 @@ impl View {
         let limit = |(((peer, member), own), cap): (((PeerId, &Member), &Candidate), u64)| {
             Some((peer, member.disk.slots_of_size(slot_bytes)?.max(cap).max(share(own))))
         };
-        self.takers().zip(&all).zip(caps).filter_map(limit).collect()
+        // The word of a peer that is out dates from when it went, and slots may have grown since.
+        let spares = self.members().filter(|(_, it)| it.out);
+        let of_spares =
+            spares.filter_map(|(peer, it)| Some((peer, it.disk.slots_of_size(slot_bytes)?)));
+        self.takers().zip(&all).zip(caps).filter_map(limit).chain(of_spares).collect()
     }
 
     /// What a slot takes: the median over the copies whose holders say.
@@ -242,7 +246,7 @@ impl View {
         let takes_it = |peer| !full.contains(&peer) && self.has_working_disk(peer);
         !full.is_empty()
             && (full.len() * 2 >= config.holders.len()
-                || self.lacks_second_host(config, takes_it)
+                || config.is_quorum(takes_it) && self.lacks_second_host(config, takes_it)
                 || full.iter().any(is_at_size) && is_full())
     }
 

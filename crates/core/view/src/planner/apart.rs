@@ -82,8 +82,18 @@ fn held_until(
     let is_rationed =
         leaver.ration.slots.is_some_and(|it| !leaver.disk.fits(2 * u64::from(it) + 1));
     let lacks_roles = without_memory(view, row, holders).is_some_and(|at| holders[at] == peer);
-    if leaver.draining || lacks_roles || is_rationed && leaver.takes_slots() {
+    if lacks_roles || is_rationed && leaver.takes_slots() {
         return None;
+    }
+    let fellows: Holders = holders.iter().copied().filter(|&it| it != peer).collect();
+    if leaver.draining {
+        // A better peer's disk may be full for a moment only.
+        let is_better = |&(other, _): &(PeerId, Time)| {
+            !holders.contains(&other)
+                && view.crowding(&with(&fellows, None, other)) < view.crowding(next)
+        };
+        let since = roster.cramped().filter(is_better).map(|(_, since)| since).max();
+        return since.map(|since| since + round.tuning.disk_grace);
     }
     if leaver.disk.condition != Condition::Full {
         return Some(Time::NEVER);
@@ -91,7 +101,6 @@ fn held_until(
     let short = view.grace().peer.min(round.tuning.disk_grace);
     let troubled_for = |peer, wait| roster.troubled_for(round, peer, wait);
     // The other two take the writes, unless one of them can't either, or they share a host.
-    let fellows: Holders = holders.iter().copied().filter(|&it| it != peer).collect();
     let second = fellows.iter().map(|&it| troubled_for(it, short)).min()?;
     let refused = second.max(troubled_for(peer, short));
     let is_pressing = view.crowding(&fellows).0 > 0 || is_rationed && leaver.is_limited_by_size();

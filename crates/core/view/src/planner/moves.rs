@@ -224,7 +224,7 @@ impl Moves {
         if is_due {
             self.target.get_or_insert_with(|| view.target());
         }
-        let overdrawn = self.rations.plan(cx, round, self.target.as_deref());
+        let overdrawn = self.rations.plan(cx, round, roster, self.target.as_deref());
         if is_due {
             self.start_moves(cx, round, roster, load, &finished, &overdrawn);
         }

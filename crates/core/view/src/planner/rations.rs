@@ -3,7 +3,7 @@
 //! A ration is cut when the peer's slots no longer fit, to what does. It is raised only once that
 //! would add an eighth and leave an eighth free, and has for a while. So data that hovers moves no slot.
 
-use super::Round;
+use super::{Roster, Round};
 use crate::shares::Shares;
 use crate::{Condition, Edit, Member, Ration, View};
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -43,6 +43,7 @@ impl Rations {
         &mut self,
         cx: &mut Cx,
         round: &mut Round,
+        roster: &Roster,
         target: Option<&[Holders]>,
     ) -> Vec<PeerId> {
         let (view, wishes) = (round.view, core::mem::take(&mut self.wishes));
@@ -63,6 +64,17 @@ impl Rations {
                 round.edits.push(Edit::Ration { peer, ration });
             }
         }
+        // A weight says nothing of a disk, so beside such a peer a share may be more than a size holds.
+        let room_beyond_shares = LazyCell::new({
+            let wait = round.tuning.disk_grace;
+            let without_size = view.takers().filter(|(_, it)| it.disk.size.is_none());
+            move || {
+                without_size
+                    .map(|(peer, _)| roster.roomy_for(peer, wait))
+                    .min()
+                    .unwrap_or(Time::NEVER)
+            }
+        });
         let mut firsts = Vec::new();
         for (index, (peer, member)) in view.takers().enumerate() {
             let held = view.slots_of(peer).len() as u64;
@@ -85,8 +97,10 @@ impl Rations {
             let overhang = if past.slots.is_some() && held >= load { fit / OVERHANG } else { 0 };
             let is_over = fit < load.saturating_sub(overhang);
             let is_cut = turns_firm || is_over && (past.is_firm || load > dues[index]);
+            // If sizes set all shares, a peer whose share does not fit has yet to free what the others have.
+            let may_lag = turns_firm && !round.reached(*room_beyond_shares);
             // Any other disk may be full for a moment only. If that lasts, the peer goes out.
-            let has_outgrown = member.is_limited_by_size() && !turns_firm;
+            let has_outgrown = member.is_limited_by_size() && !may_lag;
             if !is_rise && !is_cut || is_full && !has_outgrown {
                 continue;
             }
@@ -100,8 +114,7 @@ impl Rations {
                 Backoff::new(round.tuning.probation, MAX_RELAPSES.into()).wait(past.relapses)
             } else if !member.is_limited_by_size() {
                 round.tuning.disk_grace
-            } else if turns_firm {
-                // Its size set its share, so it probably has yet to free what the others have.
+            } else if may_lag {
                 round.tuning.apart_grace
             } else if has_filled || past.slots.is_none() {
                 Duration::ZERO

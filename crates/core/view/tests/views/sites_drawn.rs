@@ -98,8 +98,7 @@ fn check_at_rest(disks: &mut Disks, do_hosts_roam: bool, seed: u64) {
     disks.run(400, 30);
     let moves = disks.fabric.moves;
     disks.run(100, 30);
-    let fits = disks.due(|member| member.name.to_string()) == 3;
-    assert!(!fits || disks.fabric.moves == moves, "seed {seed}: slots keep moving");
+    assert!(disks.fabric.moves == moves, "seed {seed}: slots keep moving");
     if disks.fabric.slots().all(|(_, config)| config.missing.is_empty()) {
         assert!(disks.fewest(host) >= disks.due(host), "seed {seed}: too few hosts");
         assert!(
@@ -156,7 +155,9 @@ fn check(seed: u64) {
 #[test]
 fn copies_come_to_rest_as_far_apart_as_there_is_room_for() {
     // Each of the later seeds has a shape that few others have.
-    (0..150).chain([163, 207, 213, 217, 490, 1189, 1190, 1744, 2228, 2941]).for_each(check);
+    (0..150)
+        .chain([163, 207, 213, 217, 490, 1189, 1190, 1661, 1744, 2228, 2941, 2957])
+        .for_each(check);
 }
 
 #[test]
@@ -444,4 +445,48 @@ fn no_peer_is_emptied_for_stand_ins_when_all_have_room_again() {
     }
     fabric.assert_at_target();
     assert_eq!(fabric.moves, 0);
+}
+
+/// Each peer has a site of its own. The large ones have no size.
+fn small_beside_large(small: u64, large: u64) -> Disks {
+    let peer = |it| (it, it, if it < small { 500 } else { 80_000 } * GB);
+    let mut disks = Disks::new(&Vec::from_iter((0..small + large).map(peer)), 256, false);
+    for number in 0..small as u32 {
+        let (peer, incarnation) = (PeerId(number), disks.fabric.incarnation(number));
+        let disk = Disk { size: Some(500 * GB), ..Disk::default() };
+        disks.fabric.decide(vec![Edit::Disk { peer, incarnation, disk }]);
+    }
+    disks.run(30, 1);
+    disks
+}
+
+#[test]
+fn peers_that_reach_their_sizes_hand_slots_to_those_that_have_none() {
+    for (small, large) in [(2, 2), (3, 2), (5, 1), (6, 2)] {
+        // The large ones can hold one copy each, and the small ones seven tenths of their sizes.
+        let most = small * 500 * GB * 7 / 10 / (3 - large) / 256;
+        for steps in [1, 20] {
+            let mut disks = small_beside_large(small, large);
+            for step in 1..=steps {
+                disks.slot_bytes = most * step / steps;
+                disks.run(10, 1);
+                assert_eq!(disks.fabric.view.full_slots(), 0, "{small}+{large}, {step}/{steps}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_drain_waits_for_a_peer_of_its_site_that_has_no_room_for_a_moment() {
+    let mut fabric =
+        Disks::new(&[0, 1, 2, 3, 4, 5].map(|it| (it, it / 2, 500 * GB)), 256, false).fabric;
+    fabric.run(60);
+    let disk = Disk { space: Some(Space { capacity: 1000, slot_bytes: 1000 }), ..Disk::default() };
+    let fill = Edit::Disk { peer: PeerId(1), incarnation: fabric.incarnation(1), disk };
+    fabric.decide(vec![fill, Edit::Order(Order::Drain("h0-0".into()))]);
+    fabric.run(10);
+    assert_eq!(fabric.crowded(), 0);
+    fabric.turn(&[1], Condition::Sound);
+    fabric.run(10);
+    assert_eq!((fabric.view.slots_of(PeerId(0)).len(), fabric.crowded()), (0, 0));
 }
