@@ -66,6 +66,12 @@ impl Journal {
         self.files.sync_before_mark(file);
     }
 
+    /// Has all that was appended since [`begin_checkpoint`](Journal::begin_checkpoint) written as
+    /// one batch. A crash then leaves either the whole of it, or a file that the next start removes.
+    pub fn keep_together(&mut self) {
+        self.unbroken_to = self.last;
+    }
+
     pub(super) fn begins_file(&self, batch_bytes: u64) -> bool {
         batch_bytes >= LARGE_BATCH && self.lacks(batch_bytes) && !self.lacks_files
     }

@@ -15,6 +15,9 @@ pub const SMALL_RECORD: u64 = 512;
 /// A few names, without which a holder can't catch up.
 const FEW_NAMES: u64 = 4096;
 
+/// A batch of the journal has 32 bits for its length.
+const LARGEST_WRITE: u64 = 2 << 30;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     pub total: u64,
@@ -205,13 +208,13 @@ impl Budget {
     }
 
     /// Whether the copy of a large role may have the room for compaction too, as part of a
-    /// checkpoint. A crash would leave its pieces there, so only where the size could be passed.
+    /// checkpoint. It is then written at once, so that no crash leaves its pieces there.
     pub fn takes_in_checkpoint(&self, bytes: u64, older: u64) -> bool {
         let growth = bytes.saturating_sub(older);
         older > self.least_garbage()
             && !self.is_copying
             && self.free > self.checkpoint + 2 * growth + self.floor()
-            && self.beyond > self.checkpoint + self.segment
+            && bytes < LARGEST_WRITE
     }
 
     /// Whether the disk is full, or nearly.
