@@ -49,7 +49,10 @@ impl LocalStore {
     /// Whether this peer lets `role` grow, whoever owns it. With no room it rather falls behind, if
     /// the other holders can do without it until it has been replaced.
     pub fn has_disk_for(&self, role: &RoleId) -> bool {
-        self.lets_roles_grow() || self.gauge.budget.is_overrun() || self.others_suffice(role)
+        let budget = &self.gauge.budget;
+        budget.lets_grow(self.state_bytes_of(role))
+            || budget.is_overrun()
+            || self.others_suffice(role)
     }
 
     fn others_suffice(&self, role: &RoleId) -> bool {

@@ -239,7 +239,13 @@ impl Budget {
 
     /// Whether roles may grow, and still leave room to compact them and any segment.
     pub fn lets_roles_grow(&self) -> bool {
-        let kept = self.segment + self.views + 2 * self.floor();
+        self.lets_grow(0)
+    }
+
+    /// The same for a role of `bytes`. It leaves the others as much as it takes, up to a part of the
+    /// reserve, so that the largest roles stop first.
+    pub fn lets_grow(&self, bytes: u64) -> bool {
+        let kept = self.segment + self.views + 2 * self.floor() + bytes.min(self.base() / 32);
         self.for_roles >= 2 * self.checkpoint + self.least_garbage() + kept
     }
 

@@ -225,13 +225,22 @@ fn known_issue_a_disk_with_no_room_for_a_checkpoint_frees_no_deleted_role() {
     assert!(full.least_free() > VALUE_BYTES, "the deleted roles keep their room");
 }
 
-#[test]
-#[should_panic(expected = "has a full disk")]
-fn known_issue_one_role_can_take_the_room_that_all_have_to_grow_in_a_full_fabric() {
+fn grow_others_once_one_is_refused(bytes: usize) {
     let mut full = Full::with_disks_of(SIZE);
     full.fill(20_000, 4, |_| PinId::PERMANENT);
-    while full.add_to(7, 10_000).is_ok() {}
+    while full.add_to(7, bytes).is_ok() {}
     (8..28).for_each(|number| drop(full.add_to(number, 10).unwrap()));
+}
+
+#[test]
+fn a_role_that_grows_in_a_full_fabric_leaves_room_for_the_others() {
+    [1000, 10_000].into_iter().for_each(grow_others_once_one_is_refused);
+}
+
+#[test]
+#[should_panic(expected = "has a full disk")]
+fn known_issue_one_large_call_can_take_the_room_that_all_roles_have_on_small_full_peers() {
+    grow_others_once_one_is_refused(VALUE_BYTES);
 }
 
 #[test]
