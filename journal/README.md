@@ -229,6 +229,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A sleep ended a declared loss](a-sleep-ended-a-declared-loss.md)
 - [Requests that their senders gave up](requests-that-their-senders-gave-up.md)
 - [Changes that were given up became young again](given-up-changes-were-made-young.md)
+- [A sender's last word can always be late](a-senders-last-word.md)
 - [A publication's key gave wrong answers](publication-keys-gave-wrong-answers.md)
 - [A restore used a dataset's revisions again](restore-reused-revisions.md)
 
@@ -426,6 +427,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A move left its source able to run](a-move-left-its-source-runnable.md)
 - [Folders that were left without `vacate` forked the fabric](unvacated-folders-forked-the-fabric.md)
 - [The copy holds back, and not the original](copies-hold-back.md)
+- [Restores by earlier releases had no name](earlier-restores-had-no-name.md)
 - [A rehearsed restore voided the real peers' boot records](rehearsal-voided-boot-records.md)
 - [After a restore, a version's number named other bytes](restore-reused-a-datasets-numbers.md)
 
