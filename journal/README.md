@@ -508,6 +508,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Clients, commands and the gateway
 
+- [A transfer was refused for the line that it filled itself](transfers-refused-themselves.md)
+- [A stop counted idle time against a new request](a-stop-counted-idle-time.md)
 - [A refusal outlasted its flood](a-refusal-outlasted-its-flood.md)
 - [`status` missed peers that had the old tokens](status-missed-old-tokens.md)
 - [One client took all of a gateway's connections or memory](one-client-took-a-gateway.md)
@@ -541,6 +543,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Checkers, reports and health
 
+- [A test lent its clock to every thread](a-test-lent-its-clock-to-all-threads.md)
 - [A frozen watcher's report was fresh, and its receipts were not](frozen-watcher-reports-young-receipts.md)
 - [A peer that had slept gave its old verdict](woken-peer-gave-its-old-verdict.md)
 - [A peer was called drained while it had the only copy](drained-with-the-only-copy.md)

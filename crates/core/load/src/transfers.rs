@@ -12,6 +12,8 @@ const SPAN: Duration = Duration::from_secs(1);
 const SLOW: Duration = Duration::from_millis(200);
 /// A burst, or the backlog of an outage, leaves a caller behind for fewer spans in a row.
 const SPANS_BEHIND: u8 = 2;
+/// How long a slow transfer that was served shows that the line moves.
+const CREEPS_FOR: Duration = Duration::from_secs(5);
 const LEAST: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,6 +42,7 @@ pub struct Transfers {
     span: Span,
     spans_behind: u8,
     surplus_until: Time,
+    creeps_until: Time,
     /// Whether the caller has been past its limit since its transfers became slow.
     was_past_limit: bool,
     /// The most that have lately been served in a span.
@@ -92,6 +95,11 @@ impl Transfers {
         now < self.surplus_until
     }
 
+    /// Whether its transfers are slow, but still end.
+    pub fn creeps(&self, now: Time) -> bool {
+        now < self.creeps_until
+    }
+
     /// A transfer that was counted when it `began` has ended.
     pub fn end(&mut self, now: Time, began: Time, is_served: bool) {
         self.unfinished.remove(self.unfinished.partition_point(|&it| it < began));
@@ -100,6 +108,7 @@ impl Transfers {
         if let Some(taken) = taken.filter(|&taken| taken > SLOW) {
             (self.span.slow, self.span.taken) = (self.span.slow + 1, self.span.taken + taken);
             self.span.longest = self.span.longest.max(taken);
+            self.creeps_until = now + CREEPS_FOR;
         }
     }
 

@@ -142,7 +142,8 @@ impl Connection {
 
     /// Notes that a request is being answered, for as long as `answer` takes.
     pub async fn answering<T>(self: &Arc<Self>, answer: impl Future<Output = T>) -> (T, Replying) {
-        lock(&self.activity).stage = Stage::Answering;
+        let moved = lock(&self.activity).moved;
+        self.enter(Stage::Answering, moved);
         let reply = answer.await;
         self.enter(Stage::Replying, Instant::now());
         (reply, Replying(self.clone()))
@@ -203,4 +204,13 @@ impl Connection {
         activity.is_blocked = polled.is_pending();
         polled
     }
+}
+
+#[test]
+fn the_time_that_a_connection_was_idle_does_not_count_against_its_next_request() {
+    use futures_util::FutureExt;
+    let connection = Arc::new(Connection::new(0, Patron(0)));
+    lock(&connection.activity).advanced -= 2 * SILENT;
+    let answer = async { lock(&connection.activity).holds_up_closing() };
+    assert!(!connection.answering(answer).now_or_never().unwrap().0);
 }

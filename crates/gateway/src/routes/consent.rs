@@ -41,6 +41,10 @@ impl Fabric for OnBehalf {
         self.peer.sleep(span)
     }
 
+    fn waits_for_line(&self) -> bool {
+        self.peer.waits_for_line()
+    }
+
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
         self.peer.lists_takedown(hash)
     }
