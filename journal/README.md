@@ -510,6 +510,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A transfer was refused for the line that it filled itself](transfers-refused-themselves.md)
 - [A stop counted idle time against a new request](a-stop-counted-idle-time.md)
+- [The hold on a caller's chunks renewed itself](a-hold-renewed-itself.md)
 - [A refusal outlasted its flood](a-refusal-outlasted-its-flood.md)
 - [`status` missed peers that had the old tokens](status-missed-old-tokens.md)
 - [One client took all of a gateway's connections or memory](one-client-took-a-gateway.md)
