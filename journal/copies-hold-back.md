@@ -16,7 +16,9 @@ A copy at another address is a newcomer: it neither votes nor proposes. So every
 If none stays, the copies wait for the operator's word: `vacate` before the copy, `restore`, or deleting the file. No peer is ever told to exit for a copy that was not admitted.
 The times of access and of writing, the thread that reset them, the knocks, their messages and their record are all gone.
 
-A copy also asks for its place only once an admitted member has answered it. Otherwise originals that all restart could vote their own stale copies in.
+A copy also asks for its place only while the fabric has a majority without it. At first any admitted member's answer was enough.
+A live run then showed two originals of three, which restarted beside a lone survivor, voting their own copies in and exiting (`originals_that_a_survivor_waits_for_do_not_vote_their_copies_in`).
+A majority that the survivor only remembered was not enough either, so it proves one anew for each question.
 
 **Wrong guess.** The first entry proved that the copies can't be the ones to wait, since a cut looks like scrapped machines. It forgot that the operator knows which it is.
 

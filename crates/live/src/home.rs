@@ -18,14 +18,16 @@ impl Copied {
     pub fn find(folder: &Path) -> io::Result<Option<Copied>> {
         let (noted, own) = (NOTE.read(folder)?, identify(folder)?);
         if noted.is_empty() {
-            settle(folder);
+            // Its peer may vote from now on.
+            settle(folder, || File::open(folder)?.sync_all());
         }
         Ok(noted.iter().any(|it| *it != own).then(|| Copied(folder.into())))
     }
 
-    /// A view has admitted its peer, so it has taken the original's place.
+    /// A view has admitted its peer, so it has taken the original's place. The event loop waits for
+    /// no sync, since a lost note only makes the next start more careful.
     pub fn settle(self) {
-        settle(&self.0);
+        settle(&self.0, || Ok(()));
     }
 }
 
@@ -35,9 +37,9 @@ pub fn forget(folder: &Path) -> io::Result<()> {
 }
 
 /// A disk that takes no note must not keep its peer down. The next start tries again.
-fn settle(folder: &Path) {
+fn settle(folder: &Path, sync: impl FnOnce() -> io::Result<()>) {
     let noted = identify(folder).and_then(|own| NOTE.write(folder, Some(&own)));
-    if let Err(error) = noted.and_then(|()| File::open(folder)?.sync_all()) {
+    if let Err(error) = noted.and_then(|()| sync()) {
         tracing::warn!("can't note that {} is its peer's folder: {error}", folder.display());
     }
 }

@@ -87,6 +87,10 @@ pub enum MembershipMessage {
     Outlived,
     /// From a voter that has heard a call: its disk may take so long for each vote on this version.
     Slow { version: ViewVersion, vote_time: Duration },
+    /// From a copy of a folder: does the fabric run without it?
+    AskForMajority,
+    /// The sender has reached one since it was asked.
+    HasMajority,
 }
 
 /// The body of [`MembershipMessage::Taken`].

@@ -5,8 +5,10 @@
 //! newcomer: it neither votes nor proposes, and a fabric that runs without it may admit it.
 
 use super::Membership;
+use crate::requests::ChangeRequest;
 use crate::wire::MembershipMessage as Message;
-use selvedge_types::{Cx, Time};
+use alloc::collections::BTreeMap;
+use selvedge_types::{Cx, Duration, Time, net::SocketAddr};
 use selvedge_view::View;
 
 /// Why a stray is not admitted.
@@ -14,14 +16,19 @@ pub(super) const WAIT: &str = "its folder is a copy from another address, and ha
     original could run. If the original will never start again, delete the file HOME-* from this \
     folder, and start the peer again. For a backup, use `selvedge restore`";
 
-/// So many members are greeted at a time.
-const GREETED: usize = 3;
+/// So many members are drawn for each question.
+const ASKED: usize = 3;
+/// How long an answer counts.
+const ANSWER_LIFE: Duration = Duration::from_secs(3);
 
 /// A stray's search for a fabric that runs.
 #[derive(Default)]
 pub(super) struct Search {
-    greet_at: Time,
-    has_found: bool,
+    ask_at: Time,
+    /// Who last had a majority, and when.
+    found: Option<(SocketAddr, Time)>,
+    /// The strays that have asked this peer, and when.
+    askers: BTreeMap<SocketAddr, Time>,
 }
 
 impl Membership {
@@ -31,29 +38,51 @@ impl Membership {
         self.presence.is_copy = true;
     }
 
-    /// Whether this is a stray that may not ask for its place yet. Peers that all restart would
-    /// otherwise vote their own old copies in.
+    /// Whether this is a stray that may not ask for its place. A fabric that needs the originals' votes
+    /// would otherwise have them vote their own old copies in.
     pub(super) fn holds_back(&self, view: &View) -> bool {
-        self.presence.is_stray(view) && !self.search.has_found
+        self.presence.is_stray(view) && self.search.found.is_none()
     }
 
-    /// Greets members while it holds back, and says when it next will.
+    /// Asks around while it is a stray, and says when it next will.
     pub(super) fn seek_fabric(&mut self, cx: &mut Cx, view: &View) -> Time {
-        if !self.holds_back(view) {
+        if !self.presence.is_stray(view) {
             return Time::NEVER;
         }
-        if self.search.greet_at <= cx.now {
-            self.search.greet_at = cx.now + self.tuning.repeat;
-            let first = cx.rng.below(view.roster_len() as u64) as usize;
-            let members = view.members().chain(view.members()).skip(first).take(GREETED);
-            members.for_each(|(_, member)| Message::Hello.send(cx, member.address));
+        if self.search.found.take_if(|(_, at)| cx.now - *at > ANSWER_LIFE).is_some() {
+            self.drop_own(|request| matches!(request, ChangeRequest::Admit { .. }));
         }
-        self.search.greet_at
+        if self.search.ask_at <= cx.now {
+            self.search.ask_at = cx.now + self.tuning.repeat;
+            let draw = cx.rng.below(1 << 31) as usize;
+            let members = view.members().chain(view.members()).skip(draw % view.roster_len());
+            let seeds = &self.presence.identity.seeds;
+            let seed = seeds.get(draw % seeds.len().max(1)).copied();
+            let known = seed.into_iter().chain(self.search.found.map(|it| it.0));
+            for to in members.take(ASKED).map(|(_, member)| member.address).chain(known) {
+                Message::AskForMajority.send(cx, to);
+            }
+        }
+        self.search.ask_at
     }
 
-    /// A process that a view has admitted has answered a greeting.
-    pub(super) fn on_fabric_found(&mut self, cx: &mut Cx) {
-        if self.presence.is_copy && !core::mem::replace(&mut self.search.has_found, true) {
+    /// An earlier proof may rest on originals that have just crashed.
+    pub(super) fn on_ask_for_majority(&mut self, cx: &mut Cx, from: SocketAddr) {
+        if self.has_majority(cx.now) {
+            self.search.askers.entry(from).or_insert(cx.now);
+            self.want_proof(cx);
+        }
+    }
+
+    pub(super) fn answer_strays(&mut self, cx: &mut Cx) {
+        let proven = self.proven_since();
+        for (to, _) in self.search.askers.extract_if(.., |_, asked| Some(*asked) <= proven) {
+            Message::HasMajority.send(cx, to);
+        }
+    }
+
+    pub(super) fn on_fabric_found(&mut self, cx: &mut Cx, at: SocketAddr) {
+        if self.presence.is_copy && self.search.found.replace((at, cx.now)).is_none() {
             self.ask_for_needs(cx);
         }
     }

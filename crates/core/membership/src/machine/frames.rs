@@ -160,6 +160,8 @@ impl Membership {
             }
             Message::ConfirmRemoval => self.on_confirm_removal(cx, from, sender),
             Message::StillServing => self.on_still_serving(cx, sender.peer),
+            Message::AskForMajority => self.on_ask_for_majority(cx, from),
+            Message::HasMajority => self.on_fabric_found(cx, from),
             Message::Outlived => {}
             Message::RemovalAck => self.end_removal(cx),
             Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),

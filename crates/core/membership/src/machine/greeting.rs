@@ -108,9 +108,6 @@ impl Membership {
             return;
         }
         self.proposer_client.on_answer(from);
-        if sender.peer.is_some() {
-            self.on_fabric_found(cx);
-        }
         if self.view.is_none() && self.greetings.referrals < REFERRALS {
             self.greetings.referrals += 1;
             if source != self.presence.identity.address {

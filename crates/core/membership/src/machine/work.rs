@@ -21,6 +21,7 @@ impl Membership {
             match notice {
                 selvedge_detector::Notice::Proof => {
                     self.wind_clocks(cx);
+                    self.answer_strays(cx);
                     self.notices.push_back(Notice::Proof);
                 }
                 selvedge_detector::Notice::Undecided => {

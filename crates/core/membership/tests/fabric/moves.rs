@@ -191,6 +191,22 @@ fn copies_of_a_whole_fabric_decide_nothing_and_end_no_original() {
 }
 
 #[test]
+fn originals_that_a_survivor_waits_for_do_not_vote_their_copies_in() {
+    for (seed, peers) in (0..30).flat_map(|seed| [2, 3, 4, 5].map(|peers| (seed, peers))) {
+        let (mut world, crashed) = (World::running(seed, peers, 3), peers / 2..peers);
+        let copies = copy(&mut world, crashed.clone());
+        crashed.clone().for_each(|at| world.kill(at));
+        // A survivor may still believe in its majority.
+        world.run(ms(seed % 2 * 5000));
+        start_copies(&mut world, &copies, true);
+        world.run(ms(20_000));
+        crashed.for_each(|at| world.start(at));
+        world.run(ms(15_000));
+        assert!((0..peers).all(|at| serves(&world, at)), "seed {seed}, {peers} peers");
+    }
+}
+
+#[test]
 fn a_fabric_moves_unvacated_if_each_time_a_majority_stays() {
     for (seed, peers) in (0..20).flat_map(|seed| [3, 4, 5].map(|peers| (seed, peers))) {
         let mut world = World::running(seed, peers, 3);
