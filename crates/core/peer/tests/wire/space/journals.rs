@@ -200,6 +200,21 @@ fn a_role_journal_that_has_filled_its_disk_is_freed_by_a_deletion() {
 }
 
 #[test]
+fn a_peer_that_holds_more_than_its_size_reports_nothing_free() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    let node = full.replicas_of(7)[0];
+    full.grow([7; 30]);
+    full.0.tuning.data_plane.size = Some(SIZE as u64);
+    full.restart();
+    let free =
+        |full: &Full| full.0.peers[node].as_ref().unwrap().status(full.0.now()).disk.free_bytes;
+    assert_eq!(free(&full), 0);
+    full.delete(7);
+    full.0.wait(10);
+    assert!(free(&full) > SIZE as u64 / 2);
+}
+
+#[test]
 fn roles_that_just_fit_a_lowered_size_are_compacted_once_most_are_deleted() {
     let mut full = Full::with_disks_of(16 * SIZE);
     full.grow(2..62);
