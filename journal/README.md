@@ -504,6 +504,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Caches kept taken-down chunks for a year](caches-kept-chunks-for-a-year.md)
 - [`wget -N` missed that `latest` had gone back](latest-went-back-unseen.md)
 - [S3's `latest/` was wrong behind nginx](s3-latest-behind-nginx.md)
+- [S3's `latest/` mixed versions, and lagged](s3-latest-mixed-versions.md)
 - [The fetch of one file did not resume](one-file-did-not-resume.md)
 - [wget copied part of a version, and links gave other files](wget-copied-part-of-a-version.md)
 
