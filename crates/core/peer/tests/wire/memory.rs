@@ -315,18 +315,26 @@ impl Retired {
 }
 
 #[test]
-#[should_panic(expected = "no message from list/0 waits for retired/x")]
-fn known_issue_a_keyed_discard_runs_again_once_its_missing_kind_has_come() {
+fn a_keyed_discard_drops_one_message_though_its_missing_kind_comes() {
     let mut fabric = fabric();
-    fabric.submit(Depot::at(0).ask_nobody().into_operation().unwrap());
-    fabric.wait(2);
-    let (role, method) = ("retired/x".parse().unwrap(), Control::Discard.method().into());
-    let invocation = Invocation { role, method, args: r#"{"from": "list/0"}"#.into() };
-    let discard = Operation::Call { invocation, key: Some("once".into()) };
-    assert!(Call::<()>::decode_outcome(run(&mut fabric, discard.clone())).is_ok());
+    let ops = [(); 2].map(|()| fabric.submit(Depot::at(0).ask_nobody().into_operation().unwrap()));
+    fabric.wait(1);
+    let discard = |fabric: &mut Fabric, role: &str, args: &'static str| {
+        let (role, method) = (role.parse().unwrap(), Control::Discard.method().into());
+        let invocation = Invocation { role, method, args: args.into() };
+        let call = Operation::Call { invocation, key: Some("once".into()) };
+        Call::<()>::decode_outcome(run(fabric, call))
+    };
+    let error = discard(&mut fabric, "retired/x", r#"{"from": "list/0"}"#).unwrap_err();
+    assert!(error.to_string().contains(r#"on list/0 with {"to": "retired/x"}"#), "{error}");
+    for _ in 0..2 {
+        discard(&mut fabric, "list/0", r#"{"to": "retired/x"}"#).unwrap();
+        fabric.wait(1);
+    }
+    assert_eq!(ops.iter().filter_map(|op| fabric.outcome(*op)).count(), 1);
     fabric.registry = fabric.registry.clone().with_role::<Retired>();
     restart(&mut fabric);
-    Call::<()>::decode_outcome(run(&mut fabric, discard)).unwrap();
+    discard(&mut fabric, "list/0", r#"{"to": "retired/x"}"#).unwrap();
 }
 
 #[test]
