@@ -231,6 +231,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Changes that were given up became young again](given-up-changes-were-made-young.md)
 - [A sender's last word can always be late](a-senders-last-word.md)
 - [A publication's key gave wrong answers](publication-keys-gave-wrong-answers.md)
+- [A wall clock aged publications' keys](a-wall-clock-aged-publications-keys.md)
 - [A restore used a dataset's revisions again](restore-reused-revisions.md)
 
 ### Slots, disks and repair
