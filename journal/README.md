@@ -508,6 +508,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [S3's `latest/` was wrong behind nginx](s3-latest-behind-nginx.md)
 - [S3's `latest/` mixed versions, and lagged](s3-latest-mixed-versions.md)
 - [The fetch of one file did not resume](one-file-did-not-resume.md)
+- [A fetch missed the takedown of a file that it was done with](fetch-missed-a-late-takedown.md)
 - [wget copied part of a version, and links gave other files](wget-copied-part-of-a-version.md)
 
 ### Clients, commands and the gateway

@@ -213,6 +213,29 @@ async fn a_running_fetch_hears_of_a_takedown_and_keeps_nothing_of_the_file() {
     assert_eq!(shell(&fabric, "ls -A copy"), "");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fetch_hears_of_the_takedown_of_a_file_that_it_is_done_with() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir -p tree/old; seq 1000 > tree/old/early");
+    dataset(&fabric, "publish obs tree");
+    dataset(&fabric, "fetch obs copy");
+    shell(&fabric, "seq 2000 > tree/late");
+    dataset(&fabric, "publish obs tree");
+    let (client, done) = (fabric.client().await, std::sync::Mutex::new(0));
+    let at_the_end = |bytes, total| {
+        let mut done = done.lock().unwrap();
+        *done += bytes;
+        if *done == total {
+            dataset(&fabric, "takedown obs/old/early --for-good");
+        }
+    };
+    let (address, copy) = ("obs".parse().unwrap(), fabric.path("copy"));
+    let fetched =
+        client.fetch(&address, &copy, selvedge_client::Leftovers::RemoveAll, at_the_end);
+    assert_eq!(fetched.await.unwrap().taken_down, [copy.join("old/early")]);
+    assert!(copy.join("late").exists() && !copy.join("old/early").exists());
+}
+
 /// Not even root can read a folder that lies too deep.
 #[test]
 fn a_folder_that_cannot_be_read_is_no_part_of_a_version() {
