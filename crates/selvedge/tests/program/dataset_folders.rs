@@ -230,8 +230,7 @@ async fn a_fetch_hears_of_the_takedown_of_a_file_that_it_is_done_with() {
         }
     };
     let (address, copy) = ("obs".parse().unwrap(), fabric.path("copy"));
-    let fetched =
-        client.fetch(&address, &copy, selvedge_client::Leftovers::RemoveAll, at_the_end);
+    let fetched = client.fetch(&address, &copy, selvedge_client::Leftovers::RemoveAll, at_the_end);
     assert_eq!(fetched.await.unwrap().taken_down, [copy.join("old/early")]);
     assert!(copy.join("late").exists() && !copy.join("old/early").exists());
 }

@@ -1,4 +1,4 @@
-//! Slips in a role's own code that the manual warns of, and that nothing catches.
+//! Slips in a role's own code that the manual warns of.
 
 use crate::shuffled::HashSet;
 use crate::world::{World, id};
@@ -46,6 +46,21 @@ impl Hall {
         }
         cx.step("count", |me, _| Ok(me.seated.clone()))
     }
+
+    fn party(&self) -> Vec<Option<Party>> {
+        vec![Some(Party { seats: (0..8).collect(), rest: Rest::NONE })]
+    }
+
+    pub async fn look(cx: Flow<'_, Self>, asks: bool, waits: bool) -> Result<usize> {
+        let parties = match asks {
+            true => cx.call(Hall::at(1).party()).await?,
+            false => cx.step("party", |me, _| Ok((me.party(), HashSet::<u8>::default())))?.0,
+        };
+        if waits {
+            cx.sleep(Default::default()).await?;
+        }
+        Ok(parties.len())
+    }
 }
 
 const NEWER: &str = r#"{"guest":{"name":"a","is_admin":true}}"#;
@@ -79,10 +94,26 @@ fn known_issue_raw_json_that_a_role_passes_on_can_set_a_later_builds_field() {
 }
 
 #[test]
-#[should_panic(expected = "steps were doubled and skipped")]
-fn known_issue_an_async_method_goes_through_a_nested_hash_table_in_changing_orders() {
+fn an_async_method_that_was_given_a_hash_table_is_never_replayed() {
     let party = Party { seats: (0..8).collect(), rest: Rest::NONE };
-    let mut seated = world().call(Hall::at(0).seat(party)).unwrap();
-    seated.sort_unstable();
-    assert_eq!(seated, Vec::from_iter(0..8), "steps were doubled and skipped");
+    let mut world = world();
+    let calls = [(); 3].map(|()| world.fresh_id());
+    for turn in [
+        world.send(&calls[0], Hall::at(0).seat(party)),
+        world.send(&calls[1], Hall::at(0).look(false, true)),
+    ] {
+        assert!(format!("{turn:?}").contains("use a `BTreeMap`"), "{turn:?}");
+    }
+    world.send(&calls[2], Hall::at(0).look(true, true));
+    world.run(1000);
+    assert_eq!(world.result::<usize>(&calls[2]), None);
+    assert!(world.warnings.iter().any(|it| it.contains("use a `BTreeMap`")));
+    assert!(!world.roles[&id("hall/0")].state.contains_key(&b"k"[..]), "somebody was seated");
+}
+
+#[test]
+fn it_may_end_in_the_turn_that_gives_it_one() {
+    for asks in [false, true] {
+        assert_eq!(world().call(Hall::at(0).look(asks, false)).unwrap(), 1);
+    }
 }
