@@ -32,6 +32,15 @@ impl Hall {
         cx.send(Call::<()>::untyped("hall", 0, "admit", &arguments));
     }
 
+    pub async fn relay_slowly(cx: Flow<'_, Self>, arguments: Json) -> Result {
+        cx.sleep(Default::default()).await?;
+        cx.call(Call::untyped("hall", 0, "admit", &arguments)).await
+    }
+
+    pub fn relay_through(&mut self, cx: &mut Context, arguments: Json) {
+        cx.send(Hall::at(2).relay(arguments));
+    }
+
     pub fn rename(&mut self, name: String) {
         self.guest = Guest { name, rest: Rest::NONE };
     }
@@ -85,10 +94,25 @@ fn known_issue_a_record_that_is_rebuilt_without_its_rest_loses_newer_fields() {
 }
 
 #[test]
+fn a_clients_call_passes_on_no_field_that_a_later_build_would_take() {
+    let (mut world, json) = (world(), |text: &str| serde_json::from_str(text).unwrap());
+    for text in [NEWER, &NEWER.replace("is_", "\\u0069s_")] {
+        for call in [Hall::at(1).relay(json(text)), Hall::at(1).relay_slowly(json(text))] {
+            let error = format!("{:?}", world.call(call));
+            assert!(error.contains("unknown field"), "{error}");
+        }
+    }
+    world.run(1000);
+    assert!(!world.roles[&id("hall/0")].state.contains_key(&b"k"[..]));
+    world.call(Hall::at(1).relay_slowly(json(r#"{"guest":{"name":"a"},"odd":1}"#))).unwrap();
+    assert!(!has_newer_field(&world));
+}
+
+#[test]
 #[should_panic(expected = "the client has planted a field")]
 fn known_issue_raw_json_that_a_role_passes_on_can_set_a_later_builds_field() {
     let mut world = world();
-    world.call(Hall::at(1).relay(serde_json::from_str(NEWER).unwrap())).unwrap();
+    world.call(Hall::at(1).relay_through(serde_json::from_str(NEWER).unwrap())).unwrap();
     world.run(1000);
     assert!(!has_newer_field(&world), "the client has planted a field");
 }
