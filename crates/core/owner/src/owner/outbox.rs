@@ -14,7 +14,7 @@ use alloc::{
 use core::ops::ControlFlow;
 use selvedge_dataset::Audit;
 use selvedge_holder::local_store::LocalStore;
-use selvedge_role::{Effect, Input, Lift, State};
+use selvedge_role::{Effect, Input, Lift, State, mark_cramped};
 use selvedge_types::operation::{Failure, Operation, Order, OutsideEffect, RoleError};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, OpId, RoleId, SmolStr, Time};
 
@@ -192,8 +192,14 @@ impl Outbox {
         woken
     }
 
-    /// Takes an effect that may be sent now.
-    fn next(&mut self, now: Time, commit: u64, resend: Duration) -> Option<(Target, Effect)> {
+    /// Takes an effect that may be sent now. `cramped` is the role's state, if it has no room.
+    fn next(
+        &mut self,
+        now: Time,
+        commit: u64,
+        resend: Duration,
+        cramped: Option<&State>,
+    ) -> Option<(Target, Effect)> {
         if now >= self.burst.0 + resend {
             self.burst = (now, 0);
         }
@@ -204,6 +210,10 @@ impl Outbox {
         assert!(queue.awaited() <= commit, "an effect leaves only once it has committed");
         assert!(queue.sent.replace(now).is_none(), "a target has one effect under way");
         (self.under_way, self.burst.1) = (self.under_way + 1, self.burst.1 + 1);
+        if let Some(state) = cramped {
+            let first = queue.effects.iter_mut().take(batches::MOST_MESSAGES);
+            first.for_each(|(_, number, effect)| mark_cramped(state, *number, effect));
+        }
         // What has failed goes alone, so that a receiver that is away is sent little.
         let most = if queue.failures == 0 { usize::MAX } else { 1 };
         let committed = queue.effects.iter().take(most).take_while(|(index, ..)| *index <= commit);
@@ -264,7 +274,12 @@ impl Activation {
     pub fn send_effects(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         let (commit, resend) = (self.gate.commit, ocx.store.tuning.resend);
         let mut moved = self.outbox.wake(cx.now, commit);
-        while let Some((target, effect)) = self.outbox.next(cx.now, commit, resend) {
+        let is_cramped = !self.outbox.ready.is_empty() && !self.has_room(ocx.store);
+        let replica = is_cramped.then(|| ocx.store.replicas.get(&self.role)).flatten();
+        let cramped = replica.map(|it| State::clone(&it.log.state()));
+        while let Some((target, effect)) =
+            self.outbox.next(cx.now, commit, resend, cramped.as_ref())
+        {
             moved += 1;
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect {

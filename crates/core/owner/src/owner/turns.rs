@@ -346,7 +346,7 @@ impl Activation {
     }
 
     /// Whether every holder has the memory and the disk space for the role to grow.
-    fn has_room(&self, store: &LocalStore) -> bool {
+    pub fn has_room(&self, store: &LocalStore) -> bool {
         self.short.is_empty() && store.has_memory_for(&self.role) && store.has_disk_for(&self.role)
     }
 

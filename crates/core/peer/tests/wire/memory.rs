@@ -68,6 +68,17 @@ impl Depot {
         self.page(bytes)
     }
 
+    fn count_page(&mut self, cx: &mut Context) -> Result<String> {
+        self.keep(cx, 0, self.size_of(cx, 0)? + 1);
+        Ok(self.page(70_000))
+    }
+
+    /// Says how many pages it got.
+    pub async fn count_pages(cx: Flow<'_, Self>) -> usize {
+        let pages = (0..200).map(|_| cx.call(Depot::at("hub").count_page()));
+        futures_util::future::join_all(Vec::from_iter(pages)).await.iter().flatten().count()
+    }
+
     async fn fetch_page(cx: Flow<'_, Self>, bytes: usize) -> Result<String> {
         cx.sleep(Duration::ZERO).await.map(|()| "x".repeat(bytes))
     }
@@ -239,9 +250,19 @@ fn a_call_whose_replies_fill_the_memory_is_told_so() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for itself: its message to list/")]
-fn known_issue_writes_that_were_begun_together_wait_for_the_room_that_their_replies_take() {
+fn writes_that_were_begun_together_are_undone_once_their_replies_fill_the_memory() {
     leaf_until_told("take_page", 200);
+    let mut fabric = fabric();
+    fabric.most_deliveries = usize::MAX;
+    let got = Call::<u64>::decode_outcome(call(&mut fabric, Depot::at("a").count_pages())).unwrap();
+    assert!((1..2 * BUDGET / 70_000).contains(&got), "{got}");
+    assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("hub").size_of(0))), Ok(got));
+}
+
+#[test]
+#[should_panic(expected = "it waits for itself: its message to list/")]
+fn known_issue_async_calls_that_were_begun_together_wait_for_the_room_that_their_replies_take() {
+    leaf_until_told("fetch_page", 200);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! How much a turn may write, and how far a role may grow.
 
-use super::layout::Ledger;
+use super::layout::{self, Ledger, Space};
 use super::pressure::Cause;
 use super::undo::Stop;
 use crate::api::error::within;
-use crate::{Context, Error, limits};
+use crate::api::flow::Waiter;
+use crate::{Context, Error, State, StateKey, limits};
 use alloc::format;
 
 /// An async method that has passed a limit on its turn gets this part of it again, to undo its steps.
@@ -18,6 +19,20 @@ pub(crate) const GROWTH_AFTER_SHRINKING: u64 = 1024;
 
 /// A call whose journal has more than this may be what fills its role, and so wait for itself.
 pub(crate) const LARGE_JOURNAL: usize = 64 << 10;
+
+/// Whether such a call waits for this effect.
+pub(crate) fn has_large_journal(state: &State, effect: u64) -> bool {
+    let waiter = state.get(&Space::Waiters.key(&[effect], &[])[..]);
+    waiter.and_then(|it| layout::decode(it)).is_some_and(|Waiter { flow, .. }| {
+        let [first, end] =
+            [0, u64::MAX].map(|at| StateKey::from_slice(&Space::Flows.key(&[flow, at], &[])));
+        let mut bytes = 0;
+        state.range(first..end).any(|(_, entry)| {
+            bytes += entry.len();
+            bytes > LARGE_JOURNAL
+        })
+    })
+}
 
 /// The result that a turn brings an async call.
 #[derive(Clone, Copy, Default, PartialEq)]
