@@ -316,6 +316,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A drop evicted every full peer](drop-evicted-full-peers.md)
 - [Copies were moved together for no cause](copies-were-moved-together.md)
 - [One host had the only copies of new chunks](one-host-had-the-only-copies.md)
+- [A peer whose address changed was marked down](moved-peer-was-marked-down.md)
+- [A flood cost the other programs at its address](programs-at-one-address.md)
 - [A dead peer's removal waited for the grace time](removal-waited-for-a-dead-peer.md)
 - [A drain went round a disk that was full for a moment](drain-went-round-a-brief-full-disk.md)
 - [Third copies went round for ever](third-copies-went-round.md)

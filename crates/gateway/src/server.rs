@@ -194,7 +194,8 @@ impl Acceptor {
         let service = service_fn(|request: Request<_>| {
             let patron = gateway.patron(from, request.headers());
             gateway.connections.assign(on, patron);
-            gateway.turnstile.pass(patron, move || async move {
+            let program = crate::patron::program(patron, request.headers());
+            gateway.turnstile.pass(program, move || async move {
                 let (mut reply, replying) = match is_s3 {
                     true => Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await,
                     false => on.answering(routes::answer(gateway, on, request)).await,
