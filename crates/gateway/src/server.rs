@@ -175,10 +175,10 @@ impl Acceptor {
         let socket = Capped::new(socket, self.gateway.cap.clone(), connection);
         let tls = self.tls.borrow().clone();
         match tls.map(TlsAcceptor::from) {
-            None => self.serve(socket, from, connection).await,
+            None => self.serve(Heeded::new(socket, connection), from, connection).await,
             Some(tls) => {
                 if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {
-                    Box::pin(self.serve(Heeded(stream, connection), from, connection)).await;
+                    Box::pin(self.serve(Heeded::new(stream, connection), from, connection)).await;
                 }
             }
         }

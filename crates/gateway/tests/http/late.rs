@@ -168,6 +168,43 @@ async fn a_goodbye_in_tls_alone_shows_that_a_sender_has_left() {
 }
 
 #[tokio::test]
+async fn a_sender_is_not_known_to_wait_while_its_goodbye_may_be_far_behind() {
+    let mut fabric = Fabric::start().await;
+    let mut link = crate::over_https(&mut fabric).await;
+    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
+    sleep(Duration::from_secs(11)).await;
+    link.write_all(&EMPTY_TAR).await.unwrap();
+    link.write_all(&[b'\n'; 60_000]).await.unwrap();
+    link.flush().await.unwrap();
+    assert_eq!(status(&mut link).await, 503);
+}
+
+#[tokio::test]
+async fn a_fresh_change_is_not_dated_by_earlier_bytes_of_its_connection() {
+    let fabric = Fabric::start().await;
+    let (line, token) = ("POST /v1/chunks", fabric.bearer(Access::Write));
+    let cases = [false, true].map(async |is_pipelined| {
+        let (mut link, mut rest) = (TcpStream::connect(fabric.http).await.unwrap(), Vec::new());
+        if is_pipelined {
+            send_head(&mut link, line, &[&token], 1).await;
+            rest.push(b'a');
+        } else {
+            send_head(&mut link, "GET /healthz", &[&token], 0).await;
+            assert_eq!(status(&mut link).await, 200);
+            link.write_all(b"\r\n").await.unwrap();
+        }
+        sleep(Duration::from_secs(11)).await;
+        send_head(&mut rest, line, &[&token, "connection: close"], 1).await;
+        rest.push(b'b');
+        link.write_all(&rest).await.unwrap();
+        let mut answers = String::new();
+        link.read_to_string(&mut answers).await.unwrap();
+        answers.matches("HTTP/1.1 201").count()
+    });
+    assert_eq!(join_all(cases).await, [1, 2]);
+}
+
+#[tokio::test]
 async fn a_body_that_is_left_unread_ends_its_connection_and_so_dates_no_later_request() {
     let fabric = Fabric::start().await;
     let refused = fabric.send("POST /v1/chunks", &[], vec![0; 12_000]).await;
