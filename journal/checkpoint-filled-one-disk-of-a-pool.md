@@ -7,12 +7,15 @@
 **Cause.** A pool reports the sum of its disks, and the budget believed that. But all spare files lay on one disk. The default policy, `epmfs`, never even gives the folder a file on a second one.
 
 **Fix.** The disk port asks mergerfs for its disks and policy. A survey counts only those that the folder can use, less a torn batch for each but one. A spare file is made anew on the roomiest of them just before it is used.
-Disks that are marked `RO` or `NC` get none. Two more of the kind went with it:
+Disks that are marked `RO` or `NC` get none. Three more of the kind went with it:
 
 - A full pool that has such a disk says "read-only" in place of "no space", and so got no spare file at all. The new test found that.
+- With `ff` and a `minfreespace` of 100K, a batch failed on the first disk, was removed, and was sent there again for ever. After a write that found no room, the next file is made on the roomiest disk.
+  That alone passed its test and failed on real peers, whose folder was not on the second disk yet. So the pool is first asked for a file while the torn batch still fills the first.
+  That failed too, since ext4 refuses a large write with more than 100K left. The batch is now carried on page by page to the end of the disk.
 - A folder that an earlier release had filled on a pool now gets its spares.
 
-**Tests.** `a_journal_can_use_all_that_a_pool_of_several_disks_is_said_to_have_free` and `a_pool_that_an_earlier_release_filled_still_takes_journals`, which need root. With real peers, roles grew until they were refused and were all deleted,
+**Tests.** `a_journal_can_use_all_that_a_pool_of_several_disks_is_said_to_have_free`, `a_write_that_its_disk_had_no_room_for_is_made_again_on_another_of_the_pool` and `a_pool_that_an_earlier_release_filled_still_takes_journals`, which need root. With real peers, roles grew until they were refused and were all deleted,
 twice and with a kill between, under `mfs`, `epmfs` and `ff`. In the case above they now stop at 68 MB, and all space comes back.
 
 **Cost.** One `getxattr` for each survey. On a pool, three more and a `statvfs` for each disk.

@@ -212,6 +212,21 @@ async fn a_journal_can_use_all_that_a_pool_of_several_disks_is_said_to_have_free
     }
 }
 
+#[tokio::test]
+async fn a_write_that_its_disk_had_no_room_for_is_made_again_on_another_of_the_pool() {
+    let Some(machine) = Machine::new() else { return };
+    machine.sh("umount pool
+        fallocate -l $(($(df -BM --output=avail a | tr -dc 0-9) - 3))M a/filler
+        mergerfs -o minfreespace=100K,category.create=ff $PWD/a:$PWD/b pool");
+    let mut disk = machine.start("pool/data");
+    let mut run = async |op| attempt_in(Area::Roles, &mut disk, op).await;
+    let parts = || vec![vec![1; 64 << 20].into()];
+    let append = |file: &str| DiskOp::Append { file: file.into(), parts: parts(), sync: true };
+    assert_eq!(run(append("roles-1")).await, Err(DiskError::Full));
+    run(DiskOp::Remove { file: "roles-1".into() }).await.unwrap();
+    assert_eq!(run(append("roles-2")).await, Ok(DiskReply::Done));
+}
+
 // Without root these do nothing, so they can't be marked as ones that should panic.
 #[tokio::test]
 async fn known_issue_a_pool_that_hides_its_disks_promises_more_than_a_checkpoint_can_use() {

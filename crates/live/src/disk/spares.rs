@@ -72,11 +72,26 @@ impl Spares {
     pub fn take(&self, area: Area, name: &str) -> bool {
         let (mut makes_files, path) = (self.lock(), self.handles.folder.join(name));
         *makes_files = false;
-        path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
+        is_absent(&path)
             && self.of(area).filter(|it| area != Area::Chunks || it.exists()).any(|spare| {
                 self.make_in_pool(&spare);
                 fs::rename(spare, &path).is_ok()
             })
+    }
+
+    /// Has a pool make a file while a failed write still fills its disk, so that the folder comes to
+    /// be on another.
+    pub fn reach_next_disk(&self) {
+        *self.lock() = false;
+        _ = self.top_up();
+    }
+
+    /// In a pool, makes the file on the roomiest disk, unless it exists.
+    pub fn make_roomy(&self, name: &str) {
+        let (_lock, path) = (self.lock(), self.handles.folder.join(name));
+        if is_absent(&path) {
+            self.make_in_pool(&path);
+        }
     }
 
     /// Makes it anew on a pool's roomiest disk, and says whether it did. A power cut may leave the
@@ -118,6 +133,10 @@ impl Spares {
         open_waiting(&passing, OFlags::WRONLY | OFlags::TRUNC)?.sync_all()?;
         fs::rename(passing, spare)
     }
+}
+
+fn is_absent(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
 }
 
 #[cfg(test)]
