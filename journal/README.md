@@ -146,6 +146,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ## Checks and reviews
 
+- [The scenarios of strain on fresh seeds](strain-on-fresh-seeds.md)
 - [The promises, checked on `3f238be4`](promises-of-3f238be4.md)
 - [Bugs that the simulator found](simulator-bugs.md)
 - [Each promise, checked from outside](promises-checked-from-outside.md)

@@ -11,3 +11,7 @@
 **Wrong guesses.** The relay of `test_slow_line.py` sleeps in a thread that nobody joins, but that file runs later. No finalizer of the client sleeps.
 
 **Cost.** None.
+
+## Another test on the wrong clock
+
+On a crowded machine, `a_start_with_very_many_takedowns_takes_one_pass_over_the_cache` took 7.7 s of its 5. It judges work, on one thread, so it now reads that thread's own clock, with the same limit.

@@ -10,6 +10,6 @@
 
 **What failed.** That alone did not pass the test: a chunk that found no place in the caller's window was refused as "overloaded". Waiting for that too would have had no end in an outage. So the router now names the line as the cause only while slow chunks still arrive, within 5 s, and the hosts are not busy. Not tried: holding each command to 128 requests, which does not help a gateway, or a program with several transfers.
 
-**Tests.** `a_dataset_is_not_refused_for_the_line_that_it_fills_itself` fails on all four seeds without the wait. `only_the_requests_past_the_limit_are_refused_at_a_full_line`.
+**Tests.** `a_dataset_is_not_refused_for_the_line_that_it_fills_itself` fails on all four seeds without the wait. `only_the_requests_past_the_limit_are_refused_at_a_full_line`. Live, every case of the find now passes.
 
 **Cost.** A native program that begins files faster than its line carries them is slowed down, and no longer refused.
