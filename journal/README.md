@@ -526,6 +526,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [`status` missed peers that had the old tokens](status-missed-old-tokens.md)
 - [One client took all of a gateway's connections or memory](one-client-took-a-gateway.md)
 - [A stop cut clients that moved, and waited for one that had left](a-stop-misjudged-its-clients.md)
+- [A publication held the stop of a whole fabric](a-publication-held-a-stop.md)
 - [Clients took all of a peer's links, or its visits](clients-took-links-and-visits.md)
 - [A client sent its token to a removed peer](token-sent-to-a-removed-peer.md)
 - [A file's transfer was silent for 32 s](file-silent-for-30-s.md)

@@ -45,6 +45,7 @@ pub struct Gateway {
     transfers: transfers::Transfers,
     has_public_reads: bool,
     is_parting: AtomicBool,
+    is_closing: Arc<AtomicBool>,
 }
 
 impl Gateway {
@@ -63,6 +64,7 @@ impl Gateway {
             transfers: Default::default(),
             has_public_reads: false,
             is_parting: AtomicBool::new(false),
+            is_closing: Arc::default(),
         }
     }
 

@@ -93,6 +93,7 @@ impl Server {
 
     /// Takes no more requests, and waits for those under way, unless their clients stall.
     pub async fn close(&self) {
+        self.gateway.is_closing.store(true, std::sync::atomic::Ordering::Relaxed);
         self.closing.send_replace(());
         while timeout(SWEEP, self.closing.closed()).await.is_err() {
             self.connections.close_stalled(false);
