@@ -402,6 +402,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Popping a map was quadratic](popping-a-map-was-quadratic.md)
 - [A read of over 40 ms waited for a failover](slow-reads-waited-for-a-failover.md)
 - [Some waiting messages were hidden, and could not be discarded](waiting-messages-were-hidden.md)
+- [A failed migration was not listed](failed-migrations-were-not-listed.md)
 - [A keyed `$discard` ran twice](keyed-discard-ran-twice.md)
 - [Wrong clocks filled the memory and failed calls](wrong-clocks-and-remembered-calls.md)
 - [Roles that only waited saturated a peer](waiting-callers-saturated-a-peer.md)
