@@ -19,3 +19,5 @@ So with this interface such a list is either late or refused for good, and it st
 **Test.** `a_late_confirmation_leaves_a_list_of_roles_only_the_rest_of_its_time` in `stops`.
 
 **Cost.** A list whose confirmation came late may be refused where it would have come late.
+
+**Later rounds.** The check of all promises found that only the first round had the limit, so a list of over 256 roles broke the 10 s. Now all rounds share it (`a_list_of_many_roles_has_one_limit_on_its_whole_time`). A slow list is then refused, where it came late. A short page would not do, since callers take it for the last. The command line makes its own requests, and has no such limit.
