@@ -394,6 +394,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A foreign argument restarted a peer](a-foreign-argument-restarted-a-peer.md)
 - [A full role stopped hearing a sender that had moved](full-role-stopped-hearing.md)
 - [New fields and rollbacks](new-fields-and-rollbacks.md)
+- [One upgraded peer stopped a role that was deleted after a rollback](one-upgraded-peer-stopped-a-reset-role.md)
 - [A `Value` rounded wide integers](a-value-rounded-wide-integers.md)
 - [JSON that a role had accepted failed any migration](accepted-json-failed-migrations.md)
 - [`sim` passed a run whose messages all panicked](sim-passed-panicking-messages.md)

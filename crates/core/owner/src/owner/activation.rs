@@ -265,6 +265,8 @@ impl Activation {
                     if self.held_back.is_none() {
                         self.phase = Phase::Running;
                         self.start(cx, ocx, shared);
+                    } else if self.hand_back(ocx) {
+                        self.held_back = None;
                     }
                     self.serve_queued(cx, ocx, shared);
                 } else {
