@@ -224,6 +224,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Orders outlived their callers](orders-outlived-their-callers.md)
 - [Removal shut out an only copy](removal-shut-out-an-only-copy.md)
 - [An accepted loss came back](an-accepted-loss-came-back.md)
+- [An acceptance covered new copies](an-acceptance-covered-new-copies.md)
 - [An order was met by a past view](an-order-met-by-a-past-view.md)
 - [Orders that outlived their callers](orders-that-outlived-their-callers.md)
 - [Frozen peers carried out orders that had been given up](frozen-peers-carried-old-orders.md)

@@ -61,7 +61,7 @@ pub(super) struct Listed {
 }
 
 impl Listed {
-    /// Whether it says that the name's body was durable here, and is gone. Such a record has an
+    /// Whether it says that the name's body was durable, and is not here. Such a record has an
     /// empty body, under a name that is not the empty chunk's.
     pub fn is_spoiled(&self) -> bool {
         self.body.is_some_and(|body| body.len == 0) && may_be_marked(&self.name)

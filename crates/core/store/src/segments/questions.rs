@@ -42,7 +42,8 @@ impl<T> Segments<T> {
         self.known(name).map(|()| self.holdings.pins(name))
     }
 
-    /// Whether `name` is wanted, and its body was durable here. That outlasts compaction and restarts.
+    /// Whether `name` is wanted, and its body was durable, here or on a fellow's disk. That outlasts
+    /// compaction and restarts.
     pub fn was_held(&self, name: &Hash) -> Known<bool> {
         self.known(name).map(|()| self.holdings.index.loaded(name).is_some_and(|it| it.was_held()))
     }
