@@ -277,6 +277,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One read on a stalled pool stopped the event loop](stalled-pool-stopped-the-event-loop.md)
 - [Two lost disks gave 404](two-lost-disks-gave-404.md)
 - [Two unseen rollbacks](two-unseen-rollbacks.md)
+- [Roles waited for bodies](roles-waited-for-bodies.md)
+- [An order came before the detector](an-order-came-before-the-detector.md)
+- [An unreadable index counted as a loss](an-unreadable-index-counted-as-a-loss.md)
+- [A peer never settled](a-peer-never-settled.md)
 
 ### Full disks
 

@@ -108,7 +108,7 @@ pub(super) fn locate(
         return Ok(None);
     };
     let usable =
-        run.has_quorum(&config) && (config.missing.is_empty() || run.blocked(Refusal::Incomplete));
+        run.has_quorum(&config) && (!config.lacks_logs() || run.blocked(Refusal::Incomplete));
     Ok(usable.then_some((owner, config)))
 }
 
