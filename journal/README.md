@@ -322,6 +322,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A drop evicted every full peer](drop-evicted-full-peers.md)
 - [Copies were moved together for no cause](copies-were-moved-together.md)
 - [One host had the only copies of new chunks](one-host-had-the-only-copies.md)
+- [A slot's quorum waited for a laggard](return-waited-for-a-laggard.md)
 - [A peer whose address changed was marked down](moved-peer-was-marked-down.md)
 - [A flood cost the other programs at its address](programs-at-one-address.md)
 - [A dead peer's removal waited for the grace time](removal-waited-for-a-dead-peer.md)
