@@ -490,3 +490,19 @@ fn a_drain_waits_for_a_peer_of_its_site_that_has_no_room_for_a_moment() {
     fabric.run(10);
     assert_eq!((fabric.view.slots_of(PeerId(0)).len(), fabric.crowded()), (0, 0));
 }
+
+/// Until a move has ended, a write needs two of the old holders.
+#[test]
+#[should_panic(expected = "slots refuse writes while they move")]
+fn known_issue_small_sites_that_fill_before_their_slots_have_moved_refuse_writes() {
+    let small = [0, 1, 2].map(|it| (it, it, 500 * GB));
+    let mut disks = Disks::new(&[small, [(3, 3, 8000 * GB); 3]].concat(), 1000, true);
+    disks.run(60, 1);
+    (disks.slot_bytes, disks.fabric.slow) = (800 * GB / 1000, [3, 4, 5].map(PeerId).into());
+    disks.run(10, 1);
+    let refusing = disks.fabric.view.full_slots();
+    disks.fabric.slow.clear();
+    disks.run(60, 1);
+    assert_eq!(disks.fabric.view.full_slots(), 0);
+    assert_eq!(refusing, 0, "slots refuse writes while they move");
+}
