@@ -17,6 +17,8 @@ The first version also refused at once beside one full and one dead holder, wher
 **The old check can't hold.** It stored 7,600 GB, with no disk over 100%. The hosts beside the large one have 1,500 GB together. If no slot is on the large host alone, they hold a copy of everything, which is then at most 1,500 GB. So past that, either one host has every copy or writes are refused.
 `small_sites_beside_one_large_host_are_given_no_more_than_they_hold` offers the same 7,600 GB, and stores what the view does not refuse. It has the old limit of 100%, and also demands that nothing is refused below 1,450 GB and that no slot is on one host.
 
+On live peers, a host of 64 MiB beside a large one took 61 MB with three copies. Later writes were refused, and went on after its drain.
+
 **Cost.** Such a fabric is full once its small hosts are. Where a slot has only two hosts, writes go at the pace of the lone holder, and wait for its crash to be noticed. Slots on three hosts are as before.
 
 ## Data that hovers
