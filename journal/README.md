@@ -159,6 +159,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Rules that no test guarded](rules-that-no-test-guarded.md)
 - [The sweeps of `cf93f655`](sweeps-of-cf93f655.md)
 - [16,000 fresh seeds on `fdccb5da`](sweep-of-fdccb5da.md)
+- [The sweeps of `3d6cbb52`](sweeps-of-3d6cbb52.md)
 - [What was late in the check of cefdae6a](late-in-the-check-of-cefdae6a.md)
 - [Stored types, origins, reads and versions were checked](stored-types-and-reads-were-checked.md)
 - [Breaking the handover and the list of lost chunks](breaking-handovers-and-losses.md)

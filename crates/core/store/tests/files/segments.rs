@@ -208,7 +208,9 @@ fn a_segment_with_too_many_dead_names_to_list_is_found_to_its_end_without_its_in
         rig.store.forget(&mut rig.bench.cx(), &name).unwrap();
     }
     let end = rig.store.ends().next().unwrap();
-    rig.bench.disk.remove("chunks-000000001.idx");
+    let files = rig.bench.disk.files().map(|(name, _)| name.clone());
+    let indexes = Vec::from_iter(files.filter(|it| it.ends_with(".idx") || it.ends_with(".top")));
+    indexes.iter().for_each(|name| rig.bench.disk.remove(name));
     rig.reopen();
     assert!(rig.store.was_found_to(end));
 }
