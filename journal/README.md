@@ -420,6 +420,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One bad shelf ended a peer](a-bad-shelf-ended-the-peer.md)
 - [A hash table doubled and skipped an async method's steps](hash-tables-in-async-methods.md)
 - [Five old notes on roles were checked](old-notes-on-roles-were-checked.md)
+- [Slow reads of many roles hold a quick write](slow-reads-held-quick-writes.md)
 - [Writes that were begun together filled the memory](writes-begun-together-filled-the-memory.md)
 - [A client's raw JSON set a later build's fields](raw-json-set-later-fields.md)
 - [A nested hash table doubled and skipped steps](hash-tables-doubled-steps.md)
