@@ -2,13 +2,17 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// One kind of note, by the start of its name. The core's files never have such a name.
 #[derive(Clone, Copy)]
 pub struct Note(pub &'static str);
 
 impl Note {
+    pub fn path(self, folder: &Path, text: &str) -> PathBuf {
+        folder.join(format!("{}{text}", self.0))
+    }
+
     /// There are several only if one folder was copied over another.
     pub fn read(self, folder: &Path) -> io::Result<Vec<String>> {
         let names = names_in(folder)?;
@@ -17,7 +21,7 @@ impl Note {
 
     /// Leaves this text alone, or none.
     pub fn write(self, folder: &Path, text: Option<&str>) -> io::Result<()> {
-        let path = |text: &str| folder.join(format!("{}{text}", self.0));
+        let path = |text: &str| self.path(folder, text);
         let mut old = self.read(folder)?;
         old.retain(|it| Some(it.as_str()) != text);
         if let Some(text) = text {

@@ -14,7 +14,7 @@ pub fn mark_vacated(root: &Path) -> Result<Vec<PathBuf>> {
         // Those don't know the mark.
         shut_out_earlier_releases(folder)?;
         write_mark(folder, MARK, b"")?;
-        crate::home::forget(folder)
+        crate::home::void(folder)
     })
 }
 

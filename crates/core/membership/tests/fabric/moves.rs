@@ -93,7 +93,7 @@ fn copy(world: &mut World, hosts: impl IntoIterator<Item = usize>) -> Vec<usize>
     pairs.into_iter().map(|(_, to)| to).collect()
 }
 
-/// An image of a whole machine does not know that it is a copy. Nor does one of a vacated folder.
+/// An image of a disk does not know that it is a copy. Nor does one of a vacated folder.
 fn start_copies(world: &mut World, copies: &[usize], do_they_know: bool) {
     for &at in copies {
         move_away(world, at);
