@@ -14,6 +14,8 @@ Dropping such a field instead would let a client erase a record's real one, by n
 
 **Test.** `a_clients_call_passes_on_no_field_that_a_later_build_would_take`. The expected failure now relays through a second role.
 
+**Two regressions.** An independent test saw a call refused for its own parameter's name, and another since the check's own text passed the limit on messages. Neither counts now. JSON that a method parses out of a string is not seen, and needs `drop_rest`, as the manual says.
+
 ## What no rule can do
 
 The engine sees the running build, its state and its input. In each case below, two histories agree in all three, and need opposite results.

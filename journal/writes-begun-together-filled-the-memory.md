@@ -13,3 +13,5 @@
 **Still open.** An async receiver has committed steps before it has a reply, so it can't be undone.
 
 **Test.** `writes_that_were_begun_together_are_undone_once_their_replies_fill_the_memory`, which also counts that each error left nothing done.
+
+**A regression.** An independent test of this fix saw a lone refund undone, even after room was back. Now only a request that was begun together with two others is marked, and only in the copy that is sent (`a_write_that_was_begun_alone_waits_for_room`).

@@ -7,9 +7,11 @@ use super::activation::Activation;
 use super::{OwnerCx, Shared, batches};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{
+    borrow::Cow,
     boxed::Box,
     format,
     string::{String, ToString},
+    vec::Vec,
 };
 use core::ops::ControlFlow;
 use selvedge_dataset::Audit;
@@ -210,16 +212,18 @@ impl Outbox {
         assert!(queue.awaited() <= commit, "an effect leaves only once it has committed");
         assert!(queue.sent.replace(now).is_none(), "a target has one effect under way");
         (self.under_way, self.burst.1) = (self.under_way + 1, self.burst.1 + 1);
-        if let Some(state) = cramped {
-            let first = queue.effects.iter_mut().take(batches::MOST_MESSAGES);
-            first.for_each(|(_, number, effect)| mark_cramped(state, *number, effect));
-        }
         // What has failed goes alone, so that a receiver that is away is sent little.
         let most = if queue.failures == 0 { usize::MAX } else { 1 };
         let committed = queue.effects.iter().take(most).take_while(|(index, ..)| *index <= commit);
-        let (effect, count) = batches::pack(committed.map(|(.., effect)| effect)).unzip();
+        let effects =
+            Vec::from_iter(committed.take(batches::MOST_MESSAGES).map(|(_, number, it)| {
+                let mut effect = Cow::Borrowed(it);
+                cramped.inspect(|state| mark_cramped(state, *number, effect.to_mut()));
+                effect
+            }));
+        let (effect, count) = batches::pack(effects.iter().map(|it| &**it)).unzip();
         queue.batch = count;
-        Some((target, effect.unwrap_or_else(|| queue.effects[0].2.clone())))
+        Some((target, effect.unwrap_or_else(|| Effect::clone(&effects[0]))))
     }
 
     /// Has the target's queue wait until the record at `index` has committed.

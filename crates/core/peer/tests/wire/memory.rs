@@ -73,6 +73,12 @@ impl Depot {
         Ok(self.page(70_000))
     }
 
+    pub async fn count_twice(cx: Flow<'_, Self>) -> Result {
+        cx.call(Depot::at("hub").count_page()).await?;
+        cx.sleep(Duration::from_secs(3)).await?;
+        cx.call(Depot::at("hub").count_page()).await.map(drop)
+    }
+
     /// Says how many pages it got.
     pub async fn count_pages(cx: Flow<'_, Self>) -> usize {
         let pages = (0..200).map(|_| cx.call(Depot::at("hub").count_page()));
@@ -263,6 +269,18 @@ fn writes_that_were_begun_together_are_undone_once_their_replies_fill_the_memory
 #[should_panic(expected = "it waits for itself: its message to list/")]
 fn known_issue_async_calls_that_were_begun_together_wait_for_the_room_that_their_replies_take() {
     leaf_until_told("fetch_page", 200);
+}
+
+#[test]
+fn a_write_that_was_begun_alone_waits_for_room() {
+    let mut fabric = fabric();
+    fabric.submit(Depot::at("a").count_twice().into_operation().unwrap());
+    fabric.wait(1);
+    call(&mut fabric, Depot::at("a").keep(1, BUDGET as usize)).unwrap();
+    fabric.wait(5);
+    call(&mut fabric, Depot::at("a").evict(1)).unwrap();
+    fabric.wait(20);
+    assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("hub").size_of(0))), Ok(2));
 }
 
 #[test]

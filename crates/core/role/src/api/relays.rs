@@ -8,8 +8,8 @@ use alloc::{collections::BTreeMap, format, string::String};
 
 /// Refuses `args` if they have a field that `method` would keep unread, and that the client has named.
 pub(crate) fn check(method: &Method, args: &[u8], from_client: &[u8]) -> Result {
-    let whole = (method.restate_argument)(args, Party::Program)?;
-    let known = (method.restate_argument)(args, Party::Outsider)?;
+    let whole = (method.spell_argument)(args, Party::Program)?;
+    let known = (method.spell_argument)(args, Party::Outsider)?;
     if whole.len() == known.len() {
         return Ok(());
     }
@@ -23,6 +23,7 @@ pub(crate) fn check(method: &Method, args: &[u8], from_client: &[u8]) -> Result 
     }
 }
 
+/// The parameters' own names don't count, since no value passes them on.
 fn count_names(json: &[u8]) -> BTreeMap<String, usize> {
     let mut counts = BTreeMap::new();
     let mut count = |node: &Node| {
@@ -30,6 +31,8 @@ fn count_names(json: &[u8]) -> BTreeMap<String, usize> {
             *counts.entry(name).or_default() += 1;
         }
     };
-    Node::parse(json).inspect(|root| root.each(&mut count));
+    Node::parse(json).inspect(|root| {
+        root.parts.iter().for_each(|it| it.parts.iter().for_each(|it| it.each(&mut count)))
+    });
     counts
 }

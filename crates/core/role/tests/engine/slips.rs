@@ -2,7 +2,7 @@
 
 use crate::shuffled::HashSet;
 use crate::world::{World, id};
-use selvedge_role::{Call, Context, Flow, Json, Registry, Rest, Result, role, stored};
+use selvedge_role::{Call, Context, Flow, Foreign, Json, Registry, Rest, Result, role, stored};
 
 #[stored]
 #[derive(Default)]
@@ -14,6 +14,9 @@ struct Guest {
 struct Party {
     seats: HashSet<u8>,
 }
+
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
+struct Team(HashSet<u8>);
 
 #[stored]
 #[derive(Default)]
@@ -54,6 +57,15 @@ impl Hall {
             cx.sleep(Default::default()).await?;
         }
         cx.step("count", |me, _| Ok(me.seated.clone()))
+    }
+
+    pub async fn seat_team(cx: Flow<'_, Self>, team: Foreign<Team>) -> Result<Vec<u8>> {
+        Hall::seat(cx, Party { seats: team.0.0, rest: Rest::NONE }).await
+    }
+
+    pub fn forward(&mut self, cx: &mut Context, is_admin: bool) {
+        let arguments = serde_json::json!({ "guest": self.guest, "by": is_admin });
+        cx.send(Call::<()>::untyped("hall", 0, "admit", &arguments));
     }
 
     fn party(&self) -> Vec<Option<Party>> {
@@ -119,7 +131,8 @@ fn known_issue_raw_json_that_a_role_passes_on_can_set_a_later_builds_field() {
 
 #[test]
 fn an_async_method_that_was_given_a_hash_table_is_never_replayed() {
-    let party = Party { seats: (0..8).collect(), rest: Rest::NONE };
+    // The method could add to it.
+    let party = Party { seats: (0..1).collect(), rest: Rest::NONE };
     let mut world = world();
     let calls = [(); 3].map(|()| world.fresh_id());
     for turn in [
@@ -140,4 +153,21 @@ fn it_may_end_in_the_turn_that_gives_it_one() {
     for asks in [false, true] {
         assert_eq!(world().call(Hall::at(0).look(asks, false)).unwrap(), 1);
     }
+}
+
+#[test]
+#[should_panic(expected = "steps were doubled and skipped")]
+fn known_issue_an_async_method_goes_through_a_foreign_types_hash_table_in_changing_orders() {
+    let mut seated = world().call(Hall::at(0).seat_team(Foreign(Team((0..8).collect())))).unwrap();
+    seated.sort_unstable();
+    assert_eq!(seated, Vec::from_iter(0..8), "steps were doubled and skipped");
+}
+
+#[test]
+fn a_parameter_may_have_the_name_of_a_field_that_is_passed_on() {
+    let mut world = world();
+    world.roles.get_mut(&id("hall/0")).unwrap().state.insert(b"k"[..].into(), NEWER.into());
+    world.call(Hall::at(0).forward(false)).unwrap();
+    world.run(1000);
+    assert!(has_newer_field(&world));
 }

@@ -11,7 +11,7 @@ leaves!(false: std::path::PathBuf, std::time::SystemTime);
 
 impl<T: Closed + Eq + Hash, S: BuildHasher + Default> Stored for HashSet<T, S> {
     fn is_unordered(&self) -> bool {
-        self.len() > 1 || self.iter().any(T::is_unordered)
+        true
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -23,7 +23,7 @@ impl<T: Closed + Eq + Hash, S: BuildHasher + Default> Closed for HashSet<T, S> {
 
 impl<K: Closed + Eq + Hash, V: Stored, S: BuildHasher + Default> Stored for HashMap<K, V, S> {
     fn is_unordered(&self) -> bool {
-        self.len() > 1 || self.values().any(V::is_unordered)
+        true
     }
 
     fn is_same(&self, other: &Self) -> bool {
