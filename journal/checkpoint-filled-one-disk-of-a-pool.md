@@ -27,4 +27,6 @@ twice and with a kill between, under `mfs`, `epmfs` and `ff`. In the case above 
 | Count only the reserve as free, as before | No role journal that is larger than the reserve is then ever freed |
 | Make the spares one by one, as the pool fills | That spreads them only under some policies |
 
+**Found afterwards.** An independent test showed that `epmfs` with `moveonenospc` was now full at its first disk, though such a pool moves a file on. That policy counts too.
+
 **Still open.** A peer that can't see the pool's disks, as in a container or with `xattr=nosys`, still believes the sum.

@@ -200,9 +200,13 @@ async fn fill_pool(options: &str, modes: [&str; 2]) -> Option<(u64, u64)> {
 
 #[tokio::test]
 async fn a_journal_can_use_all_that_a_pool_of_several_disks_is_said_to_have_free() {
-    for (policy, second, least) in
-        [("mfs", "RW", 100), ("ff", "RW", 100), ("epmfs", "RW", 50), ("mfs", "NC", 50)]
-    {
+    for (policy, second, least) in [
+        ("mfs", "RW", 100),
+        ("ff", "RW", 100),
+        ("epmfs", "RW", 50),
+        ("epmfs,moveonenospc=true", "RW", 100),
+        ("mfs", "NC", 50),
+    ] {
         let options = format!("category.create={policy}");
         let Some((promised, written)) = fill_pool(&options, ["RW", second]).await else { return };
         assert!(

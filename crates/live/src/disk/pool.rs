@@ -24,8 +24,10 @@ impl Pool {
         let folder = folder.canonicalize().ok()?;
         let settings = folder.ancestors().nth(within.iter().count())?.join(".mergerfs");
         let least: u64 = attribute(&settings, "minfreespace")?.parse().ok()?;
-        let policy = attribute(&settings, "func.create")?;
-        let spreads = !policy.starts_with("ep") && policy != "newest";
+        // The second says where a file moves to when its disk is full.
+        let policies = ["func.create", "moveonenospc"].map(|it| attribute(&settings, it));
+        let stays = |it: &String| it.starts_with("ep") || it == "newest" || it == "false";
+        let spreads = !policies.iter().flatten().all(stays);
         let (mut disks, mut roomiest) = (BTreeMap::new(), None);
         for branch in attribute(&settings, "branches")?.split(':') {
             let Some((root, own_least)) = branch.rsplit_once("=RW") else { continue };
