@@ -14,3 +14,9 @@ The same trace showed a second leave to pass the size, which was not used. It wa
 **Cost.** None.
 
 **Wrong guess.** That records had taken the room. They stop at twice the margin.
+
+## A backlog wasted blocks
+
+Once other changes had moved its schedule, the test of tiny files failed at seed 317, on `d4812cd9`. A peer that caught up during a checkpoint took 1.15 MB of records at once, which left just the checkpoint's room and 128 KiB.
+That tuning has batches of 16 KiB. On a full disk each begins a file, and the 67 files wasted more than that margin in blocks. The checkpoint then filled the disk for good.
+The budget now counts a block for each batch that waits (`a_backlog_on_a_full_disk_counts_the_blocks_that_its_files_will_waste`). With the usual batches of 8 MiB, that changes next to nothing.
