@@ -11,3 +11,5 @@
 **Cost.** A dataset that had moved to a new pin, and takes over half of the room, needs several runs.
 
 **Not chosen.** Stopping at nine tenths would recover nothing onto a disk that other programs have filled that far, and never the last of a fabric that was fuller.
+
+**Found afterwards.** An independent test stalled a recovery for good beside one nearly full holder, whose half was less than a chunk. Most of a chunk's holders now decide, as for any write (`one_holder_with_little_room_holds_no_recovery_back`).

@@ -22,7 +22,7 @@ const SECTOR: usize = 4096;
 /// More than a holder writes for a chunk besides its body.
 const RECORD_BYTES: u64 = 512;
 
-/// Keeps chunks that may have been dropped to half of the room that each holder had for them.
+/// Keeps chunks that may have been dropped to half of the room that most of their holders had.
 #[derive(Default)]
 struct Allowance(BTreeMap<PeerId, Share>);
 
@@ -46,16 +46,12 @@ impl Allowance {
                     Some(room) => room.saturating_sub(*share.kept.get_or_insert(room / 2)),
                     None => u64::MAX,
                 };
-                // One that is full already takes nothing, and need not hold the others back.
-                share.credit = if share.kept == Some(0) { u64::MAX } else { share.credit };
                 share.is_spent = share.credit < bytes;
             }
-            if share.is_spent {
-                return false;
-            }
-            share.credit -= bytes;
+            share.credit = share.credit.saturating_sub(bytes);
         }
-        true
+        // Writes go on beside one full holder, so that one holds nothing back.
+        holders.iter().filter(|it| !self.0[*it].is_spent).count() > holders.len() / 2
     }
 }
 
@@ -146,7 +142,7 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
     );
     if passed > 0 {
         return Err(Session::failed(format!(
-            "stored {stored} chunks again, but not {passed} more whose known pins were all dropped, since such chunks get only half of a peer's room; if data is still missing, run this again"
+            "stored {stored} chunks again, but not {passed} more whose known pins were all dropped, since such chunks get only half of a peer's room; if data is still missing, add room if it is short, and run this again"
         )));
     }
     Ok((stored, left.len()))

@@ -82,16 +82,18 @@ fn so_is_one_that_nobody_can_name() {
     });
 }
 
-#[test]
-fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
-    let flags = ["--peers", "3", "--sizes", "64MiB"];
+fn put(fabric: &Fabric, pin: &str, mib: usize) -> String {
+    fs::write(fabric.path("file"), noise(mib << 20)).unwrap();
+    fabric.json(&["pin", "create", pin]);
+    fabric.json(&["put", "file", "--pin", pin])["hash"].as_str().unwrap().to_owned()
+}
+
+/// A fabric that has lost all it had, and taken 24 MiB since. The folder `kept` has these two
+/// files: one of 30 MiB whose pin is dropped, and a live one of 18.
+fn after_a_loss(sizes: &str) -> (Fabric, String, String) {
+    let flags = ["--peers", "3", "--sizes", sizes];
     let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &flags);
-    let put = |fabric: &Fabric, pin: &str, mib: usize| {
-        fs::write(fabric.path("file"), noise(mib << 20)).unwrap();
-        fabric.json(&["pin", "create", pin]);
-        fabric.json(&["put", "file", "--pin", pin])["hash"].as_str().unwrap().to_owned()
-    };
-    put(&fabric, "dropped", 30);
+    let dropped = put(&fabric, "dropped", 30);
     let live = put(&fabric, "live", 18);
     eventually("three copies", || {
         let space = fabric.json(&["space"]);
@@ -112,7 +114,19 @@ fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
     });
     fabric.json(&["pin", "drop", "dropped"]);
     put(&fabric, "newer", 24);
+    (fabric, dropped, live)
+}
 
+#[test]
+fn one_holder_with_little_room_holds_no_recovery_back() {
+    let (fabric, dropped, _) = after_a_loss("256MiB,256MiB,64MiB");
+    fabric.json(&["lost-chunks", "--recover-from", "kept"]);
+    assert!(fabric.run(&["get", &dropped]).stdout == noise(30 << 20));
+}
+
+#[test]
+fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
+    let (fabric, _, live) = after_a_loss("64MiB");
     let ended = fabric.run(&["lost-chunks", "--recover-from", "kept"]);
     let error = String::from_utf8_lossy(&ended.stderr);
     assert!(fabric.run(&["get", &live]).stdout == noise(18 << 20), "{error}");
