@@ -228,6 +228,27 @@ fn a_fabric_moves_unvacated_if_each_time_a_majority_stays() {
 }
 
 #[test]
+fn old_folders_that_waited_behind_a_cut_replace_no_peer_that_runs() {
+    for seed in 0..40 {
+        let mut world = World::running(seed, 5, 3);
+        for at in 0..5 {
+            world.with(at, Membership::stop);
+            world.run(ms(2000));
+            let copies = copy(&mut world, [at]);
+            start_copies(&mut world, &copies, true);
+            world.converge(ms(5000));
+            world.run(ms(3000));
+        }
+        world.net.partition(&[0, 1, 2, 3, 4]);
+        (0..5).for_each(|at| world.start(at));
+        world.run(ms(20_000 + 100 * seed));
+        world.net.heal();
+        world.run(ms(20_000));
+        assert!((5..10).all(|at| serves(&world, at)), "seed {seed}");
+    }
+}
+
+#[test]
 fn copies_vote_in_their_originals_places_or_on_an_operators_word() {
     let mut world = World::running(1, 3, 3);
     start_copies(&mut world, &[0, 1, 2], true);
