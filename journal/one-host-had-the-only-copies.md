@@ -19,7 +19,7 @@ The first version also refused at once beside one full and one dead holder, wher
 
 On live peers, a host of 64 MiB beside a large one took 61 MB with three copies. Later writes were refused, and went on after its drain.
 
-**Cost.** Such a fabric is full once its small hosts are. Where a slot has only two hosts, writes go at the pace of the lone holder, and wait for its crash to be noticed. Slots on three hosts are as before.
+**Cost.** Such a fabric is full once its small hosts are. Where a slot has only two hosts, writes go at the pace of the lone holder, and wait for its crash to be noticed. If its disk fills, they are refused until another peer takes its place: a quarter of all writes for 17 s, on two hosts of two peers each. Slots on three hosts are as before.
 
 ## Data that hovers
 

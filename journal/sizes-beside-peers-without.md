@@ -9,3 +9,5 @@
 **Test.** `peers_that_reach_their_sizes_hand_slots_to_those_that_have_none`.
 
 **Cost.** After a drop in a full fabric that mixes both, a peer has 15 s to free its share.
+
+**What it missed.** An independent test of disks added 10 MB of roles. Their reserve made the small peers look as if another program had filled them. Such a disk was left to go out, but no peer goes out of a fabric that counts as full. There, any full peer's ration is now cut after 15 s: `full_peers_hand_slots_over_though_their_roles_keep_much_of_their_sizes_back`.

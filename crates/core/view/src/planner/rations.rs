@@ -75,6 +75,7 @@ impl Rations {
                     .unwrap_or(Time::NEVER)
             }
         });
+        let is_fabric_full = LazyCell::new(|| view.is_full());
         let mut firsts = Vec::new();
         for (index, (peer, member)) in view.takers().enumerate() {
             let held = view.slots_of(peer).len() as u64;
@@ -101,7 +102,9 @@ impl Rations {
             let may_lag = turns_firm && !round.reached(*room_beyond_shares);
             // Any other disk may be full for a moment only. If that lasts, the peer goes out.
             let has_outgrown = member.is_limited_by_size() && !may_lag;
-            if !is_rise && !is_cut || is_full && !has_outgrown {
+            // But none goes out of a full fabric, which refuses writes until this cut.
+            let is_stuck = !has_outgrown && member.has_reached_size() && *is_fabric_full;
+            if !is_rise && !is_cut || is_full && !has_outgrown && !is_stuck {
                 continue;
             }
             let next = if is_rise || is_full {
@@ -112,7 +115,7 @@ impl Rations {
             let since = wishes.get(&peer).filter(|it| it.0 == is_rise).map_or(round.now, |it| it.1);
             let wait = if is_rise {
                 Backoff::new(round.tuning.probation, MAX_RELAPSES.into()).wait(past.relapses)
-            } else if !member.is_limited_by_size() {
+            } else if !member.is_limited_by_size() || is_stuck {
                 round.tuning.disk_grace
             } else if may_lag {
                 round.tuning.apart_grace

@@ -506,3 +506,14 @@ fn known_issue_small_sites_that_fill_before_their_slots_have_moved_refuse_writes
     assert_eq!(disks.fabric.view.full_slots(), 0);
     assert_eq!(refusing, 0, "slots refuse writes while they move");
 }
+
+#[test]
+fn full_peers_hand_slots_over_though_their_roles_keep_much_of_their_sizes_back() {
+    let mut disks = small_beside_large(2, 2);
+    disks.capacities[..2].fill(380 * GB);
+    disks.slot_bytes = 560 * GB / 256;
+    disks.run(14, 1);
+    assert!(disks.fabric.view.is_full());
+    disks.run(16, 1);
+    assert_eq!(disks.fabric.view.full_slots(), 0);
+}
