@@ -23,7 +23,7 @@ On live peers, a host of 64 MiB beside a large one took 61 MB with three copies.
 
 ## Data that hovers
 
-A cut went to what fits, so any growth cut again. The last release cut an eighth deeper, which brought 290 copies together where 45 would do. The margin now lies on the other side: a ration that is in place is cut again at 94%. Peers report a change only once it is a sixteenth, which from a fresh cut is 95%, so this costs no headroom.
+A cut went to what fits, so any growth cut again. The last release cut an eighth deeper, which brought 290 copies together where 45 would do. The margin now lies on the other side: a ration that is in place is cut again at 94%. Peers report a change only once it is a sixteenth, which from a fresh cut is 95%, so this was thought to cost no headroom. But a simulated peer of 16 MiB then filled and was evicted, so disks of under 2 GiB, which fill unevenly, get no such margin.
 
 `data_that_hovers_where_the_small_sites_fill_moves_no_slot` is again that of `5c587b5d`. The demand that a cut keeps all that fits has its own test, whose second cut is at 730 GB, since 720 no longer cuts.
 

@@ -22,6 +22,8 @@ const LEAST_SLACK: u64 = 5;
 /// A ration that is in place stays until it is too large by one part in this many. Each cut brings
 /// copies together, and a disk at 94% refuses no write.
 const OVERHANG: u64 = 24;
+/// A smaller disk than this fills too unevenly for that.
+const LEAST_FOR_OVERHANG: u64 = 2 << 30;
 
 /// The longest wait for a rise is this many doublings of the probation.
 const MAX_RELAPSES: u8 = 8;
@@ -95,7 +97,9 @@ impl Rations {
             let is_rise = !is_full
                 && !turns_firm
                 && (next > ration + ration / MARGIN || next == all && ration < all);
-            let overhang = if past.slots.is_some() && held >= load { fit / OVERHANG } else { 0 };
+            let is_large = member.disk.space.is_some_and(|it| it.capacity >= LEAST_FOR_OVERHANG);
+            let overhang =
+                if is_large && past.slots.is_some() && held >= load { fit / OVERHANG } else { 0 };
             let is_over = fit < load.saturating_sub(overhang);
             let is_cut = turns_firm || is_over && (past.is_firm || load > dues[index]);
             // If sizes set all shares, a peer whose share does not fit has yet to free what the others have.
