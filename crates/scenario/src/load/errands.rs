@@ -35,7 +35,7 @@ pub struct Errands {
     open: BTreeMap<OpId, (Time, bool, Errand)>,
     /// With when each may be tried again.
     resting: VecDeque<(Time, Time, Errand)>,
-    /// No other is begun until then, since the line is full or the peers are overloaded.
+    /// No other is begun until then, since the line is full.
     held_until: Option<Time>,
     next_op: u64,
     persistence: Duration,
@@ -210,13 +210,7 @@ impl Source for Errands {
         let is_full = matches!(&outcome,
             Err(Failure::Refused { cause, .. }) if cause == Failure::LINE_IS_FULL);
         if is_full {
-            self.held_until = self.held_until.max(Some(now + BACK_OFF));
-        }
-        // Overloaded peers refuse by chance. New errands would keep that up until this one's time is over.
-        let is_shed =
-            matches!(&outcome, Err(Failure::Refused { cause, .. }) if cause.contains("overloaded"));
-        if is_shed && now - since >= self.persistence / 2 {
-            self.held_until = Some(now + TIMEOUT);
+            self.held_until = Some(now + BACK_OFF);
         }
         let moved_at = self.last_success.unwrap_or(now);
         match outcome {
