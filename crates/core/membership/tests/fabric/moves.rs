@@ -2,6 +2,7 @@
 
 use crate::world::World;
 use selvedge_membership::{Identity, Membership};
+use selvedge_store::testing::Disk;
 use selvedge_testkit::{address, ms};
 use selvedge_types::operation::Order;
 
@@ -259,4 +260,41 @@ fn copies_vote_in_their_originals_places_or_on_an_operators_word() {
     world.run(ms(20_000));
     start_copies(&mut world, &copies, false);
     world.converge(ms(10_000));
+}
+
+/// Three peers go on from images on new hosts. Each side has only its own addresses as seeds.
+fn moved_as_images() -> (World, Vec<usize>) {
+    let mut world = World::running(1, 3, 3);
+    (0..3).for_each(|at| world.kill(at));
+    let images = copy(&mut world, 0..3);
+    for &at in &images {
+        world.hosts[at].identity.seeds = images.iter().copied().map(address).collect();
+    }
+    start_copies(&mut world, &images, false);
+    world.converge(ms(30_000));
+    world.run(ms(3000));
+    (world, images)
+}
+
+#[test]
+#[should_panic(expected = "the chain forks")]
+fn known_issue_old_folders_that_were_copied_unseen_fork_the_views_within_reach() {
+    let (mut world, _) = moved_as_images();
+    for _ in 0..2 {
+        (0..3).for_each(|at| move_away(&mut world, at));
+        world.run(ms(20_000));
+    }
+}
+
+#[test]
+fn a_mover_that_was_replaced_at_its_old_address_does_not_end_its_successor() {
+    let (mut world, new) = moved_as_images();
+    world.net.partition(&new[..1]);
+    world.hosts[0].identity.seeds = vec![address(new[1])];
+    world.restart_from(0, Disk::new(0));
+    world.until(ms(20_000), |world| world.hosts[0].trust_level.is_some());
+    world.net.heal();
+    new[1..].iter().for_each(|&other| world.net.cut(new[0], other));
+    world.run(ms(20_000));
+    assert_eq!(world.hosts[0].fatal, None);
 }
