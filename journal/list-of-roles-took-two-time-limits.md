@@ -20,4 +20,4 @@ So with this interface such a list is either late or refused for good, and it st
 
 **Cost.** A list whose confirmation came late may be refused where it would have come late.
 
-**Later rounds.** The check of all promises found that only the first round had the limit, so a list of over 256 roles broke the 10 s. Now all rounds share it (`a_list_of_many_roles_has_one_limit_on_its_whole_time`). A slow list is then refused, where it came late. A short page would not do, since callers take it for the last. The command line makes its own requests, and has no such limit.
+**Tried again, and taken back.** `633e71b2` gave all rounds one limit. An independent test then got 503 at every `limit` from a healthy fabric with 9,000 deleted roles behind caps of 1 Mbit/s, which had answered in 12 s. A refusal would need a cursor.

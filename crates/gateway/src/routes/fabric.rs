@@ -9,7 +9,7 @@ use crate::{Gateway, reply};
 use hyper::http::request::Parts;
 use selvedge_role::listing::{self, Selection};
 use selvedge_types::net::Access;
-use selvedge_types::operation::{Failure, Operation, Order};
+use selvedge_types::operation::{Failure, Operation, Order, Topic};
 use selvedge_types::{Duration, RoleId, SmolStr};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
@@ -48,9 +48,9 @@ pub async fn roles(gateway: &Gateway, head: &Parts) -> Answer {
     Ok(reply::json(&json!({ "view": view.version(), "total": total, "roles": roles })))
 }
 
-/// A list's confirmation and all its rounds of answers share one request's time. The margin lets a
+/// A list's confirmation and its first round of answers share one request's time. The margin lets a
 /// question that had nearly all of that time give its own cause.
-const LIST_TIME: Duration = Duration::from_millis(10_250);
+const FIRST_ANSWERS: Duration = Duration::from_millis(10_250);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,19 +62,26 @@ struct StoredPage {
 
 pub async fn stored_roles(gateway: &Gateway, head: &Parts) -> Answer {
     let StoredPage { kind, after, limit } = query(head)?;
-    let selection = Selection { kind, after, limit: check_limit(limit)? };
-    let deadline = tokio::time::Instant::now() + LIST_TIME;
+    let selection = Selection { kind, after: after.clone(), limit: check_limit(limit)? };
+    let deadline = tokio::time::Instant::now() + FIRST_ANSWERS;
     let view = gateway.current_view().await?;
-    let overdue = |peer| {
-        let name = view.member(peer).map_or("a peer", |member| &member.name);
-        let cause = format!("{name} did not list its roles in time; a lower limit takes less");
-        async move {
-            tokio::time::sleep_until(deadline).await;
-            Failure::Refused { cause, retry_after: Duration::from_secs(1) }
-        }
+    let (view, first) = (&view, &after);
+    let ask = |question: Operation| async move {
+        let peer = match &question {
+            Operation::Inspect { peer, topic: Topic::Replicas { after, .. } } if after == first => {
+                *peer
+            }
+            _ => return gateway.peer.execute(question).await,
+        };
+        tokio::time::timeout_at(deadline, gateway.peer.execute(question)).await.unwrap_or_else(
+            |_| {
+                let name = view.member(peer).map_or("a peer", |member| &member.name);
+                let cause = format!("{name} did not list its roles in time");
+                Err(Failure::Refused { cause, retry_after: Duration::from_secs(1) })
+            },
+        )
     };
-    let ask = |question| gateway.peer.execute(question);
-    let roles = listing::list_in_time(view.informants()?, selection, ask, overdue).await?;
+    let roles = listing::list(view.informants()?, selection, ask).await?;
     Ok(reply::json(&json!({ "roles": roles })))
 }
 
