@@ -39,3 +39,5 @@ A later independent test of the clients found that both mends were special cases
   The tests are `a_goodbye_is_heard_behind_later_bytes_and_those_are_kept` and `a_sender_is_not_known_to_wait_while_its_goodbye_may_be_far_behind`.
 - **Fresh writes still got 503,** if their heads came with the end of the body before, or long after a stray CRLF. The socket guessed from its stage which read began a request. The guess is gone: the parser reads only for want of bytes, so a request is dated by the last read before it begins.
   The test is `a_fresh_change_is_not_dated_by_earlier_bytes_of_its_connection`.
+
+**The fix caused a loss.** An independent test of it pipelined a `DELETE` behind a slow publication. The look ahead's first read renewed the connection's date, so the `DELETE` ran at 19 s and erased a later write. A look ahead now leaves that date alone (`a_look_ahead_makes_no_waiting_request_young`). So a change that is pipelined behind a request of over 10 s is refused, however young it is.

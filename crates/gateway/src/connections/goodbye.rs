@@ -28,8 +28,11 @@ impl<'a, S: AsyncRead + Unpin> Heeded<'a, S> {
         let mut space = [MaybeUninit::uninit(); AHEAD_BYTES];
         while self.ahead.len() < AHEAD_BYTES {
             let mut read = ReadBuf::uninit(&mut space[self.ahead.len()..]);
+            let read_since = lock(&self.connection.activity).read_since;
             let polled = Pin::new(&mut self.stream).poll_read(cx, &mut read);
             let mut activity = lock(&self.connection.activity);
+            // The parser may hold an earlier request still, which this read must not make young.
+            activity.read_since = read_since;
             match read.filled() {
                 _ if polled.is_pending() => return,
                 [] => return activity.presence.note_goodbye(),
@@ -110,4 +113,21 @@ async fn a_goodbye_is_heard_behind_later_bytes_and_those_are_kept() {
         heeded.read_to_end(&mut read).await.unwrap();
         assert_eq!(read, later);
     }
+}
+
+#[tokio::test]
+async fn a_look_ahead_makes_no_waiting_request_young() {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let socket = listener.accept().await.unwrap().0;
+    sender.write_all(b"later").await.unwrap();
+    socket.readable().await.unwrap();
+    let on = Connection::new(0, selvedge_types::op_id::Patron(0));
+    let long_ago = std::time::Instant::now() - std::time::Duration::from_secs(60);
+    lock(&on.activity).read_since = long_ago;
+    let mut heeded = Heeded::new(super::watched::Watched::new(socket, &on).unwrap(), &on);
+    heeded.look_ahead(&mut Context::from_waker(std::task::Waker::noop()));
+    assert_eq!((&heeded.ahead[..], lock(&on.activity).read_since), (&b"later"[..], long_ago));
 }

@@ -173,8 +173,7 @@ async fn a_sender_is_not_known_to_wait_while_its_goodbye_may_be_far_behind() {
     let mut link = crate::over_https(&mut fabric).await;
     send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
     sleep(Duration::from_secs(11)).await;
-    link.write_all(&EMPTY_TAR).await.unwrap();
-    link.write_all(&[b'\n'; 60_000]).await.unwrap();
+    link.write_all(&[&EMPTY_TAR[..], &[b'\n'; 60_000]].concat()).await.unwrap();
     link.flush().await.unwrap();
     assert_eq!(status(&mut link).await, 503);
 }
