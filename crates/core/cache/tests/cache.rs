@@ -196,11 +196,8 @@ fn a_start_with_very_many_takedowns_takes_one_pass_over_the_cache() {
     home.reopen();
     let others = (0..500_000_u64).map(|number| Hash::of(&number.to_le_bytes()));
     home.cache.erase(others.chain([chunk(7).0]).collect());
-    // A wait for a processor is no work of the cache's.
-    let computed = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    let began = computed();
+    let began = std::time::Instant::now();
     home.rest();
-    let taken = computed() - began;
-    assert!(taken.tv_sec < 5, "it took {taken:?}");
+    assert!(began.elapsed().as_secs() < 5, "it took {:?}", began.elapsed());
     assert!(!home.has_on_disk(&chunk(7).1[..32]) && home.read(8));
 }

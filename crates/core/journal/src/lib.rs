@@ -139,8 +139,6 @@ pub struct Journal {
     /// Where the unfinished checkpoint began.
     begun: Option<Start>,
     last: Lsn,
-    /// No batch ends for its size before this record.
-    unbroken_to: Lsn,
     /// The last record written. It is durable unless files are lost.
     written: Lsn,
     durable: Lsn,
@@ -183,7 +181,6 @@ impl Journal {
             found: None,
             begun: None,
             last: Lsn(0),
-            unbroken_to: Lsn(0),
             written: Lsn(0),
             durable: Lsn(0),
             loss: None,
@@ -471,8 +468,7 @@ impl Journal {
         }
         let begins = self.queue.pop_front_if(|item| matches!(item, Item::BeginCheckpoint));
         let (mut records, mut size) = (Vec::new(), 0);
-        let unbroken = self.unbroken_to.0.saturating_sub(self.written.0) as usize;
-        while (size < self.tuning.batch_bytes || records.len() < unbroken)
+        while size < self.tuning.batch_bytes
             && let Some(Item::Record(record)) =
                 self.queue.pop_front_if(|item| matches!(item, Item::Record(_)))
         {

@@ -9,7 +9,6 @@ use crate::belonging::Belonging;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
-use crate::home::Copied;
 use crate::restored::{Mark, last_restore};
 use crate::watchdog;
 use anyhow::{Context, Result, ensure};
@@ -108,7 +107,6 @@ pub struct Host {
     boot_record: BootRecord,
     restored: Option<Mark>,
     belonging: Belonging,
-    copied: Option<Copied>,
     logbook: Logbook,
     listen: SocketAddr,
     address: SocketAddr,
@@ -143,7 +141,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
-    let copied = Copied::find(folder.path()).context("can't list the data folder")?;
+    let (may_be_copied, written_ms) = (folder.may_be_copied(), folder.data_written_ms());
     let belonging = Belonging::find(folder.path()).context("can't list the data folder")?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
     if settings.spinning_disk {
@@ -199,7 +197,6 @@ pub fn start(settings: Settings) -> Result<Running> {
         boot_record,
         restored,
         belonging,
-        copied,
         logbook,
         listen: settings.listen,
         address,
@@ -211,8 +208,9 @@ pub fn start(settings: Settings) -> Result<Running> {
     if let Some(history) = host.belonging.history() {
         host.handle(Input::HasDataOf(history));
     }
-    if host.copied.is_some() {
-        host.handle(Input::IsCopy);
+    host.handle(Input::DataWrittenAt(written_ms));
+    if may_be_copied {
+        host.handle(Input::MayBeCopied);
     }
     host.read_faults()?;
     for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {

@@ -64,8 +64,7 @@ pub fn on_view(before: &View, view: &View) -> Checked {
         return Ok(());
     };
     if sites_due(before).filter(|_| sites_due(view).is_some()).is_some_and(|due| kept < due) {
-        let (version, config) = (view.version(), view.slot(slot));
-        let detail = format!("view {version} moves slot {slot} into {kept} sites: {config:?}");
+        let detail = format!("view {} moves slot {slot} into {kept} sites", view.version());
         return Err((Promise::Durability, detail));
     }
     Ok(())

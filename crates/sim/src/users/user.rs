@@ -143,8 +143,7 @@ impl User {
     }
 
     fn persist(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
-        let (execute, sleep) = (|it| self.execute(it), |span| self.sleep(span));
-        file::persist(operation, move |it| file::in_turn(it, true, execute, sleep), sleep)
+        file::persist(operation, |operation| self.execute(operation), |span| self.sleep(span))
     }
 }
 

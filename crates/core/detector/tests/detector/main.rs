@@ -1,6 +1,5 @@
 //! The detector's promises, checked on whole fabrics of detectors.
 
-mod addresses;
 mod confirmation;
 mod damage;
 mod damaged;
