@@ -146,6 +146,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ## Checks and reviews
 
+- [The scenarios of strain on fresh seeds](strain-on-fresh-seeds.md)
+- [The tests that changed up to `753044bd`](tests-that-changed-up-to-753044bd.md)
+- [The promises, checked on `1bcf6e86`](promises-checked-on-1bcf6e86.md)
+- [What the fixes up to `936fb5a9` cost](cost-of-the-fixes-to-936fb5a9.md)
 - [The promises, checked on `3f238be4`](promises-of-3f238be4.md)
 - [Bugs that the simulator found](simulator-bugs.md)
 - [Each promise, checked from outside](promises-checked-from-outside.md)
@@ -158,6 +162,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Rules that no test guarded](rules-that-no-test-guarded.md)
 - [The sweeps of `cf93f655`](sweeps-of-cf93f655.md)
 - [16,000 fresh seeds on `fdccb5da`](sweep-of-fdccb5da.md)
+- [The sweeps of `3d6cbb52`](sweeps-of-3d6cbb52.md)
 - [What was late in the check of cefdae6a](late-in-the-check-of-cefdae6a.md)
 - [Stored types, origins, reads and versions were checked](stored-types-and-reads-were-checked.md)
 - [Breaking the handover and the list of lost chunks](breaking-handovers-and-losses.md)
@@ -223,13 +228,16 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Orders outlived their callers](orders-outlived-their-callers.md)
 - [Removal shut out an only copy](removal-shut-out-an-only-copy.md)
 - [An accepted loss came back](an-accepted-loss-came-back.md)
+- [An acceptance covered new copies](an-acceptance-covered-new-copies.md)
 - [An order was met by a past view](an-order-met-by-a-past-view.md)
 - [Orders that outlived their callers](orders-that-outlived-their-callers.md)
 - [Frozen peers carried out orders that had been given up](frozen-peers-carried-old-orders.md)
 - [A sleep ended a declared loss](a-sleep-ended-a-declared-loss.md)
 - [Requests that their senders gave up](requests-that-their-senders-gave-up.md)
 - [Changes that were given up became young again](given-up-changes-were-made-young.md)
+- [A sender's last word can always be late](a-senders-last-word.md)
 - [A publication's key gave wrong answers](publication-keys-gave-wrong-answers.md)
+- [A wall clock aged publications' keys](a-wall-clock-aged-publications-keys.md)
 - [A restore used a dataset's revisions again](restore-reused-revisions.md)
 
 ### Slots, disks and repair
@@ -273,6 +281,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One read on a stalled pool stopped the event loop](stalled-pool-stopped-the-event-loop.md)
 - [Two lost disks gave 404](two-lost-disks-gave-404.md)
 - [Two unseen rollbacks](two-unseen-rollbacks.md)
+- [Roles waited for bodies](roles-waited-for-bodies.md)
+- [An order came before the detector](an-order-came-before-the-detector.md)
+- [An unreadable index counted as a loss](an-unreadable-index-counted-as-a-loss.md)
+- [A peer never settled](a-peer-never-settled.md)
 
 ### Full disks
 
@@ -298,6 +310,13 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A peer with a lowered size kept its deleted roles](no-room-to-shrink-roles.md)
 - [Copies of roles filled a disk for good](copies-filled-the-role-journal.md)
 - [Role journals that could not shrink](role-journals-that-could-not-shrink.md)
+- [A checkpoint filled one disk of a pool](checkpoint-filled-one-disk-of-a-pool.md)
+- [A refused copy kept a small holder from hearing of a deletion](refused-copy-hid-a-deletion.md)
+- [A checkpoint that was all but written began again](checkpoint-began-again-at-its-end.md)
+- [A recovery filled the fabric with dropped data](recovery-filled-the-fabric.md)
+- [A peer over its size reported free space](peer-over-its-size-reported-free-space.md)
+- [One role took the room that all had to grow](one-role-took-the-room-of-all.md)
+- [Without a size, a full peer's copy of a large role waited](large-copy-waited-without-a-size.md)
 - [A folder just under its size passed it, or never shrank](folders-just-under-their-size.md)
 
 ### Pins and takedowns
@@ -306,6 +325,14 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A chunk was acknowledged after its takedown](acknowledged-after-its-takedown.md)
 - [A drop evicted every full peer](drop-evicted-full-peers.md)
 - [Copies were moved together for no cause](copies-were-moved-together.md)
+- [One host had the only copies of new chunks](one-host-had-the-only-copies.md)
+- [A slot's quorum waited for a laggard](return-waited-for-a-laggard.md)
+- [A peer whose address changed was marked down](moved-peer-was-marked-down.md)
+- [A flood cost the other programs at its address](programs-at-one-address.md)
+- [A dead peer's removal waited for the grace time](removal-waited-for-a-dead-peer.md)
+- [A drain went round a disk that was full for a moment](drain-went-round-a-brief-full-disk.md)
+- [Third copies went round for ever](third-copies-went-round.md)
+- [Small peers made a roomy fabric full](sizes-beside-peers-without.md)
 - [A file's takedown missed parts, or never ended](takedown-of-a-file-missed-parts.md)
 - [A pin came to rest on an index alone](pin-rested-on-an-index.md)
 - [A refused drop struck the next pin](refused-drop-struck-the-next-pin.md)
@@ -377,6 +404,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A foreign argument restarted a peer](a-foreign-argument-restarted-a-peer.md)
 - [A full role stopped hearing a sender that had moved](full-role-stopped-hearing.md)
 - [New fields and rollbacks](new-fields-and-rollbacks.md)
+- [One upgraded peer stopped a role that was deleted after a rollback](one-upgraded-peer-stopped-a-reset-role.md)
 - [A `Value` rounded wide integers](a-value-rounded-wide-integers.md)
 - [JSON that a role had accepted failed any migration](accepted-json-failed-migrations.md)
 - [`sim` passed a run whose messages all panicked](sim-passed-panicking-messages.md)
@@ -385,6 +413,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Popping a map was quadratic](popping-a-map-was-quadratic.md)
 - [A read of over 40 ms waited for a failover](slow-reads-waited-for-a-failover.md)
 - [Some waiting messages were hidden, and could not be discarded](waiting-messages-were-hidden.md)
+- [A failed migration was not listed](failed-migrations-were-not-listed.md)
+- [A keyed `$discard` ran twice](keyed-discard-ran-twice.md)
 - [Wrong clocks filled the memory and failed calls](wrong-clocks-and-remembered-calls.md)
 - [Roles that only waited saturated a peer](waiting-callers-saturated-a-peer.md)
 - [An async call waited for the memory that its replies held](a-call-waited-for-its-own-replies.md)
@@ -393,6 +423,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One bad shelf ended a peer](a-bad-shelf-ended-the-peer.md)
 - [A hash table doubled and skipped an async method's steps](hash-tables-in-async-methods.md)
 - [Five old notes on roles were checked](old-notes-on-roles-were-checked.md)
+- [Slow reads of many roles hold a quick write](slow-reads-held-quick-writes.md)
+- [Writes that were begun together filled the memory](writes-begun-together-filled-the-memory.md)
+- [A client's raw JSON set a later build's fields](raw-json-set-later-fields.md)
+- [A nested hash table doubled and skipped steps](hash-tables-doubled-steps.md)
 
 ### Backups and restores
 
@@ -414,6 +448,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [An empty folder followed a stray](an-empty-folder-followed-a-stray.md)
 - [A move left its source able to run](a-move-left-its-source-runnable.md)
 - [Folders that were left without `vacate` forked the fabric](unvacated-folders-forked-the-fabric.md)
+- [The copy holds back, and not the original](copies-hold-back.md)
+- [Old folders evicted running peers when a cut healed](old-folders-evicted-running-peers.md)
+- [Restores by earlier releases had no name](earlier-restores-had-no-name.md)
 - [A rehearsed restore voided the real peers' boot records](rehearsal-voided-boot-records.md)
 - [After a restore, a version's number named other bytes](restore-reused-a-datasets-numbers.md)
 
@@ -489,15 +526,21 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Caches kept taken-down chunks for a year](caches-kept-chunks-for-a-year.md)
 - [`wget -N` missed that `latest` had gone back](latest-went-back-unseen.md)
 - [S3's `latest/` was wrong behind nginx](s3-latest-behind-nginx.md)
+- [S3's `latest/` mixed versions, and lagged](s3-latest-mixed-versions.md)
 - [The fetch of one file did not resume](one-file-did-not-resume.md)
+- [A fetch missed the takedown of a file that it was done with](fetch-missed-a-late-takedown.md)
 - [wget copied part of a version, and links gave other files](wget-copied-part-of-a-version.md)
 
 ### Clients, commands and the gateway
 
+- [A transfer was refused for the line that it filled itself](transfers-refused-themselves.md)
+- [A stop counted idle time against a new request](a-stop-counted-idle-time.md)
+- [The hold on a caller's chunks renewed itself](a-hold-renewed-itself.md)
 - [A refusal outlasted its flood](a-refusal-outlasted-its-flood.md)
 - [`status` missed peers that had the old tokens](status-missed-old-tokens.md)
 - [One client took all of a gateway's connections or memory](one-client-took-a-gateway.md)
 - [A stop cut clients that moved, and waited for one that had left](a-stop-misjudged-its-clients.md)
+- [A publication held the stop of a whole fabric](a-publication-held-a-stop.md)
 - [Clients took all of a peer's links, or its visits](clients-took-links-and-visits.md)
 - [A client sent its token to a removed peer](token-sent-to-a-removed-peer.md)
 - [A file's transfer was silent for 32 s](file-silent-for-30-s.md)
@@ -527,6 +570,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Checkers, reports and health
 
+- [A test lent its clock to every thread](a-test-lent-its-clock-to-all-threads.md)
 - [A frozen watcher's report was fresh, and its receipts were not](frozen-watcher-reports-young-receipts.md)
 - [A peer that had slept gave its old verdict](woken-peer-gave-its-old-verdict.md)
 - [A peer was called drained while it had the only copy](drained-with-the-only-copy.md)

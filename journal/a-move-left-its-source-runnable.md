@@ -8,7 +8,7 @@
 
 **Fix.** A move now begins with `selvedge vacate`, and no peer starts on a folder that has its mark. The copy has the mark too, until the operator deletes it there. So a move that stops at any step leaves at most one folder that runs.
 
-**What stays.** [A plain copy without the command](unvacated-folders-forked-the-fabric.md).
+**Without the command,** [the copy holds back](copies-hold-back.md).
 
 **Test.** `a_vacated_folder_starts_no_peer_and_its_copy_does`.
 

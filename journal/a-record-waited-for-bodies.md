@@ -14,4 +14,8 @@ Both holders lost power, and the other lost its segments. The chunk got 404, and
 
 A fourth exception closed that case. But the wait costs only time, and the early record had needed four exceptions to be safe as far as anyone had looked. So the record waits for bodies again.
 
-**Still open.** `known_issue_two_holders_restart_without_the_third_although_a_body_had_yet_to_come` shows the wait. It ends when the third holder is back, or is declared lost. It has failed one seed of a sweep in about 150,000.
+**The fix that stayed.** The exceptions were two rules. A record says that the names are on the disk, and the store can say when that is so: nothing of the slot waits to be salvaged, and it has met no damage (`has_synced_names`). A name from the page cache waits to be salvaged until it has been written again. And a record that would also end a loss, or a refill's doubt, waits for the bodies. Peers of older rules no longer run beside these. A learned name now [records that its body existed](two-unseen-rollbacks.md) too.
+
+To record only the logs' catching up was not built, since the slot's 404s and moves would still wait.
+
+The tests are `two_holders_restart_without_the_third_although_a_body_had_yet_to_come`, the scenario `power-fails-before-the-bodies-have-come`, and for the page cache `names_of_a_last_batch_are_not_synced_until_they_are_written_again`. It costs nothing.

@@ -32,4 +32,4 @@ An independent test of orders found these.
 
 An independent test of folders then broke the first of those fixes. A folder knows no pin that came after it, and retiring a version moves a dataset to a new pin, so the command stored nothing and exited with 0. Such chunks now also get the pin `recovered`. That brings back dropped chunks that the folder still has, until the operator drops it. The command also took in all of another fabric's chunks, and now checks the folder's label first. `so_is_one_that_nobody_can_name` covers both.
 
-An independent test then found that the pin `recovered` brought dropped data back first, which filled the fabric before the live chunks were stored. Chunks that only that pin keeps now come last. That was checked on real processes, and has no test here.
+An independent test then found that the pin `recovered` brought dropped data back first, which filled the fabric before the live chunks were stored. Chunks that only that pin keeps now come last. They were [given a limit](recovery-filled-the-fabric.md) later.

@@ -10,3 +10,5 @@
 | | `a75f23b4` | 723; 655; 695 | 131; 132; 129 | 177; 176; 156 | 1,632; 1,595; 1,771 |
 
 The host was busy, so a few percent of CPU could be hidden. On the ordinary internet, all three new gaps are longer than the worst old one, and the longest came in the quietest run. That is probably a regression, and is not traced.
+
+The simulator does not show it. With `stand_ins = true`, on seeds 1 to 8, the longest gap is 857 to 946 ms on `5c587b5d`, and 818 to 936 ms on `3d6cbb52`.

@@ -15,6 +15,14 @@ A round now notes a member that has said so for 3 s, and `can_do_without` decide
 | Skip any one holder, since everything is on two disks | The other disk may be a missing holder's that was rolled back, and read errors may pass |
 | Prove from the filters in memory that its names are among the asker's | One false match or unfinished write spoils the sum |
 
-If a disk dies before anybody has heard it since the refill, the slot still waits for it or for `declare-lost`, and `status` names it. The missing holders have all that it acknowledged, but nothing shows yet that they have forgotten nothing. `known_issue_a_refilled_slot_waits_for_a_survivor_that_cannot_list_its_names` shows that. It was briefly an ordinary scenario, whose eight seeds had passed by luck.
-
 The tests are `an_order_ends_the_wait_for_names_that_a_dead_disk_cannot_list` and the scenarios `*-cannot-list-its-names`. Of the latter's 24 seeds, 21 fail on `5c587b5d`. A first rule asked that all other holders be trusted, and harsh seed 750773167 failed under it: only the returning holder had heard the survivor. Such a round must also ask the others again, or it never learns that one has caught up.
+
+## If nobody has caught up since the refill
+
+That case waited at first, in 23 of the 200 seeds of `a_refilled_slot_does_without_a_survivor_that_cannot_list_its_names`. The missing holders have all that the dead disk acknowledged, but nothing showed that they had forgotten nothing. A start knows that, from its stop token or boot record, and threw it away since a refill had made its copy incomplete. Each copy now says whether it *remembers*.
+
+If all missing holders are back, a move whose other members all remember may take one in without the dead disk, which stays a holder until the last (seed 1641017556). Only the last such move earns trust: after an earlier one, a name that the dead disk shares with the other missing holder is still unknown, and an order could complete the slot. For the same reason, such a survivor no longer excuses a missing holder. The simulator's check of moves had to learn that state too. It still asks that the missing holder has the chunk.
+
+Harsh seed 1642008232 showed a second case: a stand-in's disk died while the survivor was paused. Its fellow had all its names, but could not catch up without the survivor, and only that counted. Having taken the names now does.
+
+A slot still waits if nobody has heard the dead disk, and another of its keepers has rebooted. That one may have been rolled back, and read errors may pass, so a survivor's disk could have the only copy of a name. For a stand-in's the wait is needless if the rebooted one was missing all along, but views don't say which holder is which. It also waits if an order has ever named a peer of the slot, or if the dead disk is the one that makes way for the first of two.

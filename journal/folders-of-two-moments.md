@@ -7,8 +7,9 @@
 **What is checked.** `restore` sees one host, so the peers must compare. The later folder's view lists processes that an earlier folder never had, whenever a stop lies between them, as between any two of the manual's archives.
 Such a folder already counted as lost, so the fabric waits and denies nothing. Its peer now says that the backups differ, where `status` alone would lead the operator to `declare-lost`.
 
-**What stays.** Snapshots of processes that ran on. Take one run in which the holders are copied, take a write, and then the other host is copied. In a second there is no write, and all are copied at the later moment.
-The write touches no other host and an idle peer writes nothing, so the folders are the same in both, and the second must restore.
+**What no protocol can do.** Snapshots of processes that ran on. In one run a slot's holders are copied and take a write, other hosts take a second write, and then those are copied. In the other run there is only the second write, and all are copied after it.
+The first write touches no other host, so the folders are the same in both, and the second run must restore. Whatever the peers note in the background, both writes fit between two notes. Only a write that waits for every disk of the fabric would leave a trace.
+Waiting is no way out, since the folders are all that is left. Nor is asking the operator: `restore` is already their word that this is one backup.
 
 **Not chosen.**
 
@@ -17,6 +18,6 @@ The write touches no other host and an idle peer writes nothing, so the folders 
 
 **Also checked.** [Pins' ids after an unmarked restore](pin-ids-after-an-unmarked-restore.md). Both histories start from the same disks, so only chance or a clock can keep their ids apart, and no width makes that certain. It is unchanged.
 
-**Tests.** `folders_of_two_backups_with_a_stop_between_them_deny_nothing_and_say_why`, and the expected failure beside it.
+**Tests.** `folders_of_two_backups_with_a_stop_between_them_deny_nothing_and_say_why`, and the expected failure beside it. That first lacked the second write, without which its result is a sound restore of the earlier moment.
 
 **Cost.** None.

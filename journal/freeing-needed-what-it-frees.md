@@ -35,3 +35,21 @@ The calls of a walk that the last release left behind replay and end, and nothin
 At ten times that size, with a million chunks on each peer, it freed in 177 s. But one holder had been folding while the other two took the last pins. A full holder frees without waiting to catch up, so it let about 30,000 third copies go, and had no room to fetch them again. Wanted bodies that don't fit now bring folding about too.
 
 At first a count passed over a lost page. Its version then used 0 bytes, so retiring it began no walk for a day. Such a version now keeps its recorded size.
+
+## At ten times the size that stuck
+
+Three real peers shared three cores, with their folders in memory. One chunk of a kept version was overwritten on all three, and listed as lost. All 4,096 pins were taken.
+Versions were published until one was refused, and so were single chunks of 20 kB. In the second row, a role then grew until it was refused too. A third of the versions were retired.
+
+The times are until the catalog had dropped its old pin and every folder had shrunk by 15%, in one run each. In the last column, `5c587b5d` filled the fabric and retired the versions.
+It freed nothing in 120 s, in any row. Its peers were then stopped and started with `3d6cbb52`, and got no further order.
+
+| Each version | Each peer | Its chunks | `3d6cbb52` | After the upgrade |
+|---|---|---|---|---|
+| 10,000 folders with 5 kB each | 640 MiB | 230,000 to 240,000 | 24 s | 26 s |
+| 100 files of 500 kB | 640 MiB | 7,200 | 2 s | 3 s |
+| 80,000 folders with 400 bytes each | 640 MiB | 810,000 to 1,040,000 | 101 s | 152 s |
+| 100,000 files of 4.2 kB | 5 GiB | 1,200,000 | 82 s | 134 s |
+
+Each time, chunks and calls were taken again, the oldest and newest kept versions were fetched with every byte right, and the loss stayed listed. Nothing needed mending.
+At a tenth of the third row, freeing also ended after calls of 20 kB, 400 kB or 1 MB had grown a role into the room for new pins.

@@ -31,3 +31,13 @@
 
 - **TLS has a goodbye of its own.** An `asyncio` client closed its connection, and its publication retired a newer version 22 s later. That client sends `close_notify` and keeps TCP open, so its kernel answered every keepalive. While a request takes long, `goodbye.rs` now looks ahead in the decrypted stream for its end. The test is `a_goodbye_in_tls_alone_shows_that_a_sender_has_left`.
 - **A fresh write got 503 on a kept connection,** a regression. After an early 401, hyper drained the body, and that read passed for the next request's arrival. An answer that leaves a body unread now ends its connection, which costs that client a new one. The test is `a_body_that_is_left_unread_ends_its_connection_and_so_dates_no_later_request`.
+
+A later independent test of the clients found that both mends were special cases.
+
+- **A goodbye hid behind later bytes.** After a pipelined request or a stray CRLF, the look ahead saw only those, and the publication retired a newer version. It now reads up to 16 KiB ahead, and a sender with more unread is not known to wait.
+  That holds for plain TCP too, whose close waits behind a full window. So a publication of over 10 s gets 503 if that much is pipelined behind it.
+  The tests are `a_goodbye_is_heard_behind_later_bytes_and_those_are_kept` and `a_sender_is_not_known_to_wait_while_its_goodbye_may_be_far_behind`.
+- **Fresh writes still got 503,** if their heads came with the end of the body before, or long after a stray CRLF. The socket guessed from its stage which read began a request. The guess is gone: the parser reads only for want of bytes, so a request is dated by the last read before it begins.
+  The test is `a_fresh_change_is_not_dated_by_earlier_bytes_of_its_connection`.
+
+**The fix caused a loss.** An independent test of it pipelined a `DELETE` behind a slow publication. The look ahead's first read renewed the connection's date, so the `DELETE` ran at 19 s and erased a later write. A look ahead now leaves that date alone (`a_look_ahead_makes_no_waiting_request_young`). So a change that is pipelined behind a request of over 10 s is refused, however young it is.

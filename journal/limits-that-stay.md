@@ -27,6 +27,5 @@ None gives a wrong answer. Each would change what a quorum or a move proves, or 
 
 | Limit | What it would take |
 |---|---|
-| A refilled slot's roles wait with its chunks for a disk that can't be read | Ending the refill on names and logs. The stand-in that makes way [may hold one of two copies](slow-fabrics.md), so it would have to stay for the chunks alone (`a_refilled_slot_runs_no_role_while_a_body_may_be_only_on_a_disk_that_cannot_be_read`). |
 | A slot that misses three holders waits for a stand-in that is cut off | A list of missing holders with room for a fourth. The slot would take chunks sooner, but its roles would wait for that fourth (`a_slot_that_misses_three_holders_waits_for_its_stand_ins`). |
 | A role waits while one holder is down and another copies it | [Logging records](copying-roles.md#what-is-left) without the state beneath them (`a_role_waits_for_a_holders_copy_only_while_another_holder_is_down`). |

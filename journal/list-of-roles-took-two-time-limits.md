@@ -19,3 +19,5 @@ So with this interface such a list is either late or refused for good, and it st
 **Test.** `a_late_confirmation_leaves_a_list_of_roles_only_the_rest_of_its_time` in `stops`.
 
 **Cost.** A list whose confirmation came late may be refused where it would have come late.
+
+**Tried again, and taken back.** `633e71b2` gave all rounds one limit. An independent test then got 503 at every `limit` from a healthy fabric with 9,000 deleted roles behind caps of 1 Mbit/s, which had answered in 12 s. A refusal would need a cursor.

@@ -29,7 +29,7 @@ A refusal for a taken address needs a majority. The newest view that a peer has 
 
 **What stays.** A stray folder records its start before it can hear anybody, and until it hears, it acts like any peer behind a cut. `status` shows it only as down, and the logs have the cause.
 A late marked host joins only while the others have a majority without it.
-Restores by earlier releases have no name. `restore` does not check that the folders are of one moment. Native clients are not checked.
+Restores by earlier releases [share one name](earlier-restores-had-no-name.md). `restore` does not check that the folders are of one moment. Native clients are not checked.
 
 **Tests.** `crates/core/peer/tests/wire/strays.rs`, and `a_missed_host_is_refused_and_ends_no_peer_that_it_saw_removed` on live peers. The simulator has no restores.
 

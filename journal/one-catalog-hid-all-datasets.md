@@ -6,7 +6,7 @@
 
 **Fix.** It gives what it has, and its link to the next page names the catalogs that did not answer. That page fails until they do. So Python and crawlers get all that is there and then an error, and never a short list that passes for whole. An empty list is still an error.
 
-S3's list of buckets and `dataset list` still fail whole, since their readers may follow no link.
+`dataset list` prints what it has, names a catalog that is away, and exits with 1. S3's list of buckets still fails whole: S3 has no partial failure, and older tools follow no token, so they would take a part for the whole.
 
 **Cost.** A program must heed `next` here too, as in a folder's list.
 

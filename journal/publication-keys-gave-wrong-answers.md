@@ -15,3 +15,5 @@
 **Tests.** `a_key_outlasts_a_freed_draft_and_gives_the_first_answer_for_a_day` and `two_tries_with_a_key_make_one_version_and_leave_no_draft`. The gateway's test of retries expected the 409 after a retirement, and now expects the first answer.
 
 **A wrong clock.** The check of all promises then found that one owner whose clock was a day off expired fresh receipts. A retry published the older tree again, and its `keep` retired the newer version. The newest 4,096 now stay whatever their age. Ageing them by a steady clock would end the rest, but role code has none. `a_key_outlasts_a_freed_draft_and_gives_the_first_answer_for_a_day` now wants both an age and that many later keys before one is forgotten.
+
+[A steady clock](a-wall-clock-aged-publications-keys.md) has since ended the rest.

@@ -31,7 +31,7 @@ The crash tests of checkpoints now count copies as parts. Live, a peer with 86 M
 
 **Still open.** With no room for the remaining roles on the disk itself, nothing can be freed: every file has records that they need. For the same reason a folder that just fits a lowered size either passes it for a moment or never shrinks, and we chose the first.
 The test of tiny files passes its 1,000 seeds. Of 600 more, none hung, but at 1581 and 1597 the peer passed its size. Its checkpoint took seconds, and records were taken until a few more starts left no room for the rest.
-The cause is not known. Refusing records once a checkpoint has come into the room for compaction did not end it.
+The cause was [found later](checkpoint-began-again-at-its-end.md). Refusing records once a checkpoint has come into the room for compaction did not end it.
 
 **Wrong guesses.** That whole blocks were all that failed the test of tiny files. Seed 64 then failed, with pages so small that changes outran the checkpoint, and seed 259 showed the room that counted twice.
 At first any records that left a role a byte smaller could use the last room, and at seed 727 ordinary ones did. We blamed the room for compaction, to no effect. They must now free half of what they take.
@@ -39,7 +39,7 @@ One test first expected a role to be refused for good beside a dead holder and a
 
 ## Found afterwards
 
-An independent test of these mends found two outages. Both are open, and both causes come from reading.
+An independent test of these mends found two outages. [The first](checkpoint-filled-one-disk-of-a-pool.md) and [the second](refused-copy-hid-a-deletion.md) were mended later.
 
 - **A regression on pools.** Three peers each had a mergerfs pool of two disks of 80 MiB, with `category.create=mfs` and `minfreespace=60M`. Six roles grew to 58 MB. The checkpoint then filled one disk, and no call or deletion worked, in 4 runs of 4. All spare files lie on one disk, the checkpoint is one file, and the budget counts the pool's sum. With mergerfs's defaults it takes about 4 GB of roles. To try: remove a checkpoint that meets ENOSPC, and take how far it got for the room. The mends stay, since the bugs that they end need no such pool.
 - **A small holder keeps deleted roles.** On volumes of 80, 250 and 250 MiB, six roles grow to 85 MiB, the large peers restart in turn, and all roles are deleted. The small peer stayed full for 300 s. A refused copy's partial state seems to be taken up and renewed by each later pull.

@@ -19,3 +19,5 @@ rclone fetches all of `latest/` again for each version. Listings and numbered ke
 A sync of `latest/` can still span a publication. Its `GET` is byte for byte that of a new reader, who must get the new version, so no server can give each what it needs. Only removing `latest/` would end that, and with it every reader of a single file.
 
 **Tests.** `test_ranges_are_right_behind_a_cache`, which waits those 2 s in that one case, and `test_s3_names_no_old_version_behind_a_cache`.
+
+**Replaced.** [No key of S3 changes any more](s3-latest-mixed-versions.md), which ended the lag and these headers.

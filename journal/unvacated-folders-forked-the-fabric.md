@@ -1,5 +1,7 @@
 # Folders that were left without `vacate` forked the fabric
 
+This fix failed, and [another](copies-hold-back.md) has replaced it and its tests. The proof below is wrong too: the copies can wait for an operator.
+
 **Who found it.** An independent test of suspected losses, on real processes. [`vacate`](a-move-left-its-source-runnable.md) helps only those who run it.
 
 **How it showed.** Three peers of three were stopped, copied and started elsewhere, and their old machines started again. Both fabrics acknowledged writes.

@@ -16,4 +16,4 @@
 
 Discarding always at the sender would be one rule. But only a receiver knows whether it has taken a message, and a caller refunds on an error.
 
-**Still open.** An independent test of this fix found that the sender remembers such a discard's key. Once the kind has come, a repeat goes to the receiver, and runs again.
+**A regression.** Such a discard [could run twice](keyed-discard-ran-twice.md).

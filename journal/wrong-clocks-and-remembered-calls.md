@@ -13,3 +13,6 @@
 **Cost.** When a fast caller's calls are forgotten, all lower stamps go too, and each other caller pays one round trip. Just after a clock is mended, a role may keep 65 s of calls.
 
 **Still open.** A slow caller that no role has refused yet can lose a call to a failover. Its answer is that the outcome is unknown, which is true. Following a single owner's clock would let one wrong clock send every caller ahead.
+
+Two remedies were reasoned through, and neither was built. The role could say that it had forgotten such stamps for longer than the call has lasted, so that the caller may stamp it anew. But a caller that was frozen with its clocks would then run a call twice.
+Or each process could ask two peers for the time before its first call. That is safe, and costs every command a round trip.

@@ -8,7 +8,6 @@ import subprocess
 import tarfile
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 
@@ -168,9 +167,7 @@ def cache(fabric: Fabric, tmp_path: Path, door: str, is_proxied: bool) -> Iterat
 
 @pytest.mark.parametrize("door", ["s3"])
 @pytest.mark.parametrize(("is_proxied", "is_latest"), [(False, True), (True, False), (True, True)])
-def test_ranges_are_right_behind_a_cache(
-    fabric: Fabric, cache: str, is_proxied: bool, is_latest: bool
-) -> None:
+def test_ranges_are_right_behind_a_cache(fabric: Fabric, cache: str, is_latest: bool) -> None:
     def download(version: str | int) -> bytes:
         source = f"s3://obs/{version}/large"
         run("aws", "s3", "cp", source, "copy", f"--endpoint-url=http://{cache}")
@@ -179,28 +176,18 @@ def test_ranges_are_right_behind_a_cache(
     versions = [os.urandom(20 << 20) for _ in range(2)]
     for data in versions:
         number = publish(fabric, {"large": data})
-        if is_proxied and is_latest and number > 1:
-            # While `latest/` lags, a copy may fail or be old, but must be whole.
-            with suppress(subprocess.CalledProcessError):
-                is_whole = download("latest") in versions
-                assert is_whole
-            # nginx ignores `Age`, and counts whole seconds.
-            time.sleep(2)
-        is_same = download("latest" if is_latest else number) == data
+        if is_latest:
+            with pytest.raises(subprocess.CalledProcessError):
+                download("latest")
+        is_same = download(number) == data
         assert is_same
 
 
-class OldLatestError(Exception):
-    """`latest/` gave the version before the newest."""
-
-
-@pytest.mark.xfail(strict=True, raises=OldLatestError)
 @pytest.mark.parametrize(("door", "is_proxied"), [("s3", True)])
-def test_known_issue_latest_lags_behind_two_proxies(fabric: Fabric, cache: str) -> None:
+def test_latest_does_not_lag_behind_two_proxies(fabric: Fabric, cache: str) -> None:
     for number in range(1, 50):
         publish(fabric, {"a": b"%d" % number})
-        if int(urllib3.request("GET", f"http://{cache}/obs/latest/a").data) < number:
-            raise OldLatestError
+        assert int(urllib3.request("GET", f"http://{cache}/obs/latest/a").data) == number
 
 
 @pytest.mark.parametrize("door", ["s3"])

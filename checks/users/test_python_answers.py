@@ -8,12 +8,12 @@ import signal
 import ssl
 import subprocess
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import combinations_with_replacement
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import urllib3
@@ -234,14 +234,21 @@ def test_a_request_goes_past_a_proxys_page_to_the_next_peer(fabric: Fabric) -> N
 
 def test_retry_after_is_honoured(monkeypatch: pytest.MonkeyPatch) -> None:
     clock, asked, waits = [0.0], [], iter(["5", "nonsense", "3600"])
-    monkeypatch.setattr(time, "monotonic", lambda: clock[-1])
-    monkeypatch.setattr(time, "sleep", lambda seconds: clock.append(clock[-1] + seconds))
+    # Only the client gets this clock, or any other thread's sleep would move it.
+    model = SimpleNamespace(
+        monotonic=lambda: clock[-1], sleep=lambda seconds: clock.append(clock[-1] + seconds)
+    )
+    monkeypatch.setattr("selvedge_client.transport.time", model)
 
-    def busy(_: str) -> Answer:
+    def busy(*_: object, **__: object) -> urllib3.HTTPResponse:
         asked.append(int(clock[-1]))
-        return 503, {"Retry-After": next(waits, "")}, b'{"error": "refused", "cause": "busy"}'
+        body = b'{"error": "refused", "cause": "busy"}'
+        return urllib3.HTTPResponse(body, {"Retry-After": next(waits, "")}, 503)
 
-    with proxy(busy) as client, pytest.raises(RefusedError):
+    # It has no socket either, since a moment's trouble with one would cost seconds on that clock.
+    client = Client(["http://127.0.0.1:1"], "token")
+    monkeypatch.setattr(client._transport._pool, "request", busy)
+    with pytest.raises(RefusedError):
         client.status()
     assert asked == [0, 5, 5]
 

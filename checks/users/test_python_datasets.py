@@ -12,7 +12,7 @@ import urllib3
 from blake3 import blake3
 from selvedge_client import Client, RefusedError, RequestError
 
-from .conftest import PROGRAM, Fabric
+from .conftest import LIMIT_S, PROGRAM, Fabric
 
 LARGE = random.Random(1).randbytes(9_000_000)
 
@@ -114,5 +114,8 @@ def test_a_catalog_that_is_away_hides_only_its_own_datasets(fabric: Fabric) -> N
     assert next(early)["name"] == next(late)["name"] == "tides"
     with pytest.raises(RefusedError, match="suspended"):
         next(early)
+    command = [PROGRAM, "dataset", "list", "--dir", str(fabric.folder)]
+    listed = subprocess.run(command, capture_output=True, text=True, check=False, timeout=LIMIT_S)
+    assert listed.returncode == 1 and "tides" in listed.stdout and catalog in listed.stderr
     client.call(catalog, "$resume")
     assert [it["name"] for it in late] == ["obs"]

@@ -9,6 +9,7 @@ from datetime import timedelta
 from importlib import import_module
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import pytest
 import urllib3
@@ -51,18 +52,18 @@ def endpoint(fabric: Fabric, s3_user: None) -> str:
 
 def test_the_aws_cli_syncs_signed_or_not(endpoint: str) -> None:
     aws = ["aws", "--endpoint-url", endpoint, "s3"]
-    run(*aws, "sync", "s3://obs/latest", "copy", "--no-sign-request")
+    run(*aws, "sync", "s3://obs/1", "copy", "--no-sign-request")
     assert contents(Path("copy")) == FILES
     assert run(*aws, "sync", "s3://obs/1", "copy") == ""
     assert run(*aws, "ls").split()[2:] == ["obs"]
-    assert run(*aws, "ls", "s3://obs").split() == ["PRE", "1/", "PRE", "latest/"]
+    assert run(*aws, "ls", "s3://obs").split() == ["PRE", "1/"]
     signed = run(*aws, "presign", "s3://obs/1/a.csv").strip()
     assert urllib3.request("GET", signed).data == FILES["a.csv"]
 
 
 @pytest.mark.parametrize("listing", [1, 2])
 def test_rclone_copies(endpoint: str, listing: int) -> None:
-    remote = f":s3,provider=Other,list_version={listing},endpoint='{endpoint}':obs/latest"
+    remote = f":s3,provider=Other,list_version={listing},endpoint='{endpoint}':obs/1"
     run("rclone", "copy", "--retries=1", remote, "copy")
     assert contents(Path("copy")) == FILES
     run("rclone", "check", remote, "copy")
@@ -71,8 +72,8 @@ def test_rclone_copies(endpoint: str, listing: int) -> None:
 def test_s3fs_lists_and_seeks(endpoint: str) -> None:
     s3 = import_module("s3fs").S3FileSystem(anon=True, endpoint_url=endpoint)
     assert s3.find("obs/1") == sorted(f"obs/1/{name}" for name in FILES)
-    assert s3.isdir("obs/latest/a") and not s3.exists("obs/latest/none")
-    with s3.open("obs/latest/large.bin") as file:
+    assert s3.isdir("obs/1/a") and not s3.exists("obs/1/none")
+    with s3.open("obs/1/large.bin") as file:
         file.seek(12_345_678)
         assert file.read(1000) == FILES["large.bin"][12_345_678:][:1000]
 
@@ -86,7 +87,7 @@ def test_duckdb_reads_a_glob_of_parquet_files(fabric: Fabric, endpoint: str) -> 
     selvedge(fabric, "publish", "Tide_tables", "tables", "--public")
     where = f"ENDPOINT '{fabric.peers[0]['s3']}', URL_STYLE 'path', USE_SSL false"
     database.sql(f"CREATE SECRET (TYPE s3, {where})")
-    found = database.sql("SELECT sum(value) FROM 's3://Tide_tables/latest/*/*.parquet'")
+    found = database.sql("SELECT sum(value) FROM 's3://Tide_tables/1/*/*.parquet'")
     assert found.fetchall() == [(sum(range(1_000_000)),)]
 
 
@@ -129,11 +130,11 @@ def test_conditions_and_refusals(fabric: Fabric, s3: Any) -> None:
 
 
 def test_the_pages_of_a_listing_show_one_version(fabric: Fabric, s3: Any) -> None:
-    pages = iter(s3.get_paginator("list_objects_v2").paginate(Bucket="obs", Prefix="latest/"))
+    pages = iter(s3.get_paginator("list_objects_v2").paginate(Bucket="obs", Prefix="1/"))
     first = next(pages)
     selvedge(fabric, "publish", "obs", "tree/a")
     keys = [found["Key"] for page in [first, *pages] for found in page["Contents"]]
-    assert keys == sorted(f"latest/{name}" for name in FILES)
+    assert keys == sorted(f"1/{name}" for name in FILES)
 
 
 def test_odd_requests_and_names(endpoint: str, fabric: Fabric, s3: Any) -> None:
@@ -164,13 +165,14 @@ def test_a_reader_chooses_headers_and_unknown_parameters_mean_nothing(
         s3.get_object_tagging(**file)
 
 
-def test_a_cache_need_not_fetch_latest_again_within_a_version(fabric: Fabric, s3: Any) -> None:
-    run("touch", "-d2020-01-01", "tree/a/old")
-    selvedge(fabric, "publish", "tides", "tree/a", "--public")
-    file = {"Bucket": "tides", "Key": "latest/old"}
-    head = s3.head_object(**file)
-    with refused("304"):
-        s3.get_object(**file, IfNoneMatch=head["ETag"], IfModifiedSince=head["LastModified"])
+def test_latest_leads_to_the_newest_numbered_key(fabric: Fabric, endpoint: str) -> None:
+    selvedge(fabric, "publish", "obs", "tree/a")
+    url = f"{endpoint}/obs/latest/{quote('naïve +%20&<b>?.txt')}?response-content-type=a/b"
+    answer = urllib3.request("GET", url)
+    assert (answer.data, answer.headers["Selvedge-Version"]) == (b"odd", "2")
+    assert answer.headers["Content-Type"] == "a/b"
+    answer = urllib3.request("GET", url, headers={"Range": "bytes=1-"})
+    assert answer.status == 400 and b"read s3://obs/2/" in answer.data
 
 
 def test_a_listing_by_virtual_host_is_not_an_empty_success(endpoint: str) -> None:
@@ -192,14 +194,15 @@ def test_a_file_is_never_denied_while_its_dataset_opens(fabric: Fabric, endpoint
         toggling.result()
 
 
-class MixedVersionsError(Exception):
-    """A copy of `latest/` has files of two versions."""
-
-
-@pytest.mark.xfail(strict=True, raises=MixedVersionsError)
-def test_known_issue_reads_of_latest_can_span_a_publication(fabric: Fabric, s3: Any) -> None:
-    [listed] = s3.list_objects_v2(Bucket="obs", Prefix="latest/a.csv")["Contents"]
-    Path("tree/a.csv").write_bytes(b"3,4\n")
-    selvedge(fabric, "publish", "obs", "tree")
-    if s3.get_object(Bucket="obs", Key=listed["Key"])["Body"].read() == b"3,4\n":
-        raise MixedVersionsError
+def test_no_copy_of_latest_can_span_a_publication(endpoint: str, s3: Any) -> None:
+    for prefix in ["latest", "latest/", "latest/a.csv"]:
+        for listing in [s3.list_objects, s3.list_objects_v2]:
+            with refused("InvalidArgument"):
+                listing(Bucket="obs", Prefix=prefix)
+    for command in [
+        ["aws", "--endpoint-url", endpoint, "s3", "sync", "--delete", "s3://obs/latest"],
+        ["rclone", "sync", "--retries=1", f":s3,provider=Other,endpoint='{endpoint}':obs/latest"],
+    ]:
+        done = subprocess.run([*command, "tree"], capture_output=True, timeout=LIMIT_S, check=False)
+        assert done.returncode and b"read s3://obs/1/" in done.stderr
+        assert contents(Path("tree")).items() >= FILES.items()

@@ -1,5 +1,6 @@
-"""The command line behind a slow line."""
+"""Clients behind a slow line."""
 
+import io
 import socket
 import subprocess
 import threading
@@ -7,6 +8,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from urllib.request import Request, urlopen
+
+import pytest
+from selvedge_client import Client, UnknownOutcomeError
 
 from .conftest import LIMIT_S, PROGRAM, Fabric
 
@@ -53,3 +57,35 @@ def test_a_client_waits_for_a_first_view_that_still_arrives(fabric: Fabric) -> N
     fast, slow = list_peers(fabric, 0), list_peers(fabric, 0.1)
     assert fast.returncode == 0, fast.stderr
     assert slow.returncode == 0, slow.stderr
+
+
+class TimedOutError(AssertionError):
+    """The client gave up a transfer that was quicker than the slowest line that it plans for."""
+
+
+@pytest.mark.xfail(strict=True, raises=TimedOutError)
+def test_known_issue_python_gives_up_a_file_that_its_gateway_still_passes_on(
+    fabric: Fabric,
+) -> None:
+    """A gateway takes several parts at once, and reads no more until one has crossed its line."""
+    host, port = fabric.peers[0]["http"].rsplit(":", 1)
+    has_ended = threading.Event()
+
+    def relay(listener: socket.socket) -> None:
+        with listener.accept()[0] as near:
+            if not has_ended.wait(30):
+                with socket.create_connection((host, int(port))) as far:
+                    threading.Thread(target=carry, args=(near, far, 0), daemon=True).start()
+                    carry(far, near, 0)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=relay, args=(listener,), daemon=True).start()
+        client = Client([f"http://127.0.0.1:{listener.getsockname()[1]}"], fabric.token, patience=0)
+        try:
+            client.put_file(io.BytesIO(bytes(50 << 20)))
+        except UnknownOutcomeError as error:
+            if "timed out" in str(error):
+                raise TimedOutError from error
+            raise
+        finally:
+            has_ended.set()

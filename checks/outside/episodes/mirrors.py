@@ -53,6 +53,8 @@ class _Mirror:
             link.request("GET", path, headers={"Range": f"bytes={first}-"} if first else {})
             answer = link.getresponse()
             body = answer.read()
+        if answer.status == 307 and "/latest/" in path:
+            return self._s3(rng, answer.headers["Location"], *due)
         if answer.status not in due:
             said = f"S3 answered {path} with {answer.status} {body[:300]!r}"
             self._on.expect(answer.status in (503, 504), said)

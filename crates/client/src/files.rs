@@ -87,6 +87,7 @@ impl Client {
     }
 
     pub(crate) fn persist(&self, operation: Operation) -> impl Future<Output = Outcome> {
-        file::persist(operation, |operation| self.execute(operation), tokio::time::sleep)
+        let in_turn = |it| file::in_turn(it, true, |it| self.execute(it), tokio::time::sleep);
+        file::persist(operation, in_turn, tokio::time::sleep)
     }
 }

@@ -10,12 +10,3 @@ pub const PUBLIC: &str = "public, max-age=5, must-revalidate";
 
 /// For what anyone may read, and may change at any time.
 pub const CHANGING: &str = "public, no-cache";
-
-/// The same for S3's tools, which take a whole file for the range that they asked for. It is stale
-/// on arrival, but nginx keeps it, and so cuts ranges. nginx ignores `Age`. It heeds the first
-/// header if that comes first, and no other nginx has stripped it.
-pub const CHANGING_IN_RANGES: [(&str, &str); 3] = [
-    ("x-accel-expires", "@1"),
-    ("cache-control", "public, max-age=1, must-revalidate"),
-    ("age", "1"),
-];

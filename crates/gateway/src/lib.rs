@@ -15,6 +15,7 @@ mod reply;
 mod routes;
 mod server;
 mod sharing;
+mod transfers;
 mod upload;
 
 pub use certificate::https;
@@ -41,8 +42,10 @@ pub struct Gateway {
     turnstile: patron::Turnstile,
     proxies: Vec<IpAddr>,
     sharing: sharing::Sharing,
+    transfers: transfers::Transfers,
     has_public_reads: bool,
     is_parting: AtomicBool,
+    is_closing: Arc<AtomicBool>,
 }
 
 impl Gateway {
@@ -58,8 +61,10 @@ impl Gateway {
             turnstile: Default::default(),
             proxies: Vec::new(),
             sharing: sharing::Sharing::default(),
+            transfers: Default::default(),
             has_public_reads: false,
             is_parting: AtomicBool::new(false),
+            is_closing: Arc::default(),
         }
     }
 

@@ -2,15 +2,19 @@
 
 use crate::{Gateway, connections::lock};
 use hyper::HeaderMap;
+use hyper::header::{AUTHORIZATION, USER_AGENT};
 use selvedge_live::PeerHandle;
 use selvedge_types::{Table, net::subscriber, op_id::Patron};
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU8;
 use std::sync::{LazyLock, Mutex};
 use tokio::sync::Semaphore;
 
 /// A client with more requests than this open is flooding.
 const FLOOD: usize = 128;
+/// So is an address with more than this open that took no turn, whatever programs they claim.
+const FLOOD_AT_ADDRESS: usize = 2 * FLOOD;
 const FLOOD_IN_A_TURN: usize = 64;
 
 tokio::task_local! {
@@ -36,6 +40,17 @@ fn origin(from: IpAddr, headers: &HeaderMap, proxies: &[IpAddr]) -> IpAddr {
     subscriber(origin)
 }
 
+/// Which of the programs at `client`'s address says that it sent `headers`. Those of a proxy that
+/// is not named are its clients.
+pub fn program(client: Patron, headers: &HeaderMap) -> Patron {
+    let forwarded = headers.get_all("x-forwarded-for").iter().next_back();
+    let marks = match forwarded.and_then(|list| list.as_bytes().rsplit(|&it| it == b',').next()) {
+        Some(hop) => [Some(hop.trim_ascii()), None],
+        None => [AUTHORIZATION, USER_AGENT].map(|it| Some(headers.get(it)?.as_bytes())),
+    };
+    client.program(NonZeroU8::new(HASHER.hash_one(marks) as u8).unwrap_or(NonZeroU8::MAX))
+}
+
 /// Lets the requests of floods in a few at a time. The connections share a thread with the peer, which
 /// would otherwise get one turn for each of thousands of them, as would the other clients.
 pub struct Turnstile {
@@ -52,13 +67,18 @@ impl Default for Turnstile {
 impl Turnstile {
     /// Answers a request of `patron`'s, in its turn.
     pub async fn pass<F: Future>(&self, patron: Patron, answer: impl FnOnce() -> F) -> F::Output {
-        let open = *lock(&self.open).entry(patron).and_modify(|open| *open += 1).or_insert(1);
-        let _counted = Counted(self, patron);
-        if open > FLOOD {
+        let (open, _counted) = self.count(patron);
+        let at_address = (open <= FLOOD).then(|| self.count(patron.address()));
+        if at_address.as_ref().is_none_or(|(open, _)| *open > FLOOD_AT_ADDRESS) {
             let _place = self.places.acquire().await;
             tokio::task::yield_now().await;
         }
         PATRON.scope(patron, answer()).await
+    }
+
+    fn count(&self, patron: Patron) -> (usize, Counted<'_>) {
+        let open = *lock(&self.open).entry(patron).and_modify(|open| *open += 1).or_insert(1);
+        (open, Counted(self, patron))
     }
 }
 
@@ -76,7 +96,7 @@ impl Drop for Counted<'_> {
 impl Gateway {
     /// The client that sent `headers` from this address.
     pub(crate) fn patron(&self, from: IpAddr, headers: &HeaderMap) -> Patron {
-        Patron(HASHER.hash_one(origin(from, headers, &self.proxies)) as u16)
+        Patron(HASHER.hash_one(origin(from, headers, &self.proxies)) as u32).address()
     }
 
     /// The peer, as the caller for the client whose request is being answered.
@@ -93,18 +113,26 @@ mod tests {
 
     #[tokio::test]
     async fn a_request_passes_most_of_a_flood_that_came_before_it() {
+        let program = |address, number: u8| Patron(address).program(number.try_into().unwrap());
+        passes(vec![program(0, 1); 1000], program(1, 1), 2 * FLOOD).await;
+        passes(vec![program(0, 1); 1000], program(0, 2), 2 * FLOOD).await;
+        let disguised = (1..=250).cycle().take(1000).map(|it| program(0, it));
+        passes(disguised.collect(), program(1, 1), 3 * FLOOD).await;
+    }
+
+    async fn passes(flood: Vec<Patron>, modest: Patron, limit: usize) {
         let (turnstile, (begun, mut order)) = (Arc::new(Turnstile::default()), unbounded_channel());
         let mut requests = tokio::task::JoinSet::new();
-        for who in [0; 1000].into_iter().chain([1]) {
+        for who in flood.into_iter().chain([modest]) {
             let (turnstile, begun) = (turnstile.clone(), begun.clone());
             let answer = || async move {
                 begun.send(PATRON.get()).unwrap();
                 std::future::pending::<()>().await
             };
-            requests.spawn(async move { turnstile.pass(Patron(who), answer).await });
+            requests.spawn(async move { turnstile.pass(who, answer).await });
         }
         for place in 0..=1000 {
-            assert!(order.recv().await == Some(Patron(0)) || place < 2 * FLOOD);
+            assert!(order.recv().await.unwrap() != modest || place < limit);
         }
         requests.shutdown().await;
         assert!(lock(&turnstile.open).is_empty());

@@ -93,6 +93,7 @@ impl Server {
 
     /// Takes no more requests, and waits for those under way, unless their clients stall.
     pub async fn close(&self) {
+        self.gateway.is_closing.store(true, std::sync::atomic::Ordering::Relaxed);
         self.closing.send_replace(());
         while timeout(SWEEP, self.closing.closed()).await.is_err() {
             self.connections.close_stalled(false);
@@ -175,10 +176,10 @@ impl Acceptor {
         let socket = Capped::new(socket, self.gateway.cap.clone(), connection);
         let tls = self.tls.borrow().clone();
         match tls.map(TlsAcceptor::from) {
-            None => self.serve(socket, from, connection).await,
+            None => self.serve(Heeded::new(socket, connection), from, connection).await,
             Some(tls) => {
                 if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {
-                    Box::pin(self.serve(Heeded(stream, connection), from, connection)).await;
+                    Box::pin(self.serve(Heeded::new(stream, connection), from, connection)).await;
                 }
             }
         }
@@ -194,7 +195,8 @@ impl Acceptor {
         let service = service_fn(|request: Request<_>| {
             let patron = gateway.patron(from, request.headers());
             gateway.connections.assign(on, patron);
-            gateway.turnstile.pass(patron, move || async move {
+            let program = crate::patron::program(patron, request.headers());
+            gateway.turnstile.pass(program, move || async move {
                 let (mut reply, replying) = match is_s3 {
                     true => Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await,
                     false => on.answering(routes::answer(gateway, on, request)).await,

@@ -1,17 +1,14 @@
 //! A peer's data folder, and the lock that keeps it to one process.
 
-use crate::belonging::DATA;
 use crate::durable;
 use anyhow::{Context, Result, bail, ensure};
-use selvedge_peer::holds_votes;
 use selvedge_types::{Bytes, FabricId};
 use selvedge_view::{RULES, View};
-use std::fs::{self, DirBuilder, File, FileTimes, Metadata, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::sync::{Mutex, PoisonError};
 
 /// Says whose folder this is. The core's files never have this name.
 pub const LABEL: &str = "OWNER";
@@ -20,7 +17,6 @@ pub const LABEL: &str = "OWNER";
 const USED_UNDER: &str = "/needs-the-release-with-rules-";
 /// The mode of a new data folder, whose files are not encrypted.
 const PRIVATE: u32 = 0o700;
-const FORGET_READS_EVERY: Duration = Duration::from_secs(1);
 
 /// The error with which a peer ends if the path of its folder, or of a file that it writes, has come
 /// to lead to another. That may be an old copy, so only a new start can tell what it holds.
@@ -94,38 +90,6 @@ impl DataFolder {
         if is_locked && is_labelled { Ok(()) } else { claim(&self.path, self.fabric, &self.name) }
     }
 
-    /// Whether all its files of votes have been read, as by a copy, since its peer last ran. Ask before
-    /// the core reads them. A snapshot leaves no such trace, nor does a volume with `noatime`.
-    pub fn may_be_copied(&self) -> bool {
-        files(&self.path, holds_votes).map(|(_, it)| read_at(&it)).min().flatten().is_some()
-    }
-
-    /// Until the folder is dropped, erases the trace of each new read of its votes. The peer has run on
-    /// after such a read, and `relatime` would note no later one.
-    pub(crate) fn keep_forgetting_reads(self: &Arc<Self>) -> std::io::Result<()> {
-        let (held, path, began) = (Arc::downgrade(self), self.path.clone(), SystemTime::now());
-        let forget = move || {
-            while held.strong_count() > 0 {
-                std::thread::sleep(FORGET_READS_EVERY);
-                for (file, found) in files(&path, holds_votes) {
-                    if read_at(&found) > Some(began) && held.strong_count() > 0 {
-                        let times = found.modified().map(|at| FileTimes::new().set_accessed(at));
-                        // If this fails, the next start is only more careful.
-                        let _ = times.and_then(|times| File::open(file)?.set_times(times));
-                    }
-                }
-            }
-        };
-        std::thread::Builder::new().name("atime".into()).spawn(forget).map(drop)
-    }
-
-    /// The wall time at which its chunks or roles were last written, or 0. Ask before the core starts.
-    pub fn data_written_ms(&self) -> u64 {
-        let data = files(&self.path, |name| DATA.iter().any(|prefix| name.starts_with(prefix)));
-        let times = data.filter_map(|(_, it)| it.modified().ok()?.duration_since(UNIX_EPOCH).ok());
-        times.max().map_or(0, |it| it.as_millis() as u64)
-    }
-
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
@@ -137,18 +101,6 @@ impl Drop for DataFolder {
     fn drop(&mut self) {
         let _ = self.lock.get_mut().unwrap_or_else(PoisonError::into_inner).unlock();
     }
-}
-
-/// The files with such names that are not empty.
-fn files(folder: &Path, is_wanted: fn(&str) -> bool) -> impl Iterator<Item = (PathBuf, Metadata)> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let wanted = entries.filter(move |it| it.file_name().to_str().is_some_and(is_wanted));
-    wanted.filter_map(|it| Some((it.path(), it.metadata().ok()?))).filter(|(_, it)| it.len() > 0)
-}
-
-/// When a file was read, if that was after its last write.
-fn read_at(file: &Metadata) -> Option<SystemTime> {
-    file.accessed().ok().filter(|&at| Some(at) > file.modified().ok())
 }
 
 pub fn lock(path: &Path) -> Result<File> {

@@ -173,19 +173,94 @@ async fn a_pool_that_stays_full_makes_as_many_files_as_it_removes() {
     }
 }
 
+/// Writes all that a survey promises on a pool of two disks, as a checkpoint would. Gives how many
+/// MiB that was, and how many found room.
+async fn fill_pool(options: &str, modes: [&str; 2]) -> Option<(u64, u64)> {
+    let (machine, [a, b]) = (Machine::new()?, modes);
+    machine.sh(&format!(
+        "umount pool; for it in a b; do
+        fallocate -l $(($(df -BM --output=avail $it | tr -dc 0-9) - 60))M $it/filler; done
+        mergerfs -o minfreespace=40M,{options} $PWD/a={a}:$PWD/b={b} pool"
+    ));
+    let mut disk = machine.start("pool/data");
+    run(&mut disk, DiskOp::Survey).await;
+    let DiskReply::Space { free, .. } = run(&mut disk, DiskOp::Survey).await else { panic!() };
+    let (promised, mut written, mut failures) = ((free >> 20) - 1, 0, 0);
+    while written < promised && failures < 10 {
+        let file = format!("roles-{}-{failures}", written / 8).into();
+        let append = DiskOp::Append { file, parts: vec![vec![1; 1 << 20].into()], sync: true };
+        match attempt_in(Area::Roles, &mut disk, append).await {
+            Ok(_) => written += 1,
+            Err(_) => failures += 1,
+        }
+    }
+    assert!(b == "RW" || !machine.path("b/data").exists());
+    Some((promised, written))
+}
+
+#[tokio::test]
+async fn a_journal_can_use_all_that_a_pool_of_several_disks_is_said_to_have_free() {
+    for (policy, second, least) in [
+        ("mfs", "RW", 100),
+        ("ff", "RW", 100),
+        ("epmfs", "RW", 50),
+        ("epmfs,moveonenospc=true", "RW", 100),
+        ("mfs", "NC", 50),
+    ] {
+        let options = format!("category.create={policy}");
+        let Some((promised, written)) = fill_pool(&options, ["RW", second]).await else { return };
+        assert!(
+            written == promised && promised > least,
+            "{policy}, {second}: {written} of {promised} MiB"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_its_disk_had_no_room_for_is_made_again_on_another_of_the_pool() {
+    let Some(machine) = Machine::new() else { return };
+    machine.sh("umount pool
+        fallocate -l $(($(df -BM --output=avail a | tr -dc 0-9) - 3))M a/filler
+        mergerfs -o minfreespace=100K,category.create=ff $PWD/a:$PWD/b pool");
+    let mut disk = machine.start("pool/data");
+    let mut run = async |op| attempt_in(Area::Roles, &mut disk, op).await;
+    let parts = || vec![vec![1; 64 << 20].into()];
+    let append = |file: &str| DiskOp::Append { file: file.into(), parts: parts(), sync: true };
+    assert_eq!(run(append("roles-1")).await, Err(DiskError::Full));
+    run(DiskOp::Remove { file: "roles-1".into() }).await.unwrap();
+    assert_eq!(run(append("roles-2")).await, Ok(DiskReply::Done));
+}
+
+// Without root these do nothing, so they can't be marked as ones that should panic.
+#[tokio::test]
+async fn known_issue_a_pool_that_hides_its_disks_promises_more_than_a_checkpoint_can_use() {
+    let filled = fill_pool("category.create=mfs,xattr=nosys", ["RW"; 2]).await;
+    assert!(
+        filled.is_none_or(|(promised, written)| written < promised),
+        "the known issue is fixed"
+    );
+}
+
+/// Makes a file in a folder that has no spare ones, once `fill` has run.
+async fn make_without_spares(folder: &str, fill: &str) -> Option<Result<DiskReply, DiskError>> {
+    let machine = Machine::new()?;
+    run(&mut machine.start("a/old"), DiskOp::Survey).await;
+    machine.sh(&format!("cp -r a/old a/data; rm a/data/ballast-*; {fill}"));
+    let make = DiskOp::Append { file: "views-1".into(), parts: vec![], sync: true };
+    Some(attempt_in(Area::Views, &mut machine.start(folder), make).await)
+}
+
+#[tokio::test]
+async fn a_pool_that_an_earlier_release_filled_still_takes_journals() {
+    let fill = "umount pool; mergerfs -o minfreespace=1G $PWD/a pool";
+    assert!(make_without_spares("pool/data", fill).await.is_none_or(|it| it.is_ok()));
+}
+
 #[tokio::test]
 async fn known_issue_a_folder_that_an_earlier_release_filled_has_no_spare_files() {
-    let Some(machine) = Machine::new() else { return };
-    run(&mut machine.start("a/old"), DiskOp::Survey).await;
-    machine.sh("cp -r a/old a/data; rm a/data/ballast-*");
-    machine.sh("umount pool; mergerfs -o minfreespace=1G $PWD/a pool");
-    let make = DiskOp::Append { file: "views-1".into(), parts: vec![], sync: true };
-    if attempt_in(Area::Views, &mut machine.start("pool/data"), make).await == Err(DiskError::Full)
-    {
-        return;
-    }
-    // Without root it does nothing, so it can't be marked as one that should panic.
-    panic!("the known issue is fixed");
+    let fill = "cd a; seq $(df --output=iavail . | tail -1) | xargs touch";
+    let made = make_without_spares("a/data", fill).await;
+    assert!(made.is_none_or(|it| it == Err(DiskError::Full)), "the known issue is fixed");
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use rustix::fs::{FileType, Stat};
 use selvedge_dataset::{Address, Branch, Datasets, Entry, Error, File, Kind, Listing};
-use selvedge_dataset::{Modified, Node, Version, check_depth, join};
+use selvedge_dataset::{Modified, Node, Store, Version, check_depth, join};
 use selvedge_types::operation::Failure;
 use selvedge_types::{Bytes, Duration, file};
 use std::collections::BTreeSet;
@@ -38,7 +38,7 @@ pub struct Fetched {
     pub version: Version,
     /// What the version lacks, and the folder still has.
     pub left: Vec<PathBuf>,
-    /// The files that were not written, since they are taken down.
+    /// The files that were taken down by its end.
     pub taken_down: Vec<PathBuf>,
 }
 
@@ -75,6 +75,8 @@ struct Fetch<'a, P> {
     sweeper: Sweeper<'a>,
     pieces: Semaphore,
     progress: P,
+    /// How many the client had heard of before it looked at any file.
+    takedowns: u64,
 }
 
 impl Client {
@@ -102,7 +104,7 @@ impl Client {
         if !self.has_recent_view() {
             drop(tokio::time::timeout(VIEW_WAIT, self.current_view()).await);
         }
-        let client = self.clone();
+        let (client, takedowns) = (self.clone(), self.takedowns());
         let copy = Arc::new(off_thread(move || Copy::read(&client, root, only.as_deref())).await?);
         let total = entry.kind.totals().bytes;
         let fetch = Fetch {
@@ -111,25 +113,31 @@ impl Client {
             pieces: Semaphore::new(PIECES),
             progress: |bytes| progress(bytes, total),
             copy,
+            takedowns,
         };
         let first = match entry.kind {
             Kind::Folder(_) => fetch.enter(Vec::new(), &entry),
-            _ => fetch.place_alone(entry).await?,
+            _ => fetch.place_alone(entry.clone()).await?,
         };
         let fetched = Fetched { version, left: Vec::new(), taken_down: Vec::new() };
         let (fetched, mut in_use) =
-            (fetch.run(first, fetched).await, fetch.copy.in_use.subscribe());
+            (fetch.run(&entry, first, fetched).await, fetch.copy.in_use.subscribe());
         // After an error, other jobs' writes may still be under way.
         drop(fetch);
         let _closed = in_use.changed().await;
         fetched
     }
+
+    fn takedowns(&self) -> u64 {
+        self.view().map_or(0, |view| view.takedowns())
+    }
 }
 
 impl<P: Fn(u64) + Sync> Fetch<'_, P> {
-    async fn run(&self, mut todo: Vec<Next>, mut fetched: Fetched) -> Result<Fetched> {
+    async fn run(&self, top: &Entry, mut todo: Vec<Next>, mut fetched: Fetched) -> Result<Fetched> {
         let (mut running, mut sweeps, mut dates) =
             (FuturesUnordered::new(), Vec::new(), Vec::new());
+        let (mut unchecked, mut taken_down) = (Some(top), BTreeSet::new());
         loop {
             while running.len() < JOBS
                 && let Some(next) = todo.pop()
@@ -138,12 +146,18 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                     Next::Job(job) => running.push(self.work(job)),
                     Next::Sweep(folder, keys) => sweeps.push((folder, keys)),
                     Next::Date(folder, modified) => dates.push((folder, modified)),
-                    Next::TakenDown(path) => fetched.taken_down.push(self.copy.locate(&path)),
+                    Next::TakenDown(path) => _ = taken_down.insert(path),
                 }
             }
-            let Some(next) = running.try_next().await? else { break };
-            todo.extend(next);
+            todo.extend(match running.try_next().await? {
+                Some(next) => next,
+                None if let Some(top) = unchecked.take() => {
+                    self.look_back(top, &taken_down).await?
+                }
+                None => break,
+            });
         }
+        fetched.taken_down.extend(taken_down.iter().map(|path| self.copy.locate(path)));
         for (folder, keys) in sweeps {
             let left = self.sweeper.sweep(&folder, keys).await?;
             fetched.left.extend(left.iter().map(|key| self.copy.locate(&join(&folder, key))));
@@ -173,6 +187,30 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             }
         }
         Ok(Vec::new())
+    }
+
+    /// Leaves out the files that were taken down after their turn. The `known` ones are out already.
+    async fn look_back(&self, top: &Entry, known: &BTreeSet<Vec<u8>>) -> Result<Vec<Next>> {
+        let (Beside(client, _), mut next) = (&self.datasets.0, Vec::new());
+        drop(tokio::time::timeout(VIEW_WAIT, client.current_view()).await);
+        let mut check = |path: &[u8], entry: &Entry| {
+            if matches!(&entry.kind, Kind::File(it) if client.knows_ban(&it.ban()))
+                && !known.contains(path)
+            {
+                next.extend(self.leave_out(split(path).0, entry));
+            }
+        };
+        match top.kind {
+            _ if client.takedowns() == self.takedowns => {}
+            Kind::Folder(node) => {
+                let mut walk = self.datasets.walk(node);
+                while let Some((path, entry)) = walk.next().await? {
+                    check(&path, &entry);
+                }
+            }
+            _ => check(&top.name, top),
+        }
+        Ok(next)
     }
 
     /// The fabric no longer gives these bytes, so only an exact mirror loses them.

@@ -196,8 +196,11 @@ fn a_start_with_very_many_takedowns_takes_one_pass_over_the_cache() {
     home.reopen();
     let others = (0..500_000_u64).map(|number| Hash::of(&number.to_le_bytes()));
     home.cache.erase(others.chain([chunk(7).0]).collect());
-    let began = std::time::Instant::now();
+    // A wait for a processor is no work of the cache's.
+    let computed = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    let began = computed();
     home.rest();
-    assert!(began.elapsed().as_secs() < 5, "it took {:?}", began.elapsed());
+    let taken = computed() - began;
+    assert!(taken.tv_sec < 5, "it took {taken:?}");
     assert!(!home.has_on_disk(&chunk(7).1[..32]) && home.read(8));
 }

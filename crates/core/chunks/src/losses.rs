@@ -14,8 +14,6 @@ const LOOK: Duration = Duration::from_secs(1);
 const CHECKS: usize = 8;
 /// About how many names and pins one request to the view, or one write, has.
 const BATCH: usize = 2048;
-/// So many chunks are remembered as seen on another disk, until they have come.
-const MOST_SEEN: usize = 1 << 18;
 /// Bytes that sound disks have failed to read for this long are no good copy.
 const UNREADABLE_FOR: Duration = Duration::from_secs(10);
 
@@ -34,9 +32,6 @@ pub(crate) struct Losses {
     unreadable: BTreeMap<Hash, Time>,
     /// Those that were wanted here when they left the list. That they were once held is no news.
     pub accepted: BTreeSet<Hash>,
-    /// The wanted chunks whose bodies were durable on the disk from which their names were learned.
-    /// Each goes by its name's first word.
-    seen_held: BTreeSet<u64>,
     /// Whether the view waits for this peer to erase an accepted loss.
     must_erase: bool,
 }
@@ -46,25 +41,26 @@ impl Losses {
         self.look_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn was_seen_held(&self, name: &Hash) -> bool {
-        self.seen_held.contains(&Span::at(name).first)
-    }
-
     /// Forgets what it knew of the chunk's earlier losses.
     pub fn forget(&mut self, name: &Hash) {
         self.unreadable.remove(name);
         self.accepted.remove(name);
-        self.seen_held.remove(&Span::at(name).first);
     }
 
     pub fn forget_all_in(&mut self, span: Span) {
         self.unreadable.retain(|name, _| !span.contains(name));
         self.accepted.retain(|name| !span.contains(name));
-        self.seen_held.extract_if(span.first..=span.last, |_| true).for_each(drop);
     }
 }
 
 impl Chunks {
+    /// A writer's chunk is durable here, and good. It may wait for the view to hear of that.
+    pub fn on_stored(&mut self, name: Hash, epoch: ViewVersion) {
+        if self.shared.seat.as_ref().is_some_and(|(view, me)| view.counts_as_lost(*me, &name)) {
+            self.shared.tell(name, epoch, true);
+        }
+    }
+
     /// Asks that the view add `pin` to a chunk that it lists as lost, so that the loss outlasts
     /// the drop of its other pins.
     pub fn pin_if_lost(&mut self, name: Hash, pin: PinId) {
@@ -104,15 +100,13 @@ impl Shared {
         self.seat.as_ref().is_some_and(|(view, me)| view.has_accepted_loss(*me, name))
     }
 
-    /// `peer` has the body. If nobody has it later, a disk has forgotten it, however well that is hidden.
-    pub fn on_seen_held(&mut self, name: Hash, peer: PeerId) {
+    /// Whether to record that `peer` has the body. If nobody has it later, a disk has forgotten it,
+    /// however well that is hidden.
+    pub fn must_record_seen(&self, name: &Hash, peer: PeerId) -> bool {
         let is_good = self.seat.as_ref().is_some_and(|(view, _)| {
-            !view.may_have_lost(&name) && !view.has_accepted_loss(peer, &name)
+            !view.may_have_lost(name) && !view.has_accepted_loss(peer, name)
         });
-        let is_lacking = matches!(self.store.lookup(&name), Presence::Absent | Presence::Wanted);
-        if is_good && is_lacking && self.losses.seen_held.len() < MOST_SEEN {
-            self.losses.seen_held.insert(Span::at(&name).first);
-        }
+        is_good && self.store.lookup(name) != Presence::Held
     }
 
     /// Stops trying the sectors of an accepted loss, and erases its records.
@@ -121,7 +115,6 @@ impl Shared {
             self.losses.accepted.insert(name);
             self.store.abandon(name);
         }
-        self.losses.seen_held.remove(&Span::at(&name).first);
         self.store.erase(&name);
     }
 

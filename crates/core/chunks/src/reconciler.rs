@@ -258,15 +258,8 @@ impl Reconciler {
             Comparison::Stale | Comparison::Parts(_) => {
                 return self.finish(shared, range.learn, false);
             }
-            Comparison::Names(mut names, lacking) => {
-                for (place, (name, pins)) in (0..).zip(&names) {
-                    let is_news =
-                        span.contains(name) && shared.store.covers(name, pins) != Ok(true);
-                    if is_news && lacking.binary_search(&place).is_err() {
-                        shared.on_seen_held(*name, learn.peer);
-                    }
-                }
-                names.retain(|(name, pins)| {
+            Comparison::Names(names, lacking) => {
+                let news = (0..).zip(names).filter(|(_, (name, pins))| {
                     let is_skipped = match pins {
                         Pins::TakenDown => cx.bug("mending-skips-takedowns"),
                         _ => cx.bug("mending-skips-pins") && shared.store.size(name) != Ok(None),
@@ -275,12 +268,18 @@ impl Reconciler {
                         && shared.store.covers(name, pins) != Ok(true)
                         && !is_skipped
                 });
-                if names.is_empty() || cx.bug("mending-learns-nothing") {
+                let (mut seen, mut names) = (Vec::new(), Vec::new());
+                for (place, (name, pins)) in news {
+                    let is_seen = lacking.binary_search(&place).is_err()
+                        && shared.must_record_seen(&name, learn.peer);
+                    if is_seen { &mut seen } else { &mut names }.push((name, pins));
+                }
+                if seen.is_empty() && names.is_empty() || cx.bug("mending-learns-nothing") {
                     return self.finish(shared, range.learn, true);
                 }
                 // The range stays open until the names are durable, since an orderly restart
                 // keeps the trust that learning them earns.
-                if shared.store.want(cx, names, Ticket::Learn(slot, number)).is_ok() {
+                if shared.store.want_seen(cx, seen, names, Ticket::Learn(slot, number)).is_ok() {
                     return;
                 }
             }

@@ -1,8 +1,7 @@
 //! A dataset as an object store shows it: each file has the key `VERSION/PATH`, in one sorted list.
 
 use crate::{Datasets, Error, File, Kind, Modified, Result, Store, Version};
-use alloc::string::{String, ToString};
-use alloc::{format, vec::Vec};
+use alloc::{format, string::String, vec::Vec};
 
 /// Which keys to list.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,9 +60,8 @@ impl KeyQuery<'_> {
 }
 
 impl<S: Store> Datasets<S> {
-    /// The keys of the kept versions up to `newest`, which is also under `latest/`. For a query of
-    /// one [version](KeyQuery::version), `newest` may be that. Links have no keys, nor have names
-    /// that are not UTF-8.
+    /// The keys of the kept versions up to `newest`. For a query of one [version](KeyQuery::version),
+    /// `newest` may be that. Links have no keys, nor have names that are not UTF-8.
     ///
     /// A listing in a version that is not kept is an error. Were it empty, it would pass for whole.
     pub async fn keys(&self, name: &str, newest: Version, query: KeyQuery<'_>) -> Result<Vec<Key>> {
@@ -81,8 +79,8 @@ impl<S: Store> Datasets<S> {
         {
             return Err(Error::NotFound(format!("{name}@{number} is not kept")));
         }
-        let numbered = numbered.into_iter().map(|it| (format!("{}/", it.number), it));
-        let mut tops = Vec::from_iter(numbered.chain([("latest/".to_string(), newest)]));
+        let mut tops =
+            Vec::from_iter(numbered.into_iter().map(|it| (format!("{}/", it.number), it)));
         tops.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let (mut keys, mut from) = (Vec::new(), Vec::from(query.prefix.max(query.after)));
         for (top, version) in tops {

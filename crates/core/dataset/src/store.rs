@@ -3,7 +3,7 @@
 use crate::{Basis, Catalog, Result};
 use alloc::string::ToString;
 use selvedge_role::{Call, Flow, Kept, Role, Stored};
-use selvedge_types::file::persist;
+use selvedge_types::file::{in_turn, persist};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Duration, Hash, PinId};
@@ -38,6 +38,11 @@ pub trait Fabric: Clone + Send + Sync {
     /// Lets time pass.
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send;
 
+    /// Whether a chunk waits while the submitter's other chunks fill a line, or is refused.
+    fn waits_for_line(&self) -> bool {
+        true
+    }
+
     /// What a change may rest on, given the dataset's `newest`. Whoever acts for another can't take
     /// a later revision or time than that sender is known to have waited for.
     fn consent(&self, newest: Basis) -> Result<Basis> {
@@ -56,7 +61,8 @@ pub trait Fabric: Clone + Send + Sync {
 }
 
 fn insist(fabric: &impl Fabric, operation: Operation) -> impl Future<Output = Outcome> + Send {
-    persist(operation, |operation| fabric.execute(operation), |span| fabric.sleep(span))
+    let (execute, sleep) = (|it| fabric.execute(it), |span| fabric.sleep(span));
+    persist(operation, move |it| in_turn(it, fabric.waits_for_line(), execute, sleep), sleep)
 }
 
 impl<F: Fabric> Store for F {

@@ -139,6 +139,8 @@ pub struct Journal {
     /// Where the unfinished checkpoint began.
     begun: Option<Start>,
     last: Lsn,
+    /// No batch ends for its size before this record.
+    unbroken_to: Lsn,
     /// The last record written. It is durable unless files are lost.
     written: Lsn,
     durable: Lsn,
@@ -181,6 +183,7 @@ impl Journal {
             found: None,
             begun: None,
             last: Lsn(0),
+            unbroken_to: Lsn(0),
             written: Lsn(0),
             durable: Lsn(0),
             loss: None,
@@ -468,7 +471,8 @@ impl Journal {
         }
         let begins = self.queue.pop_front_if(|item| matches!(item, Item::BeginCheckpoint));
         let (mut records, mut size) = (Vec::new(), 0);
-        while size < self.tuning.batch_bytes
+        let unbroken = self.unbroken_to.0.saturating_sub(self.written.0) as usize;
+        while (size < self.tuning.batch_bytes || records.len() < unbroken)
             && let Some(Item::Record(record)) =
                 self.queue.pop_front_if(|item| matches!(item, Item::Record(_)))
         {

@@ -9,6 +9,8 @@ use selvedge_types::Cx;
 /// A batch of this size that can't be spared begins a file, which can be removed if it is torn.
 const LARGE_BATCH: u64 = 16 << 10;
 
+const BLOCK: u64 = 4096;
+
 /// A file takes whole blocks. From this size on, that wastes little of a checkpoint's room.
 const THRIFTY_FILE: u64 = 256 << 10;
 
@@ -64,6 +66,19 @@ impl Journal {
         self.begun = Some(start.expect("the file is resumable"));
         self.loss = self.loss.map(|loss| loss.max(Loss::Rewriting));
         self.files.sync_before_mark(file);
+    }
+
+    /// Has all that was appended since [`begin_checkpoint`](Journal::begin_checkpoint) written as
+    /// one batch. A crash then leaves either the whole of it, or a file that the next start removes.
+    pub fn keep_together(&mut self) {
+        self.unbroken_to = self.last;
+    }
+
+    /// What the records that are not yet written may take of the disk. Each whole batch of them may
+    /// begin a file, and so waste a block.
+    pub fn pending_disk_bytes(&self) -> u64 {
+        let files = self.pending_bytes / LARGE_BATCH.max(self.tuning.batch_bytes as u64);
+        self.pending_bytes + files * BLOCK
     }
 
     pub(super) fn begins_file(&self, batch_bytes: u64) -> bool {

@@ -8,29 +8,64 @@ use selvedge_types::{Duration, Table, Time, op_id::Patron};
 /// Or a flood that is refused at once would seem to be small.
 const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(1);
 
-/// How many unfinished operations each of a caller's clients has.
+/// The modest programs at one address may have this many operations together. Past it, they may
+/// be a flood in disguise.
+const MOST_AT_ADDRESS: usize = 128;
+
+/// Counts of unfinished operations.
 #[derive(Clone, Debug, Default)]
-pub struct Patrons {
-    unfinished: Table<Patron, usize>,
+struct Counts {
+    each: Table<Patron, usize>,
     total: usize,
     /// The sum of the counts' squares.
     squares: usize,
+}
+
+impl Counts {
+    /// Returns whether `patron` is then modest.
+    fn add(&mut self, patron: Patron) -> bool {
+        let own = *self.each.entry(patron).and_modify(|own| *own += 1).or_insert(1);
+        self.total += 1;
+        self.squares += 2 * own - 1;
+        self.is_modest(own)
+    }
+
+    fn is_modest(&self, count: usize) -> bool {
+        4 * count <= self.squares / self.total
+    }
+
+    fn remove(&mut self, patron: Patron) {
+        let own = self.each.remove(&patron).expect("it was counted");
+        self.total -= 1;
+        self.squares -= 2 * own - 1;
+        if own > 1 {
+            self.each.insert(patron, own - 1);
+        }
+    }
+}
+
+/// How many unfinished operations each of a caller's clients has.
+#[derive(Clone, Debug, Default)]
+pub struct Patrons {
+    addresses: Counts,
+    /// Those at each address.
+    programs: Table<Patron, Counts>,
     /// The failed operations that still count, and until when.
     failed: VecDeque<(Time, Patron)>,
 }
 
 impl Patrons {
-    /// Counts an operation, and says whether it is *modest*: whether its client has at most a
-    /// quarter as many as the client of the average operation. Among equals none is.
+    /// Counts an operation, and says whether it is *modest*: whether its address has at most a
+    /// quarter as many as that of the average operation, or its program has among those at its
+    /// address. Among equals none is.
     pub fn begin(&mut self, now: Time, patron: Patron) -> bool {
         while let Some((_, earlier)) = self.failed.pop_front_if(|(until, _)| *until <= now) {
             self.forget(earlier);
         }
-        let own = self.unfinished.entry(patron).or_default();
-        *own += 1;
-        self.total += 1;
-        self.squares += 2 * *own - 1;
-        4 * *own <= self.squares / self.total
+        let programs = self.programs.entry(patron.address()).or_default();
+        let (by_address, by_program) = (self.addresses.add(patron.address()), programs.add(patron));
+        let modest = programs.each.values().filter(|&&count| programs.is_modest(count));
+        by_address || by_program && modest.sum::<usize>() <= MOST_AT_ADDRESS
     }
 
     /// An operation that was counted has had its outcome.
@@ -42,11 +77,11 @@ impl Patrons {
     }
 
     fn forget(&mut self, patron: Patron) {
-        let own = self.unfinished.remove(&patron).expect("it was counted");
-        self.total -= 1;
-        self.squares -= 2 * own - 1;
-        if own > 1 {
-            self.unfinished.insert(patron, own - 1);
+        self.addresses.remove(patron.address());
+        let programs = self.programs.get_mut(&patron.address()).expect("it was counted");
+        programs.remove(patron);
+        if programs.total == 0 {
+            self.programs.remove(&patron.address());
         }
     }
 }
@@ -131,5 +166,16 @@ mod tests {
         (0..200).for_each(|nth| patrons.end(now, Patron(0), nth < 50));
         assert!(patrons.begin(now, Patron(1)));
         assert!(!patrons.begin(now + FAILURE_COUNTS_FOR, Patron(0)));
+    }
+
+    #[test]
+    fn a_modest_program_passes_a_flood_from_its_address_but_a_flood_cannot_pass_for_many() {
+        let (mut patrons, now) = (Patrons::default(), Time(0));
+        let program = |number: u8| Patron(7).program(number.try_into().unwrap());
+        assert!((0..2000).all(|_| !patrons.begin(now, program(1))));
+        assert!(patrons.begin(now, program(2)));
+        let disguises = (3..=255).cycle().take(2000);
+        assert!(disguises.filter(|&it| patrons.begin(now, program(it))).count() <= MOST_AT_ADDRESS);
+        assert!(patrons.begin(now, Patron(8)));
     }
 }

@@ -12,6 +12,11 @@ const SPAN: Duration = Duration::from_secs(1);
 const SLOW: Duration = Duration::from_millis(200);
 /// A burst, or the backlog of an outage, leaves a caller behind for fewer spans in a row.
 const SPANS_BEHIND: u8 = 2;
+/// How long a slow transfer that was served shows that the line moves.
+const CREEPS_FOR: Duration = Duration::from_secs(5);
+/// A caller that repeats what was refused looks like one that floods, so a hold ends after this many
+/// spans. A flood then passes its limit again.
+const SPANS_HELD: u8 = 30;
 const LEAST: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,7 +44,9 @@ pub struct Transfers {
     size: Option<f64>,
     span: Span,
     spans_behind: u8,
+    spans_held: u8,
     surplus_until: Time,
+    creeps_until: Time,
     /// Whether the caller has been past its limit since its transfers became slow.
     was_past_limit: bool,
     /// The most that have lately been served in a span.
@@ -92,6 +99,11 @@ impl Transfers {
         now < self.surplus_until
     }
 
+    /// Whether its transfers are slow, but still end.
+    pub fn creeps(&self, now: Time) -> bool {
+        now < self.creeps_until
+    }
+
     /// A transfer that was counted when it `began` has ended.
     pub fn end(&mut self, now: Time, began: Time, is_served: bool) {
         self.unfinished.remove(self.unfinished.partition_point(|&it| it < began));
@@ -100,6 +112,7 @@ impl Transfers {
         if let Some(taken) = taken.filter(|&taken| taken > SLOW) {
             (self.span.slow, self.span.taken) = (self.span.slow + 1, self.span.taken + taken);
             self.span.longest = self.span.longest.max(taken);
+            self.creeps_until = now + CREEPS_FOR;
         }
     }
 
@@ -123,6 +136,10 @@ impl Transfers {
         // A span ends only with an offer, so whole spans with none, and no surplus, may have passed.
         if now - span.began >= 2 * SPAN || is_void {
             (self.size, self.spans_behind) = (None, 0);
+        }
+        self.spans_held = if self.size.is_some() { self.spans_held + 1 } else { 0 };
+        if self.spans_held == SPANS_HELD {
+            (self.size, self.spans_held, self.was_past_limit) = (None, 0, false);
         }
         self.size = self.size.filter(|_| span.has_surplus).map(|size| {
             // Its lines are not equally full, so the mean hides the queue of the slowest.
@@ -181,6 +198,33 @@ mod tests {
         let mut later = transfers.clone();
         assert!((0..64).all(|_| transfers.begin(at(552), 128, false)));
         assert!((3000..3090).all(|step| later.begin(at(step), 128, false)));
+    }
+
+    /// One client keeps 64 chunks in flight, and repeats a refused one after 0.6 s. Another sends a burst.
+    #[test]
+    fn a_burst_does_not_get_a_caller_within_its_limit_refused_for_good() {
+        let (mut transfers, mut line) = (Transfers::default(), VecDeque::new());
+        let (mut due, mut refused_at) = (alloc::vec![0; 64], 0);
+        for step in 0..3000 {
+            let now = Time(step * 40_000_000);
+            if (200..275).contains(&step) {
+                transfers.on_past_limit();
+                let begun = (0..2).filter(|_| transfers.begin(now, 128, false));
+                line.extend(begun.map(|_| (now, None)));
+            }
+            for (worker, due) in due.iter_mut().enumerate().filter(|(_, due)| **due <= step) {
+                *due = u64::MAX;
+                match transfers.begin(now, 128, false) {
+                    true => line.push_back((now, Some(worker))),
+                    false => (*due, refused_at) = (step + 15, step),
+                }
+            }
+            if let Some((began, worker)) = line.pop_front() {
+                transfers.end(now, began, true);
+                worker.into_iter().for_each(|worker| due[worker] = step);
+            }
+        }
+        assert!((200..1100).contains(&refused_at), "still refused at step {refused_at}");
     }
 
     #[test]

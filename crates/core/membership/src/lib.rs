@@ -26,8 +26,8 @@ pub use machine::Membership;
 pub use requests::{Began, ChangeRequest, DatedRequest};
 pub use selvedge_view::MemberRequest;
 pub use tuning::Tuning;
-pub use view_log::{Bookmark, founding_files, holds_votes};
-pub use wire::{Hop, MembershipMessage, Topic, TwinMessage};
+pub use view_log::{Bookmark, founding_files};
+pub use wire::{Hop, MembershipMessage, Topic};
 
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;

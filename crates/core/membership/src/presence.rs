@@ -31,6 +31,8 @@ pub(crate) struct Presence {
     /// Whether the view lists this very process.
     pub is_listed: bool,
     pub was_admitted: bool,
+    /// Whether its folder is a copy of one that may still run.
+    pub is_copy: bool,
     /// Whether a view has listed an earlier process of its peer.
     pub has_restarted: bool,
     /// Whether it has learnt that the fabric removed its peer.
@@ -54,6 +56,7 @@ impl Presence {
             id: None,
             is_listed: false,
             was_admitted: false,
+            is_copy: false,
             has_restarted: false,
             was_removed: false,
             is_stalled: false,
@@ -73,7 +76,14 @@ impl Presence {
 
     /// The same with its id, while it is on the roster and so may vote and propose.
     pub fn voter<'a>(&self, view: &'a View) -> Option<(PeerId, &'a Member)> {
-        self.id.zip(self.member(view)).filter(|(_, member)| member.is_listed())
+        self.id.zip(self.member(view)).filter(|(_, it)| it.is_listed() && !self.is_stray(view))
+    }
+
+    /// Whether it runs on a copy, while the original may still vote where the view lists it.
+    pub fn is_stray(&self, view: &View) -> bool {
+        self.is_copy
+            && !self.was_admitted
+            && self.member(view).is_some_and(|member| member.address != self.identity.address)
     }
 
     /// What to tell people, if this peer is the whole roster and may decide nothing by itself.

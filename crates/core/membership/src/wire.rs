@@ -6,7 +6,7 @@ use crate::requests::DatedRequest;
 use alloc::{string::String, vec::Vec};
 use selvedge_types::dating::Stamp;
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
-use selvedge_types::{Bytes, Cx, Duration, FabricId, Incarnation, PeerId, SmolStr, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, FabricId, Incarnation, PeerId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// Names one call.
@@ -83,25 +83,14 @@ pub enum MembershipMessage {
     MayForget(bool),
     /// From a peer that is about to be removed, to the proposer: a client still needs it.
     StillServing,
-    /// Between a peer that has moved and a process at its old address.
-    Twin(TwinMessage),
     /// The sender's history has a majority, so a receiver of an earlier one should exit.
     Outlived,
     /// From a voter that has heard a call: its disk may take so long for each vote on this version.
     Slow { version: ViewVersion, vote_time: Duration },
-}
-
-/// What two processes of one name say to each other.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub enum TwinMessage {
-    /// Asks whether a process of this name is there, where the sender left a folder with this view.
-    /// Unless that had been stopped in order, it also says when its data was last written.
-    Knock(SmolStr, ViewVersion, Option<u64>),
-    /// This one is. Its folder has been `apart` for so long, unless it has gone on and can't say when.
-    Here { incarnation: Incarnation, was_admitted: bool, apart: Option<Duration> },
-    /// It must exit, unless it has been admitted since it answered.
-    GiveWay { incarnation: Incarnation, was_admitted: bool },
+    /// From a copy of a folder: does the fabric run without it?
+    AskForMajority,
+    /// The sender has reached one since it was asked.
+    HasMajority,
 }
 
 /// The body of [`MembershipMessage::Taken`].

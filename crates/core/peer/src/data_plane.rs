@@ -143,6 +143,9 @@ impl DataPlane {
     fn enter(&mut self, cx: &mut Cx, slots: &[SlotId], skipped: bool) {
         self.store.chunks.on_view(cx, self.store.view.clone(), self.store.me());
         self.handover.on_view(cx, &mut self.store);
+        if self.store.me().is_some_and(|me| !self.store.view.reflects(me, &MemberRequest::Runs)) {
+            self.upcalls.member_requests.push(MemberRequest::Runs);
+        }
         if self.store.me().is_some() && self.deletion.tell_store(cx, &mut self.store) {
             self.anti_entropy.compare_all(cx, &self.store);
         }

@@ -46,6 +46,7 @@ pub fn copies<'a>(
             set_aside: lifecycle.set_aside().iter().cloned().collect(),
             waiting: selvedge_role::waiting_messages(&log.state()),
             undelivered: owners.undelivered(role),
+            unmigrated: selvedge_role::failed_migration(&log.state()),
         };
         let is_gone = last.index == 0 || is_gone(&log.state());
         Some(Copy { listed, index: last.index, is_gone })

@@ -103,6 +103,8 @@ pub struct WaitingSlot {
 pub struct DiskStatus {
     /// The bytes that the peer may still write.
     pub free_bytes: u64,
+    /// How many of those chunks may take.
+    pub room_bytes: u64,
     /// The size of the file system.
     pub total_bytes: u64,
     /// Whether it has no room for chunks.
@@ -411,6 +413,7 @@ impl PeerState {
         let (disk, cause) = (store.disk_health(), health::disk_cause(now, store));
         status.disk = DiskStatus {
             free_bytes: disk.free,
+            room_bytes: disk.room(),
             total_bytes: disk.total,
             full: cause == Some(Cause::DiskFull),
             failing: cause == Some(Cause::DiskFailing),

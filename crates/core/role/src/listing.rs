@@ -33,6 +33,9 @@ pub struct Listed {
     /// The first few receivers that have not taken its next message, and why. Only its owner knows.
     #[serde(default)]
     pub undelivered: BTreeMap<RoleId, String>,
+    /// Why its migration has failed, if it has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unmigrated: Option<String>,
 }
 
 /// One holder's copy, as [`Topic::Replicas`] reports it.
@@ -161,6 +164,7 @@ mod tests {
                 set_aside,
                 waiting,
                 undelivered,
+                unmigrated: None,
             };
             Copy { listed, index: 1, is_gone: true }
         };

@@ -479,7 +479,8 @@ impl Router {
             op.wake = Time::NEVER;
             if op.contacts.moved + self.tuning.budget <= cx.now {
                 cx.mark("router-gave-up");
-                let failure = op.give_up(cx.now, self.view.as_deref(), &self.health);
+                let (view, queued) = (self.view.as_deref(), self.why_queued(cx.now, id));
+                let failure = self.ops[&id].give_up(cx.now, view, &self.health, queued);
                 self.finish(cx, id, Err(failure));
             } else if !self.refuse_if_outwaited(cx, id) {
                 self.step(cx, id, Task::drive);

@@ -230,6 +230,9 @@ impl Serving {
         let (slot, epoch) = (slot_of(store, &hash), epoch_of(store, &hash));
         let ok = ok && !(pin.is_some() && is_given_up(cx, store) || store.holds_alone(cx, slot));
         let chunk = pin.map(|pin| Pinned { hash, pin });
+        if ok && chunk.is_some() {
+            store.chunks.on_stored(hash, epoch);
+        }
         match (may_ack(cx, store, slot, fence.as_ref()), fence) {
             (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),
             (Ok(()), None) if ok => {

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// No skip goes so far.
 const PENDING: u32 = u32::MAX;
+/// Names every restore by a release that stored no name. Each skipped further, and no fabric counts so far.
+const UNNAMED: u32 = 1 << 24;
 
 /// One chain of views. Each restore begins another, which is named by the version that it skips to.
 /// The default is the one that began with the founding.
@@ -25,6 +27,12 @@ impl History {
     /// Reads that form.
     pub fn from_bits(bits: u64) -> History {
         History { parent: (bits >> 32) as u32, name: bits as u32 }
+    }
+
+    /// That of a folder which has stored this one, and the view `version`.
+    pub fn as_stored(self, version: ViewVersion) -> History {
+        let is_unnamed = self == History::default() && version.0 >= UNNAMED.into();
+        if is_unnamed { History { parent: 0, name: UNNAMED } } else { self.at(version) }
     }
 
     /// What a backup from this one belongs to, from its restore until the skip.
@@ -69,6 +77,7 @@ impl fmt::Display for History {
         match self.name {
             0 => write!(f, "the fabric as it was founded"),
             PENDING => write!(f, "a restore that is under way"),
+            UNNAMED => write!(f, "the fabric as an earlier release restored it"),
             name => write!(f, "the fabric as it was restored in view {name}"),
         }
     }

@@ -13,6 +13,7 @@
 //! [`OpId::is_own`] and [`OpId::patron`].
 
 use crate::{OpId, Rng, Time};
+use core::num::NonZeroU8;
 
 /// The low bits of a request's id count the operation's requests.
 pub const ATTEMPT_BITS: u32 = 7;
@@ -22,11 +23,23 @@ const PING: u64 = 0b100 << 61;
 const DELAY_PROBE: u64 = 0b111 << 61;
 const OWN: u64 = 1 << 63;
 const FOR_PATRON: u64 = 0b011 << 61;
-const PATRON_SHIFT: u32 = 45;
+const PATRON_SHIFT: u32 = 37;
 
 /// One of the clients for which a peer is the caller. Two may have the same number by chance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Patron(pub u16);
+pub struct Patron(pub u32);
+
+impl Patron {
+    /// One of the programs at this one's address. A client can pass for any number of those.
+    pub fn program(self, number: NonZeroU8) -> Patron {
+        Patron(self.address().0 | u32::from(number.get()) << 16)
+    }
+
+    /// All programs at its address together, which the low 16 bits name.
+    pub fn address(self) -> Patron {
+        Patron(self.0 & 0xffff)
+    }
+}
 
 /// Draws the number of a router's first operation. Counting up from it never reaches a tag.
 pub fn first_number(rng: &mut Rng) -> u64 {
@@ -86,7 +99,8 @@ impl OpId {
 
     /// Whom the operation with this handle is for.
     pub fn patron(self) -> Option<Patron> {
-        (self.0 >> 61 == FOR_PATRON >> 61).then_some(Patron((self.0 >> PATRON_SHIFT) as u16))
+        (self.0 >> 61 == FOR_PATRON >> 61)
+            .then_some(Patron(((self.0 ^ FOR_PATRON) >> PATRON_SHIFT) as u32))
     }
 
     /// Whether the peer submitted this operation for itself, and its adapter did not.

@@ -33,9 +33,10 @@ pub struct SlotConfig {
     /// The version that gave the slot these `holders` and this `next`.
     pub placed: ViewVersion,
     /// Holders that were replaced without handing over, and may have data that no member has.
-    /// While there are any, the slot is incomplete: it takes chunks, but certifies no absence
-    /// and runs no role.
+    /// While there are any, the slot is incomplete: it takes chunks, but certifies no absence.
     pub missing: ArrayVec<PeerId, 3>,
+    /// Those of them whose role logs most of the holders have taken.
+    pub heard: ArrayVec<PeerId, 3>,
     /// The version at which an operator last accepted the loss of whatever the members that are
     /// up don't have, or 0. Generations of earlier views are dead.
     pub floor: ViewVersion,
@@ -51,6 +52,11 @@ impl SlotConfig {
     /// Whether `peer` is a holder or the incoming holder.
     pub fn has_member(&self, peer: PeerId) -> bool {
         self.members().any(|member| member == peer)
+    }
+
+    /// Whether a missing holder may have role records that the holders lack, so that no role runs.
+    pub fn lacks_logs(&self) -> bool {
+        self.missing.iter().any(|peer| !self.heard.contains(peer))
     }
 
     /// Whether the up members for which `answered` holds are a majority of the holders and,

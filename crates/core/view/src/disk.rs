@@ -1,9 +1,11 @@
 //! What a view records about a member's disk.
 
+use crate::planner::leaves_to_one_host;
 use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
+use crate::view::Row;
 use crate::{Candidate, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::{Holders, PeerId};
+use selvedge_types::{Holders, PeerId, SlotConfig, SlotId};
 use serde::{Deserialize, Serialize};
 
 /// Moves fill a disk up to this many tenths, which leaves the rest for new writes.
@@ -151,7 +153,11 @@ impl View {
         let limit = |(((peer, member), own), cap): (((PeerId, &Member), &Candidate), u64)| {
             Some((peer, member.disk.slots_of_size(slot_bytes)?.max(cap).max(share(own))))
         };
-        self.takers().zip(&all).zip(caps).filter_map(limit).collect()
+        // The word of a peer that is out dates from when it went, and slots may have grown since.
+        let spares = self.members().filter(|(_, it)| it.out);
+        let of_spares =
+            spares.filter_map(|(peer, it)| Some((peer, it.disk.slots_of_size(slot_bytes)?)));
+        self.takers().zip(&all).zip(caps).filter_map(limit).chain(of_spares).collect()
     }
 
     /// What a slot takes: the median over the copies whose holders say.
@@ -209,37 +215,73 @@ impl View {
         needed > spare
     }
 
-    /// How many of a slot's `holders` keep it from taking a new chunk, if those that are `full` refuse.
-    /// In a full fabric nobody would ever make the third copy, so there one is too many.
-    pub fn too_many_full(
-        &self,
-        holders: usize,
-        full: &[PeerId],
-        is_full: impl FnOnce() -> bool,
-    ) -> usize {
-        let is_at_size = |&peer: &PeerId| self.member(peer).is_some_and(Member::has_reached_size);
-        if full.iter().any(is_at_size) && is_full() { 1 } else { holders.div_ceil(2) }
+    /// Whether a chunk that the members with `has_it` store may be acknowledged. A quorum on one
+    /// host will do only if no member on another is up with a disk that works, or is to stay.
+    pub fn is_stored_safely(&self, config: &SlotConfig, has_it: impl Fn(PeerId) -> bool) -> bool {
+        config.is_quorum(&has_it) && !self.lacks_second_host(config, has_it)
     }
 
-    /// How many slots have that many full holders. It looks at every slot.
+    fn lacks_second_host(&self, config: &SlotConfig, has_it: impl Fn(PeerId) -> bool) -> bool {
+        let Some(&first) = config.up.iter().find(|&&peer| has_it(peer)) else { return false };
+        let is_elsewhere = |peer: &PeerId| self.host_of(*peer) != self.host_of(first);
+        let mut others = config.up.iter().copied().filter(is_elsewhere);
+        !others.clone().any(has_it)
+            && others.any(|peer| self.has_working_disk(peer))
+            && config.next.as_ref().is_none_or(|next| next.iter().any(is_elsewhere))
+    }
+
+    fn has_working_disk(&self, peer: PeerId) -> bool {
+        self.member(peer).is_some_and(|it| it.can_write() || it.disk.condition == Condition::Full)
+    }
+
+    /// Whether the slot takes no new chunk while its holders that are `full` refuse it.
+    /// In a full fabric nobody would ever make the third copy, so there one is too many.
+    pub fn are_too_many_full(
+        &self,
+        config: &SlotConfig,
+        full: &[PeerId],
+        is_full: impl FnOnce() -> bool,
+    ) -> bool {
+        let is_at_size = |&peer: &PeerId| self.member(peer).is_some_and(Member::has_reached_size);
+        let takes_it = |peer| !full.contains(&peer) && self.has_working_disk(peer);
+        !full.is_empty()
+            && (full.len() * 2 >= config.holders.len()
+                || config.is_quorum(takes_it) && self.lacks_second_host(config, takes_it)
+                || full.iter().any(is_at_size) && is_full())
+    }
+
+    /// How many slots have too many full holders. It looks at every slot.
     pub fn full_slots(&self) -> usize {
         let is_full = self.is_full();
         let has_no_room = |peer: &PeerId| {
             self.member(*peer).is_some_and(|it| it.is_up() && it.disk.condition == Condition::Full)
         };
-        let refuses = |holders: &Holders| {
-            let full: Holders = holders.iter().copied().filter(has_no_room).collect();
-            full.len() >= self.too_many_full(holders.len(), &full, || is_full)
+        let refuses = |&(slot, row): &(SlotId, &Row)| {
+            let full: Holders = row.holders().into_iter().filter(has_no_room).collect();
+            !full.is_empty() && self.are_too_many_full(&self.slot(slot), &full, || is_full)
         };
-        self.rows().map(|(_, row)| row.holders()).filter(refuses).count()
+        self.rows().filter(refuses).count()
     }
 
     /// Whether some peer besides `holders` could take one more slot.
     pub fn has_room_beside(&self, holders: &[PeerId]) -> bool {
-        self.takers().any(|(peer, member)| {
+        self.roomy_beside(holders).next().is_some()
+    }
+
+    /// Whether one of those could take the place of `leaver`, and not leave the slot to one host.
+    pub fn has_successor(&self, holders: &[PeerId], leaver: PeerId) -> bool {
+        self.roomy_beside(holders).any(|peer| {
+            let next = holders.iter().map(|&it| if it == leaver { peer } else { it });
+            !leaves_to_one_host(self, holders, &next.collect::<Holders>())
+        })
+    }
+
+    fn roomy_beside(&self, holders: &[PeerId]) -> impl Iterator<Item = PeerId> {
+        let has_room = |&(peer, member): &(PeerId, &Member)| {
             let slots = self.slots_of(peer).len() as u64 + 1;
             !holders.contains(&peer) && member.can_write() && member.disk.fits(slots)
-        })
+        };
+        self.takers().filter(has_room).map(|(peer, _)| peer)
     }
 }
 

@@ -97,6 +97,10 @@ pub enum Edit {
     Uplink { peer: PeerId, incarnation: Incarnation, report: UplinkReport },
     /// The peer is leaving, and had no leftovers in view `since`.
     HandedOver { peer: PeerId, since: ViewVersion },
+    /// The peer has run since it was declared lost.
+    Runs(PeerId),
+    /// Most of the holders have the role logs of the missing ones that the move of this version brings.
+    Hear { slot: SlotId, placed: ViewVersion },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -168,6 +172,10 @@ pub enum MemberRequest {
     Repay { since: ViewVersion },
     /// This is how fast I or my site can send.
     Uplink(UplinkReport),
+    /// I have seen that I was declared lost.
+    Runs,
+    /// I have caught up in the move of this version, but for bodies, and its slot's roles wait.
+    HasLogs { slot: SlotId, placed: ViewVersion },
 }
 
 /// Why a change makes no view.

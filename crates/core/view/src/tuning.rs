@@ -1,6 +1,9 @@
 //! The times and limits of following views and of the proposer's housekeeping.
 
-use selvedge_types::{Duration, Rng};
+use selvedge_types::{Backoff, Duration, Rng};
+
+/// The longest probation is this many doublings of the shortest.
+const MAX_FLAPS: u32 = 5;
 
 /// None of these needs to be the same on every peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +68,11 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// How long a peer that came back waits to settle, after so many flaps.
+    pub fn probation_after(&self, flaps: u8) -> Duration {
+        Backoff::new(self.probation, MAX_FLAPS).wait(flaps)
+    }
+
     /// Legal but odd values, for sweeps.
     pub fn draw(rng: &mut Rng) -> Tuning {
         let ms = Duration::from_millis;

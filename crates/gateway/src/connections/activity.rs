@@ -42,6 +42,11 @@ pub struct Activity {
     /// anyone can send those.
     pub advanced: Instant,
     pub presence: Presence,
+    /// The last bytes that were read for the parser came no earlier. It reads only for want of
+    /// bytes, so those complete the next request's head.
+    pub read_since: Instant,
+    /// Whether bytes wait that it has not asked for. Later ones must not make those young.
+    pub has_read_ahead: bool,
     /// Until when its reader may rest.
     rests_until: Instant,
     /// Whether its last write found the socket full.
@@ -50,12 +55,17 @@ pub struct Activity {
     is_capped: bool,
     /// Whether its last request was taken on, and is for a chunk, a file or a role.
     pub is_transfer: bool,
-    /// Whether a request's body was left unread. Its rest would pass for the next request's arrival.
+    /// Whether a request's body was left unread.
     has_unread_body: bool,
     pub held: Held,
 }
 
 impl Activity {
+    fn begin_request(&mut self) {
+        (self.stage, self.advanced) = (Stage::Answering, Instant::now());
+        self.presence = Presence::since(self.read_since);
+    }
+
     /// Whether its last reply has been written, and no request has come since.
     pub fn is_idle(&self) -> bool {
         self.stage == Stage::Idle
@@ -130,6 +140,8 @@ impl Connection {
             moved: now,
             advanced: now,
             presence: Presence::since(now),
+            read_since: now,
+            has_read_ahead: false,
             rests_until: now,
             is_blocked: false,
             is_capped: false,
@@ -142,7 +154,7 @@ impl Connection {
 
     /// Notes that a request is being answered, for as long as `answer` takes.
     pub async fn answering<T>(self: &Arc<Self>, answer: impl Future<Output = T>) -> (T, Replying) {
-        lock(&self.activity).stage = Stage::Answering;
+        lock(&self.activity).begin_request();
         let reply = answer.await;
         self.enter(Stage::Replying, Instant::now());
         (reply, Replying(self.clone()))
@@ -203,4 +215,13 @@ impl Connection {
         activity.is_blocked = polled.is_pending();
         polled
     }
+}
+
+#[test]
+fn the_time_that_a_connection_was_idle_does_not_count_against_its_next_request() {
+    use futures_util::FutureExt;
+    let connection = Arc::new(Connection::new(0, Patron(0)));
+    lock(&connection.activity).advanced -= 2 * SILENT;
+    let answer = async { lock(&connection.activity).holds_up_closing() };
+    assert!(!connection.answering(answer).now_or_never().unwrap().0);
 }

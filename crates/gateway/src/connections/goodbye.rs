@@ -1,13 +1,48 @@
-//! Hears a goodbye that the kernel can't: TLS has its own, after which TCP may stay open.
+//! Hears a goodbye that the kernel can't. TLS has its own, after which TCP may stay open, and any
+//! goodbye waits behind the bytes that were sent before it.
 
+use super::activity::{Activity, Stage};
 use super::{Connection, lock};
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// How far it looks.
+const AHEAD_BYTES: usize = 16 << 10;
 
 /// A stream that looks ahead for its end while a request takes long.
-pub struct Heeded<'a, S>(pub S, pub &'a Connection);
+pub struct Heeded<'a, S> {
+    stream: S,
+    connection: &'a Connection,
+    ahead: Vec<u8>,
+}
+
+impl<'a, S: AsyncRead + Unpin> Heeded<'a, S> {
+    pub fn new(stream: S, connection: &'a Connection) -> Self {
+        Heeded { stream, connection, ahead: Vec::new() }
+    }
+
+    fn look_ahead(&mut self, cx: &mut Context) {
+        let mut space = [MaybeUninit::uninit(); AHEAD_BYTES];
+        while self.ahead.len() < AHEAD_BYTES {
+            let mut read = ReadBuf::uninit(&mut space[self.ahead.len()..]);
+            let read_since = lock(&self.connection.activity).read_since;
+            let polled = Pin::new(&mut self.stream).poll_read(cx, &mut read);
+            let mut activity = lock(&self.connection.activity);
+            // The parser may hold an earlier request still, which this read must not make young.
+            activity.read_since = read_since;
+            match read.filled() {
+                _ if polled.is_pending() => return,
+                [] => return activity.presence.note_goodbye(),
+                bytes => self.ahead.extend(bytes),
+            }
+            activity.has_read_ahead = true;
+        }
+        lock(&self.connection.activity).presence.is_hidden = true;
+    }
+}
 
 impl<S: AsyncRead + Unpin> AsyncRead for Heeded<'_, S> {
     fn poll_read(
@@ -15,11 +50,19 @@ impl<S: AsyncRead + Unpin> AsyncRead for Heeded<'_, S> {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(cx, buffer)
+        if self.ahead.is_empty() {
+            return Pin::new(&mut self.stream).poll_read(cx, buffer);
+        }
+        let taken = self.ahead.len().min(buffer.remaining());
+        buffer.put_slice(&self.ahead[..taken]);
+        self.ahead = self.ahead.split_off(taken);
+        let mut activity = lock(&self.connection.activity);
+        (activity.has_read_ahead, activity.presence.is_hidden) = (!self.ahead.is_empty(), false);
+        Ok(()).into()
     }
 }
 
-impl<S: AsyncBufRead + AsyncWrite + Unpin> AsyncWrite for Heeded<'_, S> {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Heeded<'_, S> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
@@ -29,7 +72,7 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> AsyncWrite for Heeded<'_, S> {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(cx, parts)
+        Pin::new(&mut self.stream).poll_write_vectored(cx, parts)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -37,15 +80,54 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> AsyncWrite for Heeded<'_, S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        if self.1.presence().heard.is_some()
-            && matches!(Pin::new(&mut self.0).poll_fill_buf(cx), Poll::Ready(Ok([]) | Err(_)))
-        {
-            lock(&self.1.activity).presence.note_goodbye();
+        let is_followed =
+            |it: &Activity| it.stage == Stage::Answering && it.presence.heard.is_some();
+        if is_followed(&lock(&self.connection.activity)) {
+            self.look_ahead(cx);
         }
-        Pin::new(&mut self.0).poll_flush(cx)
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
+        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
+}
+
+#[tokio::test]
+async fn a_goodbye_is_heard_behind_later_bytes_and_those_are_kept() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    for bytes in [0, 2, AHEAD_BYTES - 1, AHEAD_BYTES, 3 * AHEAD_BYTES] {
+        let on = Connection::new(0, selvedge_types::op_id::Patron(0));
+        lock(&on.activity).stage = Stage::Answering;
+        lock(&on.activity).presence.heard = Some(std::time::Instant::now());
+        let (mut sender, stream) = tokio::io::duplex(1 << 20);
+        let (mut heeded, later) =
+            (Heeded::new(stream, &on), Vec::from_iter((0..bytes).map(|it| it as u8)));
+        sender.write_all(&later).await.unwrap();
+        heeded.flush().await.unwrap();
+        assert_eq!(on.presence().waited_until().is_some(), bytes < AHEAD_BYTES);
+        drop(sender);
+        heeded.flush().await.unwrap();
+        assert_eq!(on.presence().waited_until(), None);
+        let mut read = Vec::new();
+        heeded.read_to_end(&mut read).await.unwrap();
+        assert_eq!(read, later);
+    }
+}
+
+#[tokio::test]
+async fn a_look_ahead_makes_no_waiting_request_young() {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let socket = listener.accept().await.unwrap().0;
+    sender.write_all(b"later").await.unwrap();
+    socket.readable().await.unwrap();
+    let on = Connection::new(0, selvedge_types::op_id::Patron(0));
+    let long_ago = std::time::Instant::now() - std::time::Duration::from_secs(60);
+    lock(&on.activity).read_since = long_ago;
+    let mut heeded = Heeded::new(super::watched::Watched::new(socket, &on).unwrap(), &on);
+    heeded.look_ahead(&mut Context::from_waker(std::task::Waker::noop()));
+    assert_eq!((&heeded.ahead[..], lock(&on.activity).read_since), (&b"later"[..], long_ago));
 }

@@ -149,3 +149,19 @@ impl Ledger {
         ranked.max_by_key(|&(rank, it)| (rank, Reverse(it.number))).map(|(_, it)| it.clone())
     }
 }
+
+/// A client whose workers wait out a refusal has no connection, so it passes for a far smaller one.
+#[test]
+#[should_panic(expected = "a download that moves was cut")]
+fn known_issue_equal_clients_can_cut_each_others_downloads() {
+    let mut ledger = Ledger::default();
+    for download in 0..32 {
+        let connection = ledger.open(Patron(download / 4));
+        ledger.change(&connection, |it| {
+            (it.stage, it.held[Resource::Replies as usize]) = (Stage::Replying, 1);
+        });
+    }
+    ledger.open(Patron(8));
+    ledger.make_room(Some(Patron(8)), Resource::Replies, 1, 32);
+    assert_eq!(ledger.connections.len(), 33, "a download that moves was cut");
+}

@@ -4,20 +4,32 @@ use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy)]
 pub struct Presence {
-    /// The request's first byte came no earlier. The kernel dates only a socket's newest byte, which
-    /// may be the sender's goodbye, so this is when the socket was last found empty.
+    /// The end of the request's head came no earlier. The kernel dates only a socket's newest byte,
+    /// which may be the sender's goodbye, so this is when the socket was last found empty.
     pub arrived: Instant,
     /// When the sender's kernel last sent anything, unless the sender has closed its side. Only a
     /// request that takes long is followed.
-    pub heard: Option<Instant>,
+    pub(super) heard: Option<Instant>,
     /// The longest that nothing was heard. A close during that may still be on its way.
     pub silence: Duration,
+    /// Whether so much is unread that a goodbye may be behind it.
+    pub(super) is_hidden: bool,
     has_said_goodbye: bool,
 }
 
 impl Presence {
     pub(super) fn since(arrived: Instant) -> Presence {
-        Presence { arrived, heard: None, silence: Duration::ZERO, has_said_goodbye: false }
+        Presence {
+            arrived,
+            heard: None,
+            silence: Duration::ZERO,
+            is_hidden: false,
+            has_said_goodbye: false,
+        }
+    }
+
+    pub fn waited_until(self) -> Option<Instant> {
+        self.heard.filter(|_| !self.is_hidden)
     }
 
     pub(super) fn note_goodbye(&mut self) {

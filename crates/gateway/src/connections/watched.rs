@@ -1,7 +1,7 @@
 //! Learns from the kernel whether a client moves, and whether it is still there.
 
 use super::activity::{Connection, SILENT, Stage};
-use super::{Resource, lock, presence::Presence};
+use super::{Resource, lock};
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, IoSlice};
 use std::mem::{self, MaybeUninit};
@@ -34,8 +34,6 @@ pub struct Watched<'a> {
     left: Option<Instant>,
     /// Every unread byte has come since.
     emptied: Instant,
-    /// Whether nothing has been read since the last write, so that a request may begin.
-    has_spoken_last: bool,
     is_probed: bool,
 }
 
@@ -54,7 +52,6 @@ impl Watched<'_> {
             checks: None,
             left: None,
             emptied: Instant::now() - selvedge_live::unanswered_for(&socket)?,
-            has_spoken_last: true,
             is_probed: false,
             socket,
         })
@@ -121,15 +118,8 @@ impl Watched<'_> {
     /// Notes a read that began at `began`.
     fn note_read(&mut self, began: Instant, is_empty: bool, has_emptied: bool) {
         let mut activity = lock(&self.connection.activity);
-        let begins_request = !is_empty
-            && match (activity.stage, mem::take(&mut self.has_spoken_last)) {
-                // A handshake may end with a read, long before the first request.
-                (Stage::Unused, _) => true,
-                (Stage::Idle | Stage::Replying, is_first) => is_first,
-                (Stage::Receiving | Stage::Answering, _) => false,
-            };
-        if begins_request {
-            activity.presence = Presence::since(self.emptied);
+        if !is_empty && !activity.has_read_ahead {
+            activity.read_since = self.emptied;
         }
         if has_emptied {
             self.emptied = began;
@@ -170,7 +160,6 @@ impl AsyncWrite for Watched<'_> {
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.check_empty();
-        self.has_spoken_last = true;
         let polled =
             self.connection.note_write(Pin::new(&mut self.socket).poll_write_vectored(cx, parts));
         if polled.is_pending() {

@@ -6,15 +6,23 @@ use crate::Gateway;
 use crate::connections::{Connection, lock};
 use crate::error::Error;
 use selvedge_dataset::{Basis, Datasets, Fabric, OUTDATED, Result};
-use selvedge_types::operation::{Operation, Outcome, RoleError};
+use selvedge_types::operation::{Failure, Operation, Outcome, RoleError};
 use selvedge_types::{Duration, Hash};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+/// An operation that fails after so long has not met a moment's overload.
+const SILENCE: Duration = Duration::from_secs(9);
 
 /// The fabric, for one request.
 #[derive(Clone)]
 pub struct OnBehalf {
     peer: Peer,
     given: Given,
+    is_closing: Arc<AtomicBool>,
+    /// Whether the fabric has been silent while the gateway closes. The other peers may have stopped.
+    has_given_up: Arc<AtomicBool>,
     /// The revision that the request names.
     named: Option<u64>,
     /// The last that was the newest while its sender waited.
@@ -29,16 +37,36 @@ pub async fn of(
     named: Option<u64>,
 ) -> Result<Datasets<OnBehalf>, Error> {
     let peer = datasets::of(gateway).await?.0;
-    Ok(Datasets(OnBehalf { peer, given, named, newest: Arc::default(), upload: None }))
+    Ok(Datasets(OnBehalf {
+        peer,
+        given,
+        is_closing: gateway.is_closing.clone(),
+        has_given_up: Arc::default(),
+        named,
+        newest: Arc::default(),
+        upload: None,
+    }))
 }
 
 impl Fabric for OnBehalf {
-    fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
-        self.peer.execute(operation)
+    async fn execute(&self, operation: Operation) -> Outcome {
+        if self.has_given_up.load(Relaxed) {
+            let cause = "the peer is stopping, and the fabric no longer answers".into();
+            return Err(Failure::Refused { cause, retry_after: Duration::ZERO });
+        }
+        let (began, outcome) = (Instant::now(), self.peer.execute(operation).await);
+        if outcome.is_err() && began.elapsed() >= SILENCE && self.is_closing.load(Relaxed) {
+            self.has_given_up.store(true, Relaxed);
+        }
+        outcome
     }
 
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send {
         self.peer.sleep(span)
+    }
+
+    fn waits_for_line(&self) -> bool {
+        self.peer.waits_for_line()
     }
 
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {

@@ -10,6 +10,7 @@ use crate::connections::Connection;
 use crate::error::Error;
 use crate::reply::{self, Reply};
 use crate::sharing::Reads;
+use crate::transfers::Transfer;
 use crate::{Gateway, caching, public};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
@@ -47,6 +48,7 @@ pub struct Peer {
     reads: Arc<Arc<Reads>>,
     read: chunks::Read,
     is_crowded: bool,
+    transfer: Transfer,
     /// Whether the reader has shown no token.
     pub is_for_stranger: bool,
 }
@@ -65,6 +67,10 @@ impl Fabric for Peer {
 
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send {
         tokio::time::sleep(span)
+    }
+
+    fn waits_for_line(&self) -> bool {
+        self.transfer.waits_for_line()
     }
 
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
@@ -89,6 +95,7 @@ pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
         reads: Arc::new(reads),
         read: Operation::Get,
         is_crowded,
+        transfer: gateway.transfers.begin(),
         is_for_stranger: false,
     }))
 }

@@ -31,8 +31,9 @@ const FLUSH: Duration = Duration::from_millis(100);
 
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
     granted.require(Access::Write)?;
+    let transfer = gateway.transfers.begin();
     let store = |part| {
-        let stored = gateway.caller().execute(Operation::put(part, pin));
+        let stored = transfer.execute(gateway.caller(), Operation::put(part, pin));
         async move { Ok(stored.await?.into_hash()?) }
     };
     let parts = body.parts(PART_BYTES, (WINDOW + 2) * PART_BYTES);
@@ -45,10 +46,11 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
         return Ok(immutable(reply, hash));
     }
     let (reply, range) = begin(head, hash, root.bytes())?;
-    let peer = gateway.caller();
+    let (peer, transfer) = (gateway.caller(), gateway.transfers.begin());
     let parts = file::read(&root, range, WINDOW, move |hash| {
-        let peer = peer.clone();
-        found(hash, file::persist(read(hash), move |it| peer.execute(it), tokio::time::sleep))
+        let (peer, transfer) = (peer.clone(), transfer.clone());
+        let execute = move |it| transfer.execute(peer.clone(), it);
+        found(hash, file::persist(read(hash), execute, tokio::time::sleep))
     });
     let parts = until_takedown(gateway.caller(), hash, parts.boxed());
     Ok(immutable(stream(head, hash, reply, parts).await?, hash))

@@ -63,7 +63,7 @@ impl Given {
     /// For a request whose body may rightly take long. With no stamp, its sender is taken to wait
     /// while it keeps its connection open. Bytes show nothing, since they outlast a close in buffers.
     pub fn while_open(self, on: &Connection) -> Given {
-        let heard = on.presence().heard.filter(|_| !self.is_stamped);
+        let heard = on.presence().waited_until().filter(|_| !self.is_stamped);
         Given { at: self.at.max(heard.unwrap_or(self.at)), ..self }
     }
 

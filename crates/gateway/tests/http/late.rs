@@ -118,6 +118,36 @@ async fn a_late_body_counts_only_while_its_sender_is_known_to_wait() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the held drop has acted")]
+async fn known_issue_a_change_that_a_proxy_has_held_acts_unless_it_has_a_stamp() {
+    let fabric = Fabric::start().await;
+    let pin = fabric.ask("PUT /v1/pins/maps", "").await.json()["id"].clone();
+    let (admin, stamp) = (fabric.bearer(Access::Admin), stamp(&fabric).await);
+    let by_proxy = async |headers: &[&str]| {
+        let mut held = Vec::new();
+        send_head(&mut held, &format!("DELETE /v1/pins/{pin}"), headers, 0).await;
+        sleep(Duration::from_secs(11)).await;
+        let mut link = TcpStream::connect(fabric.http).await.unwrap();
+        link.write_all(&held).await.unwrap();
+        status(&mut link).await
+    };
+    let answers = join_all([&[&*admin, &stamp][..], &[&admin]].map(by_proxy)).await;
+    assert_eq!(answers[0], 503);
+    assert_ne!(answers[1], 200, "the held drop has acted");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it was published")]
+async fn known_issue_a_young_upload_is_published_though_its_sender_has_left() {
+    let fabric = Fabric::start().await;
+    let mut link = TcpStream::connect(fabric.http).await.unwrap();
+    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
+    link.write_all(&EMPTY_TAR).await.unwrap();
+    link.shutdown().await.unwrap();
+    assert_ne!(status(&mut link).await, 201, "it was published");
+}
+
+#[tokio::test]
 async fn a_goodbye_in_tls_alone_shows_that_a_sender_has_left() {
     let mut fabric = Fabric::start().await;
     let mut links = Vec::new();
@@ -135,6 +165,42 @@ async fn a_goodbye_in_tls_alone_shows_that_a_sender_has_left() {
         link.flush().await.unwrap();
         assert_eq!(status(&mut link).await, if leaves { 503 } else { 201 });
     }
+}
+
+#[tokio::test]
+async fn a_sender_is_not_known_to_wait_while_its_goodbye_may_be_far_behind() {
+    let mut fabric = Fabric::start().await;
+    let mut link = crate::over_https(&mut fabric).await;
+    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
+    sleep(Duration::from_secs(11)).await;
+    link.write_all(&[&EMPTY_TAR[..], &[b'\n'; 60_000]].concat()).await.unwrap();
+    link.flush().await.unwrap();
+    assert_eq!(status(&mut link).await, 503);
+}
+
+#[tokio::test]
+async fn a_fresh_change_is_not_dated_by_earlier_bytes_of_its_connection() {
+    let fabric = Fabric::start().await;
+    let (line, token) = ("POST /v1/chunks", fabric.bearer(Access::Write));
+    let cases = [false, true].map(async |is_pipelined| {
+        let (mut link, mut rest) = (TcpStream::connect(fabric.http).await.unwrap(), Vec::new());
+        if is_pipelined {
+            send_head(&mut link, line, &[&token], 1).await;
+            rest.push(b'a');
+        } else {
+            send_head(&mut link, "GET /healthz", &[&token], 0).await;
+            assert_eq!(status(&mut link).await, 200);
+            link.write_all(b"\r\n").await.unwrap();
+        }
+        sleep(Duration::from_secs(11)).await;
+        send_head(&mut rest, line, &[&token, "connection: close"], 1).await;
+        rest.push(b'b');
+        link.write_all(&rest).await.unwrap();
+        let mut answers = String::new();
+        link.read_to_string(&mut answers).await.unwrap();
+        answers.matches("HTTP/1.1 201").count()
+    });
+    assert_eq!(join_all(cases).await, [1, 2]);
 }
 
 #[tokio::test]

@@ -1,8 +1,9 @@
 //! The file operations themselves, as a disk thread runs them.
 
-use super::append::{Appender, Bypass};
+use super::append::{ALIGNMENT, Appender, Bypass};
 use super::ballast::{self, Ballast};
 use super::handles::Handles;
+use super::pool::Pool;
 use super::reading::{self, open_waiting};
 use super::spares::Spares;
 use crate::folder::Replaced;
@@ -49,6 +50,9 @@ pub struct Files {
     poisoned: BTreeSet<SmolStr>,
     /// Whether another file has taken the path of one that is open.
     pub is_replaced: bool,
+    /// Whether a write has found no room in a pool, which may choose the same disk again and again,
+    /// and no new file has been written since.
+    has_met_end: bool,
     bypass: Bypass,
     /// The file that probes read.
     probed: Option<PathBuf>,
@@ -73,6 +77,7 @@ impl Files {
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
             is_replaced: false,
+            has_met_end: false,
             bypass: Bypass::new(Instant::now()),
             probed: None,
             switch,
@@ -123,10 +128,11 @@ impl Files {
         if space.f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY) {
             return Err(Errno::ROFS.into());
         }
-        let free = self.ballast.survey(space.f_bavail * space.f_frsize);
+        let usable = Pool::of(&self.path).map_or(u64::MAX, |pool| pool.free);
+        let free = self.ballast.survey(usable.min(space.f_bavail * space.f_frsize));
         let free = if self.switch.full.load(SeqCst) { 0 } else { free };
         let total = space.f_blocks * space.f_frsize;
-        let lacks_files = self.spares.top_up().is_err_and(|it| is_full(&it));
+        let lacks_files = self.spares.top_up().is_err_and(|it| makes_no_file(&it));
         Ok(DiskReply::Space { free, total, lacks_files })
     }
 
@@ -169,8 +175,11 @@ impl Files {
         let makes_room = |error: &io::Error, bytes: usize| {
             is_full(error) && self.ballast.give(area, bytes as u64)
         };
+        if self.has_met_end && area != Area::Cache {
+            self.spares.make_roomy(name);
+        }
         if let Err(error) = appending(&mut self.open, &self.path, name)
-            && !(is_full(&error) && self.spares.take(area, name))
+            && !(makes_no_file(&error) && self.spares.take(area, name))
             && !makes_room(&error, 0)
         {
             return Err(error);
@@ -184,10 +193,19 @@ impl Files {
         while let Err(error) = &result {
             let written = (appender.length - start) as usize;
             if !makes_room(error, bytes - written) {
+                if is_full(error) && area != Area::Cache && Pool::of(&self.path).is_some() {
+                    // A large write can fail while the pool still finds its disk roomy enough.
+                    let all = Bytes::from(parts.concat());
+                    let mut pages = all[written..].chunks(ALIGNMENT);
+                    _ = pages.try_for_each(|it| appender.append(&[all.slice_ref(it)], None));
+                    self.spares.reach_next_disk();
+                    self.has_met_end = true;
+                }
                 return result;
             }
             result = appender.append(&[Bytes::from(parts.concat()).slice(written..)], None);
         }
+        self.has_met_end &= start > 0 || bytes == 0;
         if sync { self.sync(name) } else { Ok(()) }
     }
 
@@ -225,6 +243,11 @@ impl Files {
 
 fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// A full pool calls itself read-only if it has a disk that takes no new files.
+fn makes_no_file(error: &io::Error) -> bool {
+    is_full(error) || error.kind() == ErrorKind::ReadOnlyFilesystem
 }
 
 pub fn disk_error(error: io::Error) -> DiskError {

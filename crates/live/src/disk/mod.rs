@@ -7,6 +7,7 @@ mod cached;
 mod files;
 mod handles;
 mod inventory;
+mod pool;
 mod probe;
 mod readers;
 mod reading;
@@ -198,7 +199,6 @@ pub struct Disk {
 impl Disk {
     pub fn start(folder: DataFolder) -> io::Result<Disk> {
         let folder = Arc::new(folder);
-        folder.keep_forgetting_reads()?;
         let path = folder.path();
         let (switch, (sender, finished)) = (Arc::<Switch>::default(), unbounded_channel());
         let (weak, inventory) = (Arc::downgrade(&folder), Mutex::default());

@@ -1,9 +1,11 @@
 //! Empty files that stand in for new ones, on a volume that has free bytes but makes no more files.
 //!
 //! mergerfs does so below its `minfreespace`, and any file system once its inodes are used up. A file
-//! that is removed meanwhile becomes a spare, since no other could be made in its place.
+//! that is removed meanwhile becomes a spare, since no other could be made in its place. In a
+//! pool, a spare moves to the disk that has most room before it is used.
 
 use super::handles::Handles;
+use super::pool::Pool;
 use super::reading::open_waiting;
 use rustix::fs::OFlags;
 use selvedge_types::SmolStr;
@@ -11,7 +13,7 @@ use selvedge_types::disk::Area;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub const SPARES: usize = 48;
@@ -56,7 +58,10 @@ impl Spares {
             *makes_files = false;
             self.reuse(Area::Views)?;
             let missing = self.of(Area::Views).filter(|it| !it.exists());
-            missing.chain([self.spare(PASSING)]).try_for_each(|it| File::create(it).map(drop))?;
+            for spare in missing.filter(|it| !self.make_in_pool(it)) {
+                File::create(spare)?;
+            }
+            File::create(self.spare(PASSING))?;
             fs::remove_file(self.spare(PASSING))?;
             *makes_files = true;
         }
@@ -67,8 +72,34 @@ impl Spares {
     pub fn take(&self, area: Area, name: &str) -> bool {
         let (mut makes_files, path) = (self.lock(), self.handles.folder.join(name));
         *makes_files = false;
-        path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
-            && self.of(area).any(|spare| fs::rename(spare, &path).is_ok())
+        is_absent(&path)
+            && self.of(area).filter(|it| area != Area::Chunks || it.exists()).any(|spare| {
+                self.make_in_pool(&spare);
+                fs::rename(spare, &path).is_ok()
+            })
+    }
+
+    /// Has a pool make a file while a failed write still fills its disk, so that the folder comes to
+    /// be on another.
+    pub fn reach_next_disk(&self) {
+        *self.lock() = false;
+        _ = self.top_up();
+    }
+
+    /// In a pool, makes the file on the roomiest disk, unless it exists.
+    pub fn make_roomy(&self, name: &str) {
+        let (_lock, path) = (self.lock(), self.handles.folder.join(name));
+        if is_absent(&path) {
+            self.make_in_pool(&path);
+        }
+    }
+
+    /// Makes it anew on a pool's roomiest disk, and says whether it did. A power cut may leave the
+    /// old one on another disk, which is why this comes before it gets a name that matters.
+    fn make_in_pool(&self, spare: &Path) -> bool {
+        let (folder, name) = (&self.handles.folder, format!("{}-new", super::ballast::NAME));
+        Pool::of(folder).is_some_and(|pool| File::create(pool.roomiest.join(&name)).is_ok())
+            && fs::rename(folder.join(name), spare).is_ok()
     }
 
     /// Removes the file, or makes a spare of it if `area` lacks one.
@@ -102,6 +133,10 @@ impl Spares {
         open_waiting(&passing, OFlags::WRONLY | OFlags::TRUNC)?.sync_all()?;
         fs::rename(passing, spare)
     }
+}
+
+fn is_absent(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ use crate::belonging::Belonging;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
+use crate::home::Copied;
 use crate::restored::{Mark, last_restore};
 use crate::watchdog;
 use anyhow::{Context, Result, ensure};
@@ -107,6 +108,7 @@ pub struct Host {
     boot_record: BootRecord,
     restored: Option<Mark>,
     belonging: Belonging,
+    copied: Option<Copied>,
     logbook: Logbook,
     listen: SocketAddr,
     address: SocketAddr,
@@ -141,7 +143,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
-    let (may_be_copied, written_ms) = (folder.may_be_copied(), folder.data_written_ms());
+    let copied = Copied::find(folder.path()).context("can't list the data folder")?;
     let belonging = Belonging::find(folder.path()).context("can't list the data folder")?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
     if settings.spinning_disk {
@@ -197,6 +199,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         boot_record,
         restored,
         belonging,
+        copied,
         logbook,
         listen: settings.listen,
         address,
@@ -208,9 +211,8 @@ pub fn start(settings: Settings) -> Result<Running> {
     if let Some(history) = host.belonging.history() {
         host.handle(Input::HasDataOf(history));
     }
-    host.handle(Input::DataWrittenAt(written_ms));
-    if may_be_copied {
-        host.handle(Input::MayBeCopied);
+    if host.copied.is_some() {
+        host.handle(Input::IsCopy);
     }
     host.read_faults()?;
     for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {

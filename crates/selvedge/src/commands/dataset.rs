@@ -206,7 +206,7 @@ fn columns(version: &Version) -> [String; 3] {
 }
 
 async fn list(session: &Session) -> Result<()> {
-    let all = session.client.datasets().list().await?;
+    let (all, away) = session.client.datasets().list_present(|_| true).await?;
     let rows = all.iter().map(|it| {
         let [published, files, size] = columns(&it.version);
         let used = match it.quota {
@@ -219,7 +219,15 @@ async fn list(session: &Session) -> Result<()> {
     });
     let header = ["NAME", "LATEST", "PUBLISHED", "FILES", "SIZE", "KEPT", "USED", "ACCESS"];
     let report = json!({ "datasets": Vec::from_iter(all.iter().map(Described)) });
-    session.output.print(&report, || output::table(&header, rows))
+    // With --json a failure is the one object, and no program takes a part for the whole.
+    if away.is_empty() || !session.output.json {
+        session.output.print(&report, || output::table(&header, rows))?;
+    }
+    away.first().map_or(Ok(()), |first| {
+        Err(Session::failed(format!(
+            "the list may be incomplete: dataset-catalog/{first} gave none"
+        )))
+    })
 }
 
 async fn versions(session: &Session, name: &str) -> Result<()> {

@@ -1,11 +1,10 @@
 //! `selvedge lost-chunks` and `accept-loss`.
 
-use crate::cli::Fabric;
+use crate::cli::{Fabric, Session};
 use anyhow::{Context, Result, ensure};
-use selvedge_client::Client;
 use selvedge_peer::records_in;
-use selvedge_types::operation::{Operation, Order};
-use selvedge_types::{Hash, PinId, Pins};
+use selvedge_types::operation::{Operation, Order, Topic};
+use selvedge_types::{Hash, PeerId, PinId, Pins};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -19,6 +18,42 @@ const PIN: &str = "recovered";
 
 /// What a disk reads, or fails to, as a whole.
 const SECTOR: usize = 4096;
+
+/// More than a holder writes for a chunk besides its body.
+const RECORD_BYTES: u64 = 512;
+
+/// Keeps chunks that may have been dropped to half of the room that most of their holders had.
+#[derive(Default)]
+struct Allowance(BTreeMap<PeerId, Share>);
+
+#[derive(Default)]
+struct Share {
+    /// The room that must stay.
+    kept: Option<u64>,
+    /// What may be sent before the holder is asked again.
+    credit: u64,
+    is_spent: bool,
+}
+
+impl Allowance {
+    async fn takes(&mut self, session: &Session, holders: &[PeerId], body: &[u8]) -> bool {
+        let bytes = body.len() as u64 + RECORD_BYTES;
+        for &peer in holders {
+            let share = self.0.entry(peer).or_default();
+            if share.credit < bytes && !share.is_spent {
+                let status = session.inspect(peer, Topic::Status).await.unwrap_or_default();
+                share.credit = match status["disk"]["room_bytes"].as_u64() {
+                    Some(room) => room.saturating_sub(*share.kept.get_or_insert(room / 2)),
+                    None => u64::MAX,
+                };
+                share.is_spent = share.credit < bytes;
+            }
+            share.credit = share.credit.saturating_sub(bytes);
+        }
+        // Writes go on beside one full holder, so that one holds nothing back.
+        holders.iter().filter(|it| !self.0[*it].is_spent).count() > holders.len() / 2
+    }
+}
 
 /// The file, with zeros for the sectors that can't be read. `unread` gets the cause of those.
 fn read_around_errors(path: &Path, unread: &mut BTreeSet<String>) -> Vec<u8> {
@@ -36,7 +71,8 @@ fn read_around_errors(path: &Path, unread: &mut BTreeSet<String>) -> Vec<u8> {
 /// Gives how many lost chunks it has stored, and how many the folder has no good bytes of. In a slot
 /// whose losses nobody can name, any chunk may be one. What can't be read is an error, once the rest
 /// has been searched.
-async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
+async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
+    let client = &session.client;
     let view = client.current_view().await?;
     let files = std::fs::read_dir(folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
     let mut files = files.with_context(|| format!("can't read {}", folder.display()))?;
@@ -75,7 +111,7 @@ async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
         }
     }
     left.retain(|_, pins| !pins.is_none());
-    let wanted = left.len();
+    let (mut stored, mut passed, mut allowance) = (0, 0, Allowance::default());
     // Chunks whose known pins were all dropped come last, since they may fill the fabric.
     let last = files.iter().filter(|_| has_unnamed).map(|file| (file, true));
     for (file, is_last) in files.iter().map(|file| (file, false)).chain(last) {
@@ -86,6 +122,12 @@ async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
             let Some((body, pins)) = body.and_then(|it| Some((it, left.remove(&hash)?))) else {
                 continue;
             };
+            let holders = view.slot(hash.slot(view.slot_count())).holders;
+            if pins == spare && !allowance.takes(session, &holders, body).await {
+                passed += 1;
+                continue;
+            }
+            stored += 1;
             let pins = if pins == Pins::Permanent { &[PinId::PERMANENT] } else { pins.listed() };
             for &pin in pins {
                 client.put_pinned(pin, body.to_vec().into()).await?;
@@ -95,11 +137,15 @@ async fn recover(client: &Client, folder: &Path) -> Result<(usize, usize)> {
     let is_done = left.is_empty() && !has_unnamed;
     ensure!(
         is_done || unread.is_empty(),
-        "stored {} chunks again, but can't read {}",
-        wanted - left.len(),
+        "stored {stored} chunks again, but can't read {}",
         Vec::from_iter(unread).join("; ")
     );
-    Ok((wanted - left.len(), left.len()))
+    if passed > 0 {
+        return Err(Session::failed(format!(
+            "stored {stored} chunks again, but not {passed} more whose known pins were all dropped, since such chunks get only half of a peer's room; if data is still missing, add room if it is short, and run this again"
+        )));
+    }
+    Ok((stored, left.len()))
 }
 
 pub(super) mod lost_chunks {
@@ -118,7 +164,7 @@ pub(super) mod lost_chunks {
     pub fn run(Args { recover_from, fabric }: Args, _: &crate::Program) -> Result<ExitCode> {
         fabric.run(async |session| {
             if let Some(folder) = &recover_from {
-                let (recovered, left) = recover(&session.client, folder).await?;
+                let (recovered, left) = recover(session, folder).await?;
                 let report = json!({ "recovered": recovered, "left": left });
                 return session.output.print(&report, || {
                     format!("lost chunks stored again: {recovered}; not found: {left}")

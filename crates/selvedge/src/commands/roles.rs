@@ -128,7 +128,12 @@ fn stored_text(roles: &[Listed], limit: usize) -> String {
         let set_aside =
             listed.set_aside.iter().map(|(name, why)| format!("{name} is set aside: {why}"));
         let suspended = listed.suspended.then(|| "suspended".into());
-        let waiting = listed.waiting.values().chain(listed.undelivered.values()).cloned();
+        let waiting = listed
+            .waiting
+            .values()
+            .chain(listed.undelivered.values())
+            .chain(&listed.unmigrated)
+            .cloned();
         let notes: Vec<_> = suspended.into_iter().chain(set_aside).chain(waiting).collect();
         let size = output::bytes(listed.state_bytes);
         [listed.role.to_string(), listed.generation.to_string(), size, notes.join("; ")]

@@ -3,7 +3,6 @@
 use crate::support::{Fabric, assert_refused, eventually};
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 const SELVEDGE: &str = env!("CARGO_BIN_EXE_selvedge");
 
@@ -49,22 +48,47 @@ fn a_vacated_folder_starts_no_peer_and_its_copy_does() {
     assert_eq!(fabric.json(&["call", "list/0", "read"])["result"]["length"], 1);
 }
 
+/// Has the peers' next starts use their copies at other addresses, or their first folders again.
+fn use_copies(fabric: &mut Fabric, is_copy: bool) {
+    for pair in [["127.0.0.1:", "127.77.1.1:"], ["/data\"", "/data.new\""]] {
+        fabric.reword(|text| text.replace(pair[usize::from(!is_copy)], pair[usize::from(is_copy)]));
+    }
+}
+
 #[test]
-fn the_folders_that_a_whole_fabric_has_left_behind_unvacated_exit_before_they_decide_anything() {
+fn unvacated_copies_of_a_whole_fabric_decide_and_acknowledge_nothing_until_an_operator_says_so() {
+    const APPEND: [&str; 4] = ["call", "list/0", "append", r#"{"value":1}"#];
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    fabric.json(&APPEND);
+    (0..3).for_each(|peer| fabric.stop(peer));
+    (0..3).for_each(|peer| shell(&fabric, peer, "cp -r $1 $1.new"));
+    use_copies(&mut fabric, true);
+    let seed = fabric.peer(0)["address"].as_str().unwrap().to_owned();
+    (0..3).for_each(|peer| fabric.restart_with_log(peer));
+    assert!(!fabric.command(&APPEND).args(["--seed", &seed]).output().unwrap().status.success());
+    for peer in 0..3 {
+        // Only a process that no view has admitted says so.
+        eventually("its advice", || fabric.log(peer).contains("delete the file HOME-*"));
+    }
+    (0..3).for_each(|peer| fabric.stop(peer));
+    (0..3).for_each(|peer| shell(&fabric, peer, "rm $1/HOME-*"));
+    start(&mut fabric, 0..3);
+    assert_eq!(fabric.json(&["call", "list/0", "read", "--seed", &seed])["result"]["length"], 1);
+}
+
+#[test]
+fn a_whole_fabric_moves_at_once_if_it_was_vacated_and_its_old_folders_never_start() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     (0..3).for_each(|peer| fabric.stop(peer));
-    // The test's own volume may have `noatime`.
-    (0..3).for_each(|peer| shell(&fabric, peer, "cp -a $1 $1.new; sleep 0.1; touch -a $1/*"));
-    let old = [0, 1, 2].map(|peer| command_of(&fabric, peer));
-    fabric
-        .reword(|text| text.replace("127.0.0.1:", "127.77.1.1:").replace("/data\"", "/data.new\""));
+    let script = "$0 vacate --dir $1; cp -a $1 $1.was; cp -a $1 $1.new; rm $1.new/VACATED";
+    (0..3).for_each(|peer| shell(&fabric, peer, script));
+    use_copies(&mut fabric, true);
     start(&mut fabric, 0..3);
-    for log in fabric.run_to_their_ends(old) {
-        let was_knocked = log.contains("has moved away") && log.contains("must not run again");
-        // The fabric's own views may reach it before the first knock does.
-        assert!(was_knocked || log.contains("is already running, at 127.77.1.1:"), "{log}");
+    use_copies(&mut fabric, false);
+    for peer in 0..3 {
+        assert_refused(&mut command_of(&fabric, peer), "has moved away");
+        shell(&fabric, peer, "diff -r $1 $1.was");
     }
-    await_ready(&fabric, 0..3);
 }
 
 #[test]
@@ -72,8 +96,6 @@ fn a_rehearsed_restore_leaves_the_real_boot_records_valid() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     (0..3).for_each(|peer| fabric.stop(peer));
     (0..3).for_each(|peer| shell(&fabric, peer, BACK_UP));
-    start(&mut fabric, 0..3);
-    (0..3).for_each(|peer| fabric.stop(peer));
     (0..3).for_each(|peer| shell(&fabric, peer, RESTORE));
     // The second start has no mark.
     for _ in 0..2 {
@@ -87,24 +109,14 @@ fn a_rehearsed_restore_leaves_the_real_boot_records_valid() {
 }
 
 #[test]
-#[should_panic(expected = "two of three decide no view")]
-fn known_issue_a_backup_of_stopped_peers_costs_them_their_boot_records() {
+fn a_backup_of_stopped_peers_leaves_their_boot_records_valid() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     (0..3).for_each(|peer| fabric.stop(peer));
     (0..3).for_each(|peer| shell(&fabric, peer, BACK_UP));
     // The test's own volume may have `noatime`.
     (0..3).for_each(|peer| shell(&fabric, peer, "sleep 0.1; touch -a $1/*"));
     (0..2).for_each(|peer| fabric.restart(peer));
-    (0..2).for_each(|peer| eventually("its start", || fabric.status(peer).is_some()));
-    let declares = |fabric: &Fabric| fabric.run(&["declare", "list", "3"]).status.success();
-    let (since, mut is_decided) = (Instant::now(), false);
-    while !is_decided && since.elapsed() < Duration::from_secs(15) {
-        is_decided = declares(&fabric);
-    }
-    // Nothing but the third was missing.
-    fabric.restart(2);
-    eventually("a view", || declares(&fabric));
-    assert!(is_decided, "two of three decide no view");
+    eventually("a view", || fabric.run(&["declare", "list", "3"]).status.success());
 }
 
 #[test]

@@ -3,6 +3,12 @@
 use crate::support::{Fabric, eventually, noise};
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+fn segments_of(fabric: &Fabric, peer: usize) -> Vec<PathBuf> {
+    let files = fs::read_dir(fabric.path(&format!("fabric/fabric/peer-{peer}/data"))).unwrap();
+    files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("seg".as_ref())).collect()
+}
 
 #[test]
 fn a_lost_chunk_is_recovered_from_a_folder_that_is_no_longer_in_use() {
@@ -62,12 +68,7 @@ fn so_is_one_that_nobody_can_name() {
     fabric.json(&["put", "file", "--pin", "late"]);
     fabric.json(&["pin", "drop", "early"]);
     fabric.end();
-    for file in segments.iter().flat_map(|it| fs::read_dir(it.parent().unwrap()).unwrap()) {
-        let path = file.unwrap().path();
-        if path.extension().is_some_and(|it| it == "seg") {
-            fs::remove_file(path).unwrap();
-        }
-    }
+    (0..3).flat_map(|it| segments_of(&fabric, it)).for_each(|it| fs::remove_file(it).unwrap());
     fabric.start(&["--peers", "3"], &[]);
     eventually("a loss", || !fabric.json(&["lost-chunks"])["slots_with_more"][0].is_null());
     let refused = fabric.run(&["lost-chunks", "--recover-from", "kept"]);
@@ -79,4 +80,56 @@ fn so_is_one_that_nobody_can_name() {
         fabric.json(&["lost-chunks", "--recover-from", "kept"]);
         fabric.run(&["get", &hash]).stdout == body
     });
+}
+
+fn put(fabric: &Fabric, pin: &str, mib: usize) -> String {
+    fs::write(fabric.path("file"), noise(mib << 20)).unwrap();
+    fabric.json(&["pin", "create", pin]);
+    fabric.json(&["put", "file", "--pin", pin])["hash"].as_str().unwrap().to_owned()
+}
+
+/// A fabric that has lost all it had, and taken 24 MiB since. The folder `kept` has these two
+/// files: one of 30 MiB whose pin is dropped, and a live one of 18.
+fn after_a_loss(sizes: &str) -> (Fabric, String, String) {
+    let flags = ["--peers", "3", "--sizes", sizes];
+    let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &flags);
+    let dropped = put(&fabric, "dropped", 30);
+    let live = put(&fabric, "live", 18);
+    eventually("three copies", || {
+        let space = fabric.json(&["space"]);
+        let bytes = [0, 1, 2].map(|peer| space["peers"][peer]["bytes"].as_u64());
+        bytes[0] > Some(48 << 20) && bytes == [bytes[0]; 3]
+    });
+    fabric.end();
+    fs::create_dir(fabric.path("kept")).unwrap();
+    let owner = fabric.path("fabric/fabric/peer-0/data/OWNER");
+    for file in segments_of(&fabric, 0).into_iter().chain([owner]) {
+        fs::copy(&file, fabric.path("kept").join(file.file_name().unwrap())).unwrap();
+    }
+    (0..3).flat_map(|it| segments_of(&fabric, it)).for_each(|it| fs::remove_file(it).unwrap());
+    fabric.start(&flags, &[]);
+    eventually("a loss in every slot", || {
+        let listed = fabric.json(&["lost-chunks"])["slots_with_more"].as_array().unwrap().len();
+        fabric.json(&["peers"])["peers"][0]["slots"] == listed
+    });
+    fabric.json(&["pin", "drop", "dropped"]);
+    put(&fabric, "newer", 24);
+    (fabric, dropped, live)
+}
+
+#[test]
+fn one_holder_with_little_room_holds_no_recovery_back() {
+    let (fabric, dropped, _) = after_a_loss("256MiB,256MiB,64MiB");
+    fabric.json(&["lost-chunks", "--recover-from", "kept"]);
+    assert!(fabric.run(&["get", &dropped]).stdout == noise(30 << 20));
+}
+
+#[test]
+fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
+    let (fabric, _, live) = after_a_loss("64MiB");
+    let ended = fabric.run(&["lost-chunks", "--recover-from", "kept"]);
+    let error = String::from_utf8_lossy(&ended.stderr);
+    assert!(fabric.run(&["get", &live]).stdout == noise(18 << 20), "{error}");
+    put(&fabric, "newest", 2);
+    assert!(ended.status.code() == Some(1) && error.contains("run this again"), "{error}");
 }

@@ -202,6 +202,23 @@ fn a_late_confirmation_leaves_a_list_of_roles_only_the_rest_of_its_time() {
     assert!(asked.elapsed() < Duration::from_secs(15), "{:?}: {answer}", asked.elapsed());
 }
 
+#[test]
+fn a_publication_is_answered_when_its_peer_stops_after_the_others() {
+    let fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    let mut socket = begin(&fabric, "POST /v1/datasets/obs/draft", 1024);
+    socket.write_all(&[0; 1024]).unwrap();
+    let draft = std::io::read_to_string(socket).unwrap();
+    let draft = draft.split_once("\r\n\r\n").unwrap().1;
+    let mut socket = begin(&fabric, "POST /v1/datasets/obs/commit", draft.len() as _);
+    // The peer takes connections in their order.
+    std::io::read_to_string(begin(&fabric, "GET /v1/pins", 0)).unwrap();
+    [1, 2].into_iter().for_each(|peer| fabric.pause(peer));
+    fabric.signal(0, "TERM");
+    socket.write_all(draft.as_bytes()).unwrap();
+    let answer = std::io::read_to_string(socket).unwrap();
+    assert!(answer.contains("the peer is stopping") || answer.contains(" 504 "), "{answer}");
+}
+
 struct Peer(Child);
 
 impl Drop for Peer {

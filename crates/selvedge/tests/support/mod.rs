@@ -126,9 +126,12 @@ impl Fabric {
             .unwrap()
     }
 
+    fn log_path(&self, peer: usize) -> PathBuf {
+        PathBuf::from(self.peer(peer)["dir"].as_str().unwrap()).with_file_name("log")
+    }
+
     pub fn log(&self, peer: usize) -> String {
-        let data = PathBuf::from(self.peer(peer)["dir"].as_str().unwrap());
-        std::fs::read_to_string(data.with_file_name("log")).unwrap()
+        std::fs::read_to_string(self.log_path(peer)).unwrap()
     }
 
     pub fn signal(&self, peer: usize, name: &str) {
@@ -210,9 +213,18 @@ impl Fabric {
     }
 
     pub fn restart(&mut self, peer: usize) {
+        self.restart_into(peer, Stdio::null());
+    }
+
+    /// The new process's log replaces the old one.
+    pub fn restart_with_log(&mut self, peer: usize) {
+        self.restart_into(peer, std::fs::File::create(self.log_path(peer)).unwrap().into());
+    }
+
+    fn restart_into(&mut self, peer: usize, log: Stdio) {
         let words = self.peer(peer)["command"].as_array().unwrap();
         let words: Vec<_> = words.iter().map(|word| word.as_str().unwrap()).collect();
-        let child = self.command(&words[1..]).stderr(Stdio::null()).spawn().unwrap();
+        let child = self.command(&words[1..]).stderr(log).spawn().unwrap();
         self.manifest["peers"][peer]["pid"] = child.id().into();
         self.children.push(child);
     }

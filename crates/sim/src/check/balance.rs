@@ -63,15 +63,20 @@ impl Balance {
     }
 }
 
-/// Names a move or a refill that the view still calls for.
-pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<String> {
+/// Names a move or a refill that the view still calls for, unless it would bring copies together
+/// and the holders that should leave are on probation.
+pub fn unplaced(
+    view: &View,
+    must_work: impl Fn(SlotId) -> bool,
+    is_on_probation: impl Fn(&Member) -> bool,
+) -> Option<String> {
     if let Some(slot) =
         view.unusual_slots().find(|&slot| view.slot(slot).next.is_some() && must_work(slot))
     {
         return Some(format!("slot {slot} is still moving: {:?}", view.slot(slot)));
     }
-    let slots = (0..).map(SlotId).zip(view.target());
-    let misplaced = slots.filter_map(|(slot, target)| {
+    let mut slots = (0..).map(SlotId).zip(view.target());
+    slots.find_map(|(slot, target)| {
         let holders = view.slot(slot).holders;
         // With too few peers for three copies, a holder that is out stays on, unless it can drain.
         let can_drain = |peer| view.member(peer).is_some_and(|it| it.is_up() && it.draining);
@@ -84,29 +89,30 @@ pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<Strin
             view.is_up(peer) && (holders.contains(&peer) || has_room())
         };
         let can_move = must_work(slot) && target.iter().all(|&peer| takes(peer));
-        (!placed && can_move)
-            .then(|| (keeps_copies_apart(view, &holders, &target), slot, holders, target))
-    });
-    let (is_kept, slot, holders, target) = misplaced.min()?;
-    let why = if is_kept { KEPT_APART } else { "" };
-    Some(format!("slot {slot} is on {holders:?}{why}, and belongs on {target:?}"))
+        (!placed && can_move && !keeps_copies_apart(view, &holders, &target, &is_on_probation))
+            .then(|| format!("slot {slot} is on {holders:?}, and belongs on {target:?}"))
+    })
 }
-
-/// What [`unplaced`] says if no slot is out of place for any other cause.
-pub const KEPT_APART: &str = " to keep its copies apart";
 
 /// Whether each holder that should leave is only on probation, and no peer of the target
 /// could take its place without bringing copies together.
-fn keeps_copies_apart(view: &View, holders: &[PeerId], target: &[PeerId]) -> bool {
-    holders.iter().filter(|peer| !target.contains(peer)).all(|&leaver| {
-        let waits = |it: &Member| it.is_returning() && view.may_settle(it);
-        let crowds = |&incoming: &PeerId| {
-            let next = holders.iter().map(|&it| if it == leaver { incoming } else { it });
-            view.crowding(&Vec::from_iter(next)) > view.crowding(holders)
-        };
-        view.member(leaver).is_some_and(|it| it.out && !it.draining && waits(it))
-            && target.iter().filter(|peer| !holders.contains(peer)).all(crowds)
-    })
+fn keeps_copies_apart(
+    view: &View,
+    holders: &[PeerId],
+    target: &[PeerId],
+    is_on_probation: impl Fn(&Member) -> bool,
+) -> bool {
+    holders.len() >= target.len()
+        && holders.iter().filter(|peer| !target.contains(peer)).all(|&leaver| {
+            let waits =
+                |it: &Member| it.is_returning() && view.may_settle(it) && is_on_probation(it);
+            let crowds = |&incoming: &PeerId| {
+                let next = holders.iter().map(|&it| if it == leaver { incoming } else { it });
+                view.crowding(&Vec::from_iter(next)) > view.crowding(holders)
+            };
+            view.member(leaver).is_some_and(|it| it.out && !it.draining && waits(it))
+                && target.iter().filter(|peer| !holders.contains(peer)).all(crowds)
+        })
 }
 
 /// Whether `peer` has 102% of its share, and one slot more would not fit by the word of those that

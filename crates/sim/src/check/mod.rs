@@ -27,7 +27,7 @@ mod work;
 
 pub use acks::Acks;
 pub use balance::Balance;
-pub(crate) use balance::{KEPT_APART, unplaced};
+pub(crate) use balance::unplaced;
 pub use capacity::within_size;
 pub use chain::Chain;
 pub use fences::Resources;
@@ -78,7 +78,7 @@ impl Checkers {
                 acked.map_err(|detail| (Promise::Fencing, detail))
             }
             &Event::HandedOver { slot, epoch, hash } => {
-                self.chunks.handed_over(world, &self.chain, (slot, epoch), hash)
+                self.chunks.handed_over(world, &self.chain, node, (slot, epoch), hash)
             }
             &Event::Polled { op, ref role, epoch, record }
                 if world.shared.net.peers <= WATCHED_REPLICAS =>

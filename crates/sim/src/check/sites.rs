@@ -64,7 +64,8 @@ pub fn on_view(before: &View, view: &View) -> Checked {
         return Ok(());
     };
     if sites_due(before).filter(|_| sites_due(view).is_some()).is_some_and(|due| kept < due) {
-        let detail = format!("view {} moves slot {slot} into {kept} sites", view.version());
+        let (version, config) = (view.version(), view.slot(slot));
+        let detail = format!("view {version} moves slot {slot} into {kept} sites: {config:?}");
         return Err((Promise::Durability, detail));
     }
     Ok(())

@@ -20,7 +20,7 @@ pub struct Aftermath {
     /// When the next copies are due, if they are made again and again.
     pub copy_at: Option<Nanos>,
     /// Peers to start once they have stopped.
-    restarts: Table<NodeId, Disk>,
+    pub restarts: Table<NodeId, Disk>,
     /// Peers whose processes have ended since the checkers last heard.
     pub exited: Vec<NodeId>,
     pub restarted: BTreeSet<NodeId>,

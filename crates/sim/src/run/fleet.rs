@@ -99,7 +99,7 @@ pub struct Fleet {
     /// Whether every second process after that runs it too.
     rolls_back: bool,
     views: Arc<dyn Views>,
-    tuning: Tuning,
+    pub tuning: Tuning,
     fabric: Fabric,
     probe: Probe,
 }

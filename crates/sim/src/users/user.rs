@@ -143,7 +143,8 @@ impl User {
     }
 
     fn persist(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
-        file::persist(operation, |operation| self.execute(operation), |span| self.sleep(span))
+        let (execute, sleep) = (|it| self.execute(it), |span| self.sleep(span));
+        file::persist(operation, move |it| file::in_turn(it, true, execute, sleep), sleep)
     }
 }
 

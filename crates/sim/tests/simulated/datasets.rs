@@ -201,3 +201,37 @@ fn a_role_publishes_again_after_its_catalogs_pin_was_dropped() {
         fabric = { peers = 3, sites = 3, roles = 1, slots = 8 }";
     assert_passes(Unpinned, scenario);
 }
+
+/// Has far more chunks under way than a caller may, as one `dataset publish` or `fetch` does.
+struct AtHome;
+
+impl Workload for AtHome {
+    type Record = ();
+
+    async fn run(&self, _: User) -> Verdict {
+        Ok(())
+    }
+
+    async fn check(&self, user: User, _: Vec<()>) -> Verdict {
+        let (datasets, mut files) = (&user.datasets(), Files::cut(Cuts::STANDARD));
+        let bytes = |file| noise(file, if file % 6 == 0 { 300 << 10 } else { 20 << 10 });
+        (0..600).try_for_each(|file| files.file(file.to_string(), bytes(file)))?;
+        datasets.publish("obs", one_file(Cuts::STANDARD, vec![1]), Options::default()).await?;
+        datasets.publish("obs", files, Options::default()).await?;
+        let read = |file| async move {
+            let address = format!("obs/{file}").parse().unwrap();
+            datasets.read_all(&address).await.map(|read| assert!(read == bytes(file)))
+        };
+        futures_util::future::try_join_all((0..600).map(read)).await?;
+        Ok(())
+    }
+}
+
+#[test]
+fn a_dataset_is_not_refused_for_the_line_that_it_fills_itself() {
+    let scenario = "name = 'home'
+        duration = '1s'
+        fabric = { peers = 3, sites = 3, roles = 1, slots = 8 }
+        network = { client_line = '10Mbit/s' }";
+    assert_passes(AtHome, scenario);
+}

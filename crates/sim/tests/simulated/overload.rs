@@ -165,3 +165,12 @@ fn known_issue_one_of_a_thousand_overloaded_peers_can_stay_behind_after_its_site
         assert!(!is_behind, "a returned peer stays behind: {report}");
     }
 }
+
+#[test]
+#[should_panic(expected = "roles waited for an owner")]
+fn known_issue_roles_wait_over_5_s_when_a_site_is_lost_at_capacity() {
+    let fault = "fault = [{ at = '4s', kind = 'power_loss', who = 'site:1', lasts = '12s' }]";
+    let text = slow_hosts(fault).replace("rate = 700", "rate = 3800");
+    let gaps = [1, 2, 3].map(|seed| strain::run(&text, seed).longest_role_gap_ms);
+    assert!(gaps.iter().all(|&gap| gap < 5000.0), "roles waited for an owner: {gaps:?}");
+}

@@ -129,8 +129,7 @@ fn a_full_peer_with_tiny_journal_files_catches_up() {
 }
 
 #[test]
-#[should_panic(expected = "peer-0: its files take")]
-fn known_issue_a_full_peer_that_is_killed_in_a_slow_checkpoint_passes_its_size() {
+fn a_full_peer_that_is_killed_in_a_slow_checkpoint_ends_it_within_its_size() {
     let text = KILLED_IN_CHECKPOINTS.replace("peer:2", "peer:0").replace("40ms", "20ms");
     each_seed(1581..=1780, |seed| {
         for tuning in [1581, 1597] {

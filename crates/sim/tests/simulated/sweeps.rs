@@ -128,11 +128,72 @@ fn a_wrong_key_in_the_sim_table_is_named() {
     }
 }
 
+/// The order is confirmed while a peer that rebooted before it is paused, and so not yet admitted.
+#[test]
+#[should_panic(expected = "the order must be given again")]
+fn known_issue_an_order_covers_no_earlier_start_that_is_admitted_after_it() {
+    let scenario = "
+        name = 'admitted-after-the-order'
+        duration = '20s'
+        fabric = { peers = 9, sites = 1, roles = 1, slots = 1 }
+        load = { rate = 1, preload_chunks = 0, mix = { role_write = 1 } }
+        fault = [
+            { at = '0ms', kind = 'power_loss', who = 'peer:1', lasts = '1s' },
+            { at = '1001ms', kind = 'pause', who = 'peer:1', lasts = '15s' },
+            { at = '0ms', kind = 'power_loss', who = 'peer:2' },
+            { at = '10s', kind = 'declare_lost', who = 'peer:2' },
+        ]
+    ";
+    for seed in 0..16 {
+        let report = stock().run(&Scenario::parse(scenario).unwrap(), seed).unwrap().report;
+        let waits = |it: &selvedge_sim::Violation| it.detail.contains("still catching up");
+        assert!(report.violations.iter().all(waits), "{report}");
+        assert!(report.violations.is_empty(), "the order must be given again");
+    }
+}
+
+#[test]
+#[should_panic(expected = "nobody has heard the dead disk")]
+fn known_issue_a_refilled_slot_waits_for_a_dead_disk_beside_a_holder_that_rebooted() {
+    let scenario = "
+        name = 'a-dead-disk-beside-a-reboot'
+        duration = '20000ms'
+        fabric = { peers = 7, sites = 1, roles = 6, slots = 16, grace = '500ms' }
+        load = { rate = 17, preload_chunks = 0, read_recent = 0.3, mix = { chunk_put = 4, chunk_get = 1, role_read = 0, role_write = 0 }, chunk_sizes = { 4KiB = 1 } }
+        fault = [
+            { at = '0ms', kind = 'full_disk', who = 'peer:0', lasts = '2697ms' },
+            { at = '2197ms', kind = 'power_loss', who = 'peer:4', lasts = '7018ms' },
+            { at = '2197ms', kind = 'partition', who = 'peer:6', lasts = '7018ms' },
+            { at = '2209ms', kind = 'pause', who = 'marked', lasts = '13409ms', on_mark = 'mending-fetched' },
+            { at = '2376ms', kind = 'full_disk', who = 'peer:3', lasts = '3982ms' },
+            { at = '2852ms', kind = 'failing_reads', who = 'peer:4', lasts = '1614ms', amount = '30%', every = '5000ms' },
+            { at = '8463ms', kind = 'failing_sync', who = 'peer:4', lasts = '28620ms', amount = '50%' },
+            { at = '8663ms', kind = 'kill', who = 'peer:4', lasts = '1370ms' },
+            { at = '8663ms', kind = 'dead_disk', who = 'peer:5' },
+            { at = '8663ms', kind = 'drain', who = 'peer:5', lasts = '17561ms' },
+            { at = '9806ms', kind = 'failing_sync', who = 'marked', lasts = '175ms', amount = '50%', on_mark = 'planner-evict' },
+            { at = '10033ms', kind = 'drain', who = 'peer:3', lasts = '5291ms' },
+            { at = '10163ms', kind = 'partition', who = 'peer:4', lasts = '250ms' },
+            { at = '10184ms', kind = 'pause', who = 'holders:2', lasts = '5322ms', on_mark = 'segment-rot' },
+            { at = '13103ms', kind = 'leave', who = 'peer:1' },
+            { at = '13186ms', kind = 'pause', who = 'peer:5', lasts = '2970ms' },
+        ]
+        sim = { seed = 1642008232, operator = true, misses = 0, tuning = 1108392656, cuts_refuse = true }
+    ";
+    for seed in 1642008232..1642008432 {
+        let report = stock().run(&Scenario::parse(scenario).unwrap(), seed).unwrap().report;
+        if let Some(violation) = report.violations.first() {
+            let says = |words| violation.detail.contains(words);
+            assert!(says("waits_for") && says("\"peer-5\""), "seed {seed}: {report}");
+            panic!("nobody has heard the dead disk");
+        }
+    }
+}
+
 /// A returning holder that has just the survivor's names hears it, and the stand-ins then catch up
 /// from that one. In about one run of eight it has taken their names first, and nobody ever does.
 #[test]
-#[should_panic(expected = "nobody has heard the dead survivor")]
-fn known_issue_a_refilled_slot_waits_for_a_survivor_that_cannot_list_its_names() {
+fn a_refilled_slot_does_without_a_survivor_that_cannot_list_its_names() {
     let scenario = "
         name = 'only-a-returning-holder-hears-the-survivor'
         duration = '20000ms'
@@ -148,12 +209,8 @@ fn known_issue_a_refilled_slot_waits_for_a_survivor_that_cannot_list_its_names()
         ]
         sim = { seed = 750773167, operator = true, misses = 0, tuning = 1977868633, rare = 292512876, couriers = 2, flaky_reads = true }
     ";
-    for seed in 750773167..750773367 {
+    (750773167..750773367u64).into_par_iter().for_each(|seed| {
         let report = stock().run(&Scenario::parse(scenario).unwrap(), seed).unwrap().report;
-        if let Some(violation) = report.violations.first() {
-            let says = |words| violation.detail.contains(words);
-            assert!(says("has not caught up") && says("\"peer-5\""), "seed {seed}: {report}");
-            panic!("nobody has heard the dead survivor");
-        }
-    }
+        assert!(report.violations.is_empty(), "seed {seed}: {report}");
+    });
 }

@@ -288,6 +288,11 @@ impl Catalog {
         }
     }
 
+    fn age_receipts(&mut self, cx: &mut Context) -> Result {
+        cx.use_reserve();
+        receipts::forget_old(cx)
+    }
+
     fn free_when_due(&mut self, cx: &mut Context) {
         cx.use_reserve();
         self.ask_for_walk(cx);

@@ -110,7 +110,27 @@ fn a_key_outlasts_a_freed_draft_and_gives_the_first_answer_for_a_day() {
     let last =
         (0..4096).map(|it| publish_once(&fabric, &it.to_string(), 3).unwrap()).max().unwrap();
     assert_eq!(publish_once(&fabric, "tuesday", 2), Ok(2));
+    fabric.world().keeps_owners = true;
+    fabric.world().pass(23 * 3600);
+    assert_eq!(publish_once(&fabric, "wednesday", 3), Ok(3));
+    fabric.world().pass(2 * 3600);
     assert_eq!(publish_once(&fabric, "monday", 4), Ok(last + 1));
+}
+
+#[test]
+fn no_wall_clock_ends_a_key() {
+    let fabric = Memory::default();
+    let publish = |key: u64| {
+        let (tree, datasets) = (files(Cuts::TINY, &draw(1, 1)), fabric.datasets());
+        now(datasets.publish_once("obs", tree, Options::default(), key.to_string().into()))
+            .unwrap()
+            .number
+    };
+    for key in 1..4200 {
+        fabric.world().lead_ms = key % 3 * 2 * 24 * 3600 * 1000;
+        assert_eq!(publish(key), key);
+    }
+    (1..200).for_each(|key| assert_eq!(publish(key), key));
 }
 
 #[test]

@@ -17,7 +17,6 @@ fn any_prefix_delimiter_and_start_list_what_a_sorted_list_would() {
         fabric.publish("obs", &draw(number, 40), None).unwrap();
         all.extend(keys_of(number.to_string(), number));
     }
-    all.extend(keys_of("latest".into(), 11));
     let latest = now(fabric.datasets().resolve("obs", None)).unwrap().version;
     let mut listed = 0;
     for _ in 0..5000 {

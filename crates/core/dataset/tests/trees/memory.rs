@@ -4,7 +4,7 @@ use futures_util::FutureExt;
 use selvedge_dataset::{
     Audit, Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Version,
 };
-use selvedge_role::{Effect, Env, Input, Registry, State, Turn, outbox, reject};
+use selvedge_role::{Effect, Env, Input, Machine, Registry, State, Turn, outbox, reject};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, OpId, PinId, Probe, Rng, RoleId};
@@ -34,6 +34,9 @@ pub struct World {
     pub before_commit: Option<Box<dyn FnOnce() + Send>>,
     /// How long each audit takes.
     pub audit_ms: u64,
+    /// How far the wall clock is ahead of the steady one.
+    pub lead_ms: u64,
+    pub keeps_owners: bool,
     generation: Generation,
     resolved: Vec<(CallId, Generation, selvedge_role::Result<Bytes>)>,
 }
@@ -83,7 +86,7 @@ impl World {
         Env {
             role,
             generation: self.generation,
-            wall_ms: self.now_ms,
+            wall_ms: self.now_ms + self.lead_ms,
             seed: 1,
             state_bytes: 0,
             probe,
@@ -93,7 +96,9 @@ impl World {
     fn turn(&mut self, role: &RoleId, input: Input) -> Turn {
         let probe = Probe::default();
         let (env, state) = (self.env(role, &probe), self.roles.entry(role.clone()).or_default());
-        let turn = Registry::default().with_role::<Catalog>().turn(state, &env, input);
+        let (history, process) = Default::default();
+        let machine = Machine { steady_ms: self.now_ms, has_memory: true, history, process };
+        let turn = Registry::default().with_role::<Catalog>().turn_on(machine, state, &env, input);
         assert_eq!(turn.warning, None);
         for (key, value) in turn.writes.clone() {
             match value {
@@ -202,7 +207,9 @@ impl World {
             self.now_ms = start;
             loop {
                 self.serial += 1;
-                self.generation = Generation(self.serial);
+                if !self.keeps_owners {
+                    self.generation = Generation(self.serial);
+                }
                 let due = self.turn(role, Input::Start).next_timer.filter(|&due| due <= end);
                 if !self.perform(role) {
                     let Some(due) = due else { break };

@@ -135,8 +135,8 @@ impl Prober {
         let view = &*dcx.view;
         let duties = targets::targets(dcx);
         self.targets.retain(|peer, target| {
-            let is_same = view.member(*peer).is_some_and(|member| member.since == target.since);
-            let stays = is_same && duties.contains_key(peer);
+            let listed = view.member(*peer).map(|member| (member.since, member.address));
+            let stays = listed == Some((target.since, target.address)) && duties.contains_key(peer);
             cx.out.kernel_probes.extend((!stays).then_some(KernelProbe::Close(target.address)));
             stays
         });

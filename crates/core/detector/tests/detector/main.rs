@@ -1,5 +1,6 @@
 //! The detector's promises, checked on whole fabrics of detectors.
 
+mod addresses;
 mod confirmation;
 mod damage;
 mod damaged;

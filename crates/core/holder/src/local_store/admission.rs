@@ -49,7 +49,10 @@ impl LocalStore {
     /// Whether this peer lets `role` grow, whoever owns it. With no room it rather falls behind, if
     /// the other holders can do without it until it has been replaced.
     pub fn has_disk_for(&self, role: &RoleId) -> bool {
-        self.lets_roles_grow() || self.gauge.budget.is_overrun() || self.others_suffice(role)
+        let budget = &self.gauge.budget;
+        budget.lets_grow(self.state_bytes_of(role))
+            || budget.is_overrun()
+            || self.others_suffice(role)
     }
 
     fn others_suffice(&self, role: &RoleId) -> bool {
@@ -139,12 +142,14 @@ impl LocalStore {
     pub fn install(&mut self, cx: &mut Cx, role: &RoleId, pos: Pos, state: State) -> bool {
         let bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
         let (budget, older) = (&self.gauge.budget, self.state_bytes_of(role));
-        if budget.displaces_checkpoint(bytes, older.min(bytes))
-            || !budget.takes_records(bytes) && budget.takes_in_checkpoint(bytes, older)
-        {
+        let takes_all = !budget.takes_records(bytes) && budget.takes_in_checkpoint(bytes, older);
+        if takes_all || budget.displaces_checkpoint(bytes, older.min(bytes)) {
             self.checkpoint.begin_early(cx, &mut self.replicas);
         }
         let is_newer = self.replicas.install(role, pos, state);
+        if takes_all {
+            self.replicas.journal.keep_together();
+        }
         if is_newer {
             self.checkpoint.on_installed(role);
             self.gauge.budget.spend(bytes);

@@ -15,6 +15,9 @@ pub const SMALL_RECORD: u64 = 512;
 /// A few names, without which a holder can't catch up.
 const FEW_NAMES: u64 = 4096;
 
+/// A batch of the journal has 32 bits for its length.
+const LARGEST_WRITE: u64 = 2 << 30;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     pub total: u64,
@@ -187,10 +190,11 @@ impl Budget {
     pub fn must_overdraw(&self, bytes: u64) -> bool {
         let garbage = bytes.saturating_sub(self.checkpoint);
         let with = |more: u64| Budget { free: self.free.saturating_add(more), ..*self };
-        !self.fits_checkpoint(0)
+        !self.fits_checkpoint()
+            && self.rewritten.is_none()
             && garbage > if self.is_exhausted() { self.least_garbage() } else { self.checkpoint }
-            && with(garbage).fits_checkpoint(0)
-            && with(self.beyond).fits_checkpoint(0)
+            && with(garbage).fits_checkpoint()
+            && with(self.beyond).fits_checkpoint()
     }
 
     /// Whether a copy of `bytes`, which makes so much garbage, leaves no room for a checkpoint
@@ -199,18 +203,18 @@ impl Budget {
         let without = |less: u64| Budget { free: self.free.saturating_sub(less), ..*self };
         let growth = bytes - garbage;
         garbage > self.least_garbage() / 8
-            && without(growth).fits_checkpoint(0)
-            && !without(bytes + growth + self.floor()).fits_checkpoint(0)
+            && without(growth).fits_checkpoint()
+            && !without(bytes + growth + self.floor()).fits_checkpoint()
     }
 
     /// Whether the copy of a large role may have the room for compaction too, as part of a
-    /// checkpoint. A crash would leave its pieces there, so only where the size could be passed.
+    /// checkpoint. It is then written at once, so that no crash leaves its pieces there.
     pub fn takes_in_checkpoint(&self, bytes: u64, older: u64) -> bool {
         let growth = bytes.saturating_sub(older);
         older > self.least_garbage()
             && !self.is_copying
             && self.free > self.checkpoint + 2 * growth + self.floor()
-            && self.beyond > self.checkpoint + self.segment
+            && bytes < LARGEST_WRITE
     }
 
     /// Whether the disk is full, or nearly.
@@ -223,15 +227,25 @@ impl Budget {
         self.free.saturating_sub(self.reserve() + 2 * self.margin())
     }
 
-    /// Whether the rest of a checkpoint fits, of which so much is `done`. One that did not would fill
-    /// the disk for good.
-    pub fn fits_checkpoint(&self, done: u64) -> bool {
-        self.free > self.checkpoint.saturating_sub(done) + self.floor() / 2
+    /// Whether a checkpoint fits. One that did not would fill the disk for good.
+    pub fn fits_checkpoint(&self) -> bool {
+        self.free > self.checkpoint + self.floor() / 2
+    }
+
+    /// The same for one of which so much is `done`. The starts since may have used its margin.
+    pub fn fits_rest(&self, done: u64) -> bool {
+        self.free > self.checkpoint.saturating_sub(done) + self.floor().min(self.free) / 2
     }
 
     /// Whether roles may grow, and still leave room to compact them and any segment.
     pub fn lets_roles_grow(&self) -> bool {
-        let kept = self.segment + self.views + 2 * self.floor();
+        self.lets_grow(0)
+    }
+
+    /// The same for a role of `bytes`. It leaves the others as much as it takes, up to a part of the
+    /// reserve, so that the largest roles stop first.
+    pub fn lets_grow(&self, bytes: u64) -> bool {
+        let kept = self.segment + self.views + 2 * self.floor() + bytes.min(self.base() / 32);
         self.for_roles >= 2 * self.checkpoint + self.least_garbage() + kept
     }
 
@@ -294,7 +308,7 @@ fn names_leave_room_for_a_compaction_or_a_checkpoint_but_not_for_both() {
         let names = full.for_chunks(true, true).for_names;
         assert!(names >= FEW_NAMES);
         let after = Budget { free: full.free - names, ..full };
-        assert!(after.fits_checkpoint(0) && !after.is_exhausted());
+        assert!(after.fits_checkpoint() && !after.is_exhausted());
         assert!(after.for_chunks(true, true).for_deletion >= segment);
         assert_eq!(Budget { rewritten: Some(0), ..full }.for_chunks(true, true).for_names, 0);
     }
@@ -316,7 +330,7 @@ fn copies_of_new_roles_leave_room_for_a_checkpoint() {
     while budget.takes_records(budget.cost_of_growth(6 * MIB)) {
         (budget.free, budget.checkpoint) = (budget.free - 6 * MIB, budget.checkpoint + 6 * MIB);
     }
-    assert!(budget.fits_checkpoint(0) && budget.checkpoint == 48 * MIB);
+    assert!(budget.fits_checkpoint() && budget.checkpoint == 48 * MIB);
 }
 
 #[test]
@@ -328,7 +342,7 @@ fn a_checkpoint_is_due_before_garbage_has_taken_its_room() {
         while !budget.wants_checkpoint(bytes) && !budget.is_last_chance(bytes) {
             (budget.free, bytes) = (budget.free - 10_000, bytes + 10_000);
         }
-        assert!(budget.fits_checkpoint(0), "with {free} bytes free");
+        assert!(budget.fits_checkpoint(), "with {free} bytes free");
     }
 }
 

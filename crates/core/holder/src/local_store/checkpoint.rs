@@ -83,7 +83,9 @@ impl Checkpoint {
         let Some(found) = self.found.take_if(|_| cx.now >= self.look_at) else { return false };
         let best = budget.is_tight().then(|| found.best(replicas, budget.checkpoint)).flatten();
         let Some((file, done)) = best else { return false };
-        if !budget.fits_checkpoint(done) && !self.is_needed(replicas) {
+        let fits = budget.fits_rest(done);
+        self.overdraws = !fits && budget.must_overdraw(replicas.journal.bytes());
+        if !fits && !self.overdraws && !self.is_needed(replicas) {
             (self.found, self.look_at) = (Some(found), cx.now + LOOK_EVERY);
             return false;
         }
@@ -132,7 +134,7 @@ impl Checkpoint {
             || budget.is_last_chance(bytes) && replicas.journal.last() > self.end;
         let is_large = bytes > usual.max(LEAST_BYTES) || bytes > LEAST_BYTES && is_wanted;
         (is_large || replicas.journal.wastes_files() || replicas.carried.wants_checkpoint)
-            && (budget.fits_checkpoint(0) || budget.must_overdraw(bytes))
+            && (budget.fits_checkpoint() || budget.must_overdraw(bytes))
             && self.progress(replicas).is_none()
     }
 

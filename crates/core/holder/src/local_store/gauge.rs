@@ -102,8 +102,12 @@ impl Gauge {
             if self.health.total > 0 {
                 self.budget.total = self.health.total;
                 self.health.free = self.budget.usable(self.health.free);
-                self.budget.free = self.health.free.saturating_sub(journal.pending_bytes());
+                self.budget.free = self.health.free.saturating_sub(journal.pending_disk_bytes());
                 self.budget.for_roles = (free + journal_size).saturating_sub(chunks);
+                // Its room to shrink in lies beyond its size.
+                if self.budget.is_exceeded {
+                    self.health.free = 0;
+                }
             }
             let has_freed = traffic.removed_segments != then.removed_segments
                 || self.budget.rewritten.is_some() && !traffic.is_compacting;

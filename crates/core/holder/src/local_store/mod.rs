@@ -376,12 +376,14 @@ impl LocalStore {
         // A first process has missed nothing before its admission. A record speaks for the views
         // that its writer had seen.
         let vouched = if first { since } else { since.min(self.opened_in) };
+        let is_vouched = |slot| {
+            trust_level == TrustLevel::Trusted && (first || closed.contains(&slot))
+                || inherited.binary_search(&slot).is_ok() && !replicas.is_blank(slot)
+        };
+        self.slots.unvouched = view.slots_needing(me).filter(|&it| !is_vouched(it)).collect();
         let entered = self.slots.adopt(view, me, true, |slot| {
-            let is_vouched = trust_level == TrustLevel::Trusted
-                && (first || closed.contains(&slot))
-                || inherited.binary_search(&slot).is_ok() && !replicas.is_blank(slot);
             let is_new = || view.may_be_refilled(slot, vouched) && !cx.bug("refill-is-trusted");
-            if is_vouched && !is_new() || bug {
+            if is_vouched(slot) && !is_new() || bug {
                 TrustLevel::Trusted
             } else if replicas.is_blank(slot) {
                 TrustLevel::Blank
@@ -391,6 +393,7 @@ impl LocalStore {
         });
         let by_stop = unvouched.into_iter().filter(|slot| closed.contains(slot));
         for slot in by_stop.chain(still_unvouched.into_iter().filter(|it| !closed.contains(it))) {
+            self.slots.unvouched.insert(slot);
             self.slots.doubt_chunks(slot, !cx.bug("old-stop-vouches-for-chunks"));
         }
         // A slot that turns out not to be trusted loses this again as it enters its epoch.

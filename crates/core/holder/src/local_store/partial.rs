@@ -123,6 +123,14 @@ impl Partial {
         self.bytes
     }
 
+    /// The same once it has the page, which may begin it anew or take keys from it.
+    pub fn bytes_after(&self, page: &Page) -> u64 {
+        let older = |(key, _): &Write| Some(entry_size(key, self.state.get(&key[..])?.len()));
+        let kept = self.bytes.saturating_sub(page.changes.iter().filter_map(older).sum());
+        let added: u64 = page.entries().map(|(key, it)| entry_size(key, it.len())).sum();
+        added + if page.from.is_some() { kept } else { 0 }
+    }
+
     /// Takes the next page.
     pub fn add(&mut self, page: Page) -> Added {
         let cursor = page.cursor();
@@ -132,7 +140,7 @@ impl Partial {
         if page.from.is_none() {
             *self = Partial::default();
         }
-        self.bytes += page.pairs.iter().map(|(key, it)| entry_size(key, it.len())).sum::<u64>();
+        self.bytes = self.bytes_after(&page);
         for (key, value) in page.changes {
             match value {
                 Some(value) => self.state.insert(StateKey::from_slice(&key), value),
@@ -172,8 +180,11 @@ mod tests {
                 (Log::default(), &mut Rng::new(seed), Partial::default());
             write(&mut log, rng, 1, seed % 60);
             for generation in 2.. {
-                match partial.add(Page::of(&log, partial.cursor().cloned(), rng.below(16))) {
+                let page = Page::of(&log, partial.cursor().cloned(), rng.below(16));
+                let bytes = partial.bytes_after(&page);
+                match partial.add(page) {
                     Added::All(state) => {
+                        assert_eq!(bytes, log.state_bytes(), "seed {seed}");
                         assert_eq!(state, log.snapshot(), "seed {seed}");
                         break;
                     }

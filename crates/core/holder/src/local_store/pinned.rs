@@ -25,9 +25,11 @@ impl Pinned {
         store.chunks.keeps(&self.hash, self.pin)
     }
 
-    /// What its writer must be told, if `Stored` is no longer true.
+    /// What its writer must be told, if `Stored` is no longer true. A chunk that was lost waits for
+    /// a view to end that, or an order to accept the old loss would cover the new copies too.
     pub fn check_stored(&self, store: &LocalStore) -> Result<(), Response> {
         store.view.check_not_deleted(&self.hash, self.pin).map_err(Response::Refused)?;
-        store.holds(&self.hash).then_some(()).ok_or(Response::Deposed)
+        let is_lost = store.me().is_some_and(|me| store.view.counts_as_lost(me, &self.hash));
+        (store.holds(&self.hash) && !is_lost).then_some(()).ok_or(Response::Deposed)
     }
 }

@@ -20,6 +20,8 @@ pub struct Slot {
     /// The last epoch in which the slot was incomplete and the peer took all that the members who
     /// were up had. That is enough to replace a holder that is down, since it then counts as missing.
     pub merged: ViewVersion,
+    /// The same if it got the names of them all, unless another peer has become a holder since.
+    pub heard_all_in: ViewVersion,
     /// The epoch of a refill that the peer entered with everything that the slot had acknowledged.
     pub outlived: ViewVersion,
     /// Since this epoch, every quorum has included a majority of the present holders, and whoever
@@ -107,6 +109,9 @@ impl Slot {
             // least to both others. So it is no empty disk any more.
             self.trust_level = self.trust_level.max(TrustLevel::Doubted);
         }
+        if skipped || config.holders.iter().any(|peer| !self.config.holders.contains(peer)) {
+            self.heard_all_in = ViewVersion(0);
+        }
         self.config = config;
     }
 }
@@ -125,6 +130,8 @@ pub struct Slots {
     behind: BTreeSet<SlotId>,
     /// The slots whose chunks may have been taken down without its knowledge.
     suspect: BTreeSet<SlotId>,
+    /// The slots that needed the peer at its start, for which nothing has vouched since.
+    pub(super) unvouched: BTreeSet<SlotId>,
 }
 
 impl Slots {
@@ -149,6 +156,12 @@ impl Slots {
         let held = self.get_mut(slot).expect("only a member catches up");
         (held.trust_level, held.caught_up_in) = (TrustLevel::Trusted, held.config.epoch);
         held.may_lack_chunks = false;
+        self.unvouched.remove(&slot);
+    }
+
+    /// Whether the disk may have forgotten something of the slot before this process began.
+    pub fn is_unvouched(&self, slot: SlotId) -> bool {
+        self.unvouched.contains(&slot)
     }
 
     /// Says whether the copy's trust stops short of its chunks, and returns whether it did.
@@ -161,15 +174,18 @@ impl Slots {
         for held in &mut self.held {
             (held.may_lack_chunks, held.caught_up_in) = (true, ViewVersion(0));
             held.lost_names_in = held.config.epoch;
-            (held.merged, held.outlived) = (ViewVersion(0), ViewVersion(0));
+            (held.merged, held.heard_all_in, held.outlived) = Default::default();
         }
         self.ids.clone()
     }
 
-    /// Notes that the peer has all that the up members of an incomplete slot have.
-    pub fn mark_merged(&mut self, slot: SlotId) {
+    /// Notes that the peer has all that the up members of an incomplete slot have, or can tell.
+    pub fn mark_merged(&mut self, slot: SlotId, has_heard_all: bool) {
         let held = self.get_mut(slot).expect("only a member catches up");
         held.merged = held.config.epoch;
+        if has_heard_all {
+            held.heard_all_in = held.merged;
+        }
     }
 
     /// Gives [`Slot::outlived`], once.
@@ -285,6 +301,7 @@ impl Slots {
                     trust_level,
                     may_lack_chunks,
                     lost_names_in: ViewVersion(0),
+                    heard_all_in: ViewVersion(0),
                     caught_up_in,
                     merged,
                     outlived,

@@ -291,9 +291,8 @@ impl Pulls {
         if store.slots.get(store.slot_of(role)).is_none() || is_dropped {
             return drop(self.stop(role));
         }
-        // A copy is written all at once, when it is whole.
-        let bytes = pull.partial.bytes() + pull.stream.assembler.bytes() + slice.bytes.len() as u64;
-        if !store.takes_copy(role, bytes) {
+        let bytes = pull.stream.assembler.bytes() + slice.bytes.len() as u64;
+        if store.replicas.last_of(role).index == 0 && !store.takes_copy(role, bytes) {
             return self.wait_for_room(cx, store, role);
         }
         self.silent -= usize::from(core::mem::take(&mut pull.is_silent));
@@ -309,8 +308,12 @@ impl Pulls {
         pull.stream.answered += 1;
         let (mut has_helped, is_empty) = (false, parts.is_empty());
         for part in parts {
-            if matches!(&part, Part::Records { records, .. } if !store.has_room_for(role, records))
-            {
+            let fits = match &part {
+                Part::Records { records, .. } => store.has_room_for(role, records),
+                // A copy is written all at once, when it is whole.
+                Part::Page(page) => store.takes_copy(role, pull.partial.bytes_after(page)),
+            };
+            if !fits {
                 return self.wait_for_room(cx, store, role);
             }
             has_helped |= pull.take(cx, store, role, part);

@@ -113,7 +113,7 @@ pub fn on_inquiry(
     // Under a later seal, the new owner may have chosen its log without this replica's last record.
     let is_firm = (seal == last.generation || cx.bug("replica-reads-under-later-seal"))
         && last.generation.view() >= config.floor
-        && config.missing.is_empty()
+        && !config.lacks_logs()
         && quorum_check.majority;
     if let Some(Ahead { peer, last: goal }) = ahead
         && goal > last

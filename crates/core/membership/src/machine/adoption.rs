@@ -26,7 +26,6 @@ impl Membership {
         self.follower.start_from(view.clone());
         self.follower.set_history(self.history());
         self.adopt(cx, view.clone(), true);
-        self.note_origins(&view);
         self.adopted_at = None;
         self.view
             .iter()
@@ -103,6 +102,10 @@ impl Membership {
         self.help_until = Time(0);
         self.proposer_client.on_view();
         self.duplicate_checks.tidy(cx.now, &self.tuning);
+        // Others have decided without this process, so it may have been the one that was cut off.
+        if !self.presence.was_admitted {
+            self.duplicate_checks.forget_silences();
+        }
         self.clocks.on_view(cx.now, &view);
         if me.is_none() || view.proposer() != me {
             (self.planner, self.plan_after) = (None, None);

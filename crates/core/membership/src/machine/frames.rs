@@ -160,10 +160,9 @@ impl Membership {
             }
             Message::ConfirmRemoval => self.on_confirm_removal(cx, from, sender),
             Message::StillServing => self.on_still_serving(cx, sender.peer),
-            Message::Twin(message) if self.shares(sender.history) => {
-                self.on_twin(cx, from, message)
-            }
-            Message::Twin(_) | Message::Outlived => {}
+            Message::AskForMajority => self.on_ask_for_majority(cx, from),
+            Message::HasMajority => self.on_fabric_found(cx, from),
+            Message::Outlived => {}
             Message::RemovalAck => self.end_removal(cx),
             Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),
@@ -189,6 +188,9 @@ impl Membership {
         // Otherwise it would pass others' requests on to itself without end.
         let is_echo = from == self.presence.identity.address;
         let (Some(view), false) = (&self.view, is_leaving || is_echo) else { return };
+        if self.presence.is_stray(view) {
+            return;
+        }
         let carrier = view.peer_at(Endpoint::Peer(from));
         let (mut next_start, stamp, mut redate) =
             (ages::decode(cx.now, body), self.stamp(cx.now), None);
@@ -243,8 +245,7 @@ impl Membership {
         if version < self.next_version() {
             return Message::Nudge.send(cx, paxos_call.from);
         }
-        let is_listening = self.view.as_ref().is_some_and(|it| cx.now < self.listens_until(it));
-        if version > self.next_version() || is_listening {
+        if version > self.next_version() {
             cx.mark("member-call-early");
             if self.early_call.as_ref().is_none_or(|held| held.topic <= paxos_call.topic) {
                 self.early_call = Some(paxos_call);

@@ -1,6 +1,7 @@
 //! The machine that a peer holds, and its public face.
 
 mod adoption;
+mod copies;
 mod forgetting;
 mod frames;
 mod grace;
@@ -11,7 +12,6 @@ mod own_address;
 mod proposing;
 mod removal;
 mod stopping;
-mod twins;
 mod waking;
 mod work;
 
@@ -28,6 +28,7 @@ use crate::view_log::{Bookmark, ViewLog};
 use crate::voter::{PaxosCall, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
+use copies::Search;
 use forgetting::Forgetting;
 use greeting::Greetings;
 use histories::Strangers;
@@ -41,7 +42,6 @@ use selvedge_types::{
     Cx, Duration, Event, Incarnation, PeerId, SmolStr, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
-use twins::Twins;
 use waking::Waking;
 
 /// One peer's part in keeping the chain of views.
@@ -63,7 +63,7 @@ pub struct Membership {
     address_taken: Option<(Time, Time)>,
     own_address: OwnAddress,
     voter: Voter,
-    /// A call about a version that this peer has yet to reach, or may not vote on yet.
+    /// A call about a version that this peer has yet to reach.
     early_call: Option<PaxosCall>,
     delegate: Delegate,
     pending: PendingRequests,
@@ -93,7 +93,7 @@ pub struct Membership {
     brisk_time: Option<Duration>,
     greetings: Greetings,
     strangers: Strangers,
-    twins: Twins,
+    search: Search,
     forgetting: Forgetting,
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
@@ -154,7 +154,7 @@ impl Membership {
             brisk_time: None,
             greetings: Greetings::NOT_BEGUN,
             strangers: Strangers::default(),
-            twins: Twins::default(),
+            search: Search::default(),
             forgetting: Forgetting::default(),
             nudged_at: Time(0),
             reported_at: Time(0),

@@ -21,7 +21,7 @@ impl Membership {
             match notice {
                 selvedge_detector::Notice::Proof => {
                     self.wind_clocks(cx);
-                    self.judge_twin(cx);
+                    self.answer_strays(cx);
                     self.notices.push_back(Notice::Proof);
                 }
                 selvedge_detector::Notice::Undecided => {
@@ -64,7 +64,7 @@ impl Membership {
     pub(super) fn ask_for_needs(&mut self, cx: &mut Cx) {
         let is_holding = self.view.as_ref().is_some_and(|view| self.doubts_address(view));
         self.own_address.is_holding = is_holding;
-        let view = self.view.as_ref().filter(|_| !is_holding);
+        let view = self.view.as_ref().filter(|view| !is_holding && !self.holds_back(view));
         let need = view.and_then(|view| self.presence.needs(cx, view, &self.view_log));
         need.into_iter().for_each(|request| self.request(cx, request, Origin::Own));
     }
@@ -80,11 +80,7 @@ impl Membership {
             if !self.presence.is_closing() {
                 self.view_log.mend(&view, &self.voter.acceptor);
             }
-            if cx.now < self.listens_until(&view) {
-                due = due.min(self.listens_until(&view));
-            } else if let Some(paxos_call) =
-                self.early_call.take_if(|call| call.topic.version <= next)
-            {
+            if let Some(paxos_call) = self.early_call.take_if(|call| call.topic.version <= next) {
                 self.on_call(cx, paxos_call);
             }
             if self.voter.release(cx, self.view_log.journal.durable(), &self.own_start()) {
@@ -104,8 +100,9 @@ impl Membership {
             self.keep_checking(cx, &view);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
-            due = due.min(self.check_address(cx, &view)).min(self.knock(cx, &view));
-            let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
+            due = due.min(self.check_address(cx, &view)).min(self.seek_fabric(cx, &view));
+            let id = self.presence.id.filter(|_| !self.presence.is_stray(&view));
+            let timeout_slack = self.detector.timeout_slack();
             if let Some(id) = id {
                 let Identity { address, ref seeds, .. } = self.presence.identity;
                 due = due.min(self.addresses.tick(cx, &view, id, address, seeds));
@@ -180,6 +177,7 @@ impl Membership {
             self.presence.needs(cx, view, &self.view_log).and_then(|request| request.edit(view));
         let cause = match edit.map(|edit| view.check(&edit)) {
             None => "its start is not on its disk",
+            _ if self.presence.is_stray(view) => super::copies::WAIT,
             _ if self.doubts_address(view) => "another member may be at its address",
             Some(Err(cause)) => cause,
             Some(Ok(())) if view.roster_len() == 1 && self.presence.id.is_none() => {

@@ -98,6 +98,11 @@ impl DuplicateChecks {
         })
     }
 
+    /// Forgets those that met only silence.
+    pub fn forget_silences(&mut self) {
+        self.0.retain(|_, call| call.is_refused);
+    }
+
     /// Forgets the questions that nobody has repeated for a long time.
     pub fn tidy(&mut self, now: Time, tuning: &Tuning) {
         self.0.retain(|_, call| now - call.asked < tuning.duplicate_check);

@@ -42,8 +42,9 @@ impl Lineage {
         self.shunned = core::mem::take(&mut self.is_given_up).then_some(self.history);
         self.of_data = self.of_data.filter(|_| self.shunned.is_none());
         // A crash may have cut off the snapshot that followed the record.
-        self.history =
-            view.map_or(self.of_data.unwrap_or_default(), |view| self.history.at(view.version()));
+        self.history = view.map_or(self.of_data.unwrap_or_default(), |view| {
+            self.history.as_stored(view.version())
+        });
         if is_new {
             (self.history, self.mark) = (self.history.restoring(), self.offered);
             self.backed_up = view.map_or(ViewVersion(0), View::version);

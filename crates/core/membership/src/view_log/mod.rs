@@ -1,18 +1,15 @@
 //! What a peer keeps on disk about its identity, its view and its votes.
 
-mod copies;
 mod lineage;
 mod record;
 mod start_marks;
 
-pub(crate) use copies::Parting;
 pub(crate) use record::Token;
-pub use record::{founding_files, holds_votes};
+pub use record::founding_files;
 
 use crate::paxos::Acceptor;
 use crate::{Identity, Tuning};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
-use copies::Copies;
 use lineage::Lineage;
 use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
@@ -49,11 +46,6 @@ pub(crate) struct Recovered {
 pub(crate) struct ViewLog {
     pub journal: Journal,
     pub lineage: Lineage,
-    pub copies: Copies,
-    /// Whether something else has read the journal since its last write, before this start.
-    pub was_read: bool,
-    /// When the folder's data was last written, before this start.
-    pub written_ms: u64,
     fabric: FabricId,
     name: SmolStr,
     incarnation: Incarnation,
@@ -92,9 +84,6 @@ impl ViewLog {
         ViewLog {
             journal: Journal::open(cx, Area::Views, PREFIX, tuning.journal.clone()),
             lineage: Lineage::default(),
-            copies: Copies::default(),
-            was_read: false,
-            written_ms: 0,
             fabric: me.fabric,
             name: me.name.clone(),
             incarnation,
@@ -186,7 +175,6 @@ impl ViewLog {
                 }
                 self.lineage.replay(stored);
             }
-            Record::Copies(copies) => self.copies = copies,
             Record::Clocks(clocks) => (recovered.clocks, self.clocks) = (clocks, Some(bytes)),
         }
         Ok(())
@@ -270,21 +258,8 @@ impl ViewLog {
                 self.journal.append(Record::Started(start).encode());
             }
         }
-        if self.was_read {
-            self.copies.made = recovered.view.as_ref().map(|it| it.version()).map(|view| {
-                // A start that got no further view has acknowledged nothing, whatever it wrote.
-                let earlier = self.copies.made.filter(|it| it.view == view);
-                let written_ms = earlier.map_or(Some(self.written_ms), |it| it.written_ms);
-                Parting { view, wall_ms: cx.wall_ms, written_ms }
-            });
-            self.record_copies();
-        }
         self.started_at = Some(self.journal.last());
         recovered
-    }
-
-    pub fn record_copies(&mut self) {
-        self.journal.append(Record::Copies(self.copies.clone()).encode());
     }
 
     /// Whether this process's start is on disk, so that it may ask to be admitted.
@@ -340,11 +315,9 @@ impl ViewLog {
 
     /// How far its votes can be believed before a view lists this process. A stop token does not
     /// help, since a copy of the folder may have voted with the same token before. A bookmark can't
-    /// be copied with the folder, and only one start gets it. But it knows nothing of a copy's votes.
+    /// be copied with the folder, and only one start gets it.
     pub fn unlisted_trust_level(&self, cx: &Cx, member: &Member) -> TrustLevel {
-        if member.incarnation.is_some_and(|listed| self.resumes(listed))
-            && !self.copies.may_succeed(member)
-        {
+        if member.incarnation.is_some_and(|listed| self.resumes(listed)) {
             return TrustLevel::Trusted;
         }
         let ceiling = if self.is_blank { TrustLevel::Blank } else { TrustLevel::Doubted };
@@ -434,8 +407,7 @@ impl ViewLog {
         self.journal.begin_checkpoint();
         // On both sides, so that no one bad spot leaves the view without its history.
         let lineage = self.lineage.record();
-        let (clocks, copies) = (self.clocks.clone(), self.copies.record());
-        let rest = [lineage.clone(), view.map(View::snapshot), lineage, clocks, copies];
+        let rest = [lineage.clone(), view.map(View::snapshot), lineage, self.clocks.clone()];
         for record in about.chain(rest.into_iter().flatten()) {
             self.journal.append(record);
         }

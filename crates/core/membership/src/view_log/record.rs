@@ -1,6 +1,5 @@
 //! The format of the journal of views.
 
-use super::copies::Copies;
 use super::lineage::Lineage;
 use crate::paxos::Acceptor;
 use crate::wire::encode;
@@ -34,7 +33,6 @@ pub(super) enum Record {
     Closed(Incarnation, Token),
     Clocks(Clocks),
     Lineage(Lineage),
-    Copies(Copies),
 }
 
 impl Record {
@@ -58,9 +56,4 @@ impl Record {
 pub fn founding_files(view: &View, name: &str) -> Vec<(SmolStr, Vec<Bytes>)> {
     let owner = Record::Owner { fabric: view.fabric(), name: name.into() };
     vec![Journal::file_of(PREFIX, &[owner.encode(), view.snapshot()])]
-}
-
-/// Whether the file `name` of a data folder is part of the journal of views and votes.
-pub fn holds_votes(name: &str) -> bool {
-    name.starts_with(PREFIX)
 }

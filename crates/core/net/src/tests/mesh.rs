@@ -41,6 +41,8 @@ pub struct Mesh {
     pub probe: Probe,
     /// Whether a peer that is asked to dial another back finds that it can't.
     pub dials_fail: bool,
+    /// One that finds that in any case.
+    pub outsider: Option<usize>,
     pub overloaded: BTreeSet<usize>,
     /// What has reached each process's protocols.
     pub delivered: Vec<(usize, Delivery)>,
@@ -120,6 +122,7 @@ impl Mesh {
             allowance: None,
             probe: Probe::default(),
             dials_fail: false,
+            outsider: None,
             overloaded: BTreeSet::new(),
             delivered: Vec::new(),
             notices: Vec::new(),
@@ -302,7 +305,7 @@ impl Mesh {
         paths.on_view(cx, &self.view);
         let result = input(paths, cx);
         for dial in core::mem::take(&mut cx.out.dials) {
-            paths.on_dialled(cx, dial.address, !self.dials_fail);
+            paths.on_dialled(cx, dial.address, !self.dials_fail && self.outsider != Some(at));
         }
         paths.route(cx, 0);
         paths.flush(cx);

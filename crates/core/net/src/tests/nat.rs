@@ -38,3 +38,15 @@ fn a_peer_that_is_not_listed_as_hidden_dials_the_fallen_and_the_seeds_that_may_b
     mesh.mark_up(2);
     assert_eq!(dialled(&mut mesh), []);
 }
+
+#[test]
+#[should_panic(expected = "it takes itself for dialable")]
+fn known_issue_peers_of_several_sites_do_not_find_the_nat_that_they_share() {
+    let mut mesh = Mesh::wide(9);
+    mesh.outsider = Some(8);
+    (0..8).for_each(|peer| mesh.at(peer, |paths, cx| paths.check_reach(cx.now)));
+    mesh.run(10_000);
+    for peer in &mesh.peers[..8] {
+        assert!(peer.reach().is_behind_nat, "it takes itself for dialable");
+    }
+}

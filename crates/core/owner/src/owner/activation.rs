@@ -186,7 +186,7 @@ impl Activation {
             return;
         }
         // Someone else may have owned the role in a view that this peer never saw.
-        if skipped || self.generation.view() < config.floor || !config.missing.is_empty() {
+        if skipped || self.generation.view() < config.floor || config.lacks_logs() {
             cx.mark("owner-activates-again");
             self.step_down(cx, config.epoch);
         } else if config.epoch != self.gate.epoch {
@@ -219,7 +219,7 @@ impl Activation {
         }
         let Some(config) = store.trusted_slot(self.slot).map(|slot| &slot.config) else { return };
         match self.phase {
-            Phase::Waiting if config.missing.is_empty() => {
+            Phase::Waiting if !config.lacks_logs() => {
                 let next = store.replicas.seal_of(role).next_in(store.view.version());
                 let Some(generation) = next.map(|it| it.max(self.least)) else { return };
                 assert!(
@@ -265,6 +265,8 @@ impl Activation {
                     if self.held_back.is_none() {
                         self.phase = Phase::Running;
                         self.start(cx, ocx, shared);
+                    } else if self.hand_back(ocx) {
+                        self.held_back = None;
                     }
                     self.serve_queued(cx, ocx, shared);
                 } else {

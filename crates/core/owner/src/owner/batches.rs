@@ -15,7 +15,7 @@ use selvedge_types::{Bytes, Cx, Duration, SmolStr, Time};
 
 /// No kind can have this method.
 const METHOD: &str = "$batch";
-const MOST_MESSAGES: usize = 64;
+pub const MOST_MESSAGES: usize = 64;
 /// After so many of their turns, the peer sees to its other work.
 pub const TURNS_PER_STEP: usize = 8;
 const STEP: Duration = Duration::from_micros(10);

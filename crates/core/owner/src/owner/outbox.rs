@@ -7,14 +7,16 @@ use super::activation::Activation;
 use super::{OwnerCx, Shared, batches};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{
+    borrow::Cow,
     boxed::Box,
     format,
     string::{String, ToString},
+    vec::Vec,
 };
 use core::ops::ControlFlow;
 use selvedge_dataset::Audit;
 use selvedge_holder::local_store::LocalStore;
-use selvedge_role::{Effect, Input, Lift, State};
+use selvedge_role::{Effect, Input, Lift, State, mark_cramped};
 use selvedge_types::operation::{Failure, Operation, Order, OutsideEffect, RoleError};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, OpId, RoleId, SmolStr, Time};
 
@@ -192,8 +194,14 @@ impl Outbox {
         woken
     }
 
-    /// Takes an effect that may be sent now.
-    fn next(&mut self, now: Time, commit: u64, resend: Duration) -> Option<(Target, Effect)> {
+    /// Takes an effect that may be sent now. `cramped` is the role's state, if it has no room.
+    fn next(
+        &mut self,
+        now: Time,
+        commit: u64,
+        resend: Duration,
+        cramped: Option<&State>,
+    ) -> Option<(Target, Effect)> {
         if now >= self.burst.0 + resend {
             self.burst = (now, 0);
         }
@@ -207,9 +215,15 @@ impl Outbox {
         // What has failed goes alone, so that a receiver that is away is sent little.
         let most = if queue.failures == 0 { usize::MAX } else { 1 };
         let committed = queue.effects.iter().take(most).take_while(|(index, ..)| *index <= commit);
-        let (effect, count) = batches::pack(committed.map(|(.., effect)| effect)).unzip();
+        let effects =
+            Vec::from_iter(committed.take(batches::MOST_MESSAGES).map(|(_, number, it)| {
+                let mut effect = Cow::Borrowed(it);
+                cramped.inspect(|state| mark_cramped(state, *number, effect.to_mut()));
+                effect
+            }));
+        let (effect, count) = batches::pack(effects.iter().map(|it| &**it)).unzip();
         queue.batch = count;
-        Some((target, effect.unwrap_or_else(|| queue.effects[0].2.clone())))
+        Some((target, effect.unwrap_or_else(|| Effect::clone(&effects[0]))))
     }
 
     /// Has the target's queue wait until the record at `index` has committed.
@@ -264,7 +278,12 @@ impl Activation {
     pub fn send_effects(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         let (commit, resend) = (self.gate.commit, ocx.store.tuning.resend);
         let mut moved = self.outbox.wake(cx.now, commit);
-        while let Some((target, effect)) = self.outbox.next(cx.now, commit, resend) {
+        let is_cramped = !self.outbox.ready.is_empty() && !self.has_room(ocx.store);
+        let replica = is_cramped.then(|| ocx.store.replicas.get(&self.role)).flatten();
+        let cramped = replica.map(|it| State::clone(&it.log.state()));
+        while let Some((target, effect)) =
+            self.outbox.next(cx.now, commit, resend, cramped.as_ref())
+        {
             moved += 1;
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect {

@@ -21,6 +21,15 @@ impl Activation {
         (!store.view.may_raise(self.slot, role.kind(), through)).then(|| why().into())
     }
 
+    /// Asks the view to take back a role that is held back, if it came here as outgrown. It has been
+    /// deleted since. Says whether callers need only wait for that.
+    pub fn hand_back(&self, ocx: &mut OwnerCx) -> bool {
+        let word = Outgrown { slot: self.slot, role: self.role.as_str().into(), version: 0 };
+        let is_news = ocx.store.me().is_some_and(|me| ocx.store.view.is_news(me, &word));
+        ocx.upcalls.member_requests.extend(is_news.then_some(MemberRequest::Outgrown(word)));
+        is_news
+    }
+
     /// Call it when the role begins to run.
     pub fn check_version(&mut self, ocx: &mut OwnerCx, shared: &Shared) {
         let state = ocx.store.replicas.get(&self.role).map(|replica| replica.log.state());

@@ -233,7 +233,7 @@ impl Activation {
         let (epoch, last) = (held.config.epoch, replica.log.last());
         if replica.unloaded_in != Some(epoch)
             || last.generation.view() < held.config.floor
-            || !held.config.missing.is_empty()
+            || held.config.lacks_logs()
             || replica.lsn > store.replicas.journal().durable()
             || self.is_declared
             || !ocx.quorum_check.majority

@@ -54,7 +54,7 @@ pub fn query_unused(
     let (slot, generation) = (store.slot_of(role), Generation(0));
     let response = match store.trusted_slot(slot) {
         None => Response::Refused(Refusal::CatchingUp),
-        Some(held) if !held.config.missing.is_empty() => Response::Refused(Refusal::Incomplete),
+        Some(held) if held.config.lacks_logs() => Response::Refused(Refusal::Incomplete),
         Some(_) => {
             let (wall_ms, seed, probe) = (cx.wall_ms, cx.rng.u64(), cx.probe);
             let env = Env { role, generation, wall_ms, seed, state_bytes: 0, probe };
@@ -204,7 +204,7 @@ impl Activation {
     pub fn refusal(&self, store: &LocalStore, writes: bool) -> Option<Refusal> {
         let Some(config) = config(store, self.slot) else { return Some(Refusal::Misdirected) };
         let waiting = self.queued.len() + self.gate.waiting() + self.unfinished.len();
-        if !config.missing.is_empty() {
+        if config.lacks_logs() {
             Some(Refusal::Incomplete)
         } else if !config.is_quorum(|_| true) {
             Some(Refusal::NoQuorum)
@@ -346,7 +346,7 @@ impl Activation {
     }
 
     /// Whether every holder has the memory and the disk space for the role to grow.
-    fn has_room(&self, store: &LocalStore) -> bool {
+    pub fn has_room(&self, store: &LocalStore) -> bool {
         self.short.is_empty() && store.has_memory_for(&self.role) && store.has_disk_for(&self.role)
     }
 

@@ -100,6 +100,14 @@ const LOSS_SCRIPTS: &[&[Step]] = &[
         Kill(B), Down(B), Out(B), Put(X, 1), Append(X, 1), Up(B), Kill(C), Down(C), Out(C), Down(B),
         FailReads(A), Refill, Lose(C), Restart(B), TakeBack, Wait, Get(Y, 1), Mend(A),
     ],
+    // Only the missing holders have a record, and the first to be heard has forgotten it. The role
+    // runs before either is restored.
+    &[
+        Copy(B), Kill(A), Down(A), Append(X, 1), Put(X, 1), Kill(B), Kill(C), Restart(A), Down(B),
+        Out(B), Up(B), Down(C), Out(C), Down(B), Refill, RollBack(B), Restart(C), Drag, TakeBack, Wait,
+        Read(Y), Cancel, Drag, TakeBack, Wait, Copy(D), Append(X, 2), RollBack(D), Read(Y), Cancel,
+        TakeBack, Wait, Wait,
+    ],
     // Both missing holders are declared lost while the survivor is away.
     &[
         Kill(B), Down(B), Out(B), Put(X, 1), Append(X, 1), Up(B), Kill(C), Down(C), Out(C), Down(B),
@@ -168,6 +176,9 @@ fn run(
     world.delays.clear();
     if LOSS_SCRIPTS.contains(&script) {
         world.play(&[Heal, Heal, TakeBack]).play(&[Heal; 24]);
+    }
+    if LOSS_SCRIPTS.contains(&script) && script.contains(&Cancel) {
+        world.play(&[TakeBack]).play(&[Heal; 24]);
     }
     if GROWTH_SCRIPTS.contains(&script) {
         world.play(&[Heal; 16]);

@@ -208,8 +208,7 @@ fn one_body_is_yet_to_come(meanwhile: &[Step]) -> World {
 }
 
 #[test]
-#[should_panic(expected = "the slot waits")]
-fn known_issue_two_holders_restart_without_the_third_although_a_body_had_yet_to_come() {
+fn two_holders_restart_without_the_third_although_a_body_had_yet_to_come() {
     let mut world = one_body_is_yet_to_come(&[]);
     world.play(&[Kill(A), Kill(B), Mend(A), Restart(A), Restart(B)]).play(&[Wait; 8]);
     world.play(&[Read(Y), Get(Y, 1), Get(Y, 2)]).play(&[Wait; 24]).history.check().unwrap();
@@ -319,26 +318,26 @@ fn a_refilled_slot_lacks_a_body() -> World {
     // Only `A` gets this write.
     world.play(&[Refill, Hold(Link(X, D)), Hold(Link(A, D)), Put(X, 1), FailReads(A)]);
     world.play(&[Cut(X), Release(Link(A, D)), Restart(B), Restart(C)]);
-    world.play(&[TakeBack]).play(&[Wait; 24]).play(&[Read(Y), Wait, Wait]);
+    // As the planner does, a move that has brought its logs makes way for the next.
+    world.play(&[TakeBack]).play(&[Wait; 11]).play(&[Cancel, TakeBack]).play(&[Wait; 11]);
+    world.play(&[Read(Y), Wait, Wait]);
     world
 }
 
 #[test]
-#[should_panic(expected = "the role waits for a body")]
-fn known_issue_a_refilled_slot_runs_its_roles_although_a_body_has_yet_to_come() {
+fn a_refilled_slot_runs_its_roles_although_a_body_has_yet_to_come() {
     let world = a_refilled_slot_lacks_a_body();
     assert_eq!(world.history.values(2), Some([1].into()), "the role waits for a body");
 }
 
 #[test]
-fn a_refilled_slot_runs_no_role_while_a_body_may_be_only_on_a_disk_that_cannot_be_read() {
+fn a_refilled_slot_denies_no_chunk_while_a_body_may_be_only_on_a_disk_that_cannot_be_read() {
     let mut world = a_refilled_slot_lacks_a_body();
-    assert!(world.is_moving() && !world.history.succeeded(2));
-    world
-        .play(&[Mend(A)])
-        .play(&[Heal; 40])
-        .play(&[TakeBack])
-        .play(&[Wait; 8])
-        .play(&[Read(Y), Wait]);
-    assert_eq!(world.history.values(3), Some([1].into()));
+    world.play(&[Append(Y, 2), Get(Y, 2), FencedPut(Y, 3, 1 << 40)]).play(&[Wait; 24]);
+    assert!(world.is_moving() && world.history.succeeded(3));
+    assert!(!world.history.succeeded(4) && !world.history.succeeded(5));
+    world.play(&[Mend(A)]).play(&[Heal; 40]).play(&[TakeBack]).play(&[Wait; 8]);
+    world.play(&[Read(Y), Get(Y, 2), Wait]).history.check().unwrap();
+    assert_eq!(world.history.values(6), Some([1, 2].into()));
+    assert_eq!(world.history.outcome(7), Some(&Ok(Done::Absent)));
 }

@@ -83,6 +83,7 @@ pub struct World {
     held: BTreeMap<Channel, usize>,
     /// The move that each peer has last said it is ready for.
     ready: BTreeMap<usize, ViewVersion>,
+    have_logs: BTreeMap<PeerId, ViewVersion>,
     is_dragging: bool,
     /// The peers that have ever held the chunk 1.
     have_held: BTreeSet<PeerId>,
@@ -174,6 +175,7 @@ impl World {
             items: Queue::new(Time(0)),
             held: BTreeMap::new(),
             ready: BTreeMap::new(),
+            have_logs: BTreeMap::new(),
             is_dragging: false,
             have_held: BTreeSet::new(),
             has_deleted_early: false,
@@ -261,6 +263,7 @@ impl World {
         self.nodes[node].parked.clear();
         self.nodes[node].disk.crash();
         self.ready.remove(&node);
+        self.have_logs.remove(&self.ids[node]);
         self.recalls.remove(&node);
         self.items.extract(|_, (channel, _)| *channel == Channel::Disk(node)).for_each(drop);
     }
@@ -339,7 +342,8 @@ impl World {
             Step::Add(node) => self.start_move(None, Some(self.ids[node])),
             Step::Shed(node) => self.start_move(Some(self.ids[node]), None),
             Step::TakeBack => {
-                let SlotConfig { holders, missing, .. } = self.view.slot(SLOT);
+                let SlotConfig { holders, mut missing, heard, .. } = self.view.slot(SLOT);
+                missing.sort_by_key(|peer| heard.contains(peer));
                 if let Some(&back) = missing.iter().find(|&&peer| self.view.is_up(peer)) {
                     let is_new = !holders.contains(&back);
                     let from = (is_new && holders.is_full()).then_some(self.ids[D]);
@@ -552,6 +556,7 @@ impl World {
                 member_request,
                 MemberRequest::Renew { .. }
                     | MemberRequest::Excuse { .. }
+                    | MemberRequest::Runs
                     | MemberRequest::Sightings(_)
                     | MemberRequest::LoseNames { .. }
             ) && let Some(edit) = self.view.edit_for(self.ids[node], &member_request)
@@ -560,6 +565,13 @@ impl World {
             }
             if let MemberRequest::Recall(recall) = &member_request {
                 self.recalls.insert(node, recall.clone());
+            }
+            if let MemberRequest::HasLogs { slot, placed } = member_request {
+                self.have_logs.insert(self.ids[node], placed);
+                let holders = self.view.slot(SLOT).holders;
+                if holders.iter().filter(|it| self.have_logs.get(it) == Some(&placed)).count() > 1 {
+                    self.decide(Edit::Hear { slot, placed });
+                }
             }
             let MemberRequest::MoveReady { slot, placed } = member_request else { continue };
             self.ready.insert(node, placed);

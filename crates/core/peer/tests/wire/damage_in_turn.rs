@@ -52,7 +52,7 @@ fn disks_that_are_replaced_in_turn_hide_no_loss() {
 }
 
 /// Both holders that acknowledged the chunk reboot with disks from before that.
-fn after_two_unseen_rollbacks(has_third_heard: bool) -> Fabric {
+fn after_two_unseen_rollbacks(has_third_heard: bool, third_reboots: bool) -> Fabric {
     let (mut fabric, [first, second, behind]) = unstocked();
     fabric.peers[behind] = None;
     fabric.wait(20);
@@ -68,7 +68,11 @@ fn after_two_unseen_rollbacks(has_third_heard: bool) -> Fabric {
         fabric.boot_records.as_mut().unwrap()[node].clear();
         fabric.start(node);
     }
-    if !has_third_heard {
+    if third_reboots {
+        fabric.disks[behind].crash();
+        fabric.boot_records.as_mut().unwrap()[behind].clear();
+    }
+    if !has_third_heard || third_reboots {
         fabric.start(behind);
     }
     fabric.waits = |_| false;
@@ -78,14 +82,19 @@ fn after_two_unseen_rollbacks(has_third_heard: bool) -> Fabric {
 
 #[test]
 fn two_unseen_rollbacks_are_a_loss_if_the_third_holder_has_heard_of_the_chunk() {
-    assert_lost(&mut after_two_unseen_rollbacks(true));
+    assert_lost(&mut after_two_unseen_rollbacks(true, false));
+}
+
+#[test]
+fn what_the_third_holder_has_heard_outlasts_its_reboot() {
+    assert_lost(&mut after_two_unseen_rollbacks(true, true));
 }
 
 /// No disk or process has anything left that the write changed.
 #[test]
 #[should_panic(expected = "it reads as absent")]
 fn known_issue_two_unseen_rollbacks_hide_a_chunk_that_nobody_else_has_heard_of() {
-    let read = read(&mut after_two_unseen_rollbacks(false));
+    let read = read(&mut after_two_unseen_rollbacks(false, false));
     assert_ne!(read, Ok(Done::Absent), "it reads as absent");
 }
 
@@ -130,6 +139,35 @@ fn a_loss_stays_accepted_if_every_holder_stops_before_it_has_erased_it() {
         fabric.wait(20);
         put(&mut fabric, PIN);
         holders.into_iter().for_each(|node| rot(&mut fabric, node));
+        assert_lost(&mut fabric);
+    }
+}
+
+#[test]
+fn an_accepted_loss_does_not_cover_a_chunk_that_was_stored_again() {
+    for (is_stored_first, restarts) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        println!("stored first: {is_stored_first}, restarts: {restarts}");
+        let (mut fabric, holders) = stocked();
+        holders.into_iter().for_each(|node| rot(&mut fabric, node));
+        assert_lost(&mut fabric);
+        let seen = peer(&fabric, 0).view().unwrap().version();
+        let accept = Operation::Order(Order::AcceptLoss { chunk: None, seen });
+        let mut operations = [accept, Operation::put(CHUNK, PIN)];
+        operations.rotate_left(is_stored_first.into());
+        for operation in operations {
+            run(&mut fabric, operation).unwrap();
+        }
+        for node in holders {
+            let disk = &mut fabric.disks[node];
+            let copies = disk.files().filter_map(|(name, file)| {
+                Some((name.clone(), file.windows(CHUNK.len()).position(|it| *it == CHUNK)?))
+            });
+            Vec::from_iter(copies).into_iter().for_each(|(file, at)| disk.flip(&file, at + 100));
+        }
+        if restarts {
+            (0..PEERS).for_each(|node| fabric.start(node));
+        }
         assert_lost(&mut fabric);
     }
 }

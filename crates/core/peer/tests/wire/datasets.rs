@@ -43,15 +43,16 @@ fn publish(fabric: &mut Fabric, byte: u8) -> [Bytes; 2] {
     chunks.0.try_into().unwrap()
 }
 
-/// Of two versions, the second loses one of its chunks, and the first is then retired.
-fn retire_beside_a_loss(lost: usize) -> (Fabric, Hash, Bytes) {
+/// Of two versions, one loses a chunk, and the other, which has this `number`, is then retired.
+fn retire_beside_a_loss(number: u8, lost: usize) -> (Fabric, Hash, Bytes) {
     let mut fabric = Fabric::new(1);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     fabric.registry = Registry::stock().with_role::<Catalog>();
     (0..PEERS).for_each(|node| fabric.start(node));
     fabric.wait(60);
-    let retired = Hash::of(&publish(&mut fabric, 1)[0]);
-    let lost = publish(&mut fabric, 2)[lost].clone();
+    let versions = [1, 2].map(|byte| publish(&mut fabric, byte));
+    let retired = Hash::of(&versions[usize::from(number - 1)][0]);
+    let lost = versions[usize::from(2 - number)][lost].clone();
     fabric.wait(5);
     for disk in &mut fabric.disks {
         let find = |file: &[u8]| file.windows(lost.len()).position(|it| *it == lost);
@@ -60,7 +61,7 @@ fn retire_beside_a_loss(lost: usize) -> (Fabric, Hash, Bytes) {
     }
     assert!(run(&mut fabric, Operation::GetHeld(Hash::of(&lost))).is_err());
     fabric.wait(20);
-    call(&mut fabric, Catalog::of("obs").retire("obs".into(), 1, None));
+    call(&mut fabric, Catalog::of("obs").retire("obs".into(), number.into(), None));
     fabric.wait(60);
     assert_eq!(peer(&fabric, 0).health(fabric.now()).lost_chunks, 1);
     (fabric, retired, lost)
@@ -68,7 +69,7 @@ fn retire_beside_a_loss(lost: usize) -> (Fabric, Hash, Bytes) {
 
 #[test]
 fn a_walk_passes_a_lost_piece_which_stays_listed_under_the_new_pin() {
-    let (mut fabric, retired, lost) = retire_beside_a_loss(0);
+    let (mut fabric, retired, lost) = retire_beside_a_loss(1, 0);
     assert_eq!(run(&mut fabric, Operation::GetHeld(retired)), Ok(Done::Absent));
     order(&mut fabric, Order::CreatePin { name: "rescue".into(), fence: None });
     fabric.wait(1);
@@ -80,8 +81,16 @@ fn a_walk_passes_a_lost_piece_which_stays_listed_under_the_new_pin() {
 }
 
 #[test]
+#[should_panic(expected = "the later version stays")]
+fn known_issue_a_lost_page_keeps_even_a_later_version_from_being_freed() {
+    let (mut fabric, retired, _) = retire_beside_a_loss(2, 1);
+    let found = run(&mut fabric, Operation::GetHeld(retired)).unwrap();
+    assert!(found == Done::Absent, "the later version stays");
+}
+
+#[test]
 fn health_names_a_walk_that_waits_for_a_lost_page_until_its_version_is_retired() {
-    let (mut fabric, retired, _) = retire_beside_a_loss(1);
+    let (mut fabric, retired, _) = retire_beside_a_loss(1, 1);
     let waits = peer(&fabric, 0).health(fabric.now()).refused_effects;
     assert!(waits.iter().any(|it| it.text.contains("obs@2") && it.text.contains("good copy")));
     let under_it = run(&mut fabric, Operation::GetHeld(Hash::of(&[2; 9000])));

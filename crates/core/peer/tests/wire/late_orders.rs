@@ -5,6 +5,7 @@ use super::orders::running;
 use selvedge_membership::MembershipMessage;
 use selvedge_peer::Input;
 use selvedge_testkit::Packet;
+use selvedge_types::dating::{self, Dating};
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome};
 use selvedge_types::{Duration, OpId, PinId};
@@ -309,16 +310,33 @@ fn so_does_the_deletion_of_a_role_at_a_frozen_peer() {
     }
 }
 
+/// Freezes every peer as a client sends a drop, with or without its date. Says whether that acted later.
+fn acts_after_all_were_frozen(is_confirmed: bool) -> bool {
+    let ((mut fabric, order), is_sent) = (with_a_drop_to_give(None), Cell::new(false));
+    let held = hold(&mut fabric, move |packet| {
+        let dating = dating::decode::<Dating>(&packet.frame.body).filter(|_| packet.from == CLIENT);
+        is_sent.set(is_sent.get() || dating.is_some_and(|it| it.date.is_some() == is_confirmed));
+        is_sent.get()
+    });
+    let op = begin(&mut fabric, CLIENT, Operation::Order(order.clone()));
+    while held.borrow().is_empty() {
+        fabric.step(&mut |_, _| {});
+    }
+    fabric.freeze_while(&[0, 1, 2, 3], |fabric| assert!(finish(fabric, op).is_err()));
+    assert_eq!(newest(&fabric).has_order(&order), Ok(false));
+    release(&mut fabric, &held);
+    newest(&fabric).has_order(&order) == Ok(true)
+}
+
+#[test]
+fn a_frozen_fabric_carries_out_no_order_that_its_sender_has_not_confirmed() {
+    assert!(!acts_after_all_were_frozen(false));
+}
+
 #[test]
 #[should_panic(expected = "the frozen majority's order has acted")]
 fn known_issue_a_majority_that_was_frozen_with_its_clocks_takes_an_old_order_for_a_young_one() {
-    let (mut fabric, order) = with_a_drop_to_give(None);
-    freeze_midway(&mut fabric, (Some(3), &[1, 2, 3]), 0, Operation::Order(order.clone()), |_| {});
-    assert_eq!(
-        newest(&fabric).has_order(&order),
-        Ok(false),
-        "the frozen majority's order has acted"
-    );
+    assert!(!acts_after_all_were_frozen(true), "the frozen majority's order has acted");
 }
 
 #[test]

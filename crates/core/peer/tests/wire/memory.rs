@@ -68,6 +68,23 @@ impl Depot {
         self.page(bytes)
     }
 
+    fn count_page(&mut self, cx: &mut Context) -> Result<String> {
+        self.keep(cx, 0, self.size_of(cx, 0)? + 1);
+        Ok(self.page(70_000))
+    }
+
+    pub async fn count_twice(cx: Flow<'_, Self>) -> Result {
+        cx.call(Depot::at("hub").count_page()).await?;
+        cx.sleep(Duration::from_secs(3)).await?;
+        cx.call(Depot::at("hub").count_page()).await.map(drop)
+    }
+
+    /// Says how many pages it got.
+    pub async fn count_pages(cx: Flow<'_, Self>) -> usize {
+        let pages = (0..200).map(|_| cx.call(Depot::at("hub").count_page()));
+        futures_util::future::join_all(Vec::from_iter(pages)).await.iter().flatten().count()
+    }
+
     async fn fetch_page(cx: Flow<'_, Self>, bytes: usize) -> Result<String> {
         cx.sleep(Duration::ZERO).await.map(|()| "x".repeat(bytes))
     }
@@ -239,9 +256,31 @@ fn a_call_whose_replies_fill_the_memory_is_told_so() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for itself: its message to list/")]
-fn known_issue_writes_that_were_begun_together_wait_for_the_room_that_their_replies_take() {
+fn writes_that_were_begun_together_are_undone_once_their_replies_fill_the_memory() {
     leaf_until_told("take_page", 200);
+    let mut fabric = fabric();
+    fabric.most_deliveries = usize::MAX;
+    let got = Call::<u64>::decode_outcome(call(&mut fabric, Depot::at("a").count_pages())).unwrap();
+    assert!((1..2 * BUDGET / 70_000).contains(&got), "{got}");
+    assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("hub").size_of(0))), Ok(got));
+}
+
+#[test]
+#[should_panic(expected = "it waits for itself: its message to list/")]
+fn known_issue_async_calls_that_were_begun_together_wait_for_the_room_that_their_replies_take() {
+    leaf_until_told("fetch_page", 200);
+}
+
+#[test]
+fn a_write_that_was_begun_alone_waits_for_room() {
+    let mut fabric = fabric();
+    fabric.submit(Depot::at("a").count_twice().into_operation().unwrap());
+    fabric.wait(1);
+    call(&mut fabric, Depot::at("a").keep(1, BUDGET as usize)).unwrap();
+    fabric.wait(5);
+    call(&mut fabric, Depot::at("a").evict(1)).unwrap();
+    fabric.wait(20);
+    assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("hub").size_of(0))), Ok(2));
 }
 
 #[test]
@@ -315,18 +354,26 @@ impl Retired {
 }
 
 #[test]
-#[should_panic(expected = "no message from list/0 waits for retired/x")]
-fn known_issue_a_keyed_discard_runs_again_once_its_missing_kind_has_come() {
+fn a_keyed_discard_drops_one_message_though_its_missing_kind_comes() {
     let mut fabric = fabric();
-    fabric.submit(Depot::at(0).ask_nobody().into_operation().unwrap());
-    fabric.wait(2);
-    let (role, method) = ("retired/x".parse().unwrap(), Control::Discard.method().into());
-    let invocation = Invocation { role, method, args: r#"{"from": "list/0"}"#.into() };
-    let discard = Operation::Call { invocation, key: Some("once".into()) };
-    assert!(Call::<()>::decode_outcome(run(&mut fabric, discard.clone())).is_ok());
+    let ops = [(); 2].map(|()| fabric.submit(Depot::at(0).ask_nobody().into_operation().unwrap()));
+    fabric.wait(1);
+    let discard = |fabric: &mut Fabric, role: &str, args: &'static str| {
+        let (role, method) = (role.parse().unwrap(), Control::Discard.method().into());
+        let invocation = Invocation { role, method, args: args.into() };
+        let call = Operation::Call { invocation, key: Some("once".into()) };
+        Call::<()>::decode_outcome(run(fabric, call))
+    };
+    let error = discard(&mut fabric, "retired/x", r#"{"from": "list/0"}"#).unwrap_err();
+    assert!(error.to_string().contains(r#"on list/0 with {"to": "retired/x"}"#), "{error}");
+    for _ in 0..2 {
+        discard(&mut fabric, "list/0", r#"{"to": "retired/x"}"#).unwrap();
+        fabric.wait(1);
+    }
+    assert_eq!(ops.iter().filter_map(|op| fabric.outcome(*op)).count(), 1);
     fabric.registry = fabric.registry.clone().with_role::<Retired>();
     restart(&mut fabric);
-    Call::<()>::decode_outcome(run(&mut fabric, discard)).unwrap();
+    discard(&mut fabric, "list/0", r#"{"to": "retired/x"}"#).unwrap();
 }
 
 #[test]

@@ -376,8 +376,27 @@ fn a_loss_whose_answer_is_lost_is_carried_out_once() {
             fabric.net.loses = Box::new(|_| false);
             fabric.wait(5);
             assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
-            assert_eq!(version(&fabric) == before + 1, bug.is_none());
+            // One view has the order, and the next has the named peer's word that it runs.
+            assert_eq!(version(&fabric) == before + 2, bug.is_none());
         }
+    }
+}
+
+#[test]
+fn an_order_outlasts_the_finding_that_its_peer_is_down_unless_that_has_run_since() {
+    for has_run in [false, true] {
+        let mut fabric = running(None);
+        fabric.peers[3].take_if(|_| !has_run);
+        let op = fabric.submit(declare_p3_lost());
+        while fabric.outcome(op).is_none() {
+            fabric.step(&mut |_, _| {});
+        }
+        let is_up = |it: &Fabric| it.peers[0].as_ref().unwrap().view().unwrap().up_count() == 4;
+        assert_eq!((fabric.outcome(op), is_up(&fabric)), (Some(&Ok(Done::Ordered)), true));
+        fabric.wait(1);
+        fabric.peers[3] = None;
+        fabric.wait(20);
+        assert_eq!((is_up(&fabric), is_p3_lost(&fabric)), (false, !has_run));
     }
 }
 

@@ -2,10 +2,11 @@
 
 use super::fabric::{CLIENT, Fabric, PEERS};
 use super::restores::{CHUNK, FOUNDERS, run, settled};
-use selvedge_peer::{Input, Restoring};
+use selvedge_peer::{Input, Restoring, founding_files};
 use selvedge_store::testing::Disk;
-use selvedge_types::Hash;
 use selvedge_types::operation::{Done, Operation, Order, Outcome};
+use selvedge_types::{Bytes, Hash, ViewVersion};
+use selvedge_view::Edit;
 
 const JOINER: usize = PEERS - 1;
 
@@ -214,6 +215,59 @@ fn a_stray_whose_skip_went_further_ends_no_peer_of_a_later_restore() {
     assert_eq!(fabric.fatal, [""; 0]);
 }
 
+/// Gives these peers folders that have skipped to `version` and name no history, as earlier releases left them.
+fn restore_unnamed(fabric: &mut Fabric, nodes: std::ops::Range<usize>, version: u64) {
+    let mut founded = Fabric::new(1);
+    let first = loop {
+        let mut found = None;
+        founded.step(&mut |it, _| {
+            found = found.take().or(it.peers[0].as_ref().and_then(|it| it.view().cloned()));
+        });
+        if let Some(view) = found {
+            break view;
+        }
+    };
+    let skipped = first.prepare(vec![Edit::Skip(ViewVersion(version))]).1;
+    for node in nodes {
+        fabric.disks[node] = Disk::new(0);
+        for (name, parts) in founding_files(&skipped, &format!("p{node}")) {
+            fabric.disks[node].insert(&name, &parts);
+        }
+        fabric.start(node);
+    }
+    fabric.start(CLIENT);
+    fabric.wait(30);
+    run(fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
+}
+
+#[test]
+fn a_restore_by_an_earlier_release_keeps_a_stray_out_and_takes_its_own_late_host() {
+    for is_marked in [false, true] {
+        let (mut fabric, backup) = backed_up();
+        take_down_and_end(&mut fabric);
+        restore_unnamed(&mut fabric, 0..3, 130_000_000);
+        if is_marked {
+            restore(&mut fabric, &backup, [3]);
+            fabric.wait(40);
+            assert_whole(&mut fabric);
+        } else {
+            assert_refused_until_wiped(&mut fabric, 3);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the stray is admitted")]
+fn known_issue_two_restores_by_earlier_releases_pass_for_one() {
+    let (mut fabric, _) = settled();
+    restore_unnamed(&mut fabric, FOUNDERS, 130_000_000);
+    take_down_and_end(&mut fabric);
+    restore_unnamed(&mut fabric, 0..3, 131_000_000);
+    fabric.start(3);
+    fabric.wait(30);
+    assert!(!fabric.peers[3].as_ref().unwrap().is_listed(), "the stray is admitted");
+}
+
 /// Waits for a minute, in which processes end only to start over.
 fn let_start_over(fabric: &mut Fabric) {
     fabric.wait(60);
@@ -256,8 +310,8 @@ fn a_new_disk_joins_its_fabric_though_it_has_first_met_a_folder_that_was_marked_
     assert_eq!(fabric.peers[JOINER].as_ref().unwrap().view().unwrap().up_count(), PEERS - 1);
 }
 
-/// Restores the holders of the chunk from before its write, and the fourth host from after it. Gives
-/// what a read then finds.
+/// Restores the holders of the chunk from before its write, and the fourth host from after a
+/// later one. Gives what a read then finds.
 fn restore_two_moments(has_restarted: bool) -> (Fabric, Outcome) {
     let (mut fabric, holders) = settled();
     let mut backup = fabric.disks.clone();
@@ -265,6 +319,14 @@ fn restore_two_moments(has_restarted: bool) -> (Fabric, Outcome) {
     fabric.wait(10);
     run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
     let later = FOUNDERS.into_iter().find(|node| !holders.contains(node)).unwrap();
+    let view = fabric.peers[later].as_ref().unwrap().view().unwrap().clone();
+    let is_held = |bytes: &Bytes| {
+        let holders = view.slot(Hash::of(bytes).slot(view.slot_count())).holders;
+        holders.iter().any(|it| it.0 as usize == later)
+    };
+    let sequel = (0..=255).map(|byte| Bytes::from(vec![byte])).find(is_held).unwrap();
+    run(&mut fabric, Operation::Put { bytes: sequel.clone(), fence: None }).unwrap();
+    fabric.wait(5);
     backup[later] = fabric.disks[later].clone();
     fabric.peers.fill_with(|| None);
     fabric.wait(1);
@@ -272,6 +334,9 @@ fn restore_two_moments(has_restarted: bool) -> (Fabric, Outcome) {
     fabric.wait(40);
     fabric.start(CLIENT);
     let found = run(&mut fabric, Operation::Get(Hash::of(&CHUNK)));
+    if found == Ok(Done::Absent) {
+        assert_eq!(run(&mut fabric, Operation::Get(Hash::of(&sequel))), Ok(Done::Chunk(sequel)));
+    }
     (fabric, found)
 }
 

@@ -162,6 +162,30 @@ fn a_migrated_role_goes_on_through_a_rollback_until_its_last_new_holder_is_gone(
 }
 
 #[test]
+fn one_upgraded_peer_stops_no_role_that_was_deleted_after_a_rollback() {
+    for place in 0..3 {
+        let mut world = World::new(0);
+        FOUNDERS.for_each(|node| world.change(node, 2));
+        let last = world.holders(5)[place];
+        for node in FOUNDERS.filter(|&node| node != last) {
+            world.start(node, 1);
+            world.fabric.wait(20);
+            world.ask(5, "add").unwrap();
+        }
+        world.start(last, 1);
+        world.fabric.wait(20);
+        world.fabric.submit(selvedge_role::Control::Delete.operation(role(5)));
+        world.fabric.wait(1);
+        assert_eq!(world.ask(5, "add"), Ok((1, 1)));
+        world.start(last, 2);
+        for count in 2..20 {
+            world.fabric.wait(1);
+            assert_eq!(world.ask(5, "add"), Ok((count, 1)));
+        }
+    }
+}
+
+#[test]
 fn a_migrated_role_goes_on_when_a_new_holders_place_moves_to_an_old_peer() {
     let mut world = World::new(0);
     let holders = world.holders(0);

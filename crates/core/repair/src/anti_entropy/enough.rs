@@ -2,7 +2,7 @@
 
 use selvedge_holder::local_store::{LocalStore, Losers, Slot};
 use selvedge_types::{Cx, PeerId, SlotConfig, SlotId, TrustLevel, ViewVersion};
-use selvedge_view::View;
+use selvedge_view::{Condition, View};
 use serde::{Deserialize, Serialize};
 
 /// What a member says about its own copy.
@@ -15,8 +15,19 @@ pub struct CopyState {
     pub caught_up_in: ViewVersion,
     /// Who has lost segments whose names it may not have back: itself, or holders that it replaced.
     pub losers: Losers,
+    /// Few copies have any, and a peer reports on thousands.
+    pub rare: Option<Rare>,
+}
+
+/// What a member says of its copy only after a loss, or in an incomplete slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rare {
     /// How often its process has lost names. That begins no epoch, but voids what it said before.
     pub name_losses: u32,
+    /// Whether it knows all that it has acknowledged or been handed, though it may have missed the rest.
+    pub remembers: bool,
+    /// The last epoch of an incomplete slot in which it took the names of all members that were up.
+    pub heard_all_in: ViewVersion,
 }
 
 impl CopyState {
@@ -31,7 +42,18 @@ impl CopyState {
         let me = store.me().filter(|_| !has_names);
         let losers = me.map_or(Losers::Nobody, |me| store.replicas.losers(slot, me));
         let name_losses = store.chunks.name_losses();
-        CopyState { trust_level: held.trust_in_all(), caught_up_in, losers, name_losses }
+        let mut rare = Rare { name_losses, ..Rare::default() };
+        if !held.config.missing.is_empty() {
+            rare.remembers = name_losses == 0 && !store.slots.is_unvouched(slot);
+            rare.heard_all_in = held.heard_all_in;
+        }
+        let rare = (rare != Rare::default()).then_some(rare);
+        CopyState { trust_level: held.trust_in_all(), caught_up_in, losers, rare }
+    }
+
+    /// The rest of what it says.
+    pub fn rare(&self) -> Rare {
+        self.rare.unwrap_or_default()
     }
 
     fn is_bereft(&self) -> bool {
@@ -44,7 +66,11 @@ impl CopyState {
             trust_level: self.trust_level.min(other.trust_level),
             caught_up_in: self.caught_up_in.min(other.caught_up_in),
             losers: self.losers.and(other.losers),
-            name_losses: self.name_losses.max(other.name_losses),
+            rare: Some(Rare {
+                name_losses: self.rare().name_losses.max(other.rare().name_losses),
+                remembers: self.rare().remembers && other.rare().remembers,
+                heard_all_in: self.rare().heard_all_in.min(other.rare().heard_all_in),
+            }),
         }
     }
 }
@@ -92,27 +118,60 @@ pub fn inherited(config: &SlotConfig, peer: PeerId, copies: &[(PeerId, CopyState
 /// of `mute` can't list.
 ///
 /// An order gives those up, as if the peer were down. In an incomplete slot, a member that has
-/// caught up since the refill took what `mute` had then. Every later write has a second holder,
-/// which still has it if it is trusted or has run since.
+/// caught up or heard `mute` since the refill took what that had then. Every later write has a second
+/// holder, which still has it if it is trusted or has run since.
 pub fn can_do_without(
     view: &View,
     slot: SlotId,
     mute: PeerId,
     copies: &[(PeerId, CopyState)],
 ) -> bool {
-    let holders = view.slot(slot).holders;
+    let SlotConfig { holders, missing, .. } = view.slot(slot);
     let is_trusted = |copy: &CopyState| copy.trust_level == TrustLevel::Trusted;
     let trusted = copies.iter().map(|it| it.1).filter(is_trusted);
-    let heard_in = trusted.map(|it| it.caught_up_in).max().unwrap_or_default();
+    let was_up = |epoch: &ViewVersion| view.member(mute).is_some_and(|it| it.since <= *epoch);
+    let merged = copies.iter().map(|it| it.1.rare().heard_all_in).filter(was_up);
+    let heard_in = trusted.map(|it| it.caught_up_in).chain(merged).max().unwrap_or_default();
     let remembers = |&peer: &PeerId| {
         let has_run = view.member(peer).is_some_and(|it| it.admitted <= heard_in);
         let copy = copies.iter().find(|it| it.0 == peer);
-        copy.is_some_and(|(_, it)| is_trusted(it) || has_run && it.name_losses == 0)
+        copy.is_some_and(|(_, it)| is_trusted(it) || has_run && it.rare().name_losses == 0)
     };
     view.is_given_up(mute)
         || holders.contains(&mute)
+            && !missing.contains(&mute)
             && view.incomplete_since(slot).is_some_and(|refilled| refilled <= heard_in)
             && holders.iter().filter(|&&peer| peer != mute).all(remembers)
+}
+
+/// Whether a move may take a missing holder back without the names of `mute`, which nobody may have
+/// heard since the refill. `copies` are those of all other members.
+///
+/// Each write has a second keeper among the holders and the missing, unless an order has given one
+/// up. If each move hears only keepers that remember, the last one has every name. Until then `mute`
+/// must stay, in case one does not.
+pub fn can_gather_without(
+    view: &View,
+    slot: SlotId,
+    mute: PeerId,
+    copies: &[(PeerId, CopyState)],
+) -> bool {
+    let config = view.slot(slot);
+    may_be_passed_over(view, &config, mute)
+        && config.floor == ViewVersion(0)
+        && view.refilled_from_one(slot).is_none()
+        && config.next.as_ref().is_some_and(|next| {
+            next.contains(&mute) || config.missing.iter().all(|it| next.contains(it))
+        })
+        && copies.iter().filter(|it| it.1.rare().remembers).count() + 1 == config.members().count()
+}
+
+/// Whether `peer` is a holder with a failing disk, of a slot whose missing holders are all back.
+pub fn may_be_passed_over(view: &View, config: &SlotConfig, peer: PeerId) -> bool {
+    config.holders.contains(&peer)
+        && view.member(peer).is_some_and(|it| it.disk.condition == Condition::Failing)
+        && !config.missing.is_empty()
+        && config.missing.iter().all(|&it| it != peer && view.is_up(it))
 }
 
 /// `copies` are those of the members whose data the peer has taken, itself included. `heard_all`
@@ -129,10 +188,12 @@ pub fn is_enough(
     // Nothing more can be learned. A holder that is merely down may have the only copy of something.
     let exhausted = heard_all && config.holders.iter().all(|&peer| view.is_up(peer) || lost(peer));
     if !config.missing.is_empty() {
-        // Nothing is certified from an incomplete slot. But an order can complete it at any time,
-        // and the trust that was earned here then counts.
+        // No absence is certified from an incomplete slot. But an order can complete it at any time,
+        // and the trust that was earned here then counts. Once its roles run, they need the rest too.
         cx.mark("level-incomplete-slot");
-        return exhausted;
+        if config.lacks_logs() || !exhausted {
+            return exhausted;
+        }
     }
     // A doubted disk may be the one that has lost files, so its record needs a second.
     let seconds = |epoch| copies.iter().filter(|(_, copy)| copy.caught_up_in >= epoch).count() > 1;
@@ -156,7 +217,9 @@ pub fn is_enough(
             || made_good > ViewVersion(0) && cx.bug("level-forgives-later-loss")
     };
     let answer = |peer| match copies.iter().find(|(from, _)| *from == peer) {
-        Some((_, copy)) if copy.is_bereft() && copy.name_losses > 0 => Some(copy.trust_level),
+        Some((_, copy)) if copy.is_bereft() && copy.rare().name_losses > 0 => {
+            Some(copy.trust_level)
+        }
         Some(_) if is_made_good(peer) => Some(TrustLevel::Trusted),
         Some((_, copy)) => Some(copy.trust_level),
         None => is_excused(view, peer, caught_up_in).then_some(TrustLevel::Trusted),

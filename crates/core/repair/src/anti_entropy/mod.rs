@@ -24,7 +24,7 @@ use alloc::{boxed::Box, vec::Vec};
 use answering::Unanswered;
 use arrayvec::ArrayVec;
 pub use enough::CopyState;
-use enough::{can_do_without, inherited, is_enough, is_quorum_bereft};
+use enough::{can_do_without, can_gather_without, inherited, is_enough, is_quorum_bereft};
 use flow::{BatchNumber, Flow};
 use initial_rounds::InitialRounds;
 use logs::Unread;
@@ -109,8 +109,8 @@ pub struct AntiEntropy {
     unaudited: BTreeSet<SlotId>,
     audit_at: Time,
     written: Written,
-    /// Moves that this peer is ready for, once the journal is durable.
-    ready: VecDeque<(Lsn, SlotId, ViewVersion)>,
+    /// What this peer says of moves, once the journal is durable.
+    ready: VecDeque<(Lsn, MemberRequest)>,
     /// The return that the peer has caught up with, and what must be durable before it says so.
     caught_up: Option<(ViewVersion, Option<Lsn>)>,
     /// Slots, with their epochs, that stay in doubt until a view lists their loss.
@@ -357,7 +357,7 @@ impl AntiEntropy {
         let ticket = (!same_chunks && next.is_none()).then(|| {
             self.tickets = self.tickets.wrapping_add(1);
             let ticket = u64::from(self.tickets) << 32 | u64::from(slot.0);
-            store.chunks.learn(cx, slot, from, (epoch, copy.name_losses), ticket);
+            store.chunks.learn(cx, slot, from, (epoch, copy.rare().name_losses), ticket);
             ticket
         });
         *progress = Progress::Taking { copy, logs: Vec::new(), ticket, unread: logs, next };
@@ -464,14 +464,17 @@ impl AntiEntropy {
         assert!(copies.iter().all(is_fellow), "a round counts only its own epoch's members");
         let hasty = cx.bug("level-from-any-one") && !copies.is_empty();
         copies.push((me, CopyState::own(store, slot, held)));
-        let heard_rest =
-            heard_or_mute && mute.iter().all(|&it| can_do_without(&store.view, slot, it, &copies));
+        let gathers = mute.iter().any(|&it| can_gather_without(&store.view, slot, it, &copies));
+        let heard_rest = heard_or_mute
+            && mute.iter().all(|&it| can_do_without(&store.view, slot, it, &copies))
+            || gathers && held.config.missing.iter().all(|&it| held.config.has_member(it));
         let is_vouched = store.is_restored && crate::restore::is_vouched_for(&held.config, &copies);
         // A fellow that has caught up vouches only for earlier epochs.
         let has_enough = !held.is_caught_up()
             && (heard_rest || held.lost_names_in < held.config.epoch)
             && (is_enough(cx, &store.view, held, &copies, heard_rest) || is_vouched || hasty);
-        let has_merged = heard_rest && !held.config.missing.is_empty() && !held.has_gathered();
+        let has_merged =
+            (heard_rest || gathers) && !held.config.missing.is_empty() && !held.has_gathered();
         let is_filled = store.chunks.is_filled(slot);
         store.replicas.inherit_bereft(slot, inherited(&held.config, me, &copies));
         if (has_enough || has_merged)
@@ -493,17 +496,18 @@ impl AntiEntropy {
             self.trusted.push(slot);
             self.settle(cx, store, slot);
         } else if has_merged {
-            store.slots.mark_merged(slot);
+            store.slots.mark_merged(slot, heard_all);
             self.settle(cx, store, slot);
         }
         let is_whole = |held: &Slot| held.is_caught_up() && held.config.missing.is_empty();
         if heard_all && store.slots.get(slot).is_some_and(is_whole) {
             store.slots.clear_suspect(slot);
         }
-        if heard_all && is_fresh {
+        // Settling only brings roles back, so it need not wait for names that a disk can't list.
+        if heard_or_mute && is_fresh {
             store.slots.clear_behind(slot);
         }
-        if heard_all && store.slots.is_behind(slot) {
+        if heard_or_mute && store.slots.is_behind(slot) {
             cx.mark("level-catches-up-again");
             self.begin(cx, store, slot);
         } else if heard_all && !must_catch_up(store, slot) {
@@ -545,12 +549,19 @@ impl AntiEntropy {
         }
         if is_filled && held.is_wholly_trusted() {
             store.chunks.mark_intact(slot);
+        }
+        let has_lost = store.replicas.is_blank(slot) || store.replicas.is_bereft(slot);
+        // A record says that the disk has the logs and the names. If it would also end a loss or a
+        // refill's doubt, it waits for the bodies.
+        let has_names = || {
+            !has_lost && config.missing.is_empty() && store.chunks.store().has_synced_names(slot)
+        };
+        if held.is_wholly_trusted() && (is_filled || has_names()) {
             let recorded = || store.replicas.caught_up_in(slot);
             let newly_down = |&peer: &PeerId| !enough::is_excused(&store.view, peer, recorded());
             let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
             // A blank slot's last body may come after the epoch has changed, when it is not caught
             // up.
-            let has_lost = store.replicas.is_blank(slot) || store.replicas.is_bereft(slot);
             let is_repaired = has_lost && held.caught_up_in > ViewVersion(0);
             // Without this record, a restart would ask every peer for leftovers again.
             let is_refilled = store.view.refilled_from_one(slot).is_some_and(|at| recorded() < at);
@@ -564,10 +575,8 @@ impl AntiEntropy {
                 store.replicas.note_caught_up(cx, slot, held.caught_up_in, chunks, members);
             }
         }
-        if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {
-            return;
-        }
         if let Some(next) = &config.next
+            && held.has_gathered()
             && next.contains(&me)
             && next.iter().all(|peer| config.up.contains(peer))
         {
@@ -575,7 +584,14 @@ impl AntiEntropy {
                 held.trust_level == TrustLevel::Trusted || !config.missing.is_empty(),
                 "only a trusted holder is ready for a complete slot's move"
             );
-            self.ready.push_back((store.replicas.journal().last(), slot, config.placed));
+            let (lsn, placed) = (store.replicas.journal().last(), config.placed);
+            let has_logs = MemberRequest::HasLogs { slot, placed };
+            if held.is_caught_up() && !store.view.reflects(me, &has_logs) {
+                self.ready.push_back((lsn, has_logs));
+            }
+            if is_filled || cx.bug("move-ready-before-copy") {
+                self.ready.push_back((lsn, MemberRequest::MoveReady { slot, placed }));
+            }
         }
     }
 
@@ -651,9 +667,11 @@ impl AntiEntropy {
             self.bereft.drain(..).map(|(slot, epoch)| MemberRequest::LoseNames { slot, epoch });
         upcalls.member_requests.extend(losses);
         let durable = store.replicas.journal().durable();
-        while let Some((_, slot, placed)) = self.ready.pop_front_if(|(lsn, ..)| *lsn <= durable) {
-            cx.mark("move-ready");
-            upcalls.member_requests.push(MemberRequest::MoveReady { slot, placed });
+        while let Some((_, request)) = self.ready.pop_front_if(|(lsn, _)| *lsn <= durable) {
+            if matches!(request, MemberRequest::MoveReady { .. }) {
+                cx.mark("move-ready");
+            }
+            upcalls.member_requests.push(request);
         }
         if let Some(since) = store.slots.caught_up() {
             let fresh = (since, Some(store.replicas.journal().last()));

@@ -175,7 +175,7 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
         trust_level: TrustLevel::Blank,
         caught_up_in: ViewVersion(0),
         losers: Default::default(),
-        name_losses: 0,
+        rare: None,
     };
     let report = |Question { slot, epoch, first, .. }| {
         let (logs, fences) = (Vec::new(), Vec::new());

@@ -5,6 +5,7 @@
 //! waiting for them. Only a process that has seen every view since, and found no rot, can know
 //! this.
 
+use super::enough::may_be_passed_over;
 use alloc::collections::BTreeMap;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_types::{Cx, Holders, SlotConfig, SlotId, TrustLevel};
@@ -35,7 +36,13 @@ impl Survivors {
         if skipped {
             self.0.clear();
         }
-        self.0.retain(|&slot, _| store.slots.get(slot).is_some());
+        self.0.retain(|&slot, survivor| {
+            // A move may then end without having copied anything from here.
+            let is_unheard = |config, me| may_be_passed_over(&store.view, config, me);
+            store.slots.get(slot).zip(store.me()).is_some_and(|(held, me)| {
+                survivor.unpooled.is_none() || !is_unheard(&held.config, me)
+            })
+        });
         let mut rotten = None;
         let mut rotten = || *rotten.get_or_insert_with(|| store.chunks.stats().rotten);
         for &slot in entered {

@@ -58,7 +58,7 @@ impl Runner<'_> {
         method: &str,
         args: &Bytes,
     ) -> Result<Option<Reply>, Refusal> {
-        self.cx.cause = Cause::Client;
+        (self.cx.cause, self.cx.from_client) = (Cause::Client, Some(args.clone()));
         let (role, generation, key) = (self.cx.env.role, self.cx.env.generation, locate(id));
         let digest = |args| {
             matches!(id, CallId::Key(_)).then(|| {

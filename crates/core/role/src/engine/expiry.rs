@@ -214,11 +214,8 @@ impl Context<'_> {
         let (count, newest) = self.newest().map_or((0, None), |it| (it.number, it.clock));
         let since = newest.map_or(count + 1, |it| it.since);
         let readings = [newest, round.clock].into_iter().flatten().filter(|it| it.since == since);
-        let (generation, steady_ms) = (self.env.generation, self.machine.steady_ms);
-        let ms = readings.map(|last| match last.generation == generation {
-            true => last.ms + steady_ms.saturating_sub(last.steady_ms),
-            false => last.ms,
-        });
+        let (generation, steady_ms) = self.steady();
+        let ms = readings.map(|last| last.ms + self.ms_since((last.generation, last.steady_ms)));
         Clock { since, ms: ms.max().unwrap_or(0), generation, steady_ms }
     }
 

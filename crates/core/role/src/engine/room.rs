@@ -1,10 +1,12 @@
 //! How much a turn may write, and how far a role may grow.
 
-use super::layout::Ledger;
+use super::layout::{self, Ledger, Space};
 use super::pressure::Cause;
+use super::replay::Event;
 use super::undo::Stop;
 use crate::api::error::within;
-use crate::{Context, Error, limits};
+use crate::api::flow::Waiter;
+use crate::{Context, Error, State, StateKey, limits};
 use alloc::format;
 
 /// An async method that has passed a limit on its turn gets this part of it again, to undo its steps.
@@ -18,6 +20,28 @@ pub(crate) const GROWTH_AFTER_SHRINKING: u64 = 1024;
 
 /// A call whose journal has more than this may be what fills its role, and so wait for itself.
 pub(crate) const LARGE_JOURNAL: usize = 64 << 10;
+
+/// Whether such a call waits for this effect, and began it together with two or more others. One that
+/// it began alone, or with a timeout, may be what undoes its work.
+pub(crate) fn is_one_of_many(state: &State, effect: u64) -> bool {
+    let waiter = state.get(&Space::Waiters.key(&[effect], &[])[..]);
+    waiter.and_then(|it| layout::decode(it)).is_some_and(|Waiter { flow, operation }| {
+        let begins = |at: &u64| {
+            let entry = state.get(&Space::Flows.key(&[flow, *at], &[])[..]);
+            matches!(entry.and_then(layout::unpack), Some((Event::Did(_), Ok(it))) if it.is_empty())
+        };
+        let own = u64::from(operation);
+        let mut others = (0..own).rev().take_while(begins).chain((own + 1..).take_while(begins));
+        let [first, end] =
+            [0, u64::MAX].map(|at| StateKey::from_slice(&Space::Flows.key(&[flow, at], &[])));
+        let mut bytes = 0;
+        others.nth(1).is_some()
+            && state.range(first..end).any(|(_, entry)| {
+                bytes += entry.len();
+                bytes > LARGE_JOURNAL
+            })
+    })
+}
 
 /// The result that a turn brings an async call.
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -43,6 +43,11 @@ const TYPES: &[(&str, &str)] = &[
         async fn a(cx: Flow<'_, Self>, all: Option<HashMap<u8, u8>>) {} }"#,
         "use a `BTreeMap`",
     ),
+    (
+        r#"#[role(kind = "a")] impl Open {
+        async fn a(cx: Flow<'_, Self>) { for _ in HashMap::from([(1, 2)]) {} } }"#,
+        "use a `BTreeMap`",
+    ),
     ("#[stored(open)] struct A {}", "expected `closed` or `crate`"),
 ];
 

@@ -238,6 +238,11 @@ fn any_value_comes_back_as_it_was_or_is_refused() {
             let mut world = World::new(Registry::default().with_role::<Vault>());
             let expected = match world.call(call) {
                 Ok(()) => any(seed),
+                // `by_step` awaits while it has the value.
+                Err(error) if way == 4 && error.to_string().contains("given it a hash table") => {
+                    assert!(format!("{:?}", any(seed)).contains("Set({"), "seed {seed}");
+                    Any::Nothing
+                }
                 Err(error) => {
                     assert!(seed % 2 == 1, "seed {seed}, way {way}: JSON can carry it: {error}");
                     refused += 1;

@@ -132,6 +132,20 @@ impl Wreck {
 }
 
 #[test]
+fn a_failed_migration_is_reported_until_a_build_can_run_the_role() {
+    let (mut world, role) = (World::new(Registry::default().with_role::<Relay>()), id("relay/b"));
+    pass(&mut world, "fill", 1).unwrap();
+    world.run(1000);
+    world.builds.insert(role.clone(), Registry::default().with_role::<Wreck>());
+    world.fail_over(&role);
+    let why = selvedge_role::failed_migration(&world.roles[&role].state).unwrap();
+    assert!(why.starts_with("the migration from version"), "{why}");
+    world.builds.remove(&role);
+    world.fail_over(&role);
+    assert_eq!(selvedge_role::failed_migration(&world.roles[&role].state), None);
+}
+
+#[test]
 fn a_message_that_waits_for_a_failed_migration_is_reported_and_can_be_discarded() {
     let (mut world, role) = (World::new(Registry::default().with_role::<Relay>()), id("relay/b"));
     pass(&mut world, "fill", 1).unwrap();

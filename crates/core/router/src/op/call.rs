@@ -2,7 +2,7 @@
 
 use super::Run;
 use super::order::{Given, ask_anyone};
-use alloc::boxed::Box;
+use alloc::{boxed::Box, format};
 use selvedge_types::operation::{Failure, Invocation, Outcome};
 use selvedge_types::request::{CallId, Refusal, RequestKind};
 use selvedge_types::{Bytes, Cx, Duration, PeerId, RoleId, SlotConfig};
@@ -33,6 +33,15 @@ impl Call {
             Err(Failure::NoSuchKind(_))
                 if let Some(other) = discard_at_sender(&self.invocation) =>
             {
+                // Only the role that a call names remembers its key, whichever kinds run by then.
+                if matches!(self.id, CallId::Key(_)) {
+                    let (to, sender) = (&self.invocation.role, other.role);
+                    return Some(Err(Failure::Invalid(format!(
+                        "no peer runs {to}, so it can keep no key; \
+                         call $discard on {sender} with {{\"to\": {:?}}}",
+                        to.as_str()
+                    ))));
+                }
                 self.invocation = other;
                 run.contacts.forget_all();
                 return self.drive(run);
@@ -99,7 +108,7 @@ pub(super) fn locate(
         return Ok(None);
     };
     let usable =
-        run.has_quorum(&config) && (config.missing.is_empty() || run.blocked(Refusal::Incomplete));
+        run.has_quorum(&config) && (!config.lacks_logs() || run.blocked(Refusal::Incomplete));
     Ok(usable.then_some((owner, config)))
 }
 

@@ -8,8 +8,6 @@ use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, PeerId, SlotConfig, Time};
 use selvedge_view::{Condition, View};
 
-pub(crate) const OVERLOADED: &str = "the fabric or the line to it is overloaded";
-
 /// What last kept an operation from ending.
 #[derive(Clone, Debug)]
 pub(crate) struct Obstacle {
@@ -19,10 +17,16 @@ pub(crate) struct Obstacle {
 }
 
 impl Op {
-    /// The failure of an operation whose time is up.
-    pub fn give_up(&self, now: Time, view: Option<&View>, health: &Health) -> Failure {
+    /// The failure of an operation whose time is up. `queued` is the cause if it never began.
+    pub fn give_up(
+        &self,
+        now: Time,
+        view: Option<&View>,
+        health: &Health,
+        queued: &str,
+    ) -> Failure {
         let cause = match view {
-            Some(_) if matches!(self.standing, Standing::Waiting) => OVERLOADED.into(),
+            Some(_) if matches!(self.standing, Standing::Waiting) => queued.into(),
             Some(view) => self.cause(now, view, health),
             None => "no peer of the fabric could be reached".into(),
         };

@@ -1,4 +1,5 @@
-//! Storing a chunk: on every member that is up, until a quorum has acknowledged it in one epoch.
+//! Storing a chunk: on every member that is up, until a quorum has acknowledged it in one epoch,
+//! on two hosts if it can be.
 //!
 //! Where bytes are dear, the writer first asks who lacks the chunk, and sends one copy to a holder
 //! that spreads it. The holders then acknowledge it like a chunk that they had already.
@@ -17,6 +18,8 @@ const FAR_COPIES: u64 = 2;
 
 const FULL: &str = "the fabric is full: the peers that would hold this chunk have no room. \
                     Drop a pin, or add peers";
+const ONE_HOST: &str = "the fabric is full: only one host has room for this chunk. \
+                        Drop a pin, or add peers on another host";
 const MOVING: &str = "the peers that would hold this chunk are full, and have yet to hand it over \
                       to others that have room";
 
@@ -119,7 +122,7 @@ impl Put {
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let config = run.view.slot(self.hash.slot(run.view.slot_count()));
         let stored = |peer| run.acked(peer, config.epoch).is_some();
-        self.is_stored |= config.is_quorum(stored)
+        self.is_stored |= self.is_enough(run, &config, stored)
             || (run.cx.bug("router-quorum-of-one") && config.members().any(stored));
         if self.is_stored {
             let is_direct = matches!(self.plan, Plan::Direct { .. });
@@ -140,9 +143,8 @@ impl Put {
             is_full && config.up.contains(&peer) && !stored(peer)
         };
         let full: Holders = config.holders.iter().copied().filter(is_full).collect();
-        let too_many = run.view.too_many_full(config.holders.len(), &full, || run.view.is_full());
-        if full.len() >= too_many && run.has_quorum(&config) {
-            return self.try_full_holders(run, config, &full, too_many);
+        if are_too_many(run, &config, &full) && run.has_quorum(&config) {
+            return self.try_full_holders(run, config, &full);
         }
         if run.has_quorum(&config) && run.may_write() {
             self.choose(run, &config);
@@ -151,17 +153,25 @@ impl Put {
         None
     }
 
-    /// The write fails if `too_many` of the holders that are `full` refuse it. They may have the chunk already, or room
+    /// A role's pin needs no second host, since freeing the room for one may depend on it.
+    fn is_enough(&self, run: &Run, config: &SlotConfig, has_it: impl Fn(PeerId) -> bool) -> bool {
+        match self.plan == Plan::Keeping && self.fence.is_some() {
+            true => config.is_quorum(has_it),
+            false => run.view.is_stored_safely(config, has_it),
+        }
+    }
+
+    /// The write fails if too many of the holders that are `full` refuse it. They may have the chunk already, or room
     /// again, so they are asked, but alone and at first without the body: if they refuse, nobody has stored it.
     fn try_full_holders(
         &mut self,
         run: &mut Run,
         mut config: SlotConfig,
         full: &Holders,
-        too_many: usize,
     ) -> Option<Outcome> {
-        let refusers = full.iter().filter(|peer| self.refusers.contains(peer)).count();
-        if refusers < too_many {
+        let refusers: Holders =
+            full.iter().copied().filter(|it| self.refusers.contains(it)).collect();
+        if !are_too_many(run, &config, &refusers) {
             if run.may_write() {
                 config.up.retain(|peer| full.contains(peer) && !self.refusers.contains(peer));
                 let is_open = |&peer: &PeerId| !self.needy.contains(&peer) && may_answer(run, peer);
@@ -174,11 +184,14 @@ impl Put {
             }
             return None;
         }
-        let is_passing = !run.view.is_full() && run.view.has_room_beside(&config.holders);
-        let (cause, retry_after) = match is_passing {
-            true => (MOVING, HANDOVER_WAIT),
-            false => (FULL, Failure::OPERATOR_WAIT),
-        };
+        let (cause, retry_after) =
+            if run.view.is_full() || !run.view.has_room_beside(&config.holders) {
+                (FULL, Failure::OPERATOR_WAIT)
+            } else if refusers.iter().any(|&peer| run.view.has_successor(&config.holders, peer)) {
+                (MOVING, HANDOVER_WAIT)
+            } else {
+                (ONE_HOST, Failure::OPERATOR_WAIT)
+            };
         if run.contacts.nothing_can_have_run() {
             run.cx.mark("router-fabric-full");
             return Some(Err(Failure::Refused { cause: cause.into(), retry_after }));
@@ -226,7 +239,7 @@ impl Put {
     fn may_do_without_body(&self, run: &mut Run, config: &SlotConfig) -> bool {
         let mut hopeful = config.up.clone();
         hopeful.retain(|&mut it| !self.needy.contains(&it) && is_hopeful(run, config, it));
-        config.is_quorum(|peer| hopeful.contains(&peer))
+        self.is_enough(run, config, |peer| hopeful.contains(&peer))
     }
 
     /// The holders that could be given the one copy.
@@ -237,7 +250,7 @@ impl Put {
 
     /// The holder to turn to, if `via` keeps the write waiting and the way to that one is clear.
     fn successor(&self, run: &mut Run, config: &SlotConfig, via: PeerId) -> Option<PeerId> {
-        if !config.is_quorum(|peer| peer != via && config.up.contains(&peer))
+        if !self.is_enough(run, config, |peer| peer != via && config.up.contains(&peer))
             || !run.is_worth_another_copy(via, &self.bytes)
         {
             return None;
@@ -262,7 +275,7 @@ impl Put {
         prompt.retain(|&mut peer| {
             !is_behind(run, peer) && !run.rank(peer).1 && is_hopeful(run, config, peer)
         });
-        config.is_quorum(|peer| prompt.contains(&peer))
+        self.is_enough(run, config, |peer| prompt.contains(&peer))
     }
 
     /// Sends what is due. Returns whether some holder has yet to be sent all that it needs.
@@ -301,6 +314,10 @@ impl Put {
         }
         is_sending
     }
+}
+
+fn are_too_many(run: &Run, config: &SlotConfig, full: &[PeerId]) -> bool {
+    run.view.are_too_many_full(config, full, || run.view.is_full())
 }
 
 /// The least is best. Spreading takes twice the chunk's bytes of that holder's own line.

@@ -1,12 +1,14 @@
 //! Lets the caller's own operations begin as its window allows, and refuses the rest.
 
 use super::Router;
-use crate::op::{OVERLOADED, Standing, Task};
+use crate::op::{Standing, Task};
 use selvedge_load::window::{Served, Ticket};
 use selvedge_types::file::PART_BYTES;
 use selvedge_types::net::Sender;
 use selvedge_types::operation::Failure;
-use selvedge_types::{Cx, Duration, OpId, PeerId};
+use selvedge_types::{Cx, Duration, OpId, PeerId, Time};
+
+const OVERLOADED: &str = "the fabric or the line to it is overloaded";
 
 /// A caller that is refused is told to wait for a time between these.
 const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(240), Duration::from_millis(960)];
@@ -79,7 +81,18 @@ impl Router {
             cx.mark("router-window-refuses");
             self.counters.shed += 1;
             let retry_after = cx.rng.between(RETRY_AFTER[0], RETRY_AFTER[1]);
-            self.finish(cx, id, Err(Failure::Refused { cause: OVERLOADED.into(), retry_after }));
+            let cause = self.why_queued(cx.now, id).into();
+            self.finish(cx, id, Err(Failure::Refused { cause, retry_after }));
+        }
+    }
+
+    /// Why operation `id` has found no place in the window.
+    pub(super) fn why_queued(&self, now: Time, id: u64) -> &'static str {
+        let is_chunk =
+            self.ops.get(&id).is_some_and(|op| matches!(op.task, Task::Get(_) | Task::Put(_)));
+        match is_chunk && self.transfers.creeps(now) && !self.window.are_hosts_busy() {
+            true => Failure::LINE_IS_FULL,
+            false => OVERLOADED,
         }
     }
 

@@ -34,8 +34,12 @@ pub fn round_trip(view: &View, peer: PeerId) -> Duration {
 
 impl Caller {
     pub fn new(peers: u32, sites: u32, slots: u32) -> Caller {
+        Caller::named(peers, sites, slots, |number| format!("p{number}"))
+    }
+
+    pub fn named(peers: u32, sites: u32, slots: u32, name: fn(u32) -> String) -> Caller {
         let applicant = |number: u32| Applicant {
-            name: format!("p{number}").into(),
+            name: name(number).into(),
             site: format!("s{}", number % sites).into(),
             address: SocketAddr::from((number.to_be_bytes(), 7000)),
             weight: 1,

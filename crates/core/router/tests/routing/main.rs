@@ -7,6 +7,7 @@ mod client;
 mod deletion;
 mod gathering;
 mod homes;
+mod hosts;
 mod impostors;
 mod overload;
 mod roles;

@@ -251,7 +251,7 @@ fn one_clients_flood_is_refused_while_anothers_requests_hardly_wait() {
             caller.answer(&sent, Response::Stored);
         }
         while let Some((op, outcome)) = caller.router.poll() {
-            let who = usize::from(op.patron().unwrap().0);
+            let who = op.patron().unwrap().0 as usize;
             refused[who] += usize::from(outcome.is_err());
             // One trip frees a place in the window, and the other is its own.
             served += usize::from(who == 1 && step - op.0 as u32 as usize / 4 <= 2 * 61);

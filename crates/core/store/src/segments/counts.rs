@@ -67,8 +67,7 @@ impl Segment {
 
     /// How far a later start must find it, which it can do by a scan if the index is lost.
     pub fn durable_end(&self) -> u64 {
-        let is_all_listed = self.sound == u32::MAX && self.size > 0 && !self.has_unlisted_bytes;
-        if is_all_listed { self.size } else { self.sound.into() }
+        if self.sound == u32::MAX && self.size > 0 { self.size } else { self.sound.into() }
     }
 }
 

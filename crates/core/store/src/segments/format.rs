@@ -21,7 +21,7 @@ pub(super) fn cost_of_pins(pins: &Pins) -> u64 {
 }
 
 /// Where a body lies in its segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct BodyRange {
     pub offset: u32,
     pub len: u32,
@@ -61,7 +61,7 @@ pub(super) struct Listed {
 }
 
 impl Listed {
-    /// Whether it says that the name's body was durable here, and is gone. Such a record has an
+    /// Whether it says that the name's body was durable, and is not here. Such a record has an
     /// empty body, under a name that is not the empty chunk's.
     pub fn is_spoiled(&self) -> bool {
         self.body.is_some_and(|body| body.len == 0) && may_be_marked(&self.name)
@@ -129,8 +129,17 @@ fn encode<'a>(list: &impl Serialize, pins: impl ExactSizeIterator<Item = &'a Pin
     bytes.expect("lists have only encodable fields").into()
 }
 
+/// What a list has for a name's body. Earlier releases wrote an `Option`, which is the first two.
+#[derive(Serialize, Deserialize)]
+enum Stated<Body> {
+    None,
+    Some(Body),
+    /// An empty one in a batch. Most learned names have that, so it takes no more room than none.
+    Empty,
+}
+
 /// What [`encode`] wrote. `range` says where each body lies.
-fn decode<Body: DeserializeOwned>(
+fn decode<Body: DeserializeOwned + Default>(
     bytes: &[u8],
     mut range: impl FnMut(Body) -> Option<BodyRange>,
 ) -> Option<Vec<Listed>> {
@@ -141,10 +150,11 @@ fn decode<Body: DeserializeOwned>(
         // Serde would take the name byte by byte, which is a third of the time of making an index.
         let (name, tail) = rest.split_first_chunk()?;
         let body;
-        (body, rest) = postcard::take_from_bytes::<Option<Body>>(tail).ok()?;
+        (body, rest) = postcard::take_from_bytes::<Stated<Body>>(tail).ok()?;
         let body = match body {
-            Some(body) => Some(range(body).filter(|it| it.is_legal())?),
-            None => None,
+            Stated::Some(body) => Some(range(body).filter(|it| it.is_legal())?),
+            Stated::Empty => Some(range(Body::default()).filter(|it| it.is_legal())?),
+            Stated::None => None,
         };
         listed.push(Listed { name: Hash(*name), body, pins: Pins::Permanent });
     }
@@ -175,10 +185,14 @@ pub(super) struct Batch {
 
 impl Batch {
     pub fn new(segment: u32, offset: u32, records: Vec<Record>) -> Batch {
-        let lengths: Vec<_> =
-            records.iter().map(|it| (it.name, it.body.map(|body| body.len() as u32))).collect();
+        let length = |it: &Record| match it.body.map(Bytes::len) {
+            None => Stated::None,
+            Some(0) => Stated::Empty,
+            Some(len) => Stated::Some(len as u32),
+        };
+        let lengths: Vec<_> = records.iter().map(|it| (it.name, length(it))).collect();
         let list = encode(&lengths, records.iter().map(|it| &it.pins));
-        let bodies: u32 = lengths.iter().filter_map(|(_, len)| *len).sum();
+        let bodies: u32 = records.iter().filter_map(|it| Some(it.body?.len() as u32)).sum();
         let header = Header::of([bodies.into(), 0], &[&list]);
         let mut end = offset + HEADER as u32 + header.len;
         let mut parts = Vec::with_capacity(2 + lengths.len());

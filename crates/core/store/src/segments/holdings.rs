@@ -85,7 +85,7 @@ impl Holdings {
         }
     }
 
-    /// Notes that the name's body was durable here, if it is wanted.
+    /// Notes that the name's body was durable, if it is wanted.
     pub fn spoil(&mut self, name: &Hash) {
         if let Some(entry) = self.index.loaded(name).filter(Entry::is_wanted) {
             self.index.set(Entry::new(*name, entry.place(), entry.label(), true));

@@ -528,7 +528,21 @@ impl<T> Segments<T> {
         names: Vec<(Hash, Pins)>,
         ticket: T,
     ) -> Result<(), Refusal> {
+        self.want_seen(cx, Vec::new(), names, ticket)
+    }
+
+    /// The same, and records that the bodies of `seen` [were held](Segments::was_held).
+    pub fn want_seen(
+        &mut self,
+        cx: &mut Cx,
+        mut seen: Vec<(Hash, Pins)>,
+        mut names: Vec<(Hash, Pins)>,
+        ticket: T,
+    ) -> Result<(), Refusal> {
         self.admit(cx.now)?;
+        names.extend(seen.extract_if(.., |(name, _)| !format::may_be_marked(name)));
+        let marked = seen.len();
+        names.splice(..0, seen);
         self.admit_names(cx, &names)?;
         let is_new = |(name, pins): &&_| {
             *pins != Pins::TakenDown
@@ -536,7 +550,7 @@ impl<T> Segments<T> {
                 && self.holdings.pins(name).is_none()
         };
         self.check_memory(cx, names.iter().filter(is_new).count(), self.budget.for_known)?;
-        self.write_names(cx, names, ticket);
+        self.write_names(cx, names, marked, ticket);
         Ok(())
     }
 

@@ -42,7 +42,8 @@ impl<T> Segments<T> {
         self.known(name).map(|()| self.holdings.pins(name))
     }
 
-    /// Whether `name` is wanted, and its body was durable here. That outlasts compaction and restarts.
+    /// Whether `name` is wanted, and its body was durable, here or on a fellow's disk. That outlasts
+    /// compaction and restarts.
     pub fn was_held(&self, name: &Hash) -> Known<bool> {
         self.known(name).map(|()| self.holdings.index.loaded(name).is_some_and(|it| it.was_held()))
     }
@@ -153,11 +154,24 @@ impl<T> Segments<T> {
         Ok(next.map(|entry| entry.name))
     }
 
-    /// The wanted names in `slot` whose bodies may yet be salvaged here.
-    pub fn unchecked(&self, slot: SlotId) -> impl Iterator<Item = Hash> {
+    /// Whether a start after a power cut would find every name of `slot`. One that has yet to be
+    /// salvaged may be only in the page cache, and one that lay beside damage only in memory.
+    pub fn has_synced_names(&self, slot: SlotId) -> bool {
+        self.salvaged_in(slot).next().is_none()
+            && self.holdings.gone.is_empty()
+            && self.damaged.is_empty()
+            && !self.has_lost_bodies()
+    }
+
+    fn salvaged_in(&self, slot: SlotId) -> impl Iterator<Item = &(Hash, super::Place)> {
         let span = self.span(slot);
         let from = (first_name(span.first), super::Place { segment: 0, body: None });
-        let places = self.holdings.salvage.range(from..).take_while(move |it| span.contains(&it.0));
+        self.holdings.salvage.range(from..).take_while(move |it| span.contains(&it.0))
+    }
+
+    /// The wanted names in `slot` whose bodies may yet be salvaged here.
+    pub fn unchecked(&self, slot: SlotId) -> impl Iterator<Item = Hash> {
+        let places = self.salvaged_in(slot);
         let names = places.filter(|(_, place)| place.body.is_some()).map(|(name, _)| *name);
         names.filter(|name| matches!(self.lookup(name), Presence::Wanted | Presence::Loading))
     }

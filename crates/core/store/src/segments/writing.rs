@@ -31,8 +31,8 @@ pub(super) enum Write<T> {
     Pin(Hash, Waiter<T>),
     /// A name that moves here from another place, with its checked body if it has one.
     Copy(Hash, Place, Option<Bytes>),
-    /// Names and pins that are known to exist elsewhere.
-    Want(Vec<(Hash, Pins)>, T),
+    /// Names and pins that are known to exist elsewhere. So are the bodies of the first so many.
+    Want(Vec<(Hash, Pins)>, usize, T),
     /// Nothing. It shows whether the disk takes writes again.
     Trial,
 }
@@ -44,10 +44,15 @@ impl<T> Write<T> {
             Write::Put(name, pins, body) => (one(name, Some(body), pins.clone()), &[][..]),
             Write::Pin(name, waiter) => (one(name, None, waiter.pins.clone()), &[][..]),
             Write::Copy(name, _, body) => (one(name, body.as_ref(), Pins::none()), &[][..]),
-            Write::Want(names, _) => (None, &names[..]),
+            Write::Want(names, ..) => (None, &names[..]),
             Write::Trial => (None, &[][..]),
         };
-        let many = many.iter().cloned().map(|(name, pins)| Record { name, body: None, pins });
+        let seen = if let Write::Want(_, seen, _) = self { *seen } else { 0 };
+        let many = many.iter().cloned().enumerate().map(move |(at, (name, pins))| Record {
+            name,
+            body: (at < seen).then_some(&NO_BYTES),
+            pins,
+        });
         one.into_iter().chain(many)
     }
 
@@ -55,7 +60,7 @@ impl<T> Write<T> {
     fn new_names(&self) -> usize {
         match self {
             Write::Put(..) => 1,
-            Write::Want(names, _) => names.len(),
+            Write::Want(names, ..) => names.len(),
             Write::Pin(..) | Write::Copy(..) | Write::Trial => 0,
         }
     }
@@ -187,9 +192,15 @@ impl<T> Writer<T> {
 
 impl<T> Segments<T> {
     /// Queues the record of `names`, once they are all known.
-    pub(super) fn write_names(&mut self, cx: &mut Cx, names: Vec<(Hash, Pins)>, ticket: T) {
+    pub(super) fn write_names(
+        &mut self,
+        cx: &mut Cx,
+        names: Vec<(Hash, Pins)>,
+        seen: usize,
+        ticket: T,
+    ) {
         let bare = names.iter().map(|(name, _)| *name).collect();
-        let write = Write::Want(names, ticket);
+        let write = Write::Want(names, seen, ticket);
         self.writer.expect(&write);
         self.wait_for(cx, bare, Then::Write(write));
     }
@@ -197,7 +208,7 @@ impl<T> Segments<T> {
     pub(super) fn on_names_loaded(&mut self, write: Write<T>, ok: bool) {
         self.writer.end(&write);
         match write {
-            Write::Want(_, ticket) if !ok => {
+            Write::Want(.., ticket) if !ok => {
                 self.notices.push_back(SegmentNotice::Stored { ticket, ok });
             }
             write => self.writer.push(write),
@@ -382,10 +393,16 @@ impl<T> Segments<T> {
                 }
                 self.upkeep.copy_ended(from);
             }
-            Write::Want(names, ticket) => {
-                for (name, pins) in names.into_iter().filter(|_| ok) {
+            Write::Want(names, seen, ticket) => {
+                for (at, (name, pins)) in names.into_iter().enumerate().filter(|_| ok) {
                     if !holdings.has_recorded(&name, &pins) {
                         holdings.record(name, place, &pins);
+                    }
+                    if at < seen {
+                        holdings.spoil(&name);
+                        if holdings.wanted_at(&name) != Some(place) {
+                            holdings.bury(&name, place.segment);
+                        }
                     }
                 }
                 self.notices.push_back(SegmentNotice::Stored { ticket, ok });

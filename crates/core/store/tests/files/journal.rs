@@ -474,3 +474,16 @@ fn a_start_says_whether_it_passed_over_any_bytes() {
     bench.disk.flip(&name, size - 1);
     assert!(open(&mut bench, &tuning).0.was_torn());
 }
+
+#[test]
+fn a_backlog_on_a_full_disk_counts_the_blocks_that_its_files_will_waste() {
+    let (mut bench, tuning) =
+        (Bench::new(1), Tuning { batch_bytes: 16 << 10, ..Tuning::default() });
+    let (mut journal, _) = open(&mut bench, &tuning);
+    journal.set_spare(0);
+    (0..1000).for_each(|_| _ = journal.append(vec![1; 1100].into()));
+    let counted = journal.pending_disk_bytes() as usize;
+    settle(&mut bench, &mut journal);
+    let taken: usize = bench.disk.files().map(|it| it.1.len().next_multiple_of(4096)).sum();
+    assert!(taken > 1_300_000 && taken <= counted, "{taken} bytes were counted as {counted}");
+}

@@ -197,6 +197,25 @@ fn either_file_of_a_finalised_segment_keeps_its_names() {
 }
 
 #[test]
+fn a_segment_with_too_many_dead_names_to_list_is_found_to_its_end_without_its_index() {
+    let mut tuning = Tuning { segment_names: 40, ..Tuning::default() };
+    tuning.index.table_names = 1;
+    let mut rig = Rig::new(1, tuning);
+    assert!((1..50).all(|number| rig.keep(number)));
+    rig.reopen();
+    for (name, _) in (1..20).map(chunk) {
+        rig.ask(|store| store.size(&name));
+        rig.store.forget(&mut rig.bench.cx(), &name).unwrap();
+    }
+    let end = rig.store.ends().next().unwrap();
+    let files = rig.bench.disk.files().map(|(name, _)| name.clone());
+    let indexes = Vec::from_iter(files.filter(|it| it.ends_with(".idx") || it.ends_with(".top")));
+    indexes.iter().for_each(|name| rig.bench.disk.remove(name));
+    rig.reopen();
+    assert!(rig.store.was_found_to(end));
+}
+
+#[test]
 fn a_segment_that_is_cut_short_is_not_found_to_its_end_with_or_without_an_index() {
     for (segment_names, left) in [(2, Presence::Wanted), (100, Presence::Absent)] {
         let mut rig = Rig::new(1, Tuning { segment_names, ..Tuning::default() });
@@ -210,6 +229,27 @@ fn a_segment_that_is_cut_short_is_not_found_to_its_end_with_or_without_an_index(
         assert_eq!(rig.lookup(2), left);
         assert!(!rig.store.was_found_to(end) && rig.store.was_torn_within(end));
         assert_eq!(rig.store.was_found_to(extent), left == Presence::Absent);
+    }
+}
+
+#[test]
+fn names_of_a_last_batch_are_not_synced_until_they_are_written_again() {
+    for has_body in [false, true] {
+        let (mut rig, name) = (Rig::new(1, Tuning::default()), chunk(1).0);
+        match has_body {
+            true => assert!(rig.put(1)),
+            false => rig.store.want(&mut rig.bench.cx(), permanent(&[name]), 0).unwrap(),
+        }
+        rig.settle();
+        assert!(rig.store.has_synced_names(name.slot(SLOTS)));
+        rig.bench.disk.failing_syncs = u32::MAX;
+        rig.reopen();
+        rig.wait(Duration::from_secs(10));
+        assert_ne!(rig.lookup(1), Presence::Absent);
+        assert!(!rig.store.has_synced_names(name.slot(SLOTS)));
+        rig.bench.disk.failing_syncs = 0;
+        rig.wait(Duration::from_secs(600));
+        assert!(rig.store.has_synced_names(name.slot(SLOTS)));
     }
 }
 

@@ -10,7 +10,7 @@ mod transfer;
 
 pub use record::guard_of;
 pub use takedown::{Lent, TakedownMode, take_down, take_down_chunk};
-pub use transfer::{FIRST_WINDOW, WINDOW, WriteError, overlap, persist, read, write};
+pub use transfer::{FIRST_WINDOW, WINDOW, WriteError, in_turn, overlap, persist, read, write};
 
 use crate::{Bytes, Hash, operation::Failure};
 use alloc::{string::ToString, vec::Vec};

@@ -36,6 +36,29 @@ impl WriteError for Failure {
     }
 }
 
+/// Starts a read or write of one chunk at once. If it `waits`, a full line only puts it off: that
+/// refusal means that the caller's other chunks are under way, and those either move or fail.
+pub fn in_turn<Ended: Future<Output = Outcome>, Slept: Future<Output = ()>>(
+    operation: Operation,
+    waits: bool,
+    execute: impl Fn(Operation) -> Ended,
+    sleep: impl Fn(Duration) -> Slept,
+) -> impl Future<Output = Outcome> {
+    let mut first = Some(execute(operation.clone()));
+    async move {
+        loop {
+            match first.take().unwrap_or_else(|| execute(operation.clone())).await {
+                Err(Failure::Refused { cause, retry_after })
+                    if waits && cause == Failure::LINE_IS_FULL =>
+                {
+                    sleep(retry_after).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
 /// Starts a read or write of one chunk at once, and tries it again if it fails early, so that a
 /// moment's overload does not end a long transfer. Both can be repeated safely.
 pub fn persist<Ended: Future<Output = Outcome>, Slept: Future<Output = ()>>(

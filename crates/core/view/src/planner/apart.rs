@@ -23,7 +23,7 @@ pub(super) fn allows(
 }
 
 /// Whether the move gives one host every copy. An operator who drains all others has asked for that.
-pub(super) fn leaves_to_one_host(view: &View, holders: &[PeerId], next: &[PeerId]) -> bool {
+pub(crate) fn leaves_to_one_host(view: &View, holders: &[PeerId], next: &[PeerId]) -> bool {
     let is_elsewhere = |peer: &PeerId| view.host_of(*peer) != view.host_of(next[0]);
     !next.iter().any(is_elsewhere)
         && holders.iter().any(is_elsewhere)
@@ -82,19 +82,29 @@ fn held_until(
     let is_rationed =
         leaver.ration.slots.is_some_and(|it| !leaver.disk.fits(2 * u64::from(it) + 1));
     let lacks_roles = without_memory(view, row, holders).is_some_and(|at| holders[at] == peer);
-    if leaver.draining || lacks_roles || is_rationed && leaver.takes_slots() {
+    if lacks_roles || is_rationed && leaver.takes_slots() {
         return None;
+    }
+    let fellows: Holders = holders.iter().copied().filter(|&it| it != peer).collect();
+    if leaver.draining {
+        // A better peer's disk may be full for a moment only.
+        let is_better = |&(other, _): &(PeerId, Time)| {
+            !holders.contains(&other)
+                && view.crowding(&with(&fellows, None, other)) < view.crowding(next)
+        };
+        let since = roster.cramped().filter(is_better).map(|(_, since)| since).max();
+        return since.map(|since| since + round.tuning.disk_grace);
     }
     if leaver.disk.condition != Condition::Full {
         return Some(Time::NEVER);
     }
     let short = view.grace().peer.min(round.tuning.disk_grace);
     let troubled_for = |peer, wait| roster.troubled_for(round, peer, wait);
-    // The other two take the writes, unless one of them can't either.
-    let fellows = holders.iter().filter(|&&it| it != peer);
-    let refused = fellows.map(|&it| troubled_for(it, short)).min()?.max(troubled_for(peer, short));
-    let has_outgrown = is_rationed && leaver.is_limited_by_size();
-    let lasting = troubled_for(peer, if has_outgrown { short } else { round.tuning.apart_grace });
+    // The other two take the writes, unless one of them can't either, or they share a host.
+    let second = fellows.iter().map(|&it| troubled_for(it, short)).min()?;
+    let refused = second.max(troubled_for(peer, short));
+    let is_pressing = view.crowding(&fellows).0 > 0 || is_rationed && leaver.is_limited_by_size();
+    let lasting = troubled_for(peer, if is_pressing { short } else { round.tuning.apart_grace });
     // After a drop, some peers have room again sooner than others.
     Some(refused.min(lasting).max(roster.roomy_for(incoming, short)))
 }

@@ -15,8 +15,8 @@ fn can_write(view: &View, peer: PeerId) -> bool {
     view.member(peer).is_some_and(|member| member.can_write())
 }
 
-/// The missing holders that are back with their data and not among `holders`, those with room
-/// first. Handing data over takes no write, so a full disk will do, however full.
+/// The missing holders that are back with their data and not among `holders`, first the unheard and
+/// those with room. Handing data over takes no write, so a full disk will do, however full.
 pub(super) fn returned(view: &View, row: &Row, holders: &[PeerId]) -> Holders {
     let is_back = |&peer: &PeerId| {
         !holders.contains(&peer)
@@ -24,8 +24,17 @@ pub(super) fn returned(view: &View, row: &Row, holders: &[PeerId]) -> Holders {
             && (can_write(view, peer) || is_full(view, peer))
     };
     let mut back: Holders = row.missing().iter().copied().filter(is_back).collect();
-    back.sort_by_key(|&peer| !can_write(view, peer));
+    back.sort_by_key(|&peer| (row.heard().contains(&peer), !can_write(view, peer)));
     back
+}
+
+/// Whether the move has only bodies left to bring, while roles wait for the logs of another.
+pub(super) fn keeps_logs_waiting(view: &View, row: &Row) -> bool {
+    let back = returned(view, row, &row.holders());
+    let mut unheard = row.missing().iter().filter(|peer| !row.heard().contains(peer)).peekable();
+    row.incoming().is_some_and(|peer| row.heard().contains(&peer))
+        && unheard.peek().is_some()
+        && unheard.all(|peer| back.contains(peer))
 }
 
 /// Whether every holder stays, or will once it has settled.

@@ -12,6 +12,7 @@ mod room;
 mod roster;
 mod steps;
 
+pub(crate) use apart::leaves_to_one_host;
 pub use clocks::Clocks;
 pub(crate) use gathering::kept_data;
 
@@ -147,6 +148,9 @@ impl Planner {
                 // Others started in the same view will be ready soon, and can share the next.
                 self.due = self.due.min(now + self.tuning.round_min / 4);
             }
+        } else if let MemberRequest::HasLogs { slot, .. } = member_request {
+            self.moves.on_logs(now, view, slot, from);
+            self.due = self.due.min(now + self.tuning.round_min);
         } else if let MemberRequest::CaughtUp { .. } = member_request {
             if self.roster.on_caught_up(from) {
                 self.due = self.due.min(now);

@@ -1,6 +1,6 @@
 //! When slots move towards the target.
 
-use super::gathering::{brings_room, gather, is_cramped};
+use super::gathering::{brings_room, gather, is_cramped, keeps_logs_waiting};
 use super::rations::Rations;
 use super::room::Room;
 use super::steps::{
@@ -48,6 +48,8 @@ struct Running {
     started: Time,
     /// The next holders that are ready, each with the version that admitted the process that said so.
     ready: Vec<(PeerId, ViewVersion)>,
+    /// The same for those that have caught up, if roles wait for that.
+    have_logs: Vec<(PeerId, ViewVersion)>,
 }
 
 impl Running {
@@ -55,6 +57,17 @@ impl Running {
         next.iter().all(|&peer| {
             view.member(peer).is_some_and(|m| m.is_up() && self.ready.contains(&(peer, m.admitted)))
         })
+    }
+
+    /// Whether most of the holders have the logs that the move brings, however it ends.
+    fn has_heard(&self, view: &View, row: &Row) -> bool {
+        let has_logs = |&peer: &PeerId| {
+            view.member(peer).is_some_and(|it| self.have_logs.contains(&(peer, it.admitted)))
+        };
+        let Some(next) = row.next().filter(|_| view.has_unheard(row)) else { return false };
+        let count =
+            row.holders().into_iter().filter(|it| next.contains(it) && has_logs(it)).count();
+        count * 2 > row.holders().len().max(next.len()) && next.iter().all(|&it| view.is_up(it))
     }
 
     /// Whether the move may end. It does not wait for a holder that stays and has a bad disk.
@@ -119,8 +132,21 @@ impl Moves {
         running.may_finish(view, row) || running.may_shift(view, row)
     }
 
+    /// Notes that `from` has the logs that the slot's present move brings.
+    pub fn on_logs(&mut self, now: Time, view: &View, slot: SlotId, from: PeerId) {
+        let (Some(row), Some(member)) = (view.row(slot), view.member(from)) else { return };
+        let running = self.running(now, slot, row);
+        running.have_logs.retain(|(peer, _)| *peer != from);
+        running.have_logs.push((from, member.admitted));
+    }
+
     fn running(&mut self, now: Time, slot: SlotId, row: &Row) -> &mut Running {
-        let fresh = || Running { placed: row.placed(), started: now, ready: Vec::new() };
+        let fresh = || Running {
+            placed: row.placed(),
+            started: now,
+            ready: Vec::new(),
+            have_logs: Vec::new(),
+        };
         let running = self.running.entry(slot).or_insert_with(fresh);
         if running.placed != row.placed() {
             *running = fresh();
@@ -175,12 +201,17 @@ impl Moves {
             } else if is_slow && running.may_shift(view, row) || is_hasty {
                 cx.mark("planner-shift");
                 round.edits.push(Edit::Shift { slot, placed: row.placed() });
+            } else if running.has_heard(view, row) && (is_slow || cx.rare("planner-hears-early")) {
+                cx.mark("planner-hears-logs");
+                round.edits.push(Edit::Hear { slot, placed: row.placed() });
             } else if serves_alone(view, row) {
                 cx.mark("planner-keeps-second-copy");
             } else if round.reached(running.started + timeout) {
                 has_timed_out = true;
                 round.edits.push(Edit::CancelMove(slot));
             } else if is_stuck(round, roster, row)
+                || keeps_logs_waiting(view, row)
+                    && gather(view, &room, slot, row, &row.holders()).is_some_and(|it| it != *next)
                 || !has_copied
                     && row.incoming().is_some_and(|peer| lacks_memory(view, peer))
                     && waits_for_memory(view, &room, slot, row)
@@ -224,7 +255,7 @@ impl Moves {
         if is_due {
             self.target.get_or_insert_with(|| view.target());
         }
-        let overdrawn = self.rations.plan(cx, round, self.target.as_deref());
+        let overdrawn = self.rations.plan(cx, round, roster, self.target.as_deref());
         if is_due {
             self.start_moves(cx, round, roster, load, &finished, &overdrawn);
         }

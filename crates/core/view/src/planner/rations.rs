@@ -3,7 +3,7 @@
 //! A ration is cut when the peer's slots no longer fit, to what does. It is raised only once that
 //! would add an eighth and leave an eighth free, and has for a while. So data that hovers moves no slot.
 
-use super::Round;
+use super::{Roster, Round};
 use crate::shares::Shares;
 use crate::{Condition, Edit, Member, Ration, View};
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -18,6 +18,12 @@ const MARGIN: u64 = 8;
 const SLACK: u64 = 128;
 /// That is at least so many slots, within the margin.
 const LEAST_SLACK: u64 = 5;
+
+/// A ration that is in place stays until it is too large by one part in this many. Each cut brings
+/// copies together, and a disk at 94% refuses no write.
+const OVERHANG: u64 = 24;
+/// A smaller disk than this fills too unevenly for that.
+const LEAST_FOR_OVERHANG: u64 = 2 << 30;
 
 /// The longest wait for a rise is this many doublings of the probation.
 const MAX_RELAPSES: u8 = 8;
@@ -39,6 +45,7 @@ impl Rations {
         &mut self,
         cx: &mut Cx,
         round: &mut Round,
+        roster: &Roster,
         target: Option<&[Holders]>,
     ) -> Vec<PeerId> {
         let (view, wishes) = (round.view, core::mem::take(&mut self.wishes));
@@ -59,6 +66,18 @@ impl Rations {
                 round.edits.push(Edit::Ration { peer, ration });
             }
         }
+        // A weight says nothing of a disk, so beside such a peer a share may be more than a size holds.
+        let room_beyond_shares = LazyCell::new({
+            let wait = round.tuning.disk_grace;
+            let without_size = view.takers().filter(|(_, it)| it.disk.size.is_none());
+            move || {
+                without_size
+                    .map(|(peer, _)| roster.roomy_for(peer, wait))
+                    .min()
+                    .unwrap_or(Time::NEVER)
+            }
+        });
+        let is_fabric_full = LazyCell::new(|| view.is_full());
         let mut firsts = Vec::new();
         for (index, (peer, member)) in view.takers().enumerate() {
             let held = view.slots_of(peer).len() as u64;
@@ -78,10 +97,18 @@ impl Rations {
             let is_rise = !is_full
                 && !turns_firm
                 && (next > ration + ration / MARGIN || next == all && ration < all);
-            let is_cut = turns_firm || fit < load && (past.is_firm || load > dues[index]);
+            let is_large = member.disk.space.is_some_and(|it| it.capacity >= LEAST_FOR_OVERHANG);
+            let overhang =
+                if is_large && past.slots.is_some() && held >= load { fit / OVERHANG } else { 0 };
+            let is_over = fit < load.saturating_sub(overhang);
+            let is_cut = turns_firm || is_over && (past.is_firm || load > dues[index]);
+            // If sizes set all shares, a peer whose share does not fit has yet to free what the others have.
+            let may_lag = turns_firm && !round.reached(*room_beyond_shares);
             // Any other disk may be full for a moment only. If that lasts, the peer goes out.
-            let has_outgrown = member.is_limited_by_size() && !turns_firm;
-            if !is_rise && !is_cut || is_full && !has_outgrown {
+            let has_outgrown = member.is_limited_by_size() && !may_lag;
+            // But none goes out of a full fabric, which refuses writes until this cut.
+            let is_stuck = !has_outgrown && member.has_reached_size() && *is_fabric_full;
+            if !is_rise && !is_cut || is_full && !has_outgrown && !is_stuck {
                 continue;
             }
             let next = if is_rise || is_full {
@@ -92,10 +119,9 @@ impl Rations {
             let since = wishes.get(&peer).filter(|it| it.0 == is_rise).map_or(round.now, |it| it.1);
             let wait = if is_rise {
                 Backoff::new(round.tuning.probation, MAX_RELAPSES.into()).wait(past.relapses)
-            } else if !member.is_limited_by_size() {
+            } else if !member.is_limited_by_size() || is_stuck {
                 round.tuning.disk_grace
-            } else if turns_firm {
-                // Its size set its share, so it probably has yet to free what the others have.
+            } else if may_lag {
                 round.tuning.apart_grace
             } else if has_filled || past.slots.is_none() {
                 Duration::ZERO

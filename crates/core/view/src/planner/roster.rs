@@ -5,10 +5,7 @@ use super::clocks::{Clocks, Trouble};
 use crate::{CopyReports, Edit, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::operation::Order;
-use selvedge_types::{Backoff, Cx, Duration, PeerId, Time, ViewVersion};
-
-/// The longest probation is this many doublings of the shortest.
-const MAX_FLAPS: u8 = 5;
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 
 /// A peer that fails this soon after the order to remove it may have been dead at the order.
 const UNNOTICED: Duration = Duration::from_secs(3);
@@ -25,6 +22,8 @@ pub(super) struct Roster {
     awaited: BTreeMap<PeerId, Time>,
     /// For each id, since when it has had room for another slot.
     roomy: Vec<Option<Time>>,
+    /// Those that can write and have had no such room, and since when.
+    cramped: BTreeMap<PeerId, Time>,
     /// The holders' last word on their copies, and whether a removal waits for another.
     pub reports: CopyReports,
     pub awaits_reports: bool,
@@ -51,7 +50,8 @@ impl Roster {
         }
         if self.seen == ViewVersion(0) {
             // The last planner may have been waiting for any of these.
-            let down = self.watched.keys().filter(|&&peer| !view.is_up(peer));
+            let may_have_run = |&&peer: &&PeerId| !view.is_up(peer) && !view.left_while_down(peer);
+            let down = self.watched.keys().filter(may_have_run);
             self.awaited = down.map(|&peer| (peer, now)).collect();
         }
         self.seen = view.version();
@@ -99,13 +99,22 @@ impl Roster {
         self.roomy.get(peer.0 as usize).copied().flatten().map_or(Time::NEVER, |since| since + wait)
     }
 
+    /// The peers that take slots and can write, but have no room for another, each with since when.
+    pub fn cramped(&self) -> impl Iterator<Item = (PeerId, Time)> {
+        self.cramped.iter().map(|(&peer, &since)| (peer, since))
+    }
+
     fn note_room(&mut self, now: Time, view: &View) {
         self.roomy.resize(view.id_limit(), None);
+        let cramped = core::mem::take(&mut self.cramped);
         for (peer, member) in view.members() {
             let slots = view.slots_of(peer).len() as u64 + 1;
             let has_room = member.can_write() && member.disk.fits_without_memory(slots);
             let since = &mut self.roomy[peer.0 as usize];
             *since = has_room.then(|| since.unwrap_or(now));
+            if !has_room && member.can_write() && member.takes_slots() {
+                self.cramped.insert(peer, cramped.get(&peer).copied().unwrap_or(now));
+            }
         }
     }
 
@@ -142,8 +151,7 @@ impl Roster {
                 }
                 false
             } else if member.is_up() {
-                let probation =
-                    Backoff::new(round.tuning.probation, MAX_FLAPS.into()).wait(member.flaps);
+                let probation = round.tuning.probation_after(member.flaps);
                 let has_caught_up = has_caught_up || cx.bug("planner-settles-on-a-timer");
                 let is_ready = !member.settled && has_caught_up && view.may_settle(member);
                 if is_ready && round.reached(started + probation) {

@@ -100,6 +100,7 @@ impl<'a> Draft<'a> {
             Edit::Unyield(slot) => self.unyield(slot),
             Edit::StartMove { slot, ref next } => self.start_move(slot, next),
             Edit::FinishMove { slot, placed } => self.finish_move(slot, placed),
+            Edit::Hear { slot, placed } => self.hear(slot, placed),
             Edit::Shift { slot, placed } => self.shift(slot, placed),
             Edit::CancelMove(slot) => self.cancel_move(slot),
             Edit::Refill { slot, ref holders } => self.refill(slot, holders),
@@ -116,6 +117,7 @@ impl<'a> Draft<'a> {
             }
             Edit::LoseNames(slot) => self.lose_names(slot),
             Edit::HandedOver { peer, since } => self.hand_over(peer, since),
+            Edit::Runs(peer) => self.runs(peer),
             Edit::Repay { peer, since } => self.repay(peer, since),
             Edit::Preside { peer, incarnation } => self.preside(peer, incarnation),
             Edit::Uplink { peer, incarnation, report } => {
@@ -201,6 +203,7 @@ impl<'a> Draft<'a> {
         let (process, was_listed) = ((member.incarnation, member.is_up()), member.is_listed());
         let was_lost = member.lost;
         change(member);
+        member.may_be_dead &= member.lost && member.is_up();
         if was_lost && !member.lost && self.body.header.rules >= 4 {
             member.owes = Some(self.body.header.version);
         }
@@ -221,10 +224,12 @@ impl<'a> Draft<'a> {
         let mut fields = row.fields();
         let mut rare = fields.rare.take().unwrap_or_default();
         let config = |fields: &Fields, rare: &Rare| {
-            (fields.holders.clone(), rare.next.clone(), rare.missing.clone(), rare.floor)
+            let Rare { next, missing, heard, floor, .. } = rare.clone();
+            (fields.holders.clone(), next, missing, heard, floor)
         };
         let before = config(&fields, &rare);
         change(&mut fields, &mut rare);
+        rare.heard.retain(|peer| rare.missing.contains(peer));
         let is_new_epoch = [fields.placed, rare.ordered].contains(&self.body.header.version);
         assert!(is_new_epoch || config(&fields, &rare) == before, "an epoch has one config");
         fields.rare = (*rare != Rare::default()).then_some(rare);

@@ -140,6 +140,11 @@ impl View {
         self.body.lost_chunks.accepted.get(name).is_some_and(|it| it.contains(&peer))
     }
 
+    /// Whether an order may yet accept, or has accepted, whatever becomes of `peer`'s copy.
+    pub fn counts_as_lost(&self, peer: PeerId, name: &Hash) -> bool {
+        self.lost_chunk(name).is_some() || self.has_accepted_loss(peer, name)
+    }
+
     /// Those of `pins` that still keep the chunk.
     pub fn keeping(&self, name: &Hash, pins: &Pins) -> Pins {
         self.body.deletions.keeping(name, pins)

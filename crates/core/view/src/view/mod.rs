@@ -241,6 +241,7 @@ impl View {
         (config.placed, config.epoch) = (row.placed(), row.placed());
         if let Some(rare) = row.rare() {
             (config.next, config.missing) = (rare.next.clone(), rare.missing.clone());
+            config.heard = rare.heard.clone();
             (config.floor, config.epoch) = (rare.floor, row.placed().max(rare.ordered));
         }
         for (peer, member) in row.members().filter_map(|peer| Some((peer, self.member(peer)?))) {

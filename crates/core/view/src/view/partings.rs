@@ -18,6 +18,8 @@ pub(super) struct Parting {
     idle: Option<ViewVersion>,
     /// Whether it has said since then that it has no leftovers.
     has_handed_over: bool,
+    /// Whether it has been up while leaving.
+    was_up: bool,
 }
 
 impl Parting {
@@ -30,6 +32,11 @@ impl View {
     /// Whether `peer` is leaving, and its listed process has no leftovers.
     pub fn has_handed_over(&self, peer: PeerId) -> bool {
         self.body.partings.get(&peer).is_some_and(|it| it.has_handed_over)
+    }
+
+    /// Whether `peer` is known not to have been up since any order to remove it.
+    pub(crate) fn left_while_down(&self, peer: PeerId) -> bool {
+        self.body.partings.get(&peer).is_some_and(|it| !it.was_up)
     }
 
     /// Whether it would count if `peer` had said that in view `since`.
@@ -96,7 +103,12 @@ impl Draft<'_> {
             let is_idle = member.leaving && self.body.slots_of(peer).is_empty();
             let standing = |it: &Member| (it.since, it.is_out_of_reach(), it.lost);
             let is_same = is_idle && base.member(peer).map(standing) == Some(standing(member));
-            let fresh = Parting { began, idle: is_idle.then_some(version), has_handed_over: false };
+            // Older rules kept no record of it.
+            let was_leaving = base.member(peer).is_some_and(|it| it.leaving);
+            let was_up =
+                member.leaving && (member.is_up() || old.map_or(was_leaving, |it| it.was_up));
+            let fresh =
+                Parting { began, idle: is_idle.then_some(version), has_handed_over: false, was_up };
             Some((peer, old.copied().filter(|it| is_same && it.idle.is_some()).unwrap_or(fresh)))
         };
         let partings: Partings = peers.filter_map(parting).collect();

@@ -29,6 +29,9 @@ pub(crate) struct Rare {
     /// that brings the slot no data. Snapshots have it after the rows.
     #[serde(skip)]
     pub sole_refill: Option<ViewVersion>,
+    /// The missing holders whose role logs have been taken, from rules 5 on. Snapshots have it last.
+    #[serde(skip)]
+    pub heard: Holders,
 }
 
 /// One slot, as it is kept. The rows are the largest part of an idle peer's memory, so the usual
@@ -94,6 +97,10 @@ impl Row {
 
     pub fn missing(&self) -> &[PeerId] {
         self.rare().map_or(&[], |rare| &rare.missing)
+    }
+
+    pub fn heard(&self) -> &[PeerId] {
+        self.rare().map_or(&[], |rare| &rare.heard)
     }
 
     pub fn yielded(&self) -> &[PeerId] {

@@ -6,7 +6,7 @@ use crate::{Disk, MAX_SLOTS, Member, RULES, Ration, Uplink};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::net::Card;
-use selvedge_types::{Bytes, Hash, PeerId, SlotId, SmolStr, ViewVersion};
+use selvedge_types::{Bytes, Hash, Holders, PeerId, SlotId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of a snapshot.
@@ -57,6 +57,12 @@ type Debts = Vec<(PeerId, ViewVersion)>;
 /// Follows those. From rules 5 on, the partings and the accepted losses follow it.
 type Uplinks = Vec<(PeerId, Uplink)>;
 
+/// Follows those, unless it and the next are empty.
+type MayBeDead = Vec<PeerId>;
+
+/// Follows those.
+type Heard = Vec<(SlotId, Holders)>;
+
 impl View {
     /// The whole view, for a disk or for a peer that is far behind. It is encoded only once.
     pub fn snapshot(&self) -> Bytes {
@@ -97,6 +103,14 @@ impl View {
             }
             if header.rules >= 5 {
                 bytes = encode(&(&self.body.partings, &self.body.lost_chunks.accepted), bytes);
+                let all = (0..).map(PeerId).zip(members.iter());
+                let dead = all.filter_map(|(peer, it)| it.may_be_dead.then_some(peer));
+                let heard = self.unusual_slots().map(|slot| (slot, self.slot(slot).heard));
+                let last: (MayBeDead, Heard) =
+                    (dead.collect(), heard.filter(|it| !it.1.is_empty()).collect());
+                if last != Default::default() {
+                    bytes = encode(&last, bytes);
+                }
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -152,10 +166,28 @@ impl View {
         let (listed, rest) = take_addition::<Listed>(rest, &header).map_err(damaged)?;
         let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
-        let (uplinks, rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
+        let (uplinks, mut rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
         let mut partings = Arc::default();
         if header.rules >= 5 {
-            (partings, lost_chunks.accepted) = take_addition(rest, &header).map_err(damaged)?.0;
+            ((partings, lost_chunks.accepted), rest) =
+                take_addition(rest, &header).map_err(damaged)?;
+        }
+        if header.rules >= 5 && !rest.is_empty() {
+            let (dead, heard): (MayBeDead, Heard) =
+                take_addition(rest, &header).map_err(damaged)?.0;
+            for (slot, heard) in heard {
+                let Some(mut fields) = rows.get(slot.0).map(Row::fields) else {
+                    return Err(DecodeError::Damaged("it lists the holders of no slot".into()));
+                };
+                fields.rare.get_or_insert_default().heard = heard;
+                *rows.get_mut(slot.0) = fields.into();
+            }
+            for peer in dead {
+                if members.get(peer.0).is_none() {
+                    return Err(DecodeError::Damaged("it lists the loss of no member".into()));
+                }
+                members.get_mut(peer.0).may_be_dead = true;
+            }
         }
         for (peer, uplink) in uplinks {
             if members.get(peer.0).is_none() {
@@ -226,7 +258,9 @@ fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u128 {
 
 /// A slot's term.
 pub(super) fn row_term(id: u32, row: &Row, scratch: &mut Vec<u8>) -> u128 {
-    term(id, row, scratch) ^ row.sole_refill().map_or(0, |it| term(id, &("sole", it), scratch))
+    term(id, row, scratch)
+        ^ row.sole_refill().map_or(0, |it| term(id, &("sole", it), scratch))
+        ^ if row.heard().is_empty() { 0 } else { term(id, &("heard", row.heard()), scratch) }
 }
 
 /// A member's term. A disk with nothing to report adds nothing, as under rules 1.
@@ -242,6 +276,7 @@ pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u1
         ^ member.versions.as_ref().map_or(0, |it| term(id, it, scratch))
         ^ member.card.as_ref().map_or(0, |it| term(id, &("card", it), scratch))
         ^ member.owes.map_or(0, |it| term(id, &("owes", it), scratch))
+        ^ if member.may_be_dead { term(id, &"dead", scratch) } else { 0 }
 }
 
 /// Each member's slots. They are counted first, so that no list is grown or copied.

@@ -32,6 +32,7 @@ pub struct Outgrown {
     pub slot: SlotId,
     /// Its address. A kind alone stands for all of the slot's roles of that kind.
     pub role: SmolStr,
+    /// With 0, it takes back what any holder has found of this role.
     pub version: u32,
 }
 
@@ -90,10 +91,14 @@ impl View {
     }
 
     /// Whether `peer` has anything to tell the view by `outgrown`.
-    pub(super) fn is_news(&self, peer: PeerId, outgrown: &Outgrown) -> bool {
+    pub fn is_news(&self, peer: PeerId, outgrown: &Outgrown) -> bool {
         let Outgrown { slot, role, version } = outgrown;
+        let names_it = |it: &Member| find(it.versions.as_ref()?.outgrown.get(slot)?, role);
         self.row(*slot).is_some_and(|row| row.holders().contains(&peer))
             && self.member(peer).is_some_and(|member| {
+                if *version == 0 {
+                    return self.holders_of(*slot).any(|it| names_it(it).is_some());
+                }
                 member.version_of(kind_of(role)).is_some_and(|own| own < *version)
                     && member.has_found(*slot, role) < Some(*version)
             })
@@ -122,6 +127,17 @@ impl Draft<'_> {
         require(self.body.header.rules >= 4, "the fabric's rules are too old for this edit")?;
         require(self.listed(peer, process)?.admitted < self.version(), "the peer is too new")?;
         require(self.base.is_news(peer, outgrown), "the peer holds no such role, or has said so")?;
+        if let Outgrown { slot, role, version: 0 } = outgrown {
+            for holder in self.base.slot(*slot).holders {
+                if self.member(holder).is_ok_and(|it| it.has_found(*slot, role).is_some()) {
+                    self.change_member(holder, |member| {
+                        let versions = Arc::make_mut(member.versions.get_or_insert_default());
+                        versions.outgrown.entry(*slot).or_default().retain(|(it, _)| it != role);
+                    });
+                }
+            }
+            return Ok(());
+        }
         self.change_member(peer, |member| {
             let versions = Arc::make_mut(member.versions.get_or_insert_default());
             let has_room = versions.outgrown.values().map(Vec::len).sum::<usize>() < MOST_OUTGROWN;

@@ -111,6 +111,20 @@ fn a_late_copy_of_an_order_makes_no_pin_after_the_drop() {
 }
 
 #[test]
+#[should_panic(expected = "the view keeps the roles' names")]
+fn known_issue_views_keep_the_name_of_each_role_that_has_dropped_a_pin() {
+    let orders = (1..=10_000).flat_map(|pin| {
+        let fence = fence(&format!("k/{pin}"), 1);
+        [create("a", fence.clone()), drop_pin(pin, fence)]
+    });
+    let orders = Vec::from_iter(orders);
+    let view = orders.chunks(200).fold(found(), |view, orders| after(&view, orders.to_vec()));
+    assert_eq!(view.dropped_count(), 10_000);
+    let added = view.snapshot().len() - found().snapshot().len();
+    assert!(added < 50_000, "the view keeps the roles' names, in {added} bytes");
+}
+
+#[test]
 fn dropped_pins_take_no_space() {
     let (mut view, empty) = (found(), found().snapshot().len());
     for round in 0..100_u64 {

@@ -678,3 +678,19 @@ fn a_peer_whose_loss_has_ended_stays_until_it_has_handed_over_since() {
         assert!(try_to_shed(&mut fabric, 4, by_order));
     }
 }
+
+#[test]
+fn a_new_proposer_waits_only_for_a_leaver_that_has_run_since_the_order() {
+    for was_dead in [true, false] {
+        let mut fabric = Fabric::new(6, 6, 64);
+        fabric.kill(was_dead.then_some(5));
+        fabric.order(Order::Remove, 5);
+        fabric.slow = (0..6).map(PeerId).collect();
+        fabric.run(10);
+        fabric.kill([5]);
+        fabric.planner = selvedge_view::Planner::new(Default::default());
+        fabric.slow.clear();
+        fabric.run(60);
+        assert_eq!(fabric.view.roster_len(), if was_dead { 5 } else { 6 });
+    }
+}

@@ -3,7 +3,7 @@
 use crate::fabric::{Fabric, founded};
 use selvedge_types::operation::Order;
 use selvedge_types::{PeerId, SlotConfig, SlotId};
-use selvedge_view::{Condition, Disk, Edit};
+use selvedge_view::{Condition, Disk, Edit, MemberRequest, View};
 use std::sync::Arc;
 
 const SLOT: SlotId = SlotId(0);
@@ -119,10 +119,34 @@ fn an_order_gives_up_only_the_peer_that_it_names_and_only_if_that_is_out_of_reac
 }
 
 #[test]
+fn roles_wait_only_until_two_holders_have_the_logs_of_each_missing_one() {
+    let (mut fabric, [a, b, c], [d, ..]) = refilled();
+    fabric.bring_back(c);
+    fabric.slow = vec![a, b, c, d];
+    fabric.run(3);
+    for heard in 1..=2 {
+        let placed = fabric.slot().placed;
+        for (peer, count) in [(b, heard - 1), (c, heard - 1), (a, heard - 1), (d, heard)] {
+            assert!(fabric.slot().lacks_logs());
+            let request = MemberRequest::HasLogs { slot: SLOT, placed };
+            fabric.planner.request_edit(fabric.now, &fabric.view, peer, request);
+            fabric.run(2);
+            assert_eq!(fabric.slot().heard.len(), count);
+        }
+    }
+    assert!(!fabric.slot().lacks_logs() && fabric.slot().missing.len() == 2);
+    assert_eq!(View::decode(fabric.view.snapshot()).unwrap().slot(SLOT), fabric.slot());
+    fabric.slow.clear();
+    fabric.run(5);
+    assert!(fabric.slot().missing.is_empty() && fabric.slot().heard.is_empty());
+}
+
+#[test]
 fn an_order_gives_up_no_later_absence() {
     let (mut fabric, [a, b, c], _) = one_slot();
     fabric.kill([c.0]);
     [a, b, c].into_iter().for_each(|peer| fabric.lose(peer));
+    fabric.edit(Edit::Runs(a));
     fabric.kill([a.0]);
     fabric.set_disk(b, Condition::Failing);
     let (incarnation, disk) =

@@ -175,49 +175,52 @@ fn uneven_sites_fill_their_disks_and_give_up_no_more_than_they_must() {
 }
 
 #[test]
-#[should_panic(expected = "a small site is given more than it holds")]
-fn known_issue_small_sites_beside_one_large_host_fill_completely() {
+fn small_sites_beside_one_large_host_are_given_no_more_than_they_hold() {
     let mut fabric = fabric(&[SMALL, LARGE].concat(), 6);
+    let mut stored = 0;
     for gb in std::iter::successors(Some(650), |gb| Some(gb * 11 / 10)).take_while(|&gb| gb < 7600)
     {
-        let fits = fabric.store(gb) < 100;
-        assert!(fits || gb > 1500, "{gb} GB");
-        assert!(fits, "at {gb} GB, a small site is given more than it holds");
+        // Writes go on until the view refuses them for every slot that has a full holder.
+        let is_refused = |gb: u64| {
+            let is_full = |peer: &PeerId| {
+                let size = fabric.view.member(*peer).unwrap().disk.size.unwrap();
+                fabric.slots_on(peer.0) * gb * GB / u64::from(SLOTS) >= size
+            };
+            let refuses = |(_, config): (SlotId, selvedge_types::SlotConfig)| {
+                let full: Holders = config.holders.iter().copied().filter(is_full).collect();
+                (!full.is_empty()).then(|| fabric.view.are_too_many_full(&config, &full, || false))
+            };
+            fabric.slots().filter_map(refuses).min() == Some(true)
+        };
+        stored = (stored..=gb).take_while(|&gb| !is_refused(gb)).last().unwrap();
+        assert!(fabric.store(stored) < 100, "at {gb} GB, a small site is given more than it holds");
+        assert!(stored >= gb.min(1450), "writes are refused at {stored} GB");
+        assert_eq!(fabric.at_risk().0, 0, "{gb} GB");
     }
-}
-
-#[test]
-#[should_panic(expected = "growth of 4% moves slots again")]
-fn known_issue_a_little_growth_where_the_small_sites_fill_moves_slots_again() {
-    let mut fabric = fabric(&[SMALL, LARGE].concat(), 6);
-    fabric.store(690);
-    let moves = fabric.moves;
-    assert!(moves > 0);
-    fabric.store(640);
-    assert_eq!(fabric.moves, moves);
-    for gb in [720, 650, 700] {
-        fabric.store(gb);
-    }
-    assert_eq!(fabric.moves, moves, "growth of 4% moves slots again");
 }
 
 #[test]
 fn data_that_hovers_where_the_small_sites_fill_moves_no_slot() {
     let mut fabric = fabric(&[SMALL, LARGE].concat(), 6);
-    for gb in [690, 720] {
-        fabric.store(gb);
-        // The small sites keep every copy that fits on nine tenths of them.
-        assert!(
-            (0..3).all(|it| (446..=450).contains(&(fabric.slots_on(it) * gb / u64::from(SLOTS)))),
-            "{gb} GB"
-        );
-    }
+    fabric.store(690);
     let moves = fabric.moves;
     assert!(moves > 0);
     for gb in [640, 720, 650, 700] {
         fabric.store(gb);
     }
     assert_eq!(fabric.moves, moves);
+}
+
+#[test]
+fn small_sites_keep_every_copy_that_fits_on_nine_tenths_of_them() {
+    let mut fabric = fabric(&[SMALL, LARGE].concat(), 6);
+    for gb in [690, 730] {
+        assert!(fabric.store(gb) < 95, "{gb} GB");
+        assert!(
+            (0..3).all(|it| (446..=450).contains(&(fabric.slots_on(it) * gb / u64::from(SLOTS)))),
+            "{gb} GB"
+        );
+    }
 }
 
 #[test]

@@ -98,8 +98,7 @@ fn check_at_rest(disks: &mut Disks, do_hosts_roam: bool, seed: u64) {
     disks.run(400, 30);
     let moves = disks.fabric.moves;
     disks.run(100, 30);
-    let fits = disks.due(|member| member.name.to_string()) == 3;
-    assert!(!fits || disks.fabric.moves == moves, "seed {seed}: slots keep moving");
+    assert!(disks.fabric.moves == moves, "seed {seed}: slots keep moving");
     if disks.fabric.slots().all(|(_, config)| config.missing.is_empty()) {
         assert!(disks.fewest(host) >= disks.due(host), "seed {seed}: too few hosts");
         assert!(
@@ -156,7 +155,9 @@ fn check(seed: u64) {
 #[test]
 fn copies_come_to_rest_as_far_apart_as_there_is_room_for() {
     // Each of the later seeds has a shape that few others have.
-    (0..150).chain([163, 207, 213, 217, 490, 1189, 1190, 1744, 2228, 2941]).for_each(check);
+    (0..150)
+        .chain([163, 207, 213, 217, 490, 1189, 1190, 1661, 1744, 2228, 2941, 2957])
+        .for_each(check);
 }
 
 #[test]
@@ -324,16 +325,40 @@ fn a_disk_that_another_program_fills_costs_no_site_until_that_has_lasted() {
 }
 
 #[test]
-#[should_panic(expected = "the full disk keeps its slots")]
-fn known_issue_a_full_disk_that_is_alone_in_its_site_keeps_its_slots_past_15_s() {
-    let slots_left = |number| {
-        let mut fabric = four_in_three_sites(false);
-        fabric.turn(&[number], Condition::Full);
-        fabric.run(30);
-        fabric.view.slots_of(PeerId(number)).len()
-    };
-    assert_eq!(slots_left(3), 0);
-    assert_eq!(slots_left(0), 0, "the full disk keeps its slots");
+fn after_15_s_a_full_disk_keeps_only_the_slots_that_need_its_site_and_take_writes() {
+    // Each has the peers' hosts and sites, the one that is full, and how many slots it keeps.
+    let cases: [(&[_], _, _); 4] = [
+        (&[(0, 0), (1, 1), (2, 2), (3, 2)], 3, 0),
+        (&[(0, 0), (1, 1), (2, 2), (3, 3)], 0, 0),
+        (&[(0, 0), (1, 1), (2, 2), (3, 2)], 0, 256),
+        (&[(0, 0), (1, 0), (2, 0), (3, 0)], 0, 0),
+    ];
+    for (peers, full, kept) in cases {
+        let peers = Vec::from_iter(peers.iter().map(|&(host, site)| (host, site, 500 * GB)));
+        let mut fabric = Disks::new(&peers, 256, false).fabric;
+        let (crowded, held) = (fabric.crowded(), fabric.view.slots_of(PeerId(full)).len());
+        fabric.turn(&[full], Condition::Full);
+        for (seconds, left) in [(14, held), (16, kept)] {
+            fabric.run(seconds);
+            assert_eq!(fabric.view.slots_of(PeerId(full)).len(), left, "{peers:?}");
+            assert_eq!((fabric.crowded(), fabric.view.full_slots()), (crowded, 0), "{peers:?}");
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_that_is_a_slots_only_second_host_gives_way_to_another_after_15_s() {
+    let peers = [(0, 0), (1, 1), (1, 1)].map(|(host, site)| (host, site, 500 * GB));
+    let mut disks = Disks::new(&peers, 256, false);
+    let fabric = &mut disks.fabric;
+    fabric.turn(&[0], Condition::Full);
+    fabric.run(60);
+    assert_eq!(fabric.view.full_slots(), 256);
+    fabric.cast.push(Applicant { name: "h2-3".into(), ..applicant(3, 1) });
+    fabric.grow_to(4);
+    fabric.run(30);
+    assert_eq!(fabric.view.full_slots(), 0);
+    assert!(disks.fewest(host) >= 2);
 }
 
 #[test]
@@ -420,4 +445,75 @@ fn no_peer_is_emptied_for_stand_ins_when_all_have_room_again() {
     }
     fabric.assert_at_target();
     assert_eq!(fabric.moves, 0);
+}
+
+/// Each peer has a site of its own. The large ones have no size.
+fn small_beside_large(small: u64, large: u64) -> Disks {
+    let peer = |it| (it, it, if it < small { 500 } else { 80_000 } * GB);
+    let mut disks = Disks::new(&Vec::from_iter((0..small + large).map(peer)), 256, false);
+    for number in 0..small as u32 {
+        let (peer, incarnation) = (PeerId(number), disks.fabric.incarnation(number));
+        let disk = Disk { size: Some(500 * GB), ..Disk::default() };
+        disks.fabric.decide(vec![Edit::Disk { peer, incarnation, disk }]);
+    }
+    disks.run(30, 1);
+    disks
+}
+
+#[test]
+fn peers_that_reach_their_sizes_hand_slots_to_those_that_have_none() {
+    for (small, large) in [(2, 2), (3, 2), (5, 1), (6, 2)] {
+        // The large ones can hold one copy each, and the small ones seven tenths of their sizes.
+        let most = small * 500 * GB * 7 / 10 / (3 - large) / 256;
+        for steps in [1, 20] {
+            let mut disks = small_beside_large(small, large);
+            for step in 1..=steps {
+                disks.slot_bytes = most * step / steps;
+                disks.run(10, 1);
+                assert_eq!(disks.fabric.view.full_slots(), 0, "{small}+{large}, {step}/{steps}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_drain_waits_for_a_peer_of_its_site_that_has_no_room_for_a_moment() {
+    let mut fabric =
+        Disks::new(&[0, 1, 2, 3, 4, 5].map(|it| (it, it / 2, 500 * GB)), 256, false).fabric;
+    fabric.run(60);
+    let disk = Disk { space: Some(Space { capacity: 1000, slot_bytes: 1000 }), ..Disk::default() };
+    let fill = Edit::Disk { peer: PeerId(1), incarnation: fabric.incarnation(1), disk };
+    fabric.decide(vec![fill, Edit::Order(Order::Drain("h0-0".into()))]);
+    fabric.run(10);
+    assert_eq!(fabric.crowded(), 0);
+    fabric.turn(&[1], Condition::Sound);
+    fabric.run(10);
+    assert_eq!((fabric.view.slots_of(PeerId(0)).len(), fabric.crowded()), (0, 0));
+}
+
+/// Until a move has ended, a write needs two of the old holders.
+#[test]
+#[should_panic(expected = "slots refuse writes while they move")]
+fn known_issue_small_sites_that_fill_before_their_slots_have_moved_refuse_writes() {
+    let small = [0, 1, 2].map(|it| (it, it, 500 * GB));
+    let mut disks = Disks::new(&[small, [(3, 3, 8000 * GB); 3]].concat(), 1000, true);
+    disks.run(60, 1);
+    (disks.slot_bytes, disks.fabric.slow) = (800 * GB / 1000, [3, 4, 5].map(PeerId).into());
+    disks.run(10, 1);
+    let refusing = disks.fabric.view.full_slots();
+    disks.fabric.slow.clear();
+    disks.run(60, 1);
+    assert_eq!(disks.fabric.view.full_slots(), 0);
+    assert_eq!(refusing, 0, "slots refuse writes while they move");
+}
+
+#[test]
+fn full_peers_hand_slots_over_though_their_roles_keep_much_of_their_sizes_back() {
+    let mut disks = small_beside_large(2, 2);
+    disks.capacities[..2].fill(380 * GB);
+    disks.slot_bytes = 560 * GB / 256;
+    disks.run(14, 1);
+    assert!(disks.fabric.view.is_full());
+    disks.run(16, 1);
+    assert_eq!(disks.fabric.view.full_slots(), 0);
 }

@@ -1,6 +1,6 @@
 //! The list of buckets, and both listings of a bucket's keys.
 
-use super::{Peer, failed, open};
+use super::{Peer, failed, open, use_number};
 use crate::routes::datasets::{PAGE, date};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use s3s::dto::{
@@ -10,7 +10,7 @@ use s3s::dto::{
     ListObjectsV2Output, Object, ObjectStorageClass,
 };
 use s3s::validation::NameValidation;
-use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use selvedge_dataset::{Datasets, Key, KeyQuery, check_name, escape};
 
 pub struct Buckets(pub Datasets<Peer>);
@@ -24,7 +24,7 @@ impl NameValidation for Names {
     }
 }
 
-/// Where a listing goes on. It has the number of `latest`, so that all its pages show one version.
+/// Where a listing goes on. It has the latest number, so that no later page adds a version.
 struct Place {
     latest: u64,
     after: String,
@@ -74,7 +74,11 @@ impl Buckets {
         let retired =
             || s3_error!(InvalidArgument, "the version is retired, or was never published");
         let dataset = open(&self.0, &asked.bucket, query.version().or(listed)).await?;
-        let latest = dataset.ok_or_else(retired)?.version;
+        let dataset = dataset.ok_or_else(retired)?;
+        if prefix.starts_with("latest") {
+            return Err(use_number(S3ErrorCode::InvalidArgument, &dataset));
+        }
+        let latest = dataset.version;
         let mut keys = match self.0.keys(&asked.bucket, latest, query).await {
             Err(selvedge_dataset::Error::NotFound(_)) => return Err(retired()),
             keys => keys.map_err(failed)?,

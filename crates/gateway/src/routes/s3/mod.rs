@@ -9,18 +9,17 @@ use super::datasets::{self, Peer};
 use crate::connections::{Asked, Connection};
 use crate::error::Error;
 use crate::reply::{self, Reply};
-use crate::{Gateway, caching, public};
+use crate::{Gateway, public};
 use buckets::Buckets;
-use headers::{HeaderMapExt, IfModifiedSince};
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
-use hyper::header::{HeaderValue, IF_NONE_MATCH};
+use hyper::header::{HeaderValue, LOCATION, RANGE};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use s3s::service::S3ServiceBuilder;
 use s3s::{Body, HttpResponse, S3Error, S3ErrorCode, S3Result, s3_error};
-use selvedge_dataset::{Address, Dataset, Datasets, Kind};
+use selvedge_dataset::{Address, Dataset, Datasets, Kind, escape};
 use std::sync::Arc;
 use tracing::instrument::WithSubscriber;
 
@@ -118,34 +117,21 @@ async fn object(
     bucket: &str,
     key: &[u8],
 ) -> S3Result<Reply> {
-    let absent =
-        || s3_error!(NoSuchKey, "there is no such file; a key is latest/PATH or NUMBER/PATH");
+    let absent = || s3_error!(NoSuchKey, "there is no such file; a key is NUMBER/PATH");
     let address = Address::parse(&[bucket.as_bytes(), b"@", key].concat()).ok().filter(|it| {
         let version = it.version.map_or("latest".into(), |number| number.to_string());
         [version.as_bytes(), &it.path].join(&b'/') == key
     });
     let dataset = open(datasets, bucket, address.as_ref().and_then(|it| it.version)).await?;
     let (address, dataset) = address.zip(dataset).ok_or_else(absent)?;
-    let entry = datasets.find(&dataset.version, &address.path).await.map_err(failed)?;
-    let mut entry = entry.ok_or_else(absent)?;
     if address.version.is_none() {
-        // A cache's date then says which version it has the file from.
-        entry.modified = dataset.version.date();
+        return redirect(head, &dataset, &address.path);
     }
+    let entry = datasets.find(&dataset.version, &address.path).await.map_err(failed)?;
+    let entry = entry.ok_or_else(absent)?;
     let Kind::File(file) = &entry.kind else { return Err(absent()) };
-    // At a 304, nginx would keep the number of the version that it first had the file from.
-    let is_older = |it: IfModifiedSince| it.is_modified(datasets::date(dataset.version.date()));
-    let head = &mut head.clone();
-    if address.version.is_none() && head.headers.typed_get().is_some_and(is_older) {
-        head.headers.remove(IF_NONE_MATCH);
-    }
     let mut reply =
         datasets::file(datasets, head, &address, &dataset, &entry, file).await.map_err(failed)?;
-    if address.version.is_none() {
-        for (name, value) in caching::CHANGING_IN_RANGES {
-            reply.headers_mut().insert(name, HeaderValue::from_static(value));
-        }
-    }
     datasets::label(&mut reply, &address, &dataset);
     for name in CHOSEN {
         if let Some(value) = datasets::parameter(head, &format!("response-{name}=")) {
@@ -154,6 +140,26 @@ async fn object(
         }
     }
     Ok(reply)
+}
+
+/// No key's bytes ever change, since S3's tools put a copy together from many requests. So `latest/`
+/// only leads to a numbered key, and only for a whole file.
+fn redirect(head: &Parts, latest: &Dataset, path: &[u8]) -> S3Result<Reply> {
+    if head.headers.contains_key(RANGE) {
+        return Err(use_number(S3ErrorCode::InvalidArgument, latest));
+    }
+    let answer = use_number(S3ErrorCode::TemporaryRedirect, latest).to_http_response()?;
+    let query = head.uri.query().map_or(String::new(), |it| format!("?{it}"));
+    let to = format!("/{}/{}/{}{query}", latest.name, latest.version.number, escape(path));
+    let mut reply = whole(answer);
+    reply.headers_mut().insert(LOCATION, reply::header(to));
+    Ok(reply)
+}
+
+fn use_number(code: S3ErrorCode, latest: &Dataset) -> S3Error {
+    let (name, number) = (&latest.name, latest.version.number);
+    let why = format!("latest/ can change between requests, so read s3://{name}/{number}/");
+    S3Error::with_message(code, why)
 }
 
 /// A public dataset at a version, unless that is not kept. A private one can't be told from none.

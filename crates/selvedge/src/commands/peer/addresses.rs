@@ -8,8 +8,28 @@ use selvedge_types::net::Endpoint;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-/// How often they are looked up again.
-const INTERVAL: Duration = Duration::from_secs(5);
+/// How often the machine is asked whether it still has the peer's address. The peer must have moved
+/// before its silence gets it marked down.
+const GLANCE: Duration = Duration::from_millis(100);
+
+/// Addresses are looked up again after so many glances, which is 5 s.
+const GLANCES_PER_LOOK: u32 = 50;
+
+/// Decides when to look addresses up.
+#[derive(Default)]
+struct Glances {
+    since_look: u32,
+    /// How many more glances make haste while the address is gone. Its successor may be late.
+    hasty: u32,
+}
+
+impl Glances {
+    fn call_for_look(&mut self, has_address: bool) -> bool {
+        self.since_look = (self.since_look + 1) % GLANCES_PER_LOOK;
+        self.hasty = if has_address { GLANCES_PER_LOOK } else { self.hasty.saturating_sub(1) };
+        self.since_look == 0 || !has_address && self.hasty > 0
+    }
+}
 
 /// What the operator wrote, and what that stands for at present.
 #[derive(Clone)]
@@ -66,8 +86,12 @@ impl Addresses {
         if is_fixed && !has_names && !is_name(&self.given_listen) {
             return None;
         }
+        let mut glances = Glances::default();
         loop {
-            alarm.sleep(INTERVAL).await;
+            alarm.sleep(GLANCE).await;
+            if !glances.call_for_look(is_local(self.advertise)) {
+                continue;
+            }
             let (seeds, old_seeds) = (self.seeds.clone(), self.seeds.clone());
             let is_short = seeds.len() < self.given_seeds.len();
             let is_lost = peer.visit(move |host| doubts_seeds(host, &seeds, is_short)).await?;
@@ -123,4 +147,18 @@ fn source_towards(to: SocketAddr) -> Option<IpAddr> {
     let socket = UdpSocket::bind((any, 0)).ok()?;
     socket.connect(to).ok()?;
     Some(socket.local_addr().ok()?.ip())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_address_is_looked_up_at_once_and_a_routers_is_not() {
+        let mut glances = Glances::default();
+        let mut looks =
+            |count, has_address| (0..count).filter(|_| glances.call_for_look(has_address)).count();
+        assert_eq!([looks(100, false), looks(100, true)], [2, 2]);
+        assert_eq!([looks(50, false), looks(100, false)], [50, 2]);
+    }
 }

@@ -68,6 +68,28 @@ fn a_holder_that_a_role_outgrows_falls_behind_while_it_can_still_compact() {
 }
 
 #[test]
+fn a_holder_that_had_no_room_to_catch_up_hears_that_its_roles_are_deleted() {
+    for (values, bytes) in [(11, VALUE_BYTES), (24, VALUE_BYTES), (60, VALUE_BYTES), (900, 5000)] {
+        let mut full = Full::with_disks_of(16 * SIZE);
+        let small = full.replicas_of(7)[0];
+        full.grow([7]);
+        let fourth = FOUNDERS.min_by_key(|&it| full.0.disks[it].bytes()).unwrap();
+        (full.0.disks[small].size, full.0.disks[fourth].size) = (SIZE, SIZE / 16);
+        full.0.wait(5);
+        (0..values).for_each(|_| drop(full.add_to(7, bytes).unwrap()));
+        // After a start, the others have only copies to give.
+        for node in FOUNDERS.filter(|&it| it != small) {
+            full.0.start(node);
+            full.0.wait(5);
+        }
+        full.delete(7);
+        full.0.wait(60);
+        let used = full.0.disks[small].bytes();
+        assert!(used < VALUE_BYTES, "it keeps {used} bytes of {values} values");
+    }
+}
+
+#[test]
 fn a_role_does_not_outgrow_a_holder_that_it_cannot_do_without() {
     let mut full = Full::with_disks_of(16 * SIZE);
     let [small, dead] = full.replicas_of(7)[..] else { panic!("a role has two replicas") };
@@ -97,9 +119,9 @@ fn the_copy_of_a_large_role_takes_the_place_of_the_older_one() {
     assert_eq!(full.0.disks[node].bytes() / VALUE_BYTES, 21);
 }
 
-/// Names leave a full peer the room for a checkpoint or for a compaction, but not for both.
-#[test]
-fn a_full_peer_copies_a_large_role_in_the_room_for_a_checkpoint() {
+/// A fabric with a peer that is down and behind, and a size that would leave that what names do: the
+/// room for a checkpoint or for a compaction, but not for both.
+fn behind_with_a_large_role() -> (Full, usize, usize) {
     let mut full = Full::with_disks_of(4 * SIZE);
     let node = full.replicas_of(7)[0];
     (0..100).for_each(|it| drop(full.run(put(chunk(it, 20_000), PinId::PERMANENT)).unwrap()));
@@ -111,12 +133,50 @@ fn a_full_peer_copies_a_large_role_in_the_room_for_a_checkpoint() {
     full.0.peers[node] = None;
     full.delete(7);
     full.grow([7; 19]);
-    let before = full.0.disks[node].bytes();
-    full.0.tuning.data_plane.size = Some((before + 22 * VALUE_BYTES + 50_000) as u64);
+    let size = full.0.disks[node].bytes() + 22 * VALUE_BYTES + 50_000;
+    (full, node, size)
+}
+
+fn journal_bytes(disk: &Disk) -> usize {
+    disk.files().filter(|it| it.0.starts_with("roles-")).map(|it| it.1.len()).sum()
+}
+
+#[test]
+fn a_full_peer_copies_a_large_role_in_the_room_for_a_checkpoint() {
+    let (mut full, node, size) = behind_with_a_large_role();
+    full.0.tuning.data_plane.size = Some(size as u64);
     full.0.start(node);
     full.0.wait(2);
-    let journal = full.0.disks[node].files().filter(|it| it.0.starts_with("roles-"));
-    assert_eq!(journal.map(|it| it.1.len()).sum::<usize>() / VALUE_BYTES, 19);
+    assert_eq!(journal_bytes(&full.0.disks[node]) / VALUE_BYTES, 19);
+}
+
+#[test]
+fn so_does_one_with_no_size_that_is_killed_while_it_writes_the_copy() {
+    for mut written in [0, 10 * VALUE_BYTES, usize::MAX] {
+        let (mut full, node, size) = behind_with_a_large_role();
+        full.0.disks[node].size = size - size / 64;
+        full.0.tuning.journal.batch_bytes = VALUE_BYTES;
+        let mut left = full.0.disks[node].clone();
+        full.0.waits = |it| {
+            it.op.changed_file().is_some_and(|it| it.starts_with("roles-") && it.contains("after"))
+        };
+        full.0.start(node);
+        full.0.wait(2);
+        let disk = &full.0.disks[node];
+        assert!(journal_bytes(disk) > journal_bytes(&left) + 19 * VALUE_BYTES, "the copy waits");
+        for (name, mut bytes) in disk.files() {
+            if name.starts_with("roles-") && left.files().all(|it| it.0 != name) {
+                bytes = &bytes[..bytes.len().min(written)];
+                written -= bytes.len();
+            }
+            left.insert(name, &[bytes.to_vec().into()]);
+        }
+        full.0.disks[node] = left;
+        full.0.waits = |_| false;
+        full.0.start(node);
+        full.0.wait(2);
+        assert_eq!(journal_bytes(&full.0.disks[node]) / VALUE_BYTES, 19);
+    }
 }
 
 /// An older build could let the role journal fill its disk.
@@ -137,6 +197,21 @@ fn a_role_journal_that_has_filled_its_disk_is_freed_by_a_deletion() {
         full.0.wait(10);
         assert!(full.0.disks.iter().all(|disk| disk.bytes() < VALUE_BYTES), "{count}, {is_missed}");
     }
+}
+
+#[test]
+fn a_peer_that_holds_more_than_its_size_reports_nothing_free() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    let node = full.replicas_of(7)[0];
+    full.grow([7; 30]);
+    full.0.tuning.data_plane.size = Some(SIZE as u64);
+    full.restart();
+    let free =
+        |full: &Full| full.0.peers[node].as_ref().unwrap().status(full.0.now()).disk.free_bytes;
+    assert_eq!(free(&full), 0);
+    full.delete(7);
+    full.0.wait(10);
+    assert!(free(&full) > SIZE as u64 / 2);
 }
 
 #[test]
@@ -165,11 +240,35 @@ fn known_issue_a_disk_with_no_room_for_a_checkpoint_frees_no_deleted_role() {
     assert!(full.least_free() > VALUE_BYTES, "the deleted roles keep their room");
 }
 
-#[test]
-#[should_panic(expected = "has a full disk")]
-fn known_issue_one_role_can_take_the_room_that_all_have_to_grow_in_a_full_fabric() {
+fn grow_others_once_one_is_refused(bytes: usize) {
     let mut full = Full::with_disks_of(SIZE);
     full.fill(20_000, 4, |_| PinId::PERMANENT);
-    while full.add_to(7, 10_000).is_ok() {}
+    while full.add_to(7, bytes).is_ok() {}
     (8..28).for_each(|number| drop(full.add_to(number, 10).unwrap()));
+}
+
+#[test]
+fn a_role_that_grows_in_a_full_fabric_leaves_room_for_the_others() {
+    [1000, 10_000].into_iter().for_each(grow_others_once_one_is_refused);
+}
+
+#[test]
+#[should_panic(expected = "has a full disk")]
+fn known_issue_one_large_call_can_take_the_room_that_all_roles_have_on_small_full_peers() {
+    grow_others_once_one_is_refused(VALUE_BYTES);
+}
+
+#[test]
+#[should_panic(expected = "deleted roles stay on the disk")]
+fn known_issue_a_deleted_role_stays_on_disk() {
+    let mut full = Full::with_disks_of(SIZE);
+    let node = full.replicas_of(123_456)[0];
+    full.grow([123_456; 7]);
+    full.delete(123_456);
+    full.0.first_wall_ms += 365 * 24 * 3_600_000;
+    full.restart();
+    let disk = &full.0.disks[node];
+    assert!(journal_bytes(disk) < VALUE_BYTES, "there was no checkpoint");
+    let has_name = disk.files().any(|it| it.1.windows(11).any(|it| it == b"list/123456"));
+    assert!(!has_name, "deleted roles stay on the disk");
 }

@@ -10,6 +10,10 @@ use std::collections::{HashMap, HashSet};
 leaves!(false: std::path::PathBuf, std::time::SystemTime);
 
 impl<T: Closed + Eq + Hash, S: BuildHasher + Default> Stored for HashSet<T, S> {
+    fn is_unordered(&self) -> bool {
+        true
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         self.len() == other.len()
             && self.iter().all(|ours| other.get(ours).is_some_and(|theirs| ours.is_same(theirs)))
@@ -18,6 +22,10 @@ impl<T: Closed + Eq + Hash, S: BuildHasher + Default> Stored for HashSet<T, S> {
 impl<T: Closed + Eq + Hash, S: BuildHasher + Default> Closed for HashSet<T, S> {}
 
 impl<K: Closed + Eq + Hash, V: Stored, S: BuildHasher + Default> Stored for HashMap<K, V, S> {
+    fn is_unordered(&self) -> bool {
+        true
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         let is_there = |(key, value): (&K, &V)| {
             other.get_key_value(key).is_some_and(|it| key.is_same(it.0) && value.is_same(it.1))

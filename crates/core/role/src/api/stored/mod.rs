@@ -41,6 +41,12 @@ pub trait Stored: Serialize + DeserializeOwned {
         false
     }
 
+    /// Whether it has a hash table, whose entries are in another order each time that it is read.
+    #[doc(hidden)]
+    fn is_unordered(&self) -> bool {
+        false
+    }
+
     /// Whether nothing that this build knows of tells the two apart. A value that is written is
     /// compared by this with what reads back.
     fn is_same(&self, other: &Self) -> bool;
@@ -63,3 +69,8 @@ pub trait Closed: Stored {}
 
 /// Compiles only for a closed type.
 pub fn must_be_closed<T: Closed>() {}
+
+/// [`Stored::is_unordered`] for a foreign type, of which only the name is known.
+pub fn names_hash_table<T>() -> bool {
+    ["::HashMap<", "::HashSet<"].iter().any(|it| core::any::type_name::<T>().contains(it))
+}

@@ -121,6 +121,11 @@ macro_rules! holders {
                 are_plain::<T>($parts, depth)
             }
 
+            fn is_unordered(&self) -> bool {
+                let $it = self;
+                $parts.into_iter().any(T::is_unordered)
+            }
+
             fn is_same(&self, other: &Self) -> bool {
                 are_same::<T>({ let $it = self; $parts }, { let $it = other; $parts })
             }
@@ -157,6 +162,10 @@ impl<T: Stored> Stored for Option<T> {
         self.is_none() || !T::MAY_BE_NULL && are_plain(self, depth)
     }
 
+    fn is_unordered(&self) -> bool {
+        self.iter().any(T::is_unordered)
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other)
     }
@@ -171,6 +180,10 @@ impl<T: Stored, const N: usize> Stored for [T; N]
 where
     [T; N]: Serialize + DeserializeOwned,
 {
+    fn is_unordered(&self) -> bool {
+        self.iter().any(T::is_unordered)
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other)
     }
@@ -183,6 +196,10 @@ impl<T: Closed, const N: usize> Closed for [T; N] where [T; N]: Stored {}
 
 /// A heap that is read in its own order has that order again.
 impl<T: Stored + Ord> Stored for BinaryHeap<T> {
+    fn is_unordered(&self) -> bool {
+        self.iter().any(T::is_unordered)
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other)
     }
@@ -201,6 +218,10 @@ impl<T: Closed + Ord> Stored for BTreeSet<T> {
         are_plain(self, depth)
     }
 
+    fn is_unordered(&self) -> bool {
+        self.iter().any(T::is_unordered)
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other)
     }
@@ -210,6 +231,10 @@ impl<T: Closed + Ord> Closed for BTreeSet<T> {}
 impl<K: Closed + Ord, V: Stored> Stored for BTreeMap<K, V> {
     fn is_plain(&self, depth: u8) -> bool {
         are_plain(self.keys(), depth) && are_plain(self.values(), depth)
+    }
+
+    fn is_unordered(&self) -> bool {
+        self.values().any(V::is_unordered)
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -223,6 +248,10 @@ impl<K: Closed + Ord, V: Stored> Stored for BTreeMap<K, V> {
 impl<K: Closed + Ord, V: Closed> Closed for BTreeMap<K, V> {}
 
 impl<T: Stored, E: Stored> Stored for Result<T, E> {
+    fn is_unordered(&self) -> bool {
+        self.as_ref().map_or_else(E::is_unordered, T::is_unordered)
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other) && are_same(self.as_ref().err(), other.as_ref().err())
     }
@@ -242,6 +271,10 @@ impl<T: Closed + PartialEq> Stored for RangeInclusive<T> {
 impl<T: Closed + PartialEq> Closed for RangeInclusive<T> {}
 
 impl<T: Closed> Stored for Bound<T> {
+    fn is_unordered(&self) -> bool {
+        matches!(self, Bound::Included(it) | Bound::Excluded(it) if it.is_unordered())
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         match (self, other) {
             (Bound::Included(ours), Bound::Included(theirs))
@@ -260,6 +293,10 @@ impl<T: Closed + Copy> Stored for Cell<T> {
 impl<T: Closed + Copy> Closed for Cell<T> {}
 
 impl<T: Stored> Stored for RefCell<T> {
+    fn is_unordered(&self) -> bool {
+        self.borrow().is_unordered()
+    }
+
     fn is_same(&self, other: &Self) -> bool {
         self.borrow().is_same(&other.borrow())
     }
@@ -279,6 +316,10 @@ macro_rules! tuples {
 
             fn is_plain(&self, depth: u8) -> bool {
                 $(are_plain([&self.$at], depth) &&)* are_plain([&self.$end], depth)
+            }
+
+            fn is_unordered(&self) -> bool {
+                $(self.$at.is_unordered() ||)* self.$end.is_unordered()
             }
 
             fn is_same(&self, other: &Self) -> bool {

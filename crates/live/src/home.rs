@@ -1,0 +1,101 @@
+//! Which folder a peer has run on, so that a copy of it knows itself for one.
+
+use crate::notes::Note;
+use rustix::fs::{Mode, OFlags};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+const NOTE: Note = Note("HOME-");
+
+/// A folder that has another's note.
+pub struct Copied(PathBuf);
+
+impl Copied {
+    /// A folder with no note becomes its peer's home.
+    pub fn find(folder: &Path) -> io::Result<Option<Copied>> {
+        let (mut noted, own) = (NOTE.read(folder)?, identify(folder)?);
+        // A void note that stayed would pass this folder's rights to its copies.
+        let is_void =
+            |it: &mut String| NOTE.path(folder, it).metadata().is_ok_and(|it| it.len() > 0);
+        noted.extract_if(.., is_void).try_for_each(|it| fs::remove_file(NOTE.path(folder, &it)))?;
+        if noted.is_empty() {
+            // Its peer may vote from now on.
+            settle(folder, || File::open(folder)?.sync_all());
+        }
+        Ok(noted.iter().any(|it| *it != own).then(|| Copied(folder.into())))
+    }
+
+    /// A view has admitted its peer, so it has taken the original's place. The event loop waits for
+    /// no sync, since a lost note only makes the next start more careful.
+    pub fn settle(self) {
+        settle(&self.0, || Ok(()));
+    }
+}
+
+/// Has the next start take its folder for the only one, on an operator's word.
+pub fn forget(folder: &Path) -> io::Result<()> {
+    NOTE.write(folder, None)
+}
+
+/// The same for a folder that may have been copied once already. A second pass of a copy takes along
+/// a change of length, but no deletion.
+pub fn void(folder: &Path) -> io::Result<()> {
+    NOTE.read(folder)?.iter().try_for_each(|it| {
+        let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        File::from(rustix::fs::open(NOTE.path(folder, it), flags, Mode::empty())?).set_len(1)
+    })
+}
+
+/// A disk that takes no note must not keep its peer down. The next start tries again.
+fn settle(folder: &Path, sync: impl FnOnce() -> io::Result<()>) {
+    let noted = identify(folder).and_then(|own| NOTE.write(folder, Some(&own)));
+    if let Err(error) = noted.and_then(|()| sync()) {
+        tracing::warn!("can't note that {} is its peer's folder: {error}", folder.display());
+    }
+}
+
+/// What a reboot, a rename or a volume's move keeps, and a copy of the files does not.
+/// Devices are numbered anew at a boot, and so are some file systems' inodes.
+fn identify(folder: &Path) -> io::Result<String> {
+    let found = fs::metadata(folder)?;
+    let born = found.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    let number = born.filter(|it| !it.is_zero()).map_or(found.ino().into(), |it| it.as_nanos());
+    Ok(format!("{number:x}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::folder::DataFolder;
+
+    #[test]
+    fn a_copy_knows_itself_until_a_view_or_an_operator_has_made_it_the_only_one() {
+        let root = tempfile::tempdir().unwrap();
+        let is_copy = |name| Copied::find(&root.path().join(name)).unwrap().is_some();
+        let shell = |script: &str| {
+            // Times of birth are only as fine as the kernel's tick.
+            let mut shell = std::process::Command::new("sh");
+            shell.args(["-ec", &format!("sleep 0.05; {script}")]).current_dir(&root);
+            assert!(shell.status().unwrap().success());
+        };
+        DataFolder::open(&root.path().join("a"), selvedge_types::FabricId(1), "a").unwrap();
+        assert!(!is_copy("a"));
+        shell("for to in b c d twice; do cp -a a $to; done; cp -r a e; mv a renamed");
+        for _ in 0..2 {
+            assert!(["b", "c", "d", "e"].into_iter().all(is_copy) && !is_copy("renamed"));
+        }
+        Copied(root.path().join("b")).settle();
+        crate::mark_restored(&root.path().join("c")).unwrap();
+        crate::mark_vacated(&root.path().join("renamed")).unwrap();
+        shell("cp -a renamed moved; cp -a renamed/. twice; rm d/HOME-*; cp -a b f");
+        assert!(!["b", "c", "d", "moved", "twice"].into_iter().any(is_copy) && is_copy("f"));
+        shell("cp -a b/. c; cp -a moved g");
+        assert!(is_copy("g"));
+        assert!(is_copy("c"), "it was copied over");
+        Copied(root.path().join("c")).settle();
+        assert!(!is_copy("c"));
+    }
+}

@@ -1,0 +1,17 @@
+# Writes that were begun together filled the memory
+
+**Found by** an independent test of the fix for a call's own replies.
+
+**How it showed.** An async call began 200 writes with replies of 70 KB. It took them far past the memory budget, and its next message waited for room that only its own end would free.
+
+**Cause.** A call was told of the shortage only when it began an operation. A write's reply must be taken, since an error would say that the write was not done.
+
+**Fix.** While a role has no room, its owner marks the requests of calls with large journals as it sends them. The receiver undoes such a method if its reply is over 4 KiB, and answers with `TooLarge`. Only the receiver can: after a failover, the sender does not know which requests were taken.
+
+**Cost.** Such a call gets that error also when other roles have filled the memory, as its steps do.
+
+**Still open.** An async receiver has committed steps before it has a reply, so it can't be undone.
+
+**Test.** `writes_that_were_begun_together_are_undone_once_their_replies_fill_the_memory`, which also counts that each error left nothing done.
+
+**A regression.** An independent test of this fix saw a lone refund undone, even after room was back. Now only a request that was begun together with two others is marked, and only in the copy that is sent (`a_write_that_was_begun_alone_waits_for_room`).
