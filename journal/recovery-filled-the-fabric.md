@@ -8,8 +8,31 @@
 
 **Test.** `dropped_chunks_are_recovered_last_and_leave_room_for_new_ones`. It fails without the limit, and without the order.
 
-**Cost.** A dataset that had moved to a new pin, and takes over half of the room, needs several runs.
+**Cost.** Data that had moved to a new pin, and takes over half of the room, needs several runs.
 
 **Not chosen.** Stopping at nine tenths would recover nothing onto a disk that other programs have filled that far, and never the last of a fabric that was fuller.
 
-**Found afterwards.** An independent test stalled a recovery for good beside one nearly full holder, whose half was less than a chunk. Most of a chunk's holders now decide, as for any write (`one_holder_with_little_room_holds_no_recovery_back`).
+## Nearly full holders
+
+An independent test stalled a recovery for good beside one nearly full holder, whose half was less than a chunk. The first mend let two holders outvote the third, "as for any write". That was a wrong guess, and the next independent test stopped all writes with it:
+writes don't go on beside a holder that has reached its size in a full fabric, that is a slot's only second host, or whose fellow is down. Its own test had such sizes, and tried no write afterwards.
+
+**Fix.** Every holder has a veto again. One whose half is less than the largest chunk is left to fill only if the view says that every slot would go on taking writes (`View::can_do_without`). Otherwise it takes none of these chunks, so no number of runs fills the fabric.
+Excusing every such holder would have passed both scripts, but a few more runs would then have filled it.
+
+The command also asked each holder again whenever its credit was spent, and so believed figures that lag. It now counts what it sends, and asks first whether an earlier run has stored the chunk. A holder that is away goes by its last word in the view.
+
+**Tests.** The two in `losses/allowance.rs`, and `a_recovery_does_not_fill_the_smallest_holder_and_ends_once_that_has_room`, which replaces the test that demanded the outvoting.
+
+**Cost.** One more small request for each chunk. A holder that writes need must have 8 MiB of room.
+
+## Datasets that had moved to a later pin
+
+An independent test of the operator's tools found that a retirement, which moves a catalog to a new pin, put all of its live datasets among the dropped chunks.
+
+**Fix.** The catalogs still know their versions' roots. The command walks those trees, through the folder's pages or else the fabric's, and gives what they name the catalog's newest pin. Such chunks are then live like any other, and outlast a drop of `recovered`.
+If a catalog does not answer, its chunks come last in that run. Only a catalog's trees can be walked, so a file that a person stored again under a later pin still comes last.
+
+**Test.** `a_dataset_that_has_moved_to_a_later_pin_is_recovered_under_that`.
+
+**Cost.** The folder's bodies are all hashed once more, and the kept versions' pages that it lacks are read once.

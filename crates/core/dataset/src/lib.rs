@@ -12,6 +12,7 @@
 //! | `dates` | The dates that mirrors go by |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
+//! | `kept` | Finding what kept versions name, for a recovery |
 //! | `audit`, `distinct` | Pinning and counting all of a tree, for that role |
 #![no_std]
 
@@ -28,6 +29,7 @@ mod described;
 mod distinct;
 mod error;
 mod files;
+mod kept;
 mod keys;
 mod page;
 mod publish;
@@ -46,6 +48,7 @@ pub use dates::Dates;
 pub use described::{Described, escape};
 pub use error::{Error, Result};
 pub use files::Files;
+pub use kept::Pages;
 pub use keys::{Key, KeyQuery};
 pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, Totals, join};
 pub use publish::{Built, Options, Source, Unsent};

@@ -191,6 +191,11 @@ impl View {
     /// Putting them out would then only waste their disks, and fill the others sooner.
     /// It looks at every member.
     pub fn is_full(&self) -> bool {
+        self.is_full_with(&[])
+    }
+
+    /// The same, once `filled` have no room either.
+    fn is_full_with(&self, filled: &[PeerId]) -> bool {
         let Some(slot_bytes) = self.slot_bytes_by_size() else { return false };
         // A slot that is moving counts for its new holder alone.
         let mut leaving = BTreeMap::<PeerId, u64>::new();
@@ -203,9 +208,10 @@ impl View {
         let (mut needed, mut spare) = (0, 0);
         for (peer, member) in self.members().filter(|(_, member)| member.is_up()) {
             let held = self.slots_of(peer).len() as u64 - leaving.get(&peer).unwrap_or(&0);
-            if member.has_reached_size() {
+            let is_filled = filled.contains(&peer);
+            if member.has_reached_size() || is_filled && member.may_reach_size() {
                 needed += held;
-            } else if member.can_write() && member.takes_slots() {
+            } else if member.can_write() && member.takes_slots() && !is_filled {
                 // A weight says nothing of a disk. One with no size has room until it says otherwise.
                 let capacity = member.disk.size.unwrap_or(u64::MAX);
                 let space = member.disk.space.unwrap_or(Space { capacity, slot_bytes });
@@ -248,6 +254,28 @@ impl View {
             && (full.len() * 2 >= config.holders.len()
                 || config.is_quorum(takes_it) && self.lacks_second_host(config, takes_it)
                 || full.iter().any(is_at_size) && is_full())
+    }
+
+    /// Whether every slot that takes new chunks would go on doing so if `peers` filled up.
+    pub fn can_do_without(&self, peers: &[PeerId]) -> bool {
+        let can_write = |peer| self.member(peer).is_some_and(Member::can_write);
+        let goes_on = |slot| {
+            let config = self.slot(slot);
+            !self.is_stored_safely(&config, can_write)
+                || self.is_stored_safely(&config, |it| can_write(it) && !peers.contains(&it))
+        };
+        peers.iter().all(|&peer| self.slots_of(peer).all(goes_on))
+            && (self.is_full() || !self.is_full_with(peers))
+    }
+
+    /// About the room that `peer` has for chunks by its last word, or `None` if nothing bounds that.
+    pub fn told_room(&self, peer: PeerId) -> Option<u64> {
+        let Disk { space, size, .. } = self.member(peer)?.disk;
+        let held = self.slots_of(peer).len() as u64;
+        let told = space.filter(|it| it.slots_without_memory().is_none());
+        let told = told.map(|it| it.capacity.saturating_sub(it.slot_bytes.saturating_mul(held)));
+        // One that says nothing is under half full.
+        told.or(size.map(|size| (size - size / KEPT_PART) / 2))
     }
 
     /// How many slots have too many full holders. It looks at every slot.
@@ -302,8 +330,12 @@ impl Member {
 
     /// Whether it is full because it holds most of its size, and not because its disk is smaller.
     pub fn has_reached_size(&self) -> bool {
-        let Disk { condition, space, size } = self.disk;
-        condition == Condition::Full
-            && space.zip(size).is_some_and(|(space, size)| space.capacity >= size / 2)
+        self.disk.condition == Condition::Full && self.disk.space.is_some() && self.may_reach_size()
+    }
+
+    /// Whether it has a size, and has not said that its disk is much smaller.
+    fn may_reach_size(&self) -> bool {
+        let Disk { space, size, .. } = self.disk;
+        size.is_some_and(|size| space.is_none_or(|space| space.capacity >= size / 2))
     }
 }

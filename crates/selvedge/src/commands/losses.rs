@@ -1,10 +1,15 @@
 //! `selvedge lost-chunks` and `accept-loss`.
 
+mod allowance;
+
 use crate::cli::{Fabric, Session};
+use allowance::Allowance;
 use anyhow::{Context, Result, ensure};
+use selvedge_dataset::{Pages, Store};
 use selvedge_peer::records_in;
-use selvedge_types::operation::{Operation, Order, Topic};
-use selvedge_types::{Hash, PeerId, PinId, Pins};
+use selvedge_types::operation::{Done, Operation, Order, Topic};
+use selvedge_types::{Hash, PeerId, PinId, Pins, RoleId};
+use selvedge_view::View;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -19,42 +24,6 @@ const PIN: &str = "recovered";
 /// What a disk reads, or fails to, as a whole.
 const SECTOR: usize = 4096;
 
-/// More than a holder writes for a chunk besides its body.
-const RECORD_BYTES: u64 = 512;
-
-/// Keeps chunks that may have been dropped to half of the room that most of their holders had.
-#[derive(Default)]
-struct Allowance(BTreeMap<PeerId, Share>);
-
-#[derive(Default)]
-struct Share {
-    /// The room that must stay.
-    kept: Option<u64>,
-    /// What may be sent before the holder is asked again.
-    credit: u64,
-    is_spent: bool,
-}
-
-impl Allowance {
-    async fn takes(&mut self, session: &Session, holders: &[PeerId], body: &[u8]) -> bool {
-        let bytes = body.len() as u64 + RECORD_BYTES;
-        for &peer in holders {
-            let share = self.0.entry(peer).or_default();
-            if share.credit < bytes && !share.is_spent {
-                let status = session.inspect(peer, Topic::Status).await.unwrap_or_default();
-                share.credit = match status["disk"]["room_bytes"].as_u64() {
-                    Some(room) => room.saturating_sub(*share.kept.get_or_insert(room / 2)),
-                    None => u64::MAX,
-                };
-                share.is_spent = share.credit < bytes;
-            }
-            share.credit = share.credit.saturating_sub(bytes);
-        }
-        // Writes go on beside one full holder, so that one holds nothing back.
-        holders.iter().filter(|it| !self.0[*it].is_spent).count() > holders.len() / 2
-    }
-}
-
 /// The file, with zeros for the sectors that can't be read. `unread` gets the cause of those.
 fn read_around_errors(path: &Path, unread: &mut BTreeSet<String>) -> Vec<u8> {
     let mut note =
@@ -66,6 +35,19 @@ fn read_around_errors(path: &Path, unread: &mut BTreeSet<String>) -> Vec<u8> {
         file.read_exact_at(sector, offset).unwrap_or_else(&mut note);
     }
     bytes
+}
+
+/// The room that a holder has for chunks. One that is away will be sent them when it is back.
+async fn room_of(session: &Session, view: &View, peer: PeerId) -> u64 {
+    let question = Operation::Inspect { peer, topic: Topic::Status };
+    if view.is_up(peer)
+        && let Ok(Done::Report(status)) = session.client.execute(question).await
+        && let Ok(status) = serde_json::from_slice::<serde_json::Value>(&status)
+        && let Some(room) = status["disk"]["room_bytes"].as_u64()
+    {
+        return room;
+    }
+    view.told_room(peer).unwrap_or(u64::MAX)
 }
 
 /// Gives how many lost chunks it has stored, and how many the folder has no good bytes of. In a slot
@@ -99,18 +81,28 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
         );
     }
     // A chunk's pins may be recorded in other files than its body.
+    let mut pages = Pages::default();
     for file in files.iter().filter(|_| has_unnamed) {
         let (name, bytes) = (file.file_name(), read_around_errors(&file.path(), &mut unread));
-        for (hash, pins, _) in
-            records_in(&name.to_string_lossy(), &bytes, |it| view.may_have_lost(it))
-        {
-            if !pins.is_none() && pins != Pins::TakenDown {
+        for (hash, pins, body) in records_in(&name.to_string_lossy(), &bytes, |_| true) {
+            body.inspect(|body| pages.add(hash, body));
+            if view.may_have_lost(&hash) && !pins.is_none() && pins != Pins::TakenDown {
                 let known = left.entry(hash).or_insert_with(Pins::none);
                 *known = known.join(&view.keeping(&hash, &pins.join(&spare)));
             }
         }
     }
     left.retain(|_, pins| !pins.is_none());
+    // A catalog that has moved to a later pin still knows its versions.
+    if left.values().any(|pins| *pins == spare) {
+        let on_kept = |catalog: &RoleId, hash| {
+            if let Some(pins) = left.get_mut(&hash).filter(|pins| **pins == spare) {
+                let own = view.pins().filter(|(_, pin)| pin.role() == Some(catalog));
+                *pins = own.last().map_or(spare.clone(), |(pin, _)| spare.join(&pin.into()));
+            }
+        };
+        pages.walk(&client.datasets(), on_kept).await;
+    }
     let (mut stored, mut passed, mut allowance) = (0, 0, Allowance::default());
     // Chunks whose known pins were all dropped come last, since they may fill the fabric.
     let last = files.iter().filter(|_| has_unnamed).map(|file| (file, true));
@@ -122,15 +114,24 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
             let Some((body, pins)) = body.and_then(|it| Some((it, left.remove(&hash)?))) else {
                 continue;
             };
-            let holders = view.slot(hash.slot(view.slot_count())).holders;
-            if pins == spare && !allowance.takes(session, &holders, body).await {
-                passed += 1;
-                continue;
+            let is_doubtful = pins == spare;
+            let pins = if pins == Pins::Permanent { &[PinId::PERMANENT] } else { pins.listed() };
+            // What an earlier run has stored takes no more room.
+            let is_held = match pins.first().filter(|_| view.lost_chunk(&hash).is_none()) {
+                Some(&pin) => client.keep(pin, hash).await.unwrap_or(false),
+                None => false,
+            };
+            if has_unnamed && !is_held {
+                let holders = view.slot(hash.slot(view.slot_count())).holders;
+                let ask = async |peer| room_of(session, &view, peer).await;
+                if !allowance.takes(&view, &holders, body.len(), is_doubtful, ask).await {
+                    passed += 1;
+                    continue;
+                }
             }
             stored += 1;
-            let pins = if pins == Pins::Permanent { &[PinId::PERMANENT] } else { pins.listed() };
-            for &pin in pins {
-                client.put_pinned(pin, body.to_vec().into()).await?;
+            for &pin in &pins[usize::from(is_held)..] {
+                Store::put(client, pin, body.to_vec().into()).await?;
             }
         }
     }

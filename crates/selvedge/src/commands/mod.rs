@@ -31,6 +31,8 @@ mod space;
 mod status;
 mod sweep;
 mod takedown;
+#[cfg(test)]
+mod test_views;
 mod trace;
 mod up;
 mod vacate;

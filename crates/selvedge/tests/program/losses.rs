@@ -88,6 +88,32 @@ fn put(fabric: &Fabric, pin: &str, mib: usize) -> String {
     fabric.json(&["put", "file", "--pin", pin])["hash"].as_str().unwrap().to_owned()
 }
 
+fn await_three_copies(fabric: &Fabric, mib: u64) {
+    eventually("three copies", || {
+        let space = fabric.json(&["space"]);
+        let bytes = [0, 1, 2].map(|peer| space["peers"][peer]["bytes"].as_u64());
+        bytes[0] > Some(mib << 20) && bytes == [bytes[0]; 3]
+    });
+}
+
+fn copy_to_kept(fabric: &Fabric) {
+    fs::create_dir(fabric.path("kept")).unwrap();
+    let owner = fabric.path("fabric/fabric/peer-0/data/OWNER");
+    for file in segments_of(fabric, 0).into_iter().chain([owner]) {
+        fs::copy(&file, fabric.path("kept").join(file.file_name().unwrap())).unwrap();
+    }
+}
+
+/// Starts a stopped fabric without its segments.
+fn lose_all(fabric: &mut Fabric) {
+    (0..3).flat_map(|it| segments_of(fabric, it)).for_each(|it| fs::remove_file(it).unwrap());
+    fabric.start(&[], &[]);
+    eventually("a loss in every slot", || {
+        let listed = fabric.json(&["lost-chunks"])["slots_with_more"].as_array().unwrap().len();
+        fabric.json(&["peers"])["peers"][0]["slots"] == listed
+    });
+}
+
 /// A fabric that has lost all it had, and taken 24 MiB since. The folder `kept` has these two
 /// files: one of 30 MiB whose pin is dropped, and a live one of 18.
 fn after_a_loss(sizes: &str) -> (Fabric, String, String) {
@@ -95,31 +121,34 @@ fn after_a_loss(sizes: &str) -> (Fabric, String, String) {
     let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &flags);
     let dropped = put(&fabric, "dropped", 30);
     let live = put(&fabric, "live", 18);
-    eventually("three copies", || {
-        let space = fabric.json(&["space"]);
-        let bytes = [0, 1, 2].map(|peer| space["peers"][peer]["bytes"].as_u64());
-        bytes[0] > Some(48 << 20) && bytes == [bytes[0]; 3]
-    });
+    await_three_copies(&fabric, 48);
     fabric.end();
-    fs::create_dir(fabric.path("kept")).unwrap();
-    let owner = fabric.path("fabric/fabric/peer-0/data/OWNER");
-    for file in segments_of(&fabric, 0).into_iter().chain([owner]) {
-        fs::copy(&file, fabric.path("kept").join(file.file_name().unwrap())).unwrap();
-    }
-    (0..3).flat_map(|it| segments_of(&fabric, it)).for_each(|it| fs::remove_file(it).unwrap());
-    fabric.start(&flags, &[]);
-    eventually("a loss in every slot", || {
-        let listed = fabric.json(&["lost-chunks"])["slots_with_more"].as_array().unwrap().len();
-        fabric.json(&["peers"])["peers"][0]["slots"] == listed
-    });
+    copy_to_kept(&fabric);
+    lose_all(&mut fabric);
     fabric.json(&["pin", "drop", "dropped"]);
     put(&fabric, "newer", 24);
+    await_three_copies(&fabric, 24);
     (fabric, dropped, live)
 }
 
+#[track_caller]
+fn recover_a_part(fabric: &Fabric) {
+    let ended = fabric.run(&["lost-chunks", "--recover-from", "kept"]);
+    let error = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(1) && error.contains("run this again"), "{error}");
+}
+
 #[test]
-fn one_holder_with_little_room_holds_no_recovery_back() {
-    let (fabric, dropped, _) = after_a_loss("256MiB,256MiB,64MiB");
+fn a_recovery_does_not_fill_the_smallest_holder_and_ends_once_that_has_room() {
+    let (mut fabric, dropped, _) = after_a_loss("256MiB,256MiB,64MiB");
+    recover_a_part(&fabric);
+    put(&fabric, "newest", 2);
+    fabric.stop(2);
+    fabric.reword(|text| text.replace(&format!("\"{}\"", 64 << 20), "\"256MiB\""));
+    fabric.restart(2);
+    eventually("room", || {
+        fabric.status(2).is_some_and(|it| it["disk"]["room_bytes"].as_u64() > Some(100 << 20))
+    });
     fabric.json(&["lost-chunks", "--recover-from", "kept"]);
     assert!(fabric.run(&["get", &dropped]).stdout == noise(30 << 20));
 }
@@ -127,9 +156,36 @@ fn one_holder_with_little_room_holds_no_recovery_back() {
 #[test]
 fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
     let (fabric, _, live) = after_a_loss("64MiB");
-    let ended = fabric.run(&["lost-chunks", "--recover-from", "kept"]);
-    let error = String::from_utf8_lossy(&ended.stderr);
-    assert!(fabric.run(&["get", &live]).stdout == noise(18 << 20), "{error}");
+    recover_a_part(&fabric);
+    assert!(fabric.run(&["get", &live]).stdout == noise(18 << 20));
     put(&fabric, "newest", 2);
-    assert!(ended.status.code() == Some(1) && error.contains("run this again"), "{error}");
+}
+
+#[test]
+fn a_dataset_that_has_moved_to_a_later_pin_is_recovered_under_that() {
+    let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
+    fs::create_dir_all(fabric.path("tree/old")).unwrap();
+    let publish = |fabric: &Fabric, file, bytes| {
+        fs::write(fabric.path("tree").join(file), noise(bytes)).unwrap();
+        fabric.json(&["dataset", "publish", "obs", "tree"]);
+    };
+    publish(&fabric, "old/file", 1 << 20);
+    publish(&fabric, "old/file", 3 << 20);
+    await_three_copies(&fabric, 4);
+    fabric.end();
+    copy_to_kept(&fabric);
+    fabric.start(&[], &[]);
+    fabric.json(&["dataset", "retire", "obs@1"]);
+    let has_moved = || !fabric.json(&["pin", "list"]).to_string().contains("datasets-1");
+    eventually("a later pin", has_moved);
+    fabric.end();
+    lose_all(&mut fabric);
+    fabric.json(&["lost-chunks", "--recover-from", "kept"]);
+    fabric.json(&["pin", "drop", "recovered"]);
+    eventually("the retired version's end", || {
+        let space = fabric.json(&["space"]);
+        (0..3).all(|peer| space["peers"][peer]["bytes"].as_u64().is_some_and(|it| it < 4 << 20))
+    });
+    fabric.json(&["dataset", "fetch", "obs@2", "out"]);
+    assert!(fs::read(fabric.path("out/old/file")).unwrap() == noise(3 << 20));
 }
