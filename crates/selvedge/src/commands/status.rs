@@ -19,6 +19,8 @@ use std::process::ExitCode;
 const WITNESSES: usize = 5;
 /// Follows the effects that wait.
 const AFTER_A_RESTORE: &str = "if the resource has a higher generation from before a restore, and the old fabric is gone, set that to 0";
+/// Follows the count of the slots whose full holders refuse writes.
+const NO_ROOM: &str = "new chunks are refused, since holders that they need are full; drop a pin, or add peers on another host";
 
 /// How many problems the text shows.
 const SHOWN: usize = 20;
@@ -179,7 +181,9 @@ fn survey_slots(view: &View) -> (Slots, Vec<String>) {
             *stuck.entry(wording::waits(view, id).swap_remove(0)).or_default() += 1;
         }
     }
-    (slots, stuck.iter().map(|(why, count)| format!("{count} slots: {why}")).collect())
+    let full = (NO_ROOM.into(), view.full_slots() as u32);
+    let stuck = [full].into_iter().filter(|it| it.1 > 0).chain(stuck);
+    (slots, stuck.map(|(why, count)| format!("{count} slots: {why}")).collect())
 }
 
 fn troubles(view: &View, peer: PeerId, status: Option<&Value>) -> Vec<String> {
@@ -304,4 +308,17 @@ fn list<'a>(
     let more = lines.len().saturating_sub(SHOWN) + unlisted;
     rows.extend(lines.take(SHOWN).map(|line| (label, line.clone())));
     rows.extend((more > 0).then(|| ("", format!("and {more} more; see --json"))));
+}
+
+#[test]
+fn status_says_when_full_holders_refuse_new_chunks() {
+    use selvedge_view::{Condition, Disk, Edit};
+    let problems = |hosts: &[u8]| {
+        let disk = Disk { condition: Condition::Full, ..Disk::default() };
+        let incarnation = selvedge_types::Incarnation(1);
+        let full = Edit::Disk { peer: PeerId(2), incarnation, disk };
+        survey_slots(&super::test_views::fabric(hosts, 0, None).prepare(vec![full]).1).1
+    };
+    assert_eq!(problems(&[1, 1, 2]), [format!("16 slots: {NO_ROOM}")]);
+    assert!(problems(&[1, 2, 3]).is_empty());
 }
