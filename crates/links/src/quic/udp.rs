@@ -4,7 +4,7 @@ use crate::clock::Stamps;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use selvedge_net::datagram::{FOLLOWED, MARK, QUIET};
 use selvedge_types::net::Lane;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -61,15 +61,16 @@ impl Udp {
     /// The same for a port that gets long datagrams. The kernel puts their pieces aside until one comes
     /// that is not [`FOLLOWED`], so a body wakes the process once, however its packets are spaced.
     pub fn listen(address: SocketAddr) -> io::Result<Udp> {
-        let bind = |address: SocketAddr| {
+        // Shared only once it is bound, or the kernel may give it a port that another process shares.
+        let udp = Udp::bind(address)?;
+        SockRef::from(&udp.socket).set_reuse_port(true)?;
+        let beside = || {
             let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
             socket.set_reuse_port(true)?;
-            socket.bind(&address.into())?;
-            Udp::new(socket.into())
+            socket.bind(&udp.socket.local_addr()?.into())?;
+            Udp::new(socket.into()).map(Box::new)
         };
-        let udp = bind(address)?;
-        let followed = Some(Box::new(bind(udp.socket.local_addr()?)?));
-        let quiet = Some(Box::new(bind(udp.socket.local_addr()?)?));
+        let (followed, quiet) = (Some(beside()?), Some(beside()?));
         crate::socket::steer(&udp.socket, [Lane::Bulk as u8, MARK], FOLLOWED, QUIET)?;
         Ok(Udp { followed, quiet, ..udp })
     }
@@ -233,6 +234,13 @@ impl Batch {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_port_that_one_listener_has_is_given_to_no_other() {
+        let first = Udp::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let second = Udp::listen(first.socket.local_addr().unwrap());
+        assert_eq!(second.err().map(|it| it.kind()), Some(io::ErrorKind::AddrInUse));
+    }
 
     #[test]
     fn only_quiet_datagrams_and_pieces_that_others_follow_are_put_aside_even_when_packets_are_joined()

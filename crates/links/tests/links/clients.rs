@@ -1,6 +1,6 @@
 //! What a client gives away, and what it can make a peer hold.
 
-use super::{End, any_port, until};
+use super::{End, any_port, until, until_among};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use selvedge_links::{Arrival, Authority, Credentials, Limits, Links};
 use selvedge_types::AddressCheck;
@@ -77,18 +77,22 @@ async fn unread_answers_have_a_budget() {
 async fn only_so_many_clients_get_a_quic_window_and_the_others_stay_on_tcp() {
     let authority = Authority::generate().unwrap();
     let limits = Limits { quic_everywhere: true, ..Limits::default() };
-    let mut peer = End::at(&authority.issue("a").unwrap(), any_port(), limits);
-    let mut clients = Vec::new();
+    let (listener, _) = crate::quic::bind().await;
+    let (address, credentials) = (listener.local_addr().unwrap(), authority.issue("a").unwrap());
+    let links = Links::of_peer(&credentials, "a".into(), address, listener, limits).unwrap();
+    let (mut peer, mut clients) = (End { links, address, arrivals: Vec::new() }, Vec::new());
     for number in 0..36 {
         let links = Links::of_client(&authority.client(Access::Read), Some("b".into()), limits);
         let mut client = End { links: links.unwrap(), address: any_port(), arrivals: Vec::new() };
         for _ in 0..20 {
             peer.arrivals.clear();
             client.send(peer.address, number, 20_000);
-            until(&mut peer, &mut client, |peer, _| peer.numbers() == [number]).await;
+            let has_arrived = |peer: &End, _: &End| peer.numbers() == [number];
+            until_among(&mut peer, &mut client, &mut clients, has_arrived).await;
         }
         let upgraded = 32.min(number as usize + 1);
-        until(&mut peer, &mut client, |peer, _| peer.links.traffic().quic_links >= upgraded).await;
+        let is_upgraded = |peer: &End, _: &End| peer.links.traffic().quic_links >= upgraded;
+        until_among(&mut peer, &mut client, &mut clients, is_upgraded).await;
         clients.push(client);
     }
     assert_eq!((peer.links.traffic().quic_links, peer.open()), (32, 36));

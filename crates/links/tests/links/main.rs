@@ -90,11 +90,24 @@ impl End {
 }
 
 async fn until(a: &mut End, b: &mut End, done: impl Fn(&End, &End) -> bool) {
+    until_among(a, b, &mut [], done).await;
+}
+
+/// The `others` run too, since a link breaks if its end acknowledges nothing.
+async fn until_among(
+    a: &mut End,
+    b: &mut End,
+    others: &mut [End],
+    done: impl Fn(&End, &End) -> bool,
+) {
     let began = Instant::now();
     while !done(a, b) {
         assert!(began.elapsed() < Duration::from_secs(60), "stuck: {:?}", a.links.traffic());
         a.turn().await;
         b.turn().await;
+        for other in &mut *others {
+            other.turn().await;
+        }
         tokio::time::sleep(Duration::from_micros(100)).await;
     }
 }
