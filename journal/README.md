@@ -479,6 +479,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [Where slow chunks waited](where-slow-chunks-waited.md)
 - [A client gave up while its first view arrived](first-view-on-a-slow-line.md)
+- [Two clients shared a UDP port](two-clients-shared-a-port.md)
 - [Peers stayed out because nobody dialled them](peers-that-nobody-dialled.md)
 - [Handshakes silenced a returning site](handshakes-silenced-a-returning-site.md)
 - [Questions for receipts kept a slow host behind](receipts-kept-a-slow-host-behind.md)
@@ -572,6 +573,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 ### Checkers, reports and health
 
 - [A test lent its clock to every thread](a-test-lent-its-clock-to-all-threads.md)
+- [Tests that leaned on time](tests-that-leaned-on-time.md)
 - [A frozen watcher's report was fresh, and its receipts were not](frozen-watcher-reports-young-receipts.md)
 - [A peer that had slept gave its old verdict](woken-peer-gave-its-old-verdict.md)
 - [A peer was called drained while it had the only copy](drained-with-the-only-copy.md)

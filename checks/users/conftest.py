@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from signal import SIGKILL
 from typing import Any
 
 import pytest
@@ -39,6 +40,14 @@ class Fabric:
     def send_signal(self, peer: int, signal: int) -> None:
         """Signals a peer's process."""
         os.kill(self.peers[peer]["pid"], signal)
+
+    def kill(self, peer: int) -> None:
+        """Kills a peer, and waits for its process to go. Its folder is locked until then."""
+        self.send_signal(peer, SIGKILL)
+        deadline = time.monotonic() + LIMIT_S
+        while Path(f"/proc/{self.peers[peer]['pid']}").exists():
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
 
 
 @pytest.fixture

@@ -187,12 +187,8 @@ def test_it_shows_a_restart_between_two_refreshes(fabric: Fabric, page: Page) ->
     page.goto(fabric.url(0))
     sign_in(page, fabric.token)
     expect(page.locator("#figures")).to_contain_text("Peers up5 of 5")
-    fabric.send_signal(3, signal.SIGKILL)
-    # The folder is locked until the old process has gone.
     deadline = time.monotonic() + LIMIT_S
-    while Path(f"/proc/{fabric.peers[3]['pid']}").exists():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
+    fabric.kill(3)
     with subprocess.Popen(fabric.peers[3]["command"]) as peer:
         try:
             was = overview["peers"][3]

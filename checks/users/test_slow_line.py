@@ -1,10 +1,12 @@
 """Clients behind a slow line."""
 
 import io
+import random
 import socket
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from urllib.request import Request, urlopen
@@ -45,15 +47,17 @@ def list_peers(fabric: Fabric, pause_s: float) -> subprocess.CompletedProcess[st
         return subprocess.run(line, capture_output=True, text=True, timeout=limit_s, check=False)
 
 
-def test_a_client_waits_for_a_first_view_that_still_arrives(fabric: Fabric) -> None:
-    def pin(number: int) -> None:
-        headers = {"Authorization": f"Bearer {fabric.token}"}
-        url = f"{fabric.url(0)}/v1/pins/p{number:059}"
-        urlopen(Request(url, headers=headers, method="PUT"), timeout=LIMIT_S).close()
+def ask(fabric: Fabric, peer: int, method: str, path: str) -> str:
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    request = Request(fabric.url(peer) + path, headers=headers, method=method)
+    with urlopen(request, timeout=LIMIT_S) as answer:
+        return str(answer.read().decode())
 
+
+def test_a_client_waits_for_a_first_view_that_still_arrives(fabric: Fabric) -> None:
     # With their names, the view takes 90 s at 5 kB/s.
     with ThreadPoolExecutor(50) as pool:
-        list(pool.map(pin, range(1000)))
+        list(pool.map(lambda it: ask(fabric, 0, "PUT", f"/v1/pins/p{it:059}"), range(1000)))
     fast, slow = list_peers(fabric, 0), list_peers(fabric, 0.1)
     assert fast.returncode == 0, fast.stderr
     assert slow.returncode == 0, slow.stderr
@@ -63,29 +67,39 @@ class TimedOutError(AssertionError):
     """The client gave up a transfer that was quicker than the slowest line that it plans for."""
 
 
+def wait_until(is_so: Callable[[], object]) -> None:
+    deadline = time.monotonic() + LIMIT_S
+    while True:
+        with suppress(OSError):
+            if is_so():
+                return
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def chunks_beyond_the_first_peer(fabric: Fabric) -> float:
+    lines = "".join(ask(fabric, peer, "GET", "/metrics") for peer in range(1, 5)).splitlines()
+    return sum(float(it.split()[1]) for it in lines if it.startswith("selvedge_chunks_chunks "))
+
+
 @pytest.mark.xfail(strict=True, raises=TimedOutError)
 def test_known_issue_python_gives_up_a_file_that_its_gateway_still_passes_on(
     fabric: Fabric,
 ) -> None:
     """A gateway takes several parts at once, and reads no more until one has crossed its line."""
-    host, port = fabric.peers[0]["http"].rsplit(":", 1)
-    has_ended = threading.Event()
-
-    def relay(listener: socket.socket) -> None:
-        with listener.accept()[0] as near:
-            if not has_ended.wait(30):
-                with socket.create_connection((host, int(port))) as far:
-                    threading.Thread(target=carry, args=(near, far, 0), daemon=True).start()
-                    carry(far, near, 0)
-
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        threading.Thread(target=relay, args=(listener,), daemon=True).start()
-        client = Client([f"http://127.0.0.1:{listener.getsockname()[1]}"], fabric.token, patience=0)
+    file = io.BytesIO(random.Random(1).randbytes(50 << 20))
+    fabric.kill(0)
+    # The slowest line that the client plans for.
+    with subprocess.Popen([*fabric.peers[0]["command"], "--max-upload=1Mbit/s"]) as gateway:
         try:
-            client.put_file(io.BytesIO(bytes(50 << 20)))
+            wait_until(lambda: ask(fabric, 0, "GET", "/readyz"))
+            Client([fabric.url(0)], fabric.token, patience=0).put_file(file)
         except UnknownOutcomeError as error:
-            if "timed out" in str(error):
-                raise TimedOutError from error
-            raise
+            if "timed out" not in str(error):
+                raise
+            # The file was moving, since the next of its parts arrives.
+            arrived = chunks_beyond_the_first_peer(fabric)
+            wait_until(lambda: chunks_beyond_the_first_peer(fabric) > arrived)
+            raise TimedOutError from error
         finally:
-            has_ended.set()
+            gateway.kill()

@@ -191,7 +191,8 @@ async fn fill_pool(options: &str, modes: [&str; 2]) -> Option<(u64, u64)> {
         let append = DiskOp::Append { file, parts: vec![vec![1; 1 << 20].into()], sync: true };
         match attempt_in(Area::Roles, &mut disk, append).await {
             Ok(_) => written += 1,
-            Err(_) => failures += 1,
+            Err(DiskError::Full) => failures += 1,
+            Err(other) => panic!("{other:?} is no lack of room"),
         }
     }
     assert!(b == "RW" || !machine.path("b/data").exists());

@@ -140,6 +140,8 @@ async fn known_issue_a_change_that_a_proxy_has_held_acts_unless_it_has_a_stamp()
 #[should_panic(expected = "it was published")]
 async fn known_issue_a_young_upload_is_published_though_its_sender_has_left() {
     let fabric = Fabric::start().await;
+    // The catalog's first start might take so long that the upload is no longer young.
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
     let mut link = TcpStream::connect(fabric.http).await.unwrap();
     send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
     link.write_all(&EMPTY_TAR).await.unwrap();

@@ -1,12 +1,13 @@
 //! TCP links through a proxy whose kernel drops some of the dialler's packets.
 
 use super::{End, any_port, until};
-use selvedge_links::{Authority, Limits, Links, listen};
-use selvedge_types::net::{KEEPALIVE, LinkEvent};
+use selvedge_links::{Arrival, Authority, Limits, Links, listen};
+use selvedge_types::net::{Access, Frame, KEEPALIVE, Lane, LinkEvent, Outgoing};
 use socket2::{SockFilter, SockRef, Socket};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 /// A filter that passes only packets of up to so many bytes.
 fn up_to(bytes: u32) -> [SockFilter; 4] {
@@ -88,4 +89,45 @@ async fn a_link_whose_large_packets_vanish_comes_back_with_small_ones() {
     until(&mut a, &mut b, |a, _| a.saw(LinkEvent::Broken)).await;
     a.send(b.address, 2, 50_000);
     until(&mut a, &mut b, |_, b| b.numbers() == [0, 2]).await;
+}
+
+/// The tunnel takes 64 KiB at once and passes on 5 kB/s, so its window is shut for 13 s at a time.
+#[tokio::test]
+#[should_panic(expected = "the link broke while its frame still arrived")]
+async fn known_issue_a_clients_link_breaks_behind_a_slow_tunnel_with_a_large_buffer() {
+    let (authority, front) = (Authority::generate().unwrap(), listen(any_port()).unwrap());
+    let mut peer = End::peer(&authority, "a");
+    let (address, hidden) = (front.local_addr().unwrap(), peer.address);
+    tokio::spawn(async move {
+        let (near, far) = (front.accept().await.unwrap().0, TcpSocket::new_v4().unwrap());
+        far.set_recv_buffer_size(64 << 10).unwrap();
+        let (mut asked, mut answers) = near.into_split();
+        let (mut answered, mut questions) = far.connect(hidden).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut asked, &mut questions).await });
+        let mut buffer = vec![0; 64 << 10];
+        while let Ok(taken @ 1..) = answered.read(&mut buffer).await {
+            for packet in buffer[..taken].chunks(512) {
+                answers.write_all(packet).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    });
+    let mut client = End::client(&authority.client(Access::Read));
+    client.send(address, 0, 0);
+    until(&mut peer, &mut client, |peer, _| peer.numbers() == [0]).await;
+    let Some(Arrival::Frame { from: to, frame, .. }) = peer.arrivals.pop() else { panic!() };
+    let view = Frame { body: vec![0; 460_000].into(), ..frame.clone() };
+    peer.links.send(Outgoing { to, lane: Lane::Data, frame: view });
+    while client.numbers().is_empty() && !peer.saw(LinkEvent::Broken) {
+        // A link that has nothing new to write may pass for idle, and get more time.
+        peer.links.send(Outgoing { to, lane: Lane::Data, frame: frame.clone() });
+        peer.turn().await;
+        client.turn().await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    if peer.saw(LinkEvent::Broken) {
+        let arrived = client.links.arriving();
+        until(&mut peer, &mut client, |_, client| client.links.arriving() > arrived).await;
+        panic!("the link broke while its frame still arrived");
+    }
 }

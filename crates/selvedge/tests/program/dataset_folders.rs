@@ -4,7 +4,7 @@ use crate::support::{Fabric, assert_refused, eventually, noise};
 use selvedge::dataset::{Kind, Options};
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use tokio::runtime::Builder;
 
 fn fabric() -> Fabric {
     Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"])
@@ -214,43 +214,35 @@ async fn a_running_fetch_hears_of_a_takedown_and_keeps_nothing_of_the_file() {
     assert_eq!(shell(&fabric, "ls -A copy"), "");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fetch_hears_of_the_takedown_of_a_file_that_it_is_done_with() {
-    for _ in 0..5 {
-        if hears_of_a_late_takedown().await {
-            return;
-        }
-    }
-    panic!("no fetch heard of the takedown");
-}
-
-/// A fetch goes on unconfirmed once it has waited 2 s for a view. It may miss no takedown sooner.
-async fn hears_of_a_late_takedown() -> bool {
+/// A fetch waits only 2 s for a view, so its timers stand until its client has one.
+#[test]
+fn a_fetch_hears_of_the_takedown_of_a_file_that_it_is_done_with() {
     let fabric = fabric();
     shell(&fabric, "mkdir -p tree/old; seq 1000 > tree/old/early");
     dataset(&fabric, "publish obs tree");
     dataset(&fabric, "fetch obs copy");
     shell(&fabric, "seq 2000 > tree/late");
     dataset(&fabric, "publish obs tree");
-    let (client, done) = (fabric.client().await, std::sync::Mutex::new(0));
-    let taken_down = std::sync::OnceLock::new();
+    let [links, timers] = [(); 2]
+        .map(|()| Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
+    let (client, done) = (links.block_on(fabric.client()), std::sync::Mutex::new(0));
     let at_the_end = |bytes, total| {
         let mut done = done.lock().unwrap();
         *done += bytes;
         if *done == total {
+            let (client, (stand, has_stood)) = (client.clone(), std::sync::mpsc::channel());
+            timers.spawn(async move {
+                stand.send(()).unwrap();
+                eventually("the takedown's view", || client.view().unwrap().takedowns() > 0);
+            });
+            has_stood.recv().unwrap();
             dataset(&fabric, "takedown obs/old/early --for-good");
-            taken_down.get_or_init(Instant::now);
         }
     };
     let (address, copy) = ("obs".parse().unwrap(), fabric.path("copy"));
     let fetched = client.fetch(&address, &copy, selvedge_client::Leftovers::RemoveAll, at_the_end);
-    let heard = fetched.await.unwrap().taken_down;
-    if heard.is_empty() && taken_down.get().unwrap().elapsed() >= Duration::from_secs(2) {
-        return false;
-    }
-    assert_eq!(heard, [copy.join("old/early")]);
+    assert_eq!(timers.block_on(fetched).unwrap().taken_down, [copy.join("old/early")]);
     assert!(copy.join("late").exists() && !copy.join("old/early").exists());
-    true
 }
 
 /// Not even root can read a folder that lies too deep.

@@ -2,6 +2,7 @@
 
 use crate::strain;
 use crate::support::passing_runs;
+use rayon::prelude::*;
 use selvedge_scenario::{Promise, Violation};
 
 #[test]
@@ -154,15 +155,20 @@ fn a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth() {
 #[test]
 #[should_panic(expected = "a returned peer stays behind")]
 fn known_issue_one_of_a_thousand_overloaded_peers_can_stay_behind_after_its_sites_return() {
-    // Any change to the core shifts which seeds fail.
-    for seed in 11..31 {
-        let report = strain::report(THOUSAND, seed);
+    // About one seed in four shows it, and any change to the core shifts which. Each takes minutes.
+    for seeds in [21..31, 11..21] {
+        let reports: Vec<_> =
+            seeds.into_par_iter().map(|it| strain::report(THOUSAND, it)).collect();
         let is_late =
             |it: &Violation| matches!(it.promise, Promise::Liveness | Promise::Convergence);
-        assert!(report.violations.iter().all(is_late), "{report}");
-        let is_behind =
-            report.violations.iter().any(|it| it.detail.contains("the faults have ended"));
-        assert!(!is_behind, "a returned peer stays behind: {report}");
+        for report in &reports {
+            assert!(report.violations.iter().all(is_late), "{report}");
+        }
+        for report in &reports {
+            let is_behind =
+                report.violations.iter().any(|it| it.detail.contains("the faults have ended"));
+            assert!(!is_behind, "a returned peer stays behind: {report}");
+        }
     }
 }
 

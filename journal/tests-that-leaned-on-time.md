@@ -1,0 +1,18 @@
+# Tests that leaned on time
+
+[A review](tests-that-changed-up-to-753044bd.md) named tests that could fail now and then, or whose symptom was loose.
+
+| Test | Trouble | Now |
+|---|---|---|
+| `a_fetch_hears_of_the_takedown_of_a_file_that_it_is_done_with` | A fetch waits only 2 s for a view, so the test had come to try five times | One try. The fetch has a runtime of its own, whose timers stand until the client has the view |
+| `known_issue_one_of_a_thousand_overloaded_peers_can_stay_behind_after_its_sites_return` | It tried 20 seeds in turn, and took 19 minutes | The same seeds, ten side by side. Five of the 20 showed it. The batches are fixed, so that timing does not choose which seeds are judged |
+| `known_issue_a_young_upload_is_published_though_its_sender_has_left` | The catalog's first start counted against the upload's 10 s | Another publication comes first. The 10 s themselves are the issue |
+| `a_sender_is_not_known_to_wait_while_its_goodbye_may_be_far_behind` | Two writes, and a reset | Unchanged. It has one write, on the gateway's own thread, and Linux keeps an answer that came before a reset |
+| `known_issue_python_gives_up_a_file_that_its_gateway_still_passes_on` | Its relay passed nothing | A real gateway, capped at 1 Mbit/s. Another part must reach the holders after the client has given up. Received bytes were no proof: idle peers got 1.6 MB in 12 s |
+| `known_issue_a_pool_that_hides_its_disks_promises_more_than_a_checkpoint_can_use` | Any error counted | Only a full disk does |
+
+## The tunnel with a large buffer
+
+A link breaks once the other end's window has been shut for 5 s. But nothing is unacknowledged then, so the next sweep takes the link for idle, and gives it 125 s until it is next written to. That race is why the command fails only sometimes: behind a relay that takes 64 KiB at once, four runs failed after 35 to 95 s of a view of 90 s. `known_issue_a_clients_link_breaks_behind_a_slow_tunnel_with_a_large_buffer` keeps writing, and so shows the break each time, within 8 s.
+
+Not tried: giving clients' links the longer limit throughout. A client learns from the peer's resets that its path drops large packets.
