@@ -193,6 +193,7 @@ impl Acceptor {
     ) {
         let (gateway, is_s3) = (&*self.gateway, self.is_s3);
         let service = service_fn(|request: Request<_>| {
+            on.note_head();
             let patron = gateway.patron(from, request.headers());
             gateway.connections.assign(on, patron);
             let program = crate::patron::program(patron, request.headers());

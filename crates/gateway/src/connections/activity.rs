@@ -1,5 +1,6 @@
 //! What one connection is doing, and whether its client has stalled.
 
+use super::arrival::Arrival;
 use super::presence::Presence;
 use super::{Held, Resource, lock};
 use selvedge_types::op_id::Patron;
@@ -41,12 +42,12 @@ pub struct Activity {
     /// When a request last advanced at all, however little. The bytes of a head don't count, since
     /// anyone can send those.
     pub advanced: Instant,
+    /// When a chunk of its request was last on its way to the holders.
+    stored: Instant,
     pub presence: Presence,
-    /// The last bytes that were read for the parser came no earlier. It reads only for want of
-    /// bytes, so those complete the next request's head.
+    /// The last bytes that were read from the socket came no earlier.
     pub read_since: Instant,
-    /// Whether bytes wait that it has not asked for. Later ones must not make those young.
-    pub has_read_ahead: bool,
+    pub arrival: Arrival,
     /// Until when its reader may rest.
     rests_until: Instant,
     /// Whether its last write found the socket full.
@@ -63,7 +64,7 @@ pub struct Activity {
 impl Activity {
     fn begin_request(&mut self) {
         (self.stage, self.advanced) = (Stage::Answering, Instant::now());
-        self.presence = Presence::since(self.read_since);
+        self.presence = Presence::since(self.arrival.of_request());
     }
 
     /// Whether its last reply has been written, and no request has come since.
@@ -99,13 +100,15 @@ impl Activity {
         now - if self.is_blocked { since.max(self.rests_until) } else { since }
     }
 
-    /// Whether it would keep the gateway from closing. A request that runs gets far more time than
-    /// the fabric may take, but not all time: its client's goodbye may wait behind an unread body.
+    /// Whether it would keep the gateway from closing. A request that runs gets all its time while
+    /// it stores chunks or its client is known to wait. A goodbye may wait behind an unread body.
     pub fn holds_up_closing(&self) -> bool {
         let quiet = self.quiet(self.advanced, Instant::now());
         let awaits_client =
             self.stage == Stage::Unused || self.is_idle() || self.holds_up(Resource::Connections);
-        awaits_client && quiet >= CLOSING || self.stage == Stage::Answering && quiet >= 2 * SILENT
+        let wanted = self.stored.max(self.presence.waited_until().unwrap_or(self.stored));
+        let is_unwanted = self.stage == Stage::Answering && wanted.elapsed() >= 2 * SILENT;
+        awaits_client && quiet >= CLOSING || is_unwanted && quiet >= 2 * SILENT
     }
 
     /// Notes that its reader has taken so many more bytes.
@@ -128,6 +131,7 @@ pub struct Replying(Arc<Connection>);
 impl Drop for Replying {
     fn drop(&mut self) {
         self.0.enter(Stage::Idle, Instant::now());
+        lock(&self.0.activity).arrival.note_answer();
     }
 }
 
@@ -139,9 +143,10 @@ impl Connection {
             stage: Stage::Unused,
             moved: now,
             advanced: now,
+            stored: now,
             presence: Presence::since(now),
             read_since: now,
-            has_read_ahead: false,
+            arrival: Arrival::since(now),
             rests_until: now,
             is_blocked: false,
             is_capped: false,
@@ -150,6 +155,11 @@ impl Connection {
             held: Held::default(),
         });
         Connection { number, activity, closed: Notify::new() }
+    }
+
+    /// Dates a request whose head has just been parsed, before any more is read.
+    pub fn note_head(&self) {
+        lock(&self.activity).arrival.of_request();
     }
 
     /// Notes that a request is being answered, for as long as `answer` takes.
@@ -195,6 +205,17 @@ impl Connection {
         arrived
     }
 
+    /// Notes that a chunk of the request is on its way during `put`, which a slow line makes long.
+    pub async fn storing<T>(&self, put: impl Future<Output = T>) -> T {
+        let mut put = std::pin::pin!(put);
+        loop {
+            lock(&self.activity).stored = Instant::now();
+            if let Ok(outcome) = tokio::time::timeout(CLOSING, &mut put).await {
+                return outcome;
+            }
+        }
+    }
+
     fn enter(&self, stage: Stage, moved: Instant) {
         let mut activity = lock(&self.activity);
         (activity.stage, activity.moved, activity.advanced) = (stage, moved, Instant::now());
@@ -222,6 +243,28 @@ fn the_time_that_a_connection_was_idle_does_not_count_against_its_next_request()
     use futures_util::FutureExt;
     let connection = Arc::new(Connection::new(0, Patron(0)));
     lock(&connection.activity).advanced -= 2 * SILENT;
+    lock(&connection.activity).stored -= 2 * SILENT;
     let answer = async { lock(&connection.activity).holds_up_closing() };
     assert!(!connection.answering(answer).now_or_never().unwrap().0);
+}
+
+#[tokio::test]
+async fn a_stop_waits_for_a_request_that_stores_chunks_or_whose_client_waits() {
+    let on = Connection::new(0, Patron(0));
+    let is_cut = || lock(&on.activity).holds_up_closing();
+    let long_ago = Instant::now() - 2 * SILENT;
+    for (heard, is_hidden, expected) in [
+        (None, false, true),
+        (Some(long_ago), false, true),
+        (Some(Instant::now()), true, true),
+        (Some(Instant::now()), false, false),
+    ] {
+        {
+            let it = &mut *lock(&on.activity);
+            (it.stage, it.advanced, it.stored) = (Stage::Answering, long_ago, long_ago);
+            (it.presence.heard, it.presence.is_hidden) = (heard, is_hidden);
+        }
+        assert_eq!(is_cut(), expected);
+        assert!(!on.storing(async { is_cut() }).await);
+    }
 }

@@ -6,7 +6,8 @@ use super::{Connection, lock};
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// How far it looks.
@@ -17,28 +18,29 @@ pub struct Heeded<'a, S> {
     stream: S,
     connection: &'a Connection,
     ahead: Vec<u8>,
+    /// The first of those came no earlier.
+    ahead_since: Instant,
 }
 
 impl<'a, S: AsyncRead + Unpin> Heeded<'a, S> {
     pub fn new(stream: S, connection: &'a Connection) -> Self {
-        Heeded { stream, connection, ahead: Vec::new() }
+        Heeded { stream, connection, ahead: Vec::new(), ahead_since: Instant::now() }
     }
 
     fn look_ahead(&mut self, cx: &mut Context) {
         let mut space = [MaybeUninit::uninit(); AHEAD_BYTES];
         while self.ahead.len() < AHEAD_BYTES {
             let mut read = ReadBuf::uninit(&mut space[self.ahead.len()..]);
-            let read_since = lock(&self.connection.activity).read_since;
             let polled = Pin::new(&mut self.stream).poll_read(cx, &mut read);
             let mut activity = lock(&self.connection.activity);
-            // The parser may hold an earlier request still, which this read must not make young.
-            activity.read_since = read_since;
+            if self.ahead.is_empty() {
+                self.ahead_since = activity.read_since;
+            }
             match read.filled() {
                 _ if polled.is_pending() => return,
                 [] => return activity.presence.note_goodbye(),
                 bytes => self.ahead.extend(bytes),
             }
-            activity.has_read_ahead = true;
         }
         lock(&self.connection.activity).presence.is_hidden = true;
     }
@@ -51,13 +53,18 @@ impl<S: AsyncRead + Unpin> AsyncRead for Heeded<'_, S> {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         if self.ahead.is_empty() {
-            return Pin::new(&mut self.stream).poll_read(cx, buffer);
+            let filled = buffer.filled().len();
+            ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+            let activity = &mut *lock(&self.connection.activity);
+            activity.arrival.note(&buffer.filled()[filled..], activity.read_since);
+            return Ok(()).into();
         }
         let taken = self.ahead.len().min(buffer.remaining());
         buffer.put_slice(&self.ahead[..taken]);
-        self.ahead = self.ahead.split_off(taken);
         let mut activity = lock(&self.connection.activity);
-        (activity.has_read_ahead, activity.presence.is_hidden) = (!self.ahead.is_empty(), false);
+        activity.arrival.note(&self.ahead[..taken], self.ahead_since);
+        activity.presence.is_hidden = false;
+        self.ahead = self.ahead.split_off(taken);
         Ok(()).into()
     }
 }
@@ -99,7 +106,7 @@ async fn a_goodbye_is_heard_behind_later_bytes_and_those_are_kept() {
     for bytes in [0, 2, AHEAD_BYTES - 1, AHEAD_BYTES, 3 * AHEAD_BYTES] {
         let on = Connection::new(0, selvedge_types::op_id::Patron(0));
         lock(&on.activity).stage = Stage::Answering;
-        lock(&on.activity).presence.heard = Some(std::time::Instant::now());
+        lock(&on.activity).presence.heard = Some(Instant::now());
         let (mut sender, stream) = tokio::io::duplex(1 << 20);
         let (mut heeded, later) =
             (Heeded::new(stream, &on), Vec::from_iter((0..bytes).map(|it| it as u8)));
@@ -125,9 +132,11 @@ async fn a_look_ahead_makes_no_waiting_request_young() {
     sender.write_all(b"later").await.unwrap();
     socket.readable().await.unwrap();
     let on = Connection::new(0, selvedge_types::op_id::Patron(0));
-    let long_ago = std::time::Instant::now() - std::time::Duration::from_secs(60);
-    lock(&on.activity).read_since = long_ago;
+    let long_ago = Instant::now() - std::time::Duration::from_secs(60);
     let mut heeded = Heeded::new(super::watched::Watched::new(socket, &on).unwrap(), &on);
+    lock(&on.activity).arrival.note(b"DELETE /", long_ago);
+    lock(&on.activity).arrival.note_answer();
     heeded.look_ahead(&mut Context::from_waker(std::task::Waker::noop()));
-    assert_eq!((&heeded.ahead[..], lock(&on.activity).read_since), (&b"later"[..], long_ago));
+    let date = lock(&on.activity).arrival.of_request();
+    assert_eq!((&heeded.ahead[..], date), (&b"later"[..], long_ago));
 }

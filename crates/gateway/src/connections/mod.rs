@@ -1,6 +1,7 @@
 //! Budgets for connections, uploads and unread replies, which are shared out by client.
 
 mod activity;
+mod arrival;
 mod goodbye;
 mod ledger;
 mod presence;

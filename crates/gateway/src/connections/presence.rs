@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy)]
 pub struct Presence {
-    /// The end of the request's head came no earlier. The kernel dates only a socket's newest byte,
+    /// The request's first byte came no earlier. The kernel dates only a socket's newest byte,
     /// which may be the sender's goodbye, so this is when the socket was last found empty.
     pub arrived: Instant,
     /// When the sender's kernel last sent anything, unless the sender has closed its side. Only a

@@ -1,6 +1,7 @@
 //! Learns from the kernel whether a client moves, and whether it is still there.
 
 use super::activity::{Connection, SILENT, Stage};
+use super::arrival::Arrival;
 use super::{Resource, lock};
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, IoSlice};
@@ -45,13 +46,15 @@ fn every(period: Duration) -> Interval {
 
 impl Watched<'_> {
     pub fn new(socket: TcpStream, connection: &Connection) -> io::Result<Watched<'_>> {
+        let emptied = Instant::now() - selvedge_live::unanswered_for(&socket)?;
+        lock(&connection.activity).arrival = Arrival::since(emptied);
         Ok(Watched {
             connection,
             looks: None,
             acknowledged: 0,
             checks: None,
             left: None,
-            emptied: Instant::now() - selvedge_live::unanswered_for(&socket)?,
+            emptied,
             is_probed: false,
             socket,
         })
@@ -118,7 +121,7 @@ impl Watched<'_> {
     /// Notes a read that began at `began`.
     fn note_read(&mut self, began: Instant, is_empty: bool, has_emptied: bool) {
         let mut activity = lock(&self.connection.activity);
-        if !is_empty && !activity.has_read_ahead {
+        if !is_empty {
             activity.read_since = self.emptied;
         }
         if has_emptied {

@@ -54,7 +54,15 @@ impl Fabric for OnBehalf {
             let cause = "the peer is stopping, and the fabric no longer answers".into();
             return Err(Failure::Refused { cause, retry_after: Duration::ZERO });
         }
-        let (began, outcome) = (Instant::now(), self.peer.execute(operation).await);
+        let storer = self
+            .upload
+            .as_ref()
+            .filter(|_| matches!(operation, Operation::Put { .. } | Operation::PutPinned { .. }));
+        let (began, outcome) = (Instant::now(), self.peer.execute(operation));
+        let outcome = match storer {
+            Some(on) => on.storing(outcome).await,
+            None => outcome.await,
+        };
         if outcome.is_err() && began.elapsed() >= SILENCE && self.is_closing.load(Relaxed) {
             self.has_given_up.store(true, Relaxed);
         }

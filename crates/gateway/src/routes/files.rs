@@ -32,8 +32,9 @@ const FLUSH: Duration = Duration::from_millis(100);
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
     granted.require(Access::Write)?;
     let transfer = gateway.transfers.begin();
+    let on = body.connection().clone();
     let store = |part| {
-        let stored = transfer.execute(gateway.caller(), Operation::put(part, pin));
+        let stored = on.storing(transfer.execute(gateway.caller(), Operation::put(part, pin)));
         async move { Ok(stored.await?.into_hash()?) }
     };
     let parts = body.parts(PART_BYTES, (WINDOW + 2) * PART_BYTES);

@@ -6,6 +6,7 @@ mod certificates;
 mod conditions;
 mod deletion;
 mod fabric;
+mod first_bytes;
 mod late;
 mod lifecycle;
 mod public;
