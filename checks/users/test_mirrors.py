@@ -217,6 +217,17 @@ def test_a_cache_serves_no_dataset_that_has_turned_private(fabric: Fabric, cache
 
 
 @pytest.mark.parametrize("door", ["http"])
+def test_a_token_holder_renews_no_strangers_copy_in_a_cache(fabric: Fabric, cache: str) -> None:
+    publish(fabric, {"a": b"1"})
+    url, token = f"http://{cache}/d/obs/1/a", {"Authorization": f"Bearer {fabric.token}"}
+    assert urllib3.request("GET", url).data == b"1"
+    selvedge(fabric, "set", "obs", "--private")
+    time.sleep(7)
+    assert urllib3.request("GET", url, headers=token).data == b"1"
+    assert urllib3.request("GET", url).status == 401
+
+
+@pytest.mark.parametrize("door", ["http"])
 def test_a_cache_keeps_no_absence_and_nothing_private(fabric: Fabric, cache: str) -> None:
     client = Client([f"http://{cache}"], fabric.token)
     assert client.get(import_module("blake3").blake3(b"hello").hexdigest()) is None

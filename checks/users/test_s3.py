@@ -13,6 +13,7 @@ from urllib.parse import quote
 
 import pytest
 import urllib3
+from selvedge_client import Client
 
 from .conftest import LIMIT_S, PROGRAM, Fabric
 
@@ -206,3 +207,29 @@ def test_no_copy_of_latest_can_span_a_publication(endpoint: str, s3: Any) -> Non
         done = subprocess.run([*command, "tree"], capture_output=True, timeout=LIMIT_S, check=False)
         assert done.returncode and b"read s3://obs/1/" in done.stderr
         assert contents(Path("tree")).items() >= FILES.items()
+
+
+def test_no_walk_of_s3fs_takes_a_refusal_for_an_empty_folder(endpoint: str) -> None:
+    s3 = import_module("s3fs").S3FileSystem(anon=True, endpoint_url=endpoint)
+    assert list(s3.walk("obs/1/a")) == [("obs/1/a", [], ["naïve +%20&<b>?.txt"])]
+    for path, why in [("latest", "s3://obs/1/"), ("latest/a", "s3://obs/1/"), ("2", "retired")]:
+        with pytest.raises(ValueError, match=why):
+            list(s3.walk(f"obs/{path}"))
+        with pytest.raises(ValueError, match=why):
+            s3.find(f"obs/{path}", maxdepth=2)
+
+
+class AwayError(Exception):
+    """The list was refused for a catalog that is away."""
+
+
+@pytest.mark.xfail(strict=True, raises=AwayError)
+def test_known_issue_a_catalog_that_is_away_hides_all_buckets(fabric: Fabric, endpoint: str) -> None:
+    client = Client([fabric.url(0)], fabric.token)
+    other = (import_module("blake3").blake3(b"obs").digest()[0] + 1) % 16
+    client.call(f"dataset-catalog/{other}", "$suspend")
+    url = f"{endpoint}/?max-buckets=1"
+    answer = urllib3.request("GET", url, retries=False, timeout=LIMIT_S)
+    if answer.status == 503 and b"suspended" in answer.data:
+        raise AwayError(answer.data)
+    assert b"<Name>obs</Name>" in answer.data

@@ -81,6 +81,7 @@ impl Fabric for Peer {
 pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
     let mut reply = route(gateway, on, head).await.unwrap_or_else(Error::into_reply);
     confine(&mut reply);
+    caching::keep_apart(&mut reply);
     reply
 }
 

@@ -13,7 +13,7 @@ use crate::{Gateway, public};
 use buckets::Buckets;
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
-use hyper::header::{HeaderValue, LOCATION, RANGE};
+use hyper::header::{HeaderValue, LOCATION, RANGE, USER_AGENT};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
@@ -101,7 +101,25 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
     // It would log each of a stranger's mistakes as an error.
     let answer = service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?);
     let answer = answer.with_subscriber(tracing::Dispatch::none()).await;
-    answer.map(whole).map_err(|_| s3_error!(InternalError))
+    let answer = answer.map_err(|_| s3_error!(InternalError))?;
+    let is_hushed = answer.status() == StatusCode::BAD_REQUEST && may_be_walk(head, &query);
+    Ok(whole(if is_hushed { unreadable_listing(answer) } else { answer }))
+}
+
+/// Whether this is how s3fs lists a folder. Its `walk` takes every error of S3 for an empty folder.
+fn may_be_walk(head: &Parts, query: &[&str]) -> bool {
+    ["list-type=2", "delimiter=%2F"].iter().all(|it| query.contains(it))
+        && head.headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"aiobotocore/"))
+}
+
+/// Has the error's message where a number belongs, so that s3fs raises a `ValueError` with it.
+fn unreadable_listing(error: HttpResponse) -> HttpResponse {
+    let xml = error.body().bytes().unwrap_or_default();
+    let why = String::from_utf8_lossy(&xml);
+    let why = why.split_once("<Message>").and_then(|it| it.1.split_once("</Message>"));
+    let why = why.unwrap_or_default().0;
+    let listing = format!("<ListBucketResult><KeyCount>error: {why}</KeyCount></ListBucketResult>");
+    HttpResponse::new(listing.into())
 }
 
 fn is_about_buckets(pair: &str) -> bool {
