@@ -7,7 +7,7 @@ use selvedge_links::{
 };
 use selvedge_router::{Client as Core, ClientConfig, ClientInput, Pressure, Tuning};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Event, Outputs, Probe, Time};
+use selvedge_types::{Duration, Event, Outputs, Probe, Time};
 use selvedge_view::View;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ use tokio::sync::watch;
 
 /// The most commands taken in one round, so that answers are not starved.
 const COMMANDS_PER_ROUND: usize = 1024;
+/// A tick that comes this late shows that the process has stood still.
+const PAUSE: Duration = Duration::from_secs(1);
 
 /// How far the client has got in reaching the fabric.
 #[derive(Clone, Default)]
@@ -32,6 +34,7 @@ pub struct State {
     clock: Clock,
     arrivals: Vec<Arrival>,
     next_tick: Time,
+    last_round: Time,
     connecting: watch::Sender<Connecting>,
 }
 
@@ -49,14 +52,20 @@ pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Connect
     let core = Core::new(clock.now(), config, &mut out).with_pass(keyring);
     let ((connecting, watcher), (handle, mut mailbox)) =
         (watch::channel(Connecting::default()), Mailbox::new());
-    let (arrivals, next_tick) = (Vec::new(), Time::NEVER);
-    let mut state = Box::new(State { links, core, out, clock, arrivals, next_tick, connecting });
+    let (arrivals, next_tick, last_round) = (Vec::new(), Time::NEVER, clock.now().time);
+    let mut state =
+        Box::new(State { links, core, out, clock, arrivals, next_tick, last_round, connecting });
     tokio::spawn(drive(move |cx| state.round(cx, &mut mailbox))?);
     Ok((handle, watcher))
 }
 
 impl State {
     fn round(&mut self, cx: &mut Context, mailbox: &mut Mailbox<State>) -> Next<()> {
+        let now = self.clock.now().time;
+        let last_round = std::mem::replace(&mut self.last_round, now);
+        if now.before(PAUSE) > self.next_tick.max(last_round) {
+            self.handle(ClientInput::Paused(now - last_round));
+        }
         self.receive(cx);
         let mut commands = 0;
         while commands < COMMANDS_PER_ROUND

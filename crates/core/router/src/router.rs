@@ -489,6 +489,14 @@ impl Router {
         self.serve_queues(cx);
     }
 
+    /// Nothing could arrive while the caller stood still, so its reads of chunks keep their time.
+    /// Any other operation might act, and its sender may have given it up.
+    pub fn excuse_pause(&mut self, now: Time, span: Duration) {
+        for op in self.ops.values_mut().filter(|op| matches!(op.task, Task::Get(_))) {
+            op.contacts.moved = now.min(op.contacts.moved + span);
+        }
+    }
+
     /// When [`Router::tick`] is due.
     pub fn deadline(&self) -> Time {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };

@@ -238,3 +238,18 @@ fn full_holders_need_an_operator_only_if_no_other_peer_has_room() {
         assert_eq!(retry_after == Failure::OPERATOR_WAIT, peers == 3, "{cause}");
     }
 }
+
+#[test]
+fn a_pause_of_the_caller_costs_only_its_reads_no_time() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Get(Hash::of(b"read")));
+    caller.submit(Operation::put("written".into(), PinId::PERMANENT));
+    caller.wait(3000);
+    let pause = Duration::from_secs(60);
+    caller.now = caller.now + pause;
+    caller.act(|router, cx| router.excuse_pause(cx.now, pause));
+    caller.wait(6900);
+    assert!(caller.outcome().unwrap().is_err() && caller.outcome().is_none());
+    caller.wait(200);
+    assert!(matches!(caller.outcome(), Some(Err(Failure::Refused { .. }))));
+}
