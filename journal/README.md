@@ -235,6 +235,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A sleep ended a declared loss](a-sleep-ended-a-declared-loss.md)
 - [Requests that their senders gave up](requests-that-their-senders-gave-up.md)
 - [Changes that were given up became young again](given-up-changes-were-made-young.md)
+- [A late body made a change young](a-late-body-made-a-change-young.md)
 - [A sender's last word can always be late](a-senders-last-word.md)
 - [A publication's key gave wrong answers](publication-keys-gave-wrong-answers.md)
 - [A wall clock aged publications' keys](a-wall-clock-aged-publications-keys.md)
@@ -520,6 +521,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [An upload that a proxy had held was published](held-upload-was-published.md)
 - [The manual's `aws s3 sync` left a mixed copy](manuals-sync-left-a-mixed-copy.md)
 - [A hangup left a draft, and a refusal named the wrong cause](hangup-left-a-draft.md)
+- [A suspended fetch failed](a-suspended-fetch-failed.md)
 - [Python's `publish` never ended](python-published-for-ever.md)
 - [Four faults of `dataset fetch` and `ls`](four-faults-of-fetch-and-ls.md)
 - [A takedown's record led to the file's parts](takedowns-record-led-to-the-parts.md)
@@ -529,6 +531,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [`wget -N` missed that `latest` had gone back](latest-went-back-unseen.md)
 - [S3's `latest/` was wrong behind nginx](s3-latest-behind-nginx.md)
 - [S3's `latest/` mixed versions, and lagged](s3-latest-mixed-versions.md)
+- [s3fs walked an empty `latest/`](s3fs-walked-an-empty-latest.md)
+- [A token holder renewed the strangers' copy in a cache](a-token-holder-renewed-a-strangers-copy.md)
 - [The fetch of one file did not resume](one-file-did-not-resume.md)
 - [A fetch missed the takedown of a file that it was done with](fetch-missed-a-late-takedown.md)
 - [wget copied part of a version, and links gave other files](wget-copied-part-of-a-version.md)
@@ -537,6 +541,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A transfer was refused for the line that it filled itself](transfers-refused-themselves.md)
 - [A stop counted idle time against a new request](a-stop-counted-idle-time.md)
+- [A stop cut slow publications](a-stop-cut-slow-publications.md)
+- [An early hangup ended a host's peers](an-early-hangup-ended-a-hosts-peers.md)
 - [The hold on a caller's chunks renewed itself](a-hold-renewed-itself.md)
 - [A refusal outlasted its flood](a-refusal-outlasted-its-flood.md)
 - [`status` missed peers that had the old tokens](status-missed-old-tokens.md)

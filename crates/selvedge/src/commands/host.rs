@@ -103,7 +103,10 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
     let lock = std::fs::File::open(&args.dir)
         .with_context(|| format!("can't open {}", args.dir.display()))?;
     lock.try_lock().with_context(|| format!("{} is in use", args.dir.display()))?;
+    // A peer inherits the mask, so a signal that is passed on waits until the peer listens for it.
+    super::peer::signals().thread_block()?;
     let (mut peers, mut well) = (start(args)?, true);
+    super::peer::signals().thread_unblock()?;
     while !peers.0.is_empty() {
         tokio::select! {
             _ = terminate.recv() => peers.signal(Signal::TERM),

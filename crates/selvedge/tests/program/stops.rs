@@ -248,6 +248,29 @@ fn a_host_runs_its_peers_though_its_listing_and_its_log_have_no_room() {
 }
 
 #[test]
+fn a_hangup_that_a_host_passes_on_in_its_first_moments_ends_no_peer() {
+    let home = tempfile::tempdir().unwrap();
+    let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 9, host], 0))).unwrap();
+    let [address, http] = [1, 2].map(|n| free(n).local_addr().unwrap());
+    shell(home.path(), &format!("selvedge init --dir f --slots 64 --host a,s,{address},1"));
+    // The peer waits for its options, before it listens for signals.
+    shell(home.path(), "mkfifo options");
+    let line = format!("--site s --advertise {address} --seed {address} --http {http}");
+    let mut host = Command::new(SELVEDGE);
+    host.current_dir(&home).args(["host", "--dir", "f/hosts/a"]).args(line.split(' '));
+    let mut host =
+        Peer(host.args(["--", "--config=options"]).stderr(Stdio::null()).spawn().unwrap());
+    let options = fs::File::options().write(true).open(home.path().join("options")).unwrap();
+    support::signal(host.0.id().into(), "HUP");
+    sleep(10 * STEP);
+    drop(options);
+    eventually("its peer", || {
+        assert!(host.0.try_wait().unwrap().is_none(), "the peer has ended");
+        support::get(http, "/healthz", "").is_some_and(|it| it.0)
+    });
+}
+
+#[test]
 fn a_host_starts_no_peer_for_a_copy_of_credentials_and_each_has_another_for_a_seed() {
     let home = tempfile::tempdir().unwrap();
     let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 5, host], 0))).unwrap();

@@ -9,6 +9,7 @@ use crate::Program;
 use crate::cli::resolve;
 use addresses::Addresses;
 use anyhow::{Context, Result, bail, ensure};
+use nix::sys::signal::SigSet;
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_gateway::{Budgets, Gateway, Server};
@@ -157,12 +158,19 @@ fn renew_certificate(server: &Server, options: &Options) {
     }
 }
 
+/// The signals that a peer heeds.
+pub(super) fn signals() -> SigSet {
+    use nix::sys::signal::Signal::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
+    SigSet::from_iter([SIGTERM, SIGINT, SIGUSR1, SIGHUP, SIGUSR2])
+}
+
 async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut read_faults = signal(SignalKind::user_defined1())?;
     let mut reload = signal(SignalKind::hangup())?;
     let mut leave = signal(SignalKind::user_defined2())?;
+    signals().thread_unblock()?;
 
     let working_folder = std::env::current_dir();
     let addresses = Addresses::of(&args.options)?;
