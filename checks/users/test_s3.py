@@ -224,7 +224,9 @@ class AwayError(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=AwayError)
-def test_known_issue_a_catalog_that_is_away_hides_all_buckets(fabric: Fabric, endpoint: str) -> None:
+def test_known_issue_a_catalog_that_is_away_hides_all_buckets(
+    fabric: Fabric, endpoint: str
+) -> None:
     client = Client([fabric.url(0)], fabric.token)
     other = (import_module("blake3").blake3(b"obs").digest()[0] + 1) % 16
     client.call(f"dataset-catalog/{other}", "$suspend")
