@@ -14,7 +14,7 @@
 **Fix.** The copy is the one that can know. A folder notes its own time of birth in a file's name, which a copy takes along unchanged.
 A copy at another address is a newcomer: it neither votes nor proposes. So every view is decided by originals, and whichever of them start again have forgotten nothing. A majority that stays admits a mover as before.
 If none stays, the copies wait for the operator's word: `vacate` before the copy, `restore`, or deleting the file. No peer is ever told to exit for a copy that was not admitted.
-The times of access and of writing, the thread that reset them, the knocks, their messages and their record are all gone.
+The times of access and of writing, the thread that reset them, the knocks, their messages and their record are all gone. The knocks [had to come back](images-met-no-knock.md) for copies that can't tell.
 
 A copy also asks for its place only while the fabric has a majority without it. At first any admitted member's answer was enough.
 A live run then showed two originals of three, which restarted beside a lone survivor, voting their own copies in and exiting (`originals_that_a_survivor_waits_for_do_not_vote_their_copies_in`).
@@ -38,7 +38,7 @@ A folder that is emptied under its peer has no note until the next start.
 
 **Images.** In one run, most machines lose power and come back at new addresses. In the other, their disks are imaged meanwhile, and it is the images that come back. Every byte that a peer can read is the same.
 P50 has the first run go on unattended, so the second does. Then the originals start behind a cut, with the inputs of a plain power cut, and must go on too.
-Waiting is no way out, since in the first run nobody will ever answer at the old addresses. Asking the operator means asking in both runs, which is giving up P50. Within reach, knocking can find the fork but not which side is real, and that is what ended sound peers.
+Waiting is no way out, since in the first run nobody will ever answer at the old addresses. Asking the operator means asking in both runs, which is giving up P50. Within reach, [knocking](images-met-no-knock.md) stops the later side, but can't tell which is real.
 The same goes for a snapshot, which looks like a volume that has moved, and for a folder that no start of this release has noted. A copy at its original's address could be held back, at the price above.
 
 **First folders.** A second founding has the disks, credentials and messages of the first, so it succeeds if that did. No write can mark a copy that was made before any process ran.

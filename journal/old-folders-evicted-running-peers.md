@@ -11,3 +11,8 @@
 **Test.** `old_folders_that_waited_behind_a_cut_replace_no_peer_that_runs`, which fails on seed 4 without the fix.
 
 **Cost.** Such a process waits its 5 s again, unless an admitted member proposes for it.
+
+## Behind a firewall that rejects
+
+An independent test of that fix found it incomplete. A refusal was kept, as proof that the process was dead, but a firewall refuses too. And an admitted member on the old folders' side proposed for them with its own stale checks.
+Refusals are now forgotten with the silences, also by a member that a view shows to have been away. A dead port refuses again in one round trip. The test is `refusals_from_behind_a_cut_replace_no_peer_that_runs`.

@@ -1,14 +1,16 @@
 //! Which folder a peer has run on, so that a copy of it knows itself for one.
 
+use crate::folder::LABEL;
 use crate::notes::Note;
 use rustix::fs::{Mode, OFlags};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 const NOTE: Note = Note("HOME-");
+const NEW_FOR: Duration = Duration::from_secs(5);
 
 /// A folder that has another's note.
 pub struct Copied(PathBuf);
@@ -33,6 +35,13 @@ impl Copied {
     pub fn settle(self) {
         settle(&self.0, || Ok(()));
     }
+}
+
+/// Whether no peer has run on the folder, and it was made just now. A copy of any other may have gone on.
+pub fn is_new(folder: &Path) -> bool {
+    let made = fs::metadata(folder.join(LABEL)).and_then(|it| it.modified());
+    made.is_ok_and(|at| at.elapsed().is_ok_and(|age| age < NEW_FOR))
+        && NOTE.read(folder).is_ok_and(|noted| noted.is_empty())
 }
 
 /// Has the next start take its folder for the only one, on an operator's word.

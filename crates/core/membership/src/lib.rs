@@ -27,7 +27,7 @@ pub use requests::{Began, ChangeRequest, DatedRequest};
 pub use selvedge_view::MemberRequest;
 pub use tuning::Tuning;
 pub use view_log::{Bookmark, founding_files};
-pub use wire::{Hop, MembershipMessage, Topic};
+pub use wire::{Hop, MembershipMessage, Topic, TwinMessage};
 
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;

@@ -77,6 +77,21 @@ fn unvacated_copies_of_a_whole_fabric_decide_and_acknowledge_nothing_until_an_op
 }
 
 #[test]
+fn the_folders_that_a_whole_fabric_has_left_behind_exit_though_their_copies_could_not_tell() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    (0..3).for_each(|peer| fabric.stop(peer));
+    (0..3).for_each(|peer| shell(&fabric, peer, "cp -a $1 $1.new; rm $1.new/HOME-*"));
+    let old = [0, 1, 2].map(|peer| command_of(&fabric, peer));
+    use_copies(&mut fabric, true);
+    start(&mut fabric, 0..3);
+    for log in fabric.run_to_their_ends(old) {
+        // The fabric's own views may reach it before the first knock does.
+        assert!(log.contains("has moved away") || log.contains("is already running"), "{log}");
+    }
+    await_ready(&fabric, 0..3);
+}
+
+#[test]
 fn a_whole_fabric_moves_at_once_if_it_was_vacated_and_its_old_folders_never_start() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     (0..3).for_each(|peer| fabric.stop(peer));

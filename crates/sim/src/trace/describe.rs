@@ -151,6 +151,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::FirstJoiner(name) => format!("credentials that let {name} join"),
         Input::Restored { .. } => "a restored folder".into(),
         Input::HasDataOf(history) => format!("a folder of {history}"),
+        Input::MayBeCopied => "a folder that may have been copied".into(),
         Input::IsCopy => "a folder that is a copy".into(),
     }
 }

@@ -26,6 +26,7 @@ impl Membership {
         self.follower.start_from(view.clone());
         self.follower.set_history(self.history());
         self.adopt(cx, view.clone(), true);
+        self.note_origins(cx, &view);
         self.adopted_at = None;
         self.view
             .iter()
@@ -90,7 +91,8 @@ impl Membership {
         let was_stuck = self.missing_voters(cx.now).next().is_some();
         self.pending.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view, was_stuck);
         let me = self.me();
-        if view.shows_absence(me, self.version()) {
+        let was_absent = view.shows_absence(me, self.version());
+        if was_absent {
             self.waking.on_absence(cx.now);
             self.pending.forget_orders();
         }
@@ -103,7 +105,7 @@ impl Membership {
         self.proposer_client.on_view();
         self.duplicate_checks.tidy(cx.now, &self.tuning);
         // Others have decided without this process, so it may have been the one that was cut off.
-        if !self.presence.was_admitted {
+        if was_absent || !self.presence.was_admitted {
             self.duplicate_checks.forget_silences();
         }
         self.clocks.on_view(cx.now, &view);

@@ -89,6 +89,7 @@ impl Membership {
         message: Message,
         body: Bytes,
     ) {
+        self.note_company(sender);
         match message {
             Message::Hello => self.welcome(cx, from),
             Message::Welcome { fabric, source } => {
@@ -162,7 +163,10 @@ impl Membership {
             Message::StillServing => self.on_still_serving(cx, sender.peer),
             Message::AskForMajority => self.on_ask_for_majority(cx, from),
             Message::HasMajority => self.on_fabric_found(cx, from),
-            Message::Outlived => {}
+            Message::Twin(message) if self.shares(sender.history) => {
+                self.on_twin(cx, from, message)
+            }
+            Message::Twin(_) | Message::Outlived => {}
             Message::RemovalAck => self.end_removal(cx),
             Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),
@@ -247,10 +251,7 @@ impl Membership {
         }
         if version > self.next_version() {
             cx.mark("member-call-early");
-            if self.early_call.as_ref().is_none_or(|held| held.topic <= paxos_call.topic) {
-                self.early_call = Some(paxos_call);
-            }
-            return;
+            return self.put_off(paxos_call);
         }
         // A peer with no view has no id, and so no vote.
         let Some(view) = &self.view else { return };
@@ -260,6 +261,9 @@ impl Membership {
         }
         if self.presence.is_closing() {
             return;
+        }
+        if cx.now < self.abstains_until() {
+            return self.put_off(paxos_call);
         }
         let trust_level = match self.presence.is_listed {
             true => TrustLevel::Trusted,
@@ -283,6 +287,12 @@ impl Membership {
             Message::Slow { version, vote_time }.send(cx, paxos_call.from);
         }
         self.voter.hear(cx, &mut self.view_log, paxos_call, id, trust_level);
+    }
+
+    fn put_off(&mut self, paxos_call: PaxosCall) {
+        if self.early_call.as_ref().is_none_or(|held| held.topic <= paxos_call.topic) {
+            self.early_call = Some(paxos_call);
+        }
     }
 
     fn on_decided(

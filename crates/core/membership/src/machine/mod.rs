@@ -12,6 +12,7 @@ mod own_address;
 mod proposing;
 mod removal;
 mod stopping;
+mod twins;
 mod waking;
 mod work;
 
@@ -42,6 +43,7 @@ use selvedge_types::{
     Cx, Duration, Event, Incarnation, PeerId, SmolStr, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
+use twins::Twins;
 use waking::Waking;
 
 /// One peer's part in keeping the chain of views.
@@ -63,7 +65,7 @@ pub struct Membership {
     address_taken: Option<(Time, Time)>,
     own_address: OwnAddress,
     voter: Voter,
-    /// A call about a version that this peer has yet to reach.
+    /// A call about a version that this peer has yet to reach, or may not vote on yet.
     early_call: Option<PaxosCall>,
     delegate: Delegate,
     pending: PendingRequests,
@@ -94,6 +96,7 @@ pub struct Membership {
     greetings: Greetings,
     strangers: Strangers,
     search: Search,
+    twins: Twins,
     forgetting: Forgetting,
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
@@ -155,6 +158,7 @@ impl Membership {
             greetings: Greetings::NOT_BEGUN,
             strangers: Strangers::default(),
             search: Search::default(),
+            twins: Twins::default(),
             forgetting: Forgetting::default(),
             nudged_at: Time(0),
             reported_at: Time(0),

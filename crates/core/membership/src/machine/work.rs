@@ -22,6 +22,7 @@ impl Membership {
                 selvedge_detector::Notice::Proof => {
                     self.wind_clocks(cx);
                     self.answer_strays(cx);
+                    self.judge_twin(cx);
                     self.notices.push_back(Notice::Proof);
                 }
                 selvedge_detector::Notice::Undecided => {
@@ -83,6 +84,9 @@ impl Membership {
             if let Some(paxos_call) = self.early_call.take_if(|call| call.topic.version <= next) {
                 self.on_call(cx, paxos_call);
             }
+            if self.early_call.is_some() && cx.now < self.abstains_until() {
+                due = due.min(self.abstains_until());
+            }
             if self.voter.release(cx, self.view_log.journal.durable(), &self.own_start()) {
                 self.detector.on_vote(next);
                 let change =
@@ -101,6 +105,7 @@ impl Membership {
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             due = due.min(self.check_address(cx, &view)).min(self.seek_fabric(cx, &view));
+            due = due.min(self.knock(cx, &view));
             let id = self.presence.id.filter(|_| !self.presence.is_stray(&view));
             let timeout_slack = self.detector.timeout_slack();
             if let Some(id) = id {

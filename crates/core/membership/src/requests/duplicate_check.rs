@@ -98,9 +98,9 @@ impl DuplicateChecks {
         })
     }
 
-    /// Forgets those that met only silence.
+    /// Forgets those that met only silence, or a refusal, which may be a firewall's.
     pub fn forget_silences(&mut self) {
-        self.0.retain(|_, call| call.is_refused);
+        self.0.retain(|_, call| call.found.is_some());
     }
 
     /// Forgets the questions that nobody has repeated for a long time.

@@ -228,24 +228,49 @@ fn a_fabric_moves_unvacated_if_each_time_a_majority_stays() {
     }
 }
 
+fn moved_one_by_one(seed: u64, peers: usize) -> World {
+    let mut world = World::running(seed, peers, 3);
+    for at in 0..peers {
+        world.with(at, Membership::stop);
+        world.run(ms(2000));
+        let copies = copy(&mut world, [at]);
+        start_copies(&mut world, &copies, true);
+        world.converge(ms(5000));
+        world.run(ms(3000));
+    }
+    world
+}
+
 #[test]
 fn old_folders_that_waited_behind_a_cut_replace_no_peer_that_runs() {
     for seed in 0..40 {
-        let mut world = World::running(seed, 5, 3);
-        for at in 0..5 {
-            world.with(at, Membership::stop);
-            world.run(ms(2000));
-            let copies = copy(&mut world, [at]);
-            start_copies(&mut world, &copies, true);
-            world.converge(ms(5000));
-            world.run(ms(3000));
-        }
+        let mut world = moved_one_by_one(seed, 5);
         world.net.partition(&[0, 1, 2, 3, 4]);
         (0..5).for_each(|at| world.start(at));
         world.run(ms(20_000 + 100 * seed));
         world.net.heal();
         world.run(ms(20_000));
         assert!((5..10).all(|at| serves(&world, at)), "seed {seed}");
+    }
+}
+
+#[test]
+fn refusals_from_behind_a_cut_replace_no_peer_that_runs() {
+    for (seed, peers) in (0..80).flat_map(|seed| [3, 5].map(|peers| (seed, peers))) {
+        let mut world = moved_one_by_one(seed, peers);
+        // One real peer may be on the old folders' side.
+        let old = seed as usize % 2..peers;
+        let side = Vec::from_iter(old.clone().chain((peers..).take(old.start)));
+        world.cuts_refuse = true;
+        world.net.partition(&side);
+        for at in old {
+            world.hosts[at].identity.seeds = side.iter().copied().map(address).collect();
+            world.start(at);
+        }
+        world.run(ms(20_000 + 50 * seed));
+        world.net.heal();
+        world.run(ms(20_000));
+        assert!((peers..2 * peers).all(|at| serves(&world, at)), "seed {seed}, {peers} peers");
     }
 }
 
@@ -262,33 +287,127 @@ fn copies_vote_in_their_originals_places_or_on_an_operators_word() {
     world.converge(ms(10_000));
 }
 
-/// Three peers go on from images on new hosts. Each side has only its own addresses as seeds.
-fn moved_as_images() -> (World, Vec<usize>) {
-    let mut world = World::running(1, 3, 3);
-    (0..3).for_each(|at| world.kill(at));
-    let images = copy(&mut world, 0..3);
-    for &at in &images {
-        world.hosts[at].identity.seeds = images.iter().copied().map(address).collect();
+/// Has these hosts, which have just started, find that their folders have lain unused, as live ones do.
+fn show_copies(world: &mut World, hosts: impl IntoIterator<Item = usize>) {
+    hosts.into_iter().for_each(|at| world.with(at, |machine, _| machine.suspect_copy()));
+}
+
+/// Every peer goes on from an image, on a new host. Gives those hosts.
+fn move_all(world: &mut World) -> Vec<usize> {
+    let old = Vec::from_iter(world.hosts.iter().map(|it| it.identity.clone()));
+    (0..old.len()).for_each(|at| world.kill(at));
+    let new = Vec::from_iter(old.iter().map(|_| world.add_host()));
+    for ((from, identity), &to) in old.into_iter().enumerate().zip(&new) {
+        let seeds = new.iter().map(|&at| address(at)).collect();
+        world.hosts[to].identity = Identity { address: address(to), seeds, ..identity.clone() };
+        world.hosts[to].bench.disk = world.hosts[from].bench.disk.clone();
+        world.hosts[from].identity = Identity { seeds: vec![], ..identity };
+        world.start(to);
     }
-    start_copies(&mut world, &images, false);
     world.converge(ms(30_000));
     world.run(ms(3000));
-    (world, images)
+    new
+}
+
+#[track_caller]
+fn assert_turned_away(world: &mut World, peers: usize) {
+    world.run(ms(10_000));
+    for host in &world.hosts[..peers] {
+        let fatal = &host.fatal;
+        assert!(fatal.as_ref().is_some_and(|it| it.contains("has moved away")), "{fatal:?}");
+    }
+    assert!(world.hosts[peers..].iter().all(|host| host.fatal.is_none()));
 }
 
 #[test]
-#[should_panic(expected = "the chain forks")]
-fn known_issue_old_folders_that_were_copied_unseen_fork_the_views_within_reach() {
-    let (mut world, _) = moved_as_images();
-    for _ in 0..2 {
+fn a_fabric_that_has_moved_turns_its_old_and_first_folders_away_before_they_vote() {
+    for (seed, peers) in (0..10).flat_map(|seed| [1, 2, 3, 5].map(|peers| (seed, peers))) {
+        let mut world = World::running(seed, peers, 3);
+        let new = move_all(&mut world);
+        for is_first in [false, true] {
+            for (at, first) in World::founded(seed, peers, 3).hosts.into_iter().enumerate() {
+                let old = world.hosts[at].bench.disk.clone();
+                world.restart_from(at, if is_first { first.bench.disk } else { old });
+            }
+            show_copies(&mut world, 0..peers);
+            assert_turned_away(&mut world, peers);
+            // The movers remember.
+            new.iter().for_each(|&at| move_away(&mut world, at));
+            world.converge(ms(10_000));
+            (0..peers).for_each(|at| world.start(at));
+            show_copies(&mut world, 0..peers);
+            assert_turned_away(&mut world, peers);
+        }
+    }
+}
+
+#[test]
+fn old_folders_that_have_run_behind_a_cut_exit_once_it_heals_and_the_fabric_stays() {
+    let mut world = World::running(1, 3, 3);
+    let new = move_all(&mut world);
+    let before = world.view(new[0]).digest();
+    world.net.partition(&new);
+    world.may_fork = true;
+    (0..3).for_each(|at| world.start(at));
+    show_copies(&mut world, 0..3);
+    world.run(ms(5000));
+    // They get ahead of the fabric.
+    for _ in 0..10 {
         (0..3).for_each(|at| move_away(&mut world, at));
+        world.run(ms(3000));
+    }
+    assert!(world.view(0).version() > world.view(new[0]).version());
+    world.net.heal();
+    assert_turned_away(&mut world, 3);
+    assert_eq!(world.view(new[0]).digest(), before);
+}
+
+fn copy_behind_a_cut(world: &mut World) -> [usize; 3] {
+    let copies = [0, 1, 2].map(|at| {
+        let copy = world.add_host();
+        world.hosts[copy].identity.name = world.hosts[at].identity.name.clone();
+        world.hosts[copy].identity.seeds = (3..6).map(address).collect();
+        world.hosts[copy].bench.disk = world.hosts[at].bench.disk.clone();
+        copy
+    });
+    world.net.partition(&copies);
+    world.may_fork = true;
+    copies
+}
+
+fn restart_beside_stray_copies(is_copy_seen: bool, restarts_first: bool) {
+    let mut world = World::running(1, 3, 3);
+    (0..3).for_each(|at| world.with(at, Membership::stop));
+    world.run(ms(5000));
+    let copies = copy_behind_a_cut(&mut world);
+    for side in [[0, 1, 2], copies] {
+        side.into_iter().for_each(|at| world.start(at));
+        show_copies(&mut world, side.into_iter().filter(|_| is_copy_seen));
         world.run(ms(20_000));
+    }
+    assert!(world.hosts.iter().all(|host| host.trust_level.is_some()));
+    if restarts_first {
+        (0..3).for_each(|at| move_away(&mut world, at));
+    }
+    world.net.heal();
+    for at in [0, 1, 2, 0] {
+        world.run(ms(20_000));
+        assert!(world.hosts[..3].iter().all(|it| it.fatal.is_none() && it.trust_level.is_some()));
+        move_away(&mut world, at);
+    }
+}
+
+#[test]
+fn copies_that_were_started_behind_a_cut_end_no_fabric_that_went_on_first_though_it_restarts() {
+    for case in 0..4 {
+        restart_beside_stray_copies(case & 1 == 1, case & 2 == 2);
     }
 }
 
 #[test]
 fn a_mover_that_was_replaced_at_its_old_address_does_not_end_its_successor() {
-    let (mut world, new) = moved_as_images();
+    let mut world = World::running(1, 3, 3);
+    let new = move_all(&mut world);
     world.net.partition(&new[..1]);
     world.hosts[0].identity.seeds = vec![address(new[1])];
     world.restart_from(0, Disk::new(0));
@@ -297,4 +416,132 @@ fn a_mover_that_was_replaced_at_its_old_address_does_not_end_its_successor() {
     new[1..].iter().for_each(|&other| world.net.cut(new[0], other));
     world.run(ms(20_000));
     assert_eq!(world.hosts[0].fatal, None);
+}
+
+#[test]
+fn old_folders_that_were_copied_unseen_exit_at_every_start_within_reach() {
+    let mut world = World::running(1, 3, 3);
+    let new = move_all(&mut world);
+    world.may_fork = true;
+    for _ in 0..2 {
+        world.net.partition(&new);
+        (0..3).for_each(|at| world.start(at));
+        world.run(ms(3000));
+        world.net.heal();
+        assert_turned_away(&mut world, 3);
+    }
+}
+
+#[test]
+fn old_folders_within_reach_decide_nothing_at_any_start_though_their_images_started_twice() {
+    for (seed, peers) in (0..40).flat_map(|seed| [1, 2, 3, 5].map(|peers| (seed, peers))) {
+        let mut world = World::running(seed, peers, 3);
+        (0..peers).filter(|_| seed & 1 == 1).for_each(|at| world.with(at, Membership::stop));
+        world.run(ms(5000));
+        let images = make_images(&mut world, peers);
+        for &at in images.iter().filter(|_| seed & 2 == 2) {
+            move_away(&mut world, at);
+            world.run(ms(500));
+            world.kill(at);
+        }
+        start_copies(&mut world, &images, false);
+        world.converge(ms(30_000));
+        for _ in 0..2 {
+            world.run(ms(25 * seed));
+            (0..peers).for_each(|at| world.start(at));
+            show_copies(&mut world, 0..peers);
+            world.run(ms(10_000));
+            assert!((0..peers).all(|at| world.hosts[at].fatal.is_some()), "seed {seed}");
+            assert!(images.iter().all(|&at| serves(&world, at)), "seed {seed}");
+        }
+    }
+}
+
+/// Ends the first `peers`, and gives images of them. Each side knows only its own addresses.
+fn make_images(world: &mut World, peers: usize) -> Vec<usize> {
+    let images = copy(world, 0..peers);
+    for (at, &image) in images.iter().enumerate() {
+        world.hosts[image].identity.seeds = images.iter().copied().map(address).collect();
+        world.hosts[at].identity.seeds.clear();
+        world.kill(at);
+    }
+    world.hosts.iter_mut().for_each(|host| host.identity.sole.may_act_alone = peers == 1);
+    images
+}
+
+#[test]
+fn images_decide_nothing_within_reach_of_originals_that_start_about_as_soon() {
+    for (seed, peers) in (0..60).flat_map(|seed| [1, 2, 3, 5].map(|peers| (seed, peers))) {
+        let mut world = World::running(seed, peers, 3);
+        let images = make_images(&mut world, peers);
+        let mut sides = [Vec::from_iter(0..peers), images];
+        sides.rotate_left(seed as usize % 2);
+        for side in &sides {
+            start_copies(&mut world, side, false);
+            show_copies(&mut world, side.iter().copied());
+            world.run(ms(50 * seed));
+        }
+        world.run(ms(20_000));
+        let serving = sides.map(|side| side.iter().filter(|&&at| serves(&world, at)).count());
+        assert_eq!(serving.iter().sum::<usize>(), peers, "seed {seed}, {peers} peers");
+    }
+}
+
+#[test]
+fn images_end_no_original_that_restarts_beside_running_peers() {
+    let mut world = World::running(1, 3, 3);
+    let copies = copy_behind_a_cut(&mut world);
+    start_copies(&mut world, &copies, false);
+    world.run(ms(20_000));
+    for at in 0..3 {
+        move_away(&mut world, at);
+        world.run(ms(3000));
+    }
+    world.net.heal();
+    world.run(ms(20_000));
+    assert!((0..3).all(|at| serves(&world, at)));
+}
+
+/// To the originals, that is a move without `vacate`.
+#[test]
+#[should_panic(expected = "the originals exit")]
+fn known_issue_stray_images_end_originals_that_have_all_crashed_with_no_view_since() {
+    let mut world = World::running(1, 3, 3);
+    let copies = copy_behind_a_cut(&mut world);
+    start_copies(&mut world, &copies, false);
+    world.run(ms(20_000));
+    (0..3).for_each(|at| move_away(&mut world, at));
+    world.net.heal();
+    world.run(ms(20_000));
+    assert!(world.hosts[..3].iter().all(|it| it.fatal.is_none()), "the originals exit");
+}
+
+#[test]
+#[should_panic(expected = "both sides serve")]
+fn known_issue_old_images_go_on_beside_originals_that_were_down_when_they_started() {
+    let mut world = World::running(1, 3, 3);
+    let images = make_images(&mut world, 3);
+    world.may_fork = true;
+    for side in [&[0, 1, 2], &images[..], &[0, 1, 2]] {
+        (0..3).for_each(|at| world.kill(at));
+        start_copies(&mut world, side, false);
+        show_copies(&mut world, side.iter().copied());
+        world.run(ms(20_000));
+    }
+    assert!(!(0..6).all(|at| serves(&world, at)), "both sides serve");
+}
+
+#[test]
+fn only_a_start_that_meets_no_running_member_waits_for_a_knock() {
+    for (seed, first) in (0..10).flat_map(|seed| [0, 1, 2].map(|first| (seed, first))) {
+        let mut world = World::running(seed, 3, 3);
+        leave_behind(&mut world, [0, 1, 2])(&mut world);
+        show_copies(&mut world, 0..3);
+        world.converge(ms(2000));
+        world.kill((first + 1) % 3);
+        world.run(ms(5000));
+        leave_behind(&mut world, [first])(&mut world);
+        show_copies(&mut world, [first]);
+        world.converge(ms(900));
+    }
 }

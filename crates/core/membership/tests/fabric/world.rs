@@ -42,6 +42,8 @@ pub struct World {
     pub chain: BTreeMap<ViewVersion, Hash>,
     /// Set by a test of what follows a fork.
     pub may_fork: bool,
+    /// Whether a cut answers as a closed port does, like a firewall that rejects.
+    pub cuts_refuse: bool,
     /// The frames sent for joining, agreeing and fetching.
     pub frames: usize,
     sites: usize,
@@ -63,6 +65,7 @@ impl World {
             captured: None,
             chain: BTreeMap::new(),
             may_fork: false,
+            cuts_refuse: false,
             frames: 0,
             sites,
         };
@@ -265,7 +268,9 @@ impl World {
             let Endpoint::Peer(to) = sent.to else { unreachable!("there are no clients") };
             self.frames += usize::from(sent.frame.open().unwrap().protocol != Protocol::Detector);
             let to = node_at(to);
-            if to < self.hosts.len() {
+            if to < self.hosts.len() && self.cuts_refuse && self.net.is_cut(at, to) {
+                self.net.schedule(ms(1), at, Input::Link(to, LinkEvent::Refused));
+            } else if to < self.hosts.len() {
                 self.net.send(Packet { from: at, to, frame: sent.frame }, self.delay(at, to));
             }
         }

@@ -1,0 +1,30 @@
+# Images forked the fabric within reach
+
+**Who found it.** A review of changed tests, and independent tests of [copies that hold back](copies-hold-back.md) on real processes.
+
+**How it showed.** Three stopped peers went on from snapshots at new addresses, and the old machines started again, with no cut. Both sides acknowledged the same index, and all six ran on. So did plain copies on mergerfs, and on volumes with no times of birth.
+
+**Cause.** That fix deleted [the knocks](unvacated-folders-forked-the-fabric.md), on the ground that a copy knows itself. An image does not, and the old folders know none of the new addresses.
+
+**Fix.** Copies that know still hold back, and so never knock. For the rest:
+
+- A start at a new address asks at its listed one, and casts no vote while a process of its name answers there.
+- If most members have moved together, each knocks at its old address twice a second for 30 days. A process of its name there exits if its folder was as the image has it, or went on only later.
+- A start that meets no running member waits 1 s for a knock before it votes. Only a first folder that was made in the last 5 s does not.
+
+No file's times are read, which is where the first knocks went wrong. A folder instead records the views from which its fabric started again, and when. A peer that restarts beside running members is never ended.
+
+**What failed.** Asking those that a start knows can't be enough, since old folders know only each other. Having the core wait at every start broke `a_peer_that_is_still_alone_starts_at_once` and two tests of grace times, whose restarts are instant.
+The core can't tell how long its folder lay unused, so the host says when to wait. A live host can't tell either, and always says so. The simulator has no images and never does, so its whole restarts are 1 s quicker than real ones.
+Skipping the wait for a folder that was written just now would let through the second start of one that has just been turned away.
+
+**What stays.**
+
+- Images and originals that can't reach each other, and a first knock that takes over half a second. The later side exits when they meet, and what it has acknowledged is lost.
+- If the originals had a view after the image was taken and before it ran, nothing says which side should give way. Both run on, and the mover logs that. Such an image is a backup that was put back without `restore`.
+- Originals that all crashed, with no view since the image, are to a knock just what a move leaves. They exit, with their data whole and a cause that names both possibilities. Comparing the files' times spared some of them, but missed every fork whose copy had lost its times or started twice. One stopped side is better than two that acknowledge.
+
+**Tests.** In `moves.rs`, `old_folders_that_were_copied_unseen_exit_at_every_start_within_reach` and `a_fabric_that_has_moved_turns_its_old_and_first_folders_away_before_they_vote` are back, with the tests beside them. `images_decide_nothing_within_reach_of_originals_that_start_about_as_soon` is new.
+On live peers, `the_folders_that_a_whole_fabric_has_left_behind_exit_though_their_copies_could_not_tell`.
+
+**Cost.** A whole fabric's start takes 1 s longer, as does each start of a fabric of one. A restart beside a running member does not. One new message, and one record in the journal of views.
