@@ -31,8 +31,11 @@ A majority that the survivor only remembered was not enough either, so it proves
 - The machine's id as part of a folder's identity. That was built, and caught snapshots on other machines. But an independent test showed that volumes which came back on new machines, uncopied, then waited for good, against P50.
 - The file system's id. On XFS it is the device's number, which a reboot may change.
 
-**What stays.** An independent test found that mergerfs gives no time of birth, and numbers a folder by its path or by the order of look-ups. So a copy there can pass for the original, and the reverse. A file's inode might do better, and was not tried.
-A folder that is emptied under its peer has no note until the next start.
+**With no time of birth.** An independent test found that mergerfs gives none, and numbers a folder by its path or by the order of look-ups. So a copy passed for the original, and a remounted folder for a copy, which waited for good.
+The note now names the label's inode and its time of change, which no copy can keep, and a folder is a copy only if both differ. The time alone would make a copy of every folder that a container's start has given to its user with `chown`.
+A copy whose label happens to get the same inode, as on a fresh volume, still counts as an image. The test is `without_a_time_of_birth_only_a_new_inode_and_a_new_time_together_show_a_copy`.
+
+**Also mended.** A folder that is emptied under its peer gets its note back with its label. A copy that waits says why in `/readyz`, and `status` names it if a member that it has asked answers. If none does, `status` points to the seed.
 
 ## What no protocol can do
 

@@ -87,7 +87,11 @@ impl DataFolder {
             }
             *held = new;
         }
-        if is_locked && is_labelled { Ok(()) } else { claim(&self.path, self.fabric, &self.name) }
+        if !is_locked || !is_labelled {
+            claim(&self.path, self.fabric, &self.name)?;
+            crate::home::Copied::find(&self.path)?;
+        }
+        Ok(())
     }
 
     /// Where it is.

@@ -23,11 +23,12 @@ impl Copied {
         let is_void =
             |it: &mut String| NOTE.path(folder, it).metadata().is_ok_and(|it| it.len() > 0);
         noted.extract_if(.., is_void).try_for_each(|it| fs::remove_file(NOTE.path(folder, &it)))?;
-        if noted.is_empty() {
+        let is_copy = noted.iter().any(|it| !is_alike(it, &own));
+        if !is_copy && noted != [own] {
             // Its peer may vote from now on.
             settle(folder, || File::open(folder)?.sync_all());
         }
-        Ok(noted.iter().any(|it| *it != own).then(|| Copied(folder.into())))
+        Ok(is_copy.then(|| Copied(folder.into())))
     }
 
     /// A view has admitted its peer, so it has taken the original's place. The event loop waits for
@@ -69,16 +70,46 @@ fn settle(folder: &Path, sync: impl FnOnce() -> io::Result<()>) {
 /// What a reboot, a rename or a volume's move keeps, and a copy of the files does not.
 /// Devices are numbered anew at a boot, and so are some file systems' inodes.
 fn identify(folder: &Path) -> io::Result<String> {
-    let found = fs::metadata(folder)?;
-    let born = found.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    let number = born.filter(|it| !it.is_zero()).map_or(found.ino().into(), |it| it.as_nanos());
-    Ok(format!("{number:x}"))
+    let born = fs::metadata(folder)?.created().ok();
+    match born.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero()) {
+        Some(born) => Ok(format!("{:x}", born.as_nanos())),
+        None => identify_by_label(folder),
+    }
+}
+
+/// A remount may change the label's inode, and `chown` its time of change. A copy changes both.
+fn identify_by_label(folder: &Path) -> io::Result<String> {
+    let label = fs::metadata(folder.join(LABEL))?;
+    Ok(format!("{:x}-{:x}", label.ino(), label.ctime()))
+}
+
+fn is_alike(noted: &str, own: &str) -> bool {
+    noted.split('-').zip(own.split('-')).any(|(noted, own)| noted == own)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::folder::DataFolder;
+
+    #[test]
+    fn without_a_time_of_birth_only_a_new_inode_and_a_new_time_together_show_a_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(LABEL), "").unwrap();
+        let own = identify_by_label(folder.path()).unwrap();
+        let (inode, time) = own.split_once('-').unwrap();
+        let noted = [format!("{inode}0-{time}"), format!("{inode}-1"), format!("{inode}0-1")];
+        assert_eq!(noted.map(|it| is_alike(&it, &own)), [true, true, false]);
+    }
+
+    #[test]
+    fn a_folder_that_is_emptied_under_its_peer_gets_its_note_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = DataFolder::open(folder.path(), selvedge_types::FabricId(1), "a").unwrap();
+        fs::remove_file(folder.path().join(LABEL)).unwrap();
+        open.restore().unwrap();
+        assert_eq!(NOTE.read(folder.path()).unwrap(), [identify(folder.path()).unwrap()]);
+    }
 
     #[test]
     fn a_copy_knows_itself_until_a_view_or_an_operator_has_made_it_the_only_one() {

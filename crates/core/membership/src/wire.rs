@@ -87,8 +87,8 @@ pub enum MembershipMessage {
     Outlived,
     /// From a voter that has heard a call: its disk may take so long for each vote on this version.
     Slow { version: ViewVersion, vote_time: Duration },
-    /// From a copy of a folder: does the fabric run without it?
-    AskForMajority,
+    /// From a copy of this member's folder: does the fabric run without it?
+    AskForMajority(PeerId),
     /// The sender has reached one since it was asked.
     HasMajority,
     /// Between a peer at a new address and a process at its old one.

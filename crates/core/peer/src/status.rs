@@ -161,6 +161,8 @@ pub struct Status {
     pub peers_behind_nat: usize,
     /// The peers whose votes a stuck view waits for.
     pub view_waits_for: Vec<SmolStr>,
+    /// The peers that have started on copies of their folders, and wait with no vote.
+    pub peers_copied: Vec<SmolStr>,
     /// Its slots.
     pub slots: SlotCounts,
     /// The first few of them that wait for other peers.
@@ -385,6 +387,7 @@ impl PeerState {
         (status.peers, status.peers_up) = (view.roster_len(), view.up_count());
         status.redundant = view.is_redundant();
         status.view_waits_for = names(view, membership.waiting_for(now));
+        status.peers_copied = names(view, membership.waiting_copies(now));
         (status.roles_acting, status.roles_activating) = data_plane.owners.counts();
         (status.cache, status.counters.cache) =
             (data_plane.home.status(), data_plane.home.counters);
@@ -418,7 +421,9 @@ impl PeerState {
             full: cause == Some(Cause::DiskFull),
             failing: cause == Some(Cause::DiskFailing),
         };
-        status.not_ready_because = why_not_ready(data_plane, &status);
+        status.not_ready_because = (membership.wait_as_copy())
+            .map(|why| format!("the peer is not admitted, because {why}"))
+            .or_else(|| why_not_ready(data_plane, &status));
         status.ready = status.not_ready_because.is_none();
         waiting.sort_unstable();
         let describe = |slot| WaitingSlot { slot, waits_for: waits_for(data_plane, slot) };

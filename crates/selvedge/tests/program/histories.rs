@@ -66,6 +66,8 @@ fn unvacated_copies_of_a_whole_fabric_decide_and_acknowledge_nothing_until_an_op
     let seed = fabric.peer(0)["address"].as_str().unwrap().to_owned();
     (0..3).for_each(|peer| fabric.restart_with_log(peer));
     assert!(!fabric.command(&APPEND).args(["--seed", &seed]).output().unwrap().status.success());
+    let says = |it: std::process::Output| String::from_utf8_lossy(&it.stdout).contains("a copy");
+    eventually("its cause", || says(fabric.run(&["status", "--seed", &seed])));
     for peer in 0..3 {
         // Only a process that no view has admitted says so.
         eventually("its advice", || fabric.log(peer).contains("delete the file HOME-*"));

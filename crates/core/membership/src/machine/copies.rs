@@ -7,8 +7,8 @@
 use super::Membership;
 use crate::requests::ChangeRequest;
 use crate::wire::MembershipMessage as Message;
-use alloc::collections::BTreeMap;
-use selvedge_types::{Cx, Duration, Time, net::SocketAddr};
+use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_types::{Cx, Duration, PeerId, Time, net::SocketAddr};
 use selvedge_view::View;
 
 /// Why a stray is not admitted.
@@ -20,6 +20,8 @@ pub(super) const WAIT: &str = "its folder is a copy from another address, and ha
 const ASKED: usize = 3;
 /// How long an answer counts.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
+/// How long a status names a stray that has asked.
+const NAMED_FOR: Duration = Duration::from_secs(15);
 
 /// A stray's search for a fabric that runs.
 #[derive(Default)]
@@ -29,6 +31,8 @@ pub(super) struct Search {
     found: Option<(SocketAddr, Time)>,
     /// The strays that have asked this peer, and when.
     askers: BTreeMap<SocketAddr, Time>,
+    /// The members whose strays have asked, whether or not it has a majority, and when they last did.
+    strays: BTreeMap<PeerId, Time>,
 }
 
 impl Membership {
@@ -44,11 +48,22 @@ impl Membership {
         self.presence.is_stray(view) && self.search.found.is_none()
     }
 
+    /// Why this process is not admitted, if it waits as a copy.
+    pub fn wait_as_copy(&self) -> Option<&'static str> {
+        self.view.as_ref().filter(|view| self.holds_back(view)).map(|_| WAIT)
+    }
+
+    /// The members whose copies have lately asked for a majority, while this peer has none.
+    pub fn waiting_copies(&self, now: Time) -> Vec<PeerId> {
+        let is_waiting = |at: Time| now - at < NAMED_FOR && !self.has_majority(now);
+        self.search.strays.iter().filter(|it| is_waiting(*it.1)).map(|it| *it.0).collect()
+    }
+
     /// Asks around while it is a stray, and says when it next will.
     pub(super) fn seek_fabric(&mut self, cx: &mut Cx, view: &View) -> Time {
-        if !self.presence.is_stray(view) {
+        let Some(id) = self.presence.id.filter(|_| self.presence.is_stray(view)) else {
             return Time::NEVER;
-        }
+        };
         if self.search.found.take_if(|(_, at)| cx.now - *at > ANSWER_LIFE).is_some() {
             self.drop_own(|request| matches!(request, ChangeRequest::Admit { .. }));
         }
@@ -60,14 +75,17 @@ impl Membership {
             let seed = seeds.get(draw % seeds.len().max(1)).copied();
             let known = seed.into_iter().chain(self.search.found.map(|it| it.0));
             for to in members.take(ASKED).map(|(_, member)| member.address).chain(known) {
-                Message::AskForMajority.send(cx, to);
+                Message::AskForMajority(id).send(cx, to);
             }
         }
         self.search.ask_at
     }
 
     /// An earlier proof may rest on originals that have just crashed.
-    pub(super) fn on_ask_for_majority(&mut self, cx: &mut Cx, from: SocketAddr) {
+    pub(super) fn on_ask_for_majority(&mut self, cx: &mut Cx, from: SocketAddr, peer: PeerId) {
+        if self.view.as_ref().is_some_and(|view| view.member(peer).is_some()) {
+            self.search.strays.insert(peer, cx.now);
+        }
         if self.has_majority(cx.now) {
             self.search.askers.entry(from).or_insert(cx.now);
             self.want_proof(cx);

@@ -161,7 +161,7 @@ impl Membership {
             }
             Message::ConfirmRemoval => self.on_confirm_removal(cx, from, sender),
             Message::StillServing => self.on_still_serving(cx, sender.peer),
-            Message::AskForMajority => self.on_ask_for_majority(cx, from),
+            Message::AskForMajority(peer) => self.on_ask_for_majority(cx, from, peer),
             Message::HasMajority => self.on_fabric_found(cx, from),
             Message::Twin(message) if self.shares(sender.history) => {
                 self.on_twin(cx, from, message)

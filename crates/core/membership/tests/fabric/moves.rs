@@ -201,6 +201,9 @@ fn originals_that_a_survivor_waits_for_do_not_vote_their_copies_in() {
         world.run(ms(seed % 2 * 5000));
         start_copies(&mut world, &copies, true);
         world.run(ms(20_000));
+        let machine = |at: usize| world.hosts[at].machine.as_ref().unwrap();
+        assert_eq!(machine(0).waiting_copies(world.net.now()).len(), copies.len());
+        assert!(copies.iter().all(|&at| machine(at).wait_as_copy().is_some()));
         crashed.for_each(|at| world.start(at));
         world.run(ms(15_000));
         assert!((0..peers).all(|at| serves(&world, at)), "seed {seed}, {peers} peers");
