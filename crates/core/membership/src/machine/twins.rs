@@ -183,7 +183,8 @@ impl Membership {
             // Its old address may still lead to it.
             TwinMessage::Here { incarnation, .. } if incarnation == own => {}
             TwinMessage::Here { .. } if !was_admitted => {
-                if self.view.as_ref().and_then(|view| self.listed_elsewhere(view)) == Some(from) {
+                let listed = self.view.as_ref().and_then(|view| self.listed_elsewhere(view));
+                if listed == Some(from) {
                     self.twins.holds_until = cx.now + HOLD;
                 }
             }
