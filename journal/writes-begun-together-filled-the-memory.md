@@ -15,3 +15,11 @@
 **Test.** `writes_that_were_begun_together_are_undone_once_their_replies_fill_the_memory`, which also counts that each error left nothing done.
 
 **A regression.** An independent test of this fix saw a lone refund undone, even after room was back. Now only a request that was begun together with two others is marked, and only in the copy that is sent (`a_write_that_was_begun_alone_waits_for_room`).
+
+**That mend failed both ways,** as a later independent test of the core found. It looked for three calls that were adjacent in the journal.
+
+- Three refunds side by side, or two with timeouts, were undone when another role filled the memory. Requests are now marked only while async calls hold an eighth of the budget, or 4 MiB in that role (`a_few_writes_side_by_side_wait_for_the_room_that_another_role_has_taken`).
+- A step before each call hid a fan-out, which then waited for itself. The call's open effects are now counted, wherever they began (`writes_with_steps_between_them_do_not_wait_for_their_own_replies`).
+- Marks began only once the called roles could not grow either, so the call's next small message waited for good. They now begin when its reads would be stopped.
+
+Three large refunds can still be undone while other calls' results fill the memory.

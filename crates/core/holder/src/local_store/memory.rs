@@ -18,6 +18,8 @@ const DELETED_PART: u64 = 2;
 /// What async calls hold may take this part of the budget beside it, and two chunks. It would
 /// otherwise stop the roles that those calls wait for.
 const HELD_PART: u64 = 4;
+/// What one role's calls hold may fill a smaller holder, or a disk, once it is this much.
+const MUCH_HELD_BYTES: u64 = 4 << 20;
 /// A role is large once it has more than this part of the budget.
 const LARGE_PART: u64 = 1024;
 /// Copies that come with a slot may take this many budgets, which is four fifths of the memory.
@@ -134,6 +136,12 @@ impl LocalStore {
     /// Whether the async calls of `role` may take chunks and other results.
     pub fn has_memory_for_results(&self, role: &RoleId) -> bool {
         self.has_room(role, self.role_memory())
+    }
+
+    /// Whether async calls hold so much that their ends might be what frees room for `role`.
+    pub fn do_calls_crowd(&self, role: &RoleId) -> bool {
+        self.replicas.totals.held_bytes > self.role_budget() / (2 * HELD_PART)
+            || self.replicas.get(role).is_some_and(|it| it.log.held_bytes() > MUCH_HELD_BYTES)
     }
 
     /// What other owners go by, when their roles read chunks.

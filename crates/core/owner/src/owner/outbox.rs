@@ -278,7 +278,10 @@ impl Activation {
     pub fn send_effects(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         let (commit, resend) = (self.gate.commit, ocx.store.tuning.resend);
         let mut moved = self.outbox.wake(cx.now, commit);
-        let is_cramped = !self.outbox.ready.is_empty() && !self.has_room(ocx.store);
+        // It begins while the roles that those calls wait for can still grow.
+        let is_cramped = !self.outbox.ready.is_empty()
+            && ocx.store.do_calls_crowd(&self.role)
+            && !(self.has_room(ocx.store) && ocx.store.has_memory_for_results(&self.role));
         let replica = is_cramped.then(|| ocx.store.replicas.get(&self.role)).flatten();
         let cramped = replica.map(|it| State::clone(&it.log.state()));
         while let Some((target, effect)) =

@@ -79,6 +79,28 @@ impl Depot {
         cx.call(Depot::at("hub").count_page()).await.map(drop)
     }
 
+    /// Holds a page while it sleeps, and then asks for three at once.
+    pub async fn count_side_by_side(cx: Flow<'_, Self>) -> Result {
+        cx.call(Depot::at("hub").count_page()).await?;
+        cx.sleep(Duration::from_secs(3)).await?;
+        let pages = [(); 3].map(|()| cx.call(Depot::at("hub").count_page()));
+        futures_util::future::try_join_all(pages).await.map(drop)
+    }
+
+    /// Has a step before each of its calls, and makes one more call when they have ended.
+    pub async fn fan_out(cx: Flow<'_, Self>) -> Result {
+        let mut pages = Vec::new();
+        for number in 0..200_u64 {
+            cx.step("number", |_, _| Ok(number))?;
+            pages.push(cx.call(Depot::at("hub").take_page(70_000)));
+        }
+        futures_util::future::join_all(pages).await;
+        match cx.call(Depot::at("index").keep(0, 5)).await {
+            Err(_) => cx.call(Depot::at("index").keep(0, 5)).await,
+            done => done,
+        }
+    }
+
     /// Says how many pages it got.
     pub async fn count_pages(cx: Flow<'_, Self>) -> usize {
         let pages = (0..200).map(|_| cx.call(Depot::at("hub").count_page()));
@@ -281,6 +303,29 @@ fn a_write_that_was_begun_alone_waits_for_room() {
     call(&mut fabric, Depot::at("a").evict(1)).unwrap();
     fabric.wait(20);
     assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("hub").size_of(0))), Ok(2));
+}
+
+#[test]
+fn a_few_writes_side_by_side_wait_for_the_room_that_another_role_has_taken() {
+    let mut fabric = fabric();
+    fabric.tuning.data_plane.memory_bytes = 8 * BUDGET;
+    restart(&mut fabric);
+    fabric.submit(Depot::at("a").count_side_by_side().into_operation().unwrap());
+    fabric.wait(1);
+    let filled = (0..8).filter(|&it| call(&mut fabric, Depot::at("a").keep(it, 500_000)).is_ok());
+    assert!(filled.count() < 8);
+    fabric.wait(5);
+    (0..8).for_each(|it| _ = call(&mut fabric, Depot::at("a").evict(it)).unwrap());
+    fabric.wait(20);
+    assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("hub").size_of(0))), Ok(4));
+}
+
+#[test]
+fn writes_with_steps_between_them_do_not_wait_for_their_own_replies() {
+    let mut fabric = fabric();
+    fabric.most_deliveries = usize::MAX;
+    let ended = Call::decode_outcome(call(&mut fabric, Depot::at("a").fan_out()));
+    assert_eq!(ended, Ok(()), "{}", undelivered(&mut fabric));
 }
 
 #[test]

@@ -2,12 +2,12 @@
 
 use super::layout::{self, Ledger, Space};
 use super::pressure::Cause;
-use super::replay::Event;
 use super::undo::Stop;
 use crate::api::error::within;
 use crate::api::flow::Waiter;
 use crate::{Context, Error, State, StateKey, limits};
 use alloc::format;
+use selvedge_types::Bytes;
 
 /// An async method that has passed a limit on its turn gets this part of it again, to undo its steps.
 const RESERVE_PART: usize = 16;
@@ -21,21 +21,21 @@ pub(crate) const GROWTH_AFTER_SHRINKING: u64 = 1024;
 /// A call whose journal has more than this may be what fills its role, and so wait for itself.
 pub(crate) const LARGE_JOURNAL: usize = 64 << 10;
 
-/// Whether such a call waits for this effect, and began it together with two or more others. One that
-/// it began alone, or with a timeout, may be what undoes its work.
+/// A call's other effects are looked for among so many on each side of one.
+const NEIGHBOURS: u64 = 256;
+
+/// Whether such a call waits for this effect, and for two or more others. One that it waits for
+/// alone may be what undoes its work.
 pub(crate) fn is_one_of_many(state: &State, effect: u64) -> bool {
-    let waiter = state.get(&Space::Waiters.key(&[effect], &[])[..]);
-    waiter.and_then(|it| layout::decode(it)).is_some_and(|Waiter { flow, operation }| {
-        let begins = |at: &u64| {
-            let entry = state.get(&Space::Flows.key(&[flow, *at], &[])[..]);
-            matches!(entry.and_then(layout::unpack), Some((Event::Did(_), Ok(it))) if it.is_empty())
-        };
-        let own = u64::from(operation);
-        let mut others = (0..own).rev().take_while(begins).chain((own + 1..).take_while(begins));
+    let key = |effect| StateKey::from_slice(&Space::Waiters.key(&[effect], &[]));
+    let flow_of = |it: &Bytes| layout::decode(it).map(|it: Waiter| it.flow);
+    state.get(&key(effect)).and_then(flow_of).is_some_and(|flow| {
+        let near = key(effect.saturating_sub(NEIGHBOURS))..key(effect.saturating_add(NEIGHBOURS));
+        let mut open = state.range(near).filter(|(_, it)| flow_of(it) == Some(flow));
         let [first, end] =
             [0, u64::MAX].map(|at| StateKey::from_slice(&Space::Flows.key(&[flow, at], &[])));
         let mut bytes = 0;
-        others.nth(1).is_some()
+        open.nth(2).is_some()
             && state.range(first..end).any(|(_, entry)| {
                 bytes += entry.len();
                 bytes > LARGE_JOURNAL
