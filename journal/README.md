@@ -524,6 +524,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The manual's `aws s3 sync` left a mixed copy](manuals-sync-left-a-mixed-copy.md)
 - [A hangup left a draft, and a refusal named the wrong cause](hangup-left-a-draft.md)
 - [A suspended fetch failed](a-suspended-fetch-failed.md)
+- [A fetch followed the link that the one before it had made](a-fetch-followed-its-own-link.md)
 - [Python's `publish` never ended](python-published-for-ever.md)
 - [Four faults of `dataset fetch` and `ls`](four-faults-of-fetch-and-ls.md)
 - [A takedown's record led to the file's parts](takedowns-record-led-to-the-parts.md)
@@ -534,6 +535,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [S3's `latest/` was wrong behind nginx](s3-latest-behind-nginx.md)
 - [S3's `latest/` mixed versions, and lagged](s3-latest-mixed-versions.md)
 - [s3fs walked an empty `latest/`](s3fs-walked-an-empty-latest.md)
+- [A resumed download of `latest` joined two versions](a-resumed-latest-was-spliced.md)
 - [A token holder renewed the strangers' copy in a cache](a-token-holder-renewed-a-strangers-copy.md)
 - [The fetch of one file did not resume](one-file-did-not-resume.md)
 - [A fetch missed the takedown of a file that it was done with](fetch-missed-a-late-takedown.md)

@@ -16,7 +16,7 @@
 
 These were reasoned, not built.
 
-**Checked.** 43 ways to list or copy `latest/` and a retired version, with s3fs, boto3, pyarrow, aws and rclone. Each now fails or gives right files, with two exceptions that are the clients' own. s3fs's `isfile` is false after any error. rclone's `--files-from` skips absent files, and fetches each of `latest/` whole from the version that is then the newest.
+**Checked.** 43 ways to list or copy `latest/` and a retired version, with s3fs, boto3, pyarrow, aws and rclone. Each now fails or gives right files, with two exceptions that are the clients' own. s3fs's `isfile` is false after any error. rclone's `--files-from` skips absent files, as those of a retired version are.
 
 **Cost.** aiobotocore's users get a `ValueError` for these mistakes. As at Amazon, `walk` still omits a 404 or a 503 unless it is given `on_error="raise"`.
 

@@ -187,15 +187,36 @@ def test_ranges_are_right_behind_a_cache(fabric: Fabric, cache: str, is_latest: 
 def test_latest_does_not_lag_behind_two_proxies(fabric: Fabric, cache: str) -> None:
     for number in range(1, 50):
         publish(fabric, {"a": b"%d" % number})
-        assert int(urllib3.request("GET", f"http://{cache}/obs/latest/a").data) == number
+        answer = urllib3.request("GET", f"http://{cache}/obs/latest/a")
+        assert answer.status == 400 and b"s3://obs/%d/" % number in answer.data
 
 
 @pytest.mark.parametrize("door", ["s3"])
 def test_s3_names_no_old_version_behind_a_cache(fabric: Fabric, cache: str) -> None:
     for text in [b"1", b"1", b"2"]:
-        number = str(publish(fabric, {"a": text}))
+        number = publish(fabric, {"a": text})
         answer = urllib3.request("GET", f"http://{cache}/obs/latest/a", timeout=LIMIT_S)
-        assert (answer.data, answer.headers["Selvedge-Version"]) == (text, number)
+        assert answer.status == 400 and b"s3://obs/%d/" % number in answer.data
+        assert urllib3.request("GET", f"http://{cache}/obs/{number}/a").data == text
+
+
+@pytest.mark.parametrize("door", ["http"])
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_wget_resumes_latest_in_the_version_that_it_began(
+    fabric: Fabric, cache: str, is_cached: bool
+) -> None:
+    publish(fabric, {"a": b"old" * 100}, keep=2)
+    host, port = (cache if is_cached else fabric.peers[0]["http"]).rsplit(":", 1)
+    with socket.create_server(("127.0.0.1", 0)) as relay:
+        relay.settimeout(LIMIT_S)
+        url = f"http://127.0.0.1:{relay.getsockname()[1]}/d/obs/latest/a"
+        with subprocess.Popen(["wget", "-q", "--tries=2", "--no-http-keep-alive", url]) as wget:
+            for end in [-100, None]:
+                with relay.accept()[0] as near, socket.create_connection((host, int(port))) as far:
+                    far.sendall(near.recv(4096))
+                    near.sendall(b"".join(iter(lambda: far.recv(4096), b""))[:end])
+                    publish(fabric, {"a": b"new" * 100})
+    assert (wget.returncode, Path("a").read_bytes()) == (0, b"old" * 100)
 
 
 @pytest.mark.parametrize("door", ["http"])

@@ -166,14 +166,12 @@ def test_a_reader_chooses_headers_and_unknown_parameters_mean_nothing(
         s3.get_object_tagging(**file)
 
 
-def test_latest_leads_to_the_newest_numbered_key(fabric: Fabric, endpoint: str) -> None:
+def test_latest_names_the_newest_number_and_has_no_bytes(fabric: Fabric, endpoint: str) -> None:
     selvedge(fabric, "publish", "obs", "tree/a")
-    url = f"{endpoint}/obs/latest/{quote('naïve +%20&<b>?.txt')}?response-content-type=a/b"
-    answer = urllib3.request("GET", url)
-    assert (answer.data, answer.headers["Selvedge-Version"]) == (b"odd", "2")
-    assert answer.headers["Content-Type"] == "a/b"
-    answer = urllib3.request("GET", url, headers={"Range": "bytes=1-"})
-    assert answer.status == 400 and b"read s3://obs/2/" in answer.data
+    url = f"{endpoint}/obs/latest/{quote('naïve +%20&<b>?.txt')}"
+    for headers in [{}, {"Range": "bytes=1-"}]:
+        answer = urllib3.request("GET", url, headers=headers)
+        assert answer.status == 400 and b"read s3://obs/2/" in answer.data
 
 
 def test_a_listing_by_virtual_host_is_not_an_empty_success(endpoint: str) -> None:

@@ -53,8 +53,6 @@ class _Mirror:
             link.request("GET", path, headers={"Range": f"bytes={first}-"} if first else {})
             answer = link.getresponse()
             body = answer.read()
-        if answer.status == 307 and "/latest/" in path:
-            return self._s3(rng, answer.headers["Location"], *due)
         if answer.status not in due:
             said = f"S3 answered {path} with {answer.status} {body[:300]!r}"
             self._on.expect(answer.status in (503, 504), said)
@@ -96,7 +94,9 @@ class _Mirror:
     def peek(self, rng: random.Random) -> None:
         """Asks S3 for the latest version, and for a private dataset."""
         least = self._newest
-        body = self._s3(rng, "/obs/latest/a", 200)
+        named = findall(r"s3://obs/(\d+)/", self._s3(rng, "/obs/latest/a", 400).decode())
+        self._on.expect(len(named) == 1, "S3's refusal of latest/ names no version")
+        body = self._s3(rng, f"/obs/{''.join(named)}/a", 200)
         marks = [*self._trees]
         stale = [mark for version, mark in [*self._marks.items()] if version < least]
         is_right = body[:16] in marks and body == self._trees[body[:16]]["a"]

@@ -1,6 +1,7 @@
 //! Datasets under `/d/`, as plain folders and files.
 
 pub mod downloads;
+mod wget;
 
 use super::conditions::{etag, unchanged, unchanged_since};
 use super::listing::{self, Row};
@@ -139,11 +140,13 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     }
     let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
     let address = Address::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
+    let is_kept_to = version == "latest" && wget::is_sender(head);
+    let number = if is_kept_to { wget::version(head) } else { address.version };
     // A stranger can't tell a private dataset from none.
-    let dataset = match (datasets.resolve_or_latest(name, address.version).await, stranger) {
+    let dataset = match (datasets.resolve_or_latest(name, number).await, stranger) {
         (Ok(Dataset { is_public: false, .. }), Some(refusal))
         | (Err(selvedge_dataset::Error::NotFound(_)), Some(refusal)) => return Err(refusal),
-        (found, _) => at(found?, address.version),
+        (found, _) => at(found?, number),
     };
     let retired = || Error::not_found(format!("{name}@{asked} is retired, or was never published"));
     let dataset = dataset.ok_or_else(retired)?;
@@ -174,6 +177,9 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Kind::File(it) => file(&datasets, head, &address, &dataset, &entry, it).await?,
         Kind::Link(_) => unreachable!("links have been followed"),
     };
+    if is_kept_to {
+        wget::keep_to(&mut reply, dataset.version.number);
+    }
     label(&mut reply, &address, &dataset);
     name_charset(&mut reply);
     Ok(reply)

@@ -270,3 +270,18 @@ fn a_listing_that_fails_midway_prints_only_its_error_as_json() {
     let report: serde_json::Value = serde_json::from_slice(&printed).unwrap();
     assert!(report["error"].as_str().unwrap().contains("taken down"), "{report}");
 }
+
+#[test]
+fn a_fetch_makes_no_link_for_the_next_one_to_follow() {
+    let fabric = fabric();
+    shell(&fabric, "mkdir tree mirror data; echo mine > data/a; ln -s ../data tree/current");
+    dataset(&fabric, "publish obs tree");
+    let refused = fabric.run(&["dataset", "fetch", "obs/current", "mirror/current"]);
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("is a link to ../data"));
+    dataset(&fabric, "fetch obs/current links/");
+    assert_eq!(shell(&fabric, "readlink links/current"), r"../data\n");
+    shell(&fabric, "rm tree/current; mkdir tree/current; echo theirs > tree/current/a");
+    dataset(&fabric, "publish obs tree");
+    dataset(&fabric, "fetch obs/current mirror/current --delete");
+    assert_eq!(shell(&fabric, "cat data/a mirror/current/a"), r"mine\ntheirs\n");
+}

@@ -10,7 +10,7 @@ use s3s::dto::{
     ListObjectsV2Output, Object, ObjectStorageClass,
 };
 use s3s::validation::NameValidation;
-use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use selvedge_dataset::{Datasets, Key, KeyQuery, check_name, escape};
 
 pub struct Buckets(pub Datasets<Peer>);
@@ -76,7 +76,7 @@ impl Buckets {
         let dataset = open(&self.0, &asked.bucket, query.version().or(listed)).await?;
         let dataset = dataset.ok_or_else(retired)?;
         if prefix.starts_with("latest") {
-            return Err(use_number(S3ErrorCode::InvalidArgument, &dataset));
+            return Err(use_number(&dataset));
         }
         let latest = dataset.version;
         let mut keys = match self.0.keys(&asked.bucket, latest, query).await {

@@ -13,13 +13,13 @@ use crate::{Gateway, public};
 use buckets::Buckets;
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
-use hyper::header::{HeaderValue, LOCATION, RANGE, USER_AGENT};
+use hyper::header::{HeaderValue, USER_AGENT};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use s3s::service::S3ServiceBuilder;
 use s3s::{Body, HttpResponse, S3Error, S3ErrorCode, S3Result, s3_error};
-use selvedge_dataset::{Address, Dataset, Datasets, Kind, escape};
+use selvedge_dataset::{Address, Dataset, Datasets, Kind};
 use std::sync::Arc;
 use tracing::instrument::WithSubscriber;
 
@@ -143,7 +143,7 @@ async fn object(
     let dataset = open(datasets, bucket, address.as_ref().and_then(|it| it.version)).await?;
     let (address, dataset) = address.zip(dataset).ok_or_else(absent)?;
     if address.version.is_none() {
-        return redirect(head, &dataset, &address.path);
+        return Err(use_number(&dataset));
     }
     let entry = datasets.find(&dataset.version, &address.path).await.map_err(failed)?;
     let entry = entry.ok_or_else(absent)?;
@@ -160,24 +160,11 @@ async fn object(
     Ok(reply)
 }
 
-/// No key's bytes ever change, since S3's tools put a copy together from many requests. So `latest/`
-/// only leads to a numbered key, and only for a whole file.
-fn redirect(head: &Parts, latest: &Dataset, path: &[u8]) -> S3Result<Reply> {
-    if head.headers.contains_key(RANGE) {
-        return Err(use_number(S3ErrorCode::InvalidArgument, latest));
-    }
-    let answer = use_number(S3ErrorCode::TemporaryRedirect, latest).to_http_response()?;
-    let query = head.uri.query().map_or(String::new(), |it| format!("?{it}"));
-    let to = format!("/{}/{}/{}{query}", latest.name, latest.version.number, escape(path));
-    let mut reply = whole(answer);
-    reply.headers_mut().insert(LOCATION, reply::header(to));
-    Ok(reply)
-}
-
-fn use_number(code: S3ErrorCode, latest: &Dataset) -> S3Error {
+/// No key's bytes ever change, since S3's tools put a copy together from many requests. Not even a
+/// redirect is safe: a tool asks again to resume, and a cache may hide its range.
+fn use_number(latest: &Dataset) -> S3Error {
     let (name, number) = (&latest.name, latest.version.number);
-    let why = format!("latest/ can change between requests, so read s3://{name}/{number}/");
-    S3Error::with_message(code, why)
+    s3_error!(InvalidArgument, "latest/ can change between requests, so read s3://{name}/{number}/")
 }
 
 /// A public dataset at a version, unless that is not kept. A private one can't be told from none.
