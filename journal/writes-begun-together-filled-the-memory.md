@@ -22,4 +22,4 @@
 - A step before each call hid a fan-out, which then waited for itself. The call's open effects are now counted, wherever they began (`writes_with_steps_between_them_do_not_wait_for_their_own_replies`).
 - Marks began only once the called roles could not grow either, so the call's next small message waited for good. They now begin when its reads would be stopped.
 
-Three large refunds can still be undone while other calls' results fill the memory.
+On peers of 128 MiB, a fan-out now gets 56 replies of 500 KB before its writes are undone, where it got 84. Three large refunds can still be undone while other calls' results fill the memory.
