@@ -1,7 +1,7 @@
 //! Callers offer more than the fabric serves.
 
 use crate::strain;
-use crate::support::passing_runs;
+use crate::support::{each_seed, passing_runs};
 use rayon::prelude::*;
 use selvedge_scenario::{Promise, Violation};
 
@@ -130,10 +130,10 @@ fn very_thin_lines_are_free_again_after_a_flood_of_small_chunks() {
         preload_chunks = 1000
         mix = { chunk_get = 90, role_read = 7, role_write = 3 }
         chunk_sizes = { 8KiB = 1 }";
-    let simulator = selvedge_sim::Simulator::new(selvedge_role::Registry::stock());
-    let run = simulator.run(&selvedge_sim::Scenario::parse(text).unwrap(), 1).unwrap();
-    let after = &run.report.goodput.phases[3].all;
-    assert!(after.timely == after.sent, "the lines stayed full: {after:?}");
+    each_seed([1, 13, 14].into_iter(), |seed| {
+        let after = &strain::run(text, seed).goodput.phases[3].all;
+        assert!(after.timely == after.sent, "the lines stayed full: {after:?}");
+    });
 }
 
 const THOUSAND: &str = "name = 'thousand'

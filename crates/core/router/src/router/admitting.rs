@@ -26,8 +26,7 @@ impl Router {
         }
         // A thin line has no room to spare for a backlog, which would outlast the flood by many seconds.
         if self.offered > self.tuning.max_queued.saturating_mul(THIN_BACKLOG)
-            && let Some((view, home)) = self.view.as_ref().zip(self.health.home)
-            && view.uplink_of_site(home).line.is_some()
+            && self.is_behind_thin_line()
         {
             self.lobby.lose_patience(cx.now);
         }
@@ -44,10 +43,17 @@ impl Router {
         }
     }
 
+    fn is_behind_thin_line(&self) -> bool {
+        let home = self.view.as_ref().zip(self.health.home);
+        home.is_some_and(|(view, home)| view.uplink_of_site(home).line.is_some())
+    }
+
     /// Gives operation `id` its place, unless it has ended or hardly has time left. A write that was
     /// sent now and then given up would be in doubt.
     fn seat(&mut self, cx: &mut Cx, id: u64, ticket: Ticket) {
         let longest = self.tuning.budget * 9 / 10;
+        // A thin line that is full delays every answer, just as busy hosts do.
+        let waits_for_hosts = self.window.are_hosts_busy() && !self.is_behind_thin_line();
         let Some(op) = self.ops.get_mut(&id).filter(|op| cx.now - op.contacts.moved <= longest)
         else {
             return self.window.leave(ticket);
@@ -65,7 +71,7 @@ impl Router {
         op.transfer_began = (is_counted == Some(true)).then_some(cx.now);
         // Chunks that wait for busy hosts keep their places in the window, which limits them.
         match is_counted {
-            Some(_) if self.window.are_hosts_busy() => self.transfers.on_busy_hosts(),
+            Some(_) if waits_for_hosts => self.transfers.on_busy_hosts(),
             _ => op.contacts.precedence.is_surplus = is_counted == Some(false),
         }
         (op.standing, op.contacts.precedence.admitted) = (Standing::Admitted(ticket), cx.now);
