@@ -220,15 +220,16 @@ impl Links {
     }
 
     /// About how many bytes wait to be sent to `to`.
-    pub fn unsent(&self, to: NodeId, now: Nanos) -> usize {
+    pub fn unsent(&self, wire: &Wire, to: NodeId, now: Nanos) -> usize {
         let Some(link) = self.open.get(&to) else { return 0 };
         if let Some(flow) = &link.flow {
             return flow.unsent() as usize;
         }
         // The time for which a frame waits for the CPU stands for no bytes.
         let from = now.max(link.handed_at);
-        ((link.free_at.into_iter().fold(from, Nanos::max) - from) * 1000 / WIDE_AREA_NANOS_PER_KB)
-            as usize
+        let waits = link.free_at.into_iter().fold(from, Nanos::max) - from;
+        let card = (wire.me < wire.net.peers).then(|| 8_000_000 / u64::from(wire.host.card_mbit_s));
+        (waits * 1000 / WIDE_AREA_NANOS_PER_KB.max(card.unwrap_or_default())) as usize
     }
 
     /// How long the oldest small frame for `to` has waited for room on a line.
@@ -245,7 +246,7 @@ impl Links {
         }
         let window = wire.first_window().min(Allowance::MOST_BYTES);
         let round_trip = Duration::from_nanos(2 * wire.net.latency(wire.me, to));
-        (self.unsent(to, wire.now) <= window as usize)
+        (self.unsent(wire, to, wire.now) <= window as usize)
             .then(|| Allowance::new(window.into(), round_trip, PACKET_BYTES as usize, 0.0))
     }
 

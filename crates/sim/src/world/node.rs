@@ -239,7 +239,7 @@ impl Node {
                 }
                 let access = if from < net.peers { Access::Peer } else { Access::Admin };
                 let (arrived, unsent) =
-                    (self.clock.read(now).time, process.links.unsent(from, now));
+                    (self.clock.read(now).time, process.links.unsent(&wire, from, now));
                 let gateways = [net.gateway(from, self.id), net.gateway(self.id, from)];
                 let lacks_quic = gateways.into_iter().flatten().any(|gateway| !gateway.udp);
                 let (is_lossless, first_window) =

@@ -55,3 +55,16 @@ fn anti_entropy_on_many_slots_sends_no_more_than_the_lines_carry() {
     let report = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap().report;
     assert!(report.ok && report.wan_bytes < 3 * 60 * 125_000, "{report}");
 }
+
+#[test]
+fn reads_that_fill_a_slow_card_are_slowed_down_and_none_is_refused() {
+    let text = "name = 'x'
+        duration = '24s'
+        fabric = { peers = 3, sites = 3, roles = 1, slots = 4 }
+        load = { rate = 10, preload_chunks = 1000, mix = { role_read = 1 }, chunk_sizes = { 8000B = 1 } }
+        fault = [{ at = '1594ms', kind = 'wipe', who = 'peer:1', lasts = '100ms' }]
+        sim = { host = { card_mbit_s = 1 } }";
+    for run in crate::support::passing_runs(text) {
+        assert_eq!(run.marks.get("admission-refuses"), None);
+    }
+}
