@@ -164,6 +164,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The sweeps of `cf93f655`](sweeps-of-cf93f655.md)
 - [16,000 fresh seeds on `fdccb5da`](sweep-of-fdccb5da.md)
 - [The sweeps of `3d6cbb52`](sweeps-of-3d6cbb52.md)
+- [Two excuses in the checks of chunks](two-excuses-in-the-checks-of-chunks.md)
+- [A drain passed over a peer that was down](a-drain-passed-over-a-peer-that-was-down.md)
 - [What was late in the check of cefdae6a](late-in-the-check-of-cefdae6a.md)
 - [Stored types, origins, reads and versions were checked](stored-types-and-reads-were-checked.md)
 - [Breaking the handover and the list of lost chunks](breaking-handovers-and-losses.md)
@@ -481,6 +483,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 ### Links and transfers
 
 - [Where slow chunks waited](where-slow-chunks-waited.md)
+- [Thin lines passed for busy hosts](thin-lines-passed-for-busy-hosts.md)
+- [A slow card seemed to hold megabytes](a-slow-card-seemed-to-hold-megabytes.md)
 - [A client gave up while its first view arrived](first-view-on-a-slow-line.md)
 - [Two clients shared a UDP port](two-clients-shared-a-port.md)
 - [Peers stayed out because nobody dialled them](peers-that-nobody-dialled.md)

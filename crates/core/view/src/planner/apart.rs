@@ -87,12 +87,16 @@ fn held_until(
     }
     let fellows: Holders = holders.iter().copied().filter(|&it| it != peer).collect();
     if leaver.draining {
-        // A better peer's disk may be full for a moment only.
-        let is_better = |&(other, _): &(PeerId, Time)| {
+        let is_better = |other: PeerId| {
             !holders.contains(&other)
                 && view.crowding(&with(&fellows, None, other)) < view.crowding(next)
         };
-        let since = roster.cramped().filter(is_better).map(|(_, since)| since).max();
+        // A better peer that is down soon comes back, or goes out.
+        if view.takers().any(|(other, member)| !member.is_up() && is_better(other)) {
+            return Some(Time::NEVER);
+        }
+        // Its disk may be full for a moment only.
+        let since = roster.cramped().filter(|it| is_better(it.0)).map(|(_, since)| since).max();
         return since.map(|since| since + round.tuning.disk_grace);
     }
     if leaver.disk.condition != Condition::Full {

@@ -298,6 +298,20 @@ fn a_drain_waits_for_the_only_peer_that_keeps_three_sites() {
 }
 
 #[test]
+fn a_drain_waits_for_a_peer_of_its_site_that_is_down_though_the_targets_is_full() {
+    let mut fabric = two_large_sites_and_a_small_one(3);
+    let slot_bytes = GB / fabric.slots_on(2);
+    let disk = Disk { space: Some(Space { capacity: GB, slot_bytes }), ..Disk::default() };
+    fabric.kill([1]);
+    fabric.decide(vec![Edit::Disk { peer: PeerId(2), incarnation: fabric.incarnation(2), disk }]);
+    fabric.order(Order::Drain, 0);
+    fabric.run(120);
+    fabric.start([1]);
+    fabric.run(300);
+    assert_eq!((fabric.slots_on(0), fabric.least_spread()), (0, (3, 3)));
+}
+
+#[test]
 fn a_refill_keeps_three_sites() {
     for seed in 0..10 {
         let mut fabric = Fabric::new(12, 3 + seed % 2, SLOTS);
