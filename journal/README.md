@@ -484,6 +484,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [Where slow chunks waited](where-slow-chunks-waited.md)
 - [Thin lines passed for busy hosts](thin-lines-passed-for-busy-hosts.md)
+- [Small writes clogged a new client's line](small-writes-clogged-a-new-clients-line.md)
 - [A slow card seemed to hold megabytes](a-slow-card-seemed-to-hold-megabytes.md)
 - [A client gave up while its first view arrived](first-view-on-a-slow-line.md)
 - [Two clients shared a UDP port](two-clients-shared-a-port.md)

@@ -164,3 +164,35 @@ fn repair_returns_to_a_source_that_was_briefly_silent() {
     let cut = mean_seconds(cut);
     assert!(cut < calm + 35.0, "one source was left idle after a cut: {cut} s, not {calm}");
 }
+
+/// Three new clients each store their share of so many small chunks, 48 at a time. Gives how many
+/// writes ran out of time.
+fn writes_given_up_on_1_mbit_s(chunks: u32, seed: u64) -> u64 {
+    let text = format!(
+        "name = 'x'
+        duration = '1s'
+        fabric = {{ peers = 3, sites = 3, roles = 1, slots = 4, wan_rtt = '40ms' }}
+        network = {{ profile = 'thin', line = '1Mbit/s' }}
+        load = {{ rate = 10, preload_chunks = {chunks}, mix = {{ role_read = 1 }}, chunk_sizes = {{ 8000B = 1 }} }}"
+    );
+    let simulator = selvedge_sim::Simulator::new(selvedge_role::Registry::stock());
+    let run = simulator.run(&selvedge_sim::Scenario::parse(&text).unwrap(), seed).unwrap();
+    let is_late = |it: &selvedge_sim::Violation| it.detail.contains("could not preload");
+    assert!(run.report.violations.iter().all(is_late), "{}", run.report);
+    run.marks.get("router-gave-up").copied().unwrap_or_default()
+}
+
+#[test]
+fn a_new_clients_burst_of_small_writes_does_not_clog_its_line() {
+    assert_eq!([1, 2, 3].map(|seed| writes_given_up_on_1_mbit_s(150, seed)), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "writes ran out of time")]
+fn known_issue_a_few_small_writes_run_out_of_time_on_lines_of_1_mbit_s_that_stay_full() {
+    for seed in 1..=16 {
+        let given_up = writes_given_up_on_1_mbit_s(400, seed);
+        assert!(given_up < 100, "it has got worse: {given_up} on seed {seed}");
+        assert_eq!(given_up, 0, "writes ran out of time");
+    }
+}

@@ -67,8 +67,12 @@ impl Run<'_, '_> {
         }
     }
 
+    fn round_trip(&self, peer: PeerId) -> Option<Duration> {
+        self.view.member(peer).and_then(|it| self.health.round_trip(it.site))
+    }
+
     fn is_far(&self, peer: PeerId) -> bool {
-        self.view.member(peer).and_then(|it| self.health.round_trip(it.site)) >= Some(WIDE_AREA)
+        self.round_trip(peer) >= Some(WIDE_AREA)
     }
 
     fn flow(&mut self) -> &mut Flow {
@@ -315,8 +319,11 @@ impl Run<'_, '_> {
     ) -> bool {
         if self.is_small(body) {
             let (now, request, to) = (self.cx.now, self.next_op().0, self.destination(peer));
+            // No round trip can be measured behind these very writes, so such a site may be far.
+            let is_unmeasured =
+                !matches!(to, Destination::Local(_)) && self.round_trip(peer).is_none();
             // It waits only for a window that has had to shrink.
-            if self.is_far(peer) {
+            if is_unmeasured || self.is_far(peer) {
                 if self.flows.up.is_congested(now, to) && !self.has_room(peer, Stage::Opening) {
                     return false;
                 }
