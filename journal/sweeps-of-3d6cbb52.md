@@ -25,6 +25,6 @@ The fix for dead disks also changed the check of moves: one may end without a ch
 
 - **1641015702, 1642006629.** A peer was paused with its receipts, and deleted a leftover on waking. The receipts were true, but their senders had rightly handed the chunk on by then. The check now remembers such deletions (`a-giver-sleeps-on-its-receipts`).
 - **1641013867.** Rot hit a shelf. A live peer then starts over, and the simulator called that a crash. It now starts the peer again (`a-shelf-rots`).
-- **Harsh seed 750772418,** from an earlier sweep. Views waited when the order was given, and the restart that freed them rightly had it dropped. The simulator gave a failed order again only if the scenario had an operator, though the checker counted it as given. It now always does (`a-restart-overtakes-the-order`). The product is as it was, so the README lists the repeat.
+- **Harsh seed 750772418,** from an earlier sweep. Views waited when the order was given, and the restart that freed them rightly had it dropped. The simulator gave a failed order again only if the scenario had an operator, though the checker counted it as given. It now always does (`a-restart-overtakes-the-order`). That was undone, and [the product mended](a-restart-overtook-the-order.md).
 
 With the fixes, harsh seeds 1642100000..1642102000 and orders 1643100000..1643100400 all passed.

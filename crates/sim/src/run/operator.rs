@@ -72,7 +72,7 @@ impl Runner<'_> {
         let is_refused = |&node: &NodeId| {
             let member = view.find(self.world.shared.names.of(node)).and_then(|it| view.member(it));
             let may_have_failed = |it: &Director| {
-                it.may_have_refused_loss_of(node as usize)
+                self.world.shared.settings.operator && it.may_have_refused_loss_of(node as usize)
                     || self.aftermath.lost_while_up.contains(&node)
                         && it.has_given_up(node as usize)
             };

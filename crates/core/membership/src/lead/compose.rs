@@ -114,6 +114,7 @@ pub(super) fn compose(
             _ if dated.is_stale_from(view, *me) => false,
             request if pending.has_deadline(request) => is_announced,
             ChangeRequest::Down { peer, .. } => is_plausible && Some(*peer) != *me,
+            request if pending.follows_loss(view, request) => false,
             request if request.is_restart() => {
                 request.displaced(view).is_none_or(|(address, listed)| {
                     duplicate_checks.is_gone(cx, address, listed, tuning)

@@ -232,6 +232,54 @@ fn a_loss_does_not_cover_a_later_restart_that_is_trusted() {
     }
 }
 
+/// Views wait for a crashed peer when the order is given. Says whether it is carried out all the same.
+fn outlasts_a_trusted_restart(seed: u64, is_proposers: bool) -> bool {
+    let mut world = World::running(seed, 3, 1 + seed as usize % 3);
+    world.cut_power(2);
+    world.converge(ms(20_000));
+    world.run(ms(3000));
+    let victim = world.proposer(0) ^ usize::from(!is_proposers);
+    let bookmark = world.hosts[victim].machine.as_ref().unwrap().bookmark().unwrap();
+    world.kill(victim);
+    take(&mut world, 1 - victim, Order::DeclareLost("p2".into()));
+    world.run(ms(2000 + 200 * seed));
+    world.start(victim);
+    world.with(victim, |machine, _| machine.resume(bookmark));
+    world.converge(ms(10_000));
+    let view = world.view(victim);
+    assert!(view.slot(SlotId(0)).floor < view.member(PeerId(victim as u32)).unwrap().admitted);
+    view.member(PeerId(2)).unwrap().lost
+}
+
+#[test]
+fn an_order_outlasts_the_trusted_restart_that_frees_its_view_and_does_not_cover_that() {
+    (0..30).for_each(|seed| assert!(outlasts_a_trusted_restart(seed, false), "seed {seed}"));
+}
+
+#[test]
+#[should_panic(expected = "the order must be given again")]
+fn known_issue_an_order_ends_if_the_restart_that_frees_its_view_is_the_proposers() {
+    assert!(outlasts_a_trusted_restart(0, true), "the order must be given again");
+}
+
+#[test]
+fn an_order_waives_no_doubt_about_a_later_start_that_has_only_a_stop_token() {
+    for taker in [0, 1] {
+        let mut world = World::running(1, 3, 1);
+        world.with(1 - taker, selvedge_membership::Membership::stop);
+        world.run(ms(3000));
+        world.cut_power(2);
+        take(&mut world, taker, Order::DeclareLost("p2".into()));
+        world.run(ms(1000));
+        let newest = world.newest();
+        world.start(1 - taker);
+        world.run(ms(20_000));
+        assert_eq!(world.newest(), newest);
+        take(&mut world, taker, Order::DeclareLost("p2".into()));
+        world.converge(ms(10_000));
+    }
+}
+
 /// Restarts a process that leaves a boot record.
 fn crash(world: &mut World, host: usize) {
     let bookmark = world.hosts[host].machine.as_ref().unwrap().bookmark().unwrap();
