@@ -11,6 +11,10 @@
 | `known_issue_python_gives_up_a_file_that_its_gateway_still_passes_on` | Its relay passed nothing | A real gateway, capped at 1 Mbit/s. Another part must reach the holders after the client has given up. Received bytes were no proof: idle peers got 1.6 MB in 12 s |
 | `known_issue_a_pool_that_hides_its_disks_promises_more_than_a_checkpoint_can_use` | Any error counted | Only a full disk does |
 
+## Random loss passed for a cut
+
+Run over and over, `a_link_whose_udp_keeps_losing_much_goes_back_to_tcp_and_stays_there` failed in 3 of 2,800 runs. Each time, its random 30% had taken every probe or its answer for 5 s, before the loss had been steady. The link rightly broke as for a cut, and came back on QUIC, since the test then ends the loss. Its proxy now loses the same 30% evenly, each way, and 1,276 runs passed. In those three runs a frame also passed others as its link changed to QUIC, which the port allows.
+
 ## The tunnel with a large buffer
 
 A link breaks once the other end's window has been shut for 5 s. But nothing is unacknowledged then, so the next sweep takes the link for idle, and gives it 125 s until it is next written to. That race is why the command fails only sometimes: behind a relay that takes 64 KiB at once, four runs failed after 35 to 95 s of a view of 90 s. `known_issue_a_clients_link_breaks_behind_a_slow_tunnel_with_a_large_buffer` keeps writing, and so shows the break each time, within 8 s.
