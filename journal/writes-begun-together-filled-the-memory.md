@@ -23,3 +23,5 @@
 - Marks began only once the called roles could not grow either, so the call's next small message waited for good. They now begin when its reads would be stopped.
 
 On peers of 128 MiB, a fan-out now gets 56 replies of 500 KB before its writes are undone, where it got 84. Three large refunds can still be undone while other calls' results fill the memory.
+
+**The marks copied the role.** The same test saw an owner pass `--memory-mib` by 40%, and stall for seconds. While room was short, each send cloned the whole state to look at its calls. It is now borrowed. No test counts allocations there, so only that test's script shows it.

@@ -385,3 +385,28 @@ def test_a_key_holds_for_equal_arguments_in_any_order(fabric: Fabric) -> None:
     client = Client.local(fabric.folder)
     for value in [{"a": 1, 2: [{"c": 3, "d": 4}]}, {2: [{"d": 4, "c": 3}], "a": 1}]:
         assert client.call("list/0", "append", {"value": value}, key="k").value == {"index": 0}
+
+
+def test_a_token_is_trimmed_and_no_error_quotes_it(fabric: Fabric) -> None:
+    Client([fabric.url(0)], fabric.token + "\n").pins()
+    with pytest.raises(ValueError, match=r"^a token has only printable ASCII characters$"):
+        Client([fabric.url(0)], "secret\nmore")
+
+
+@pytest.mark.xfail(strict=True, raises=OverflowError)
+def test_known_issue_python_reads_all_of_a_file_for_each_range_that_a_cache_ignores(
+    fabric: Fabric,
+) -> None:
+    data, sent = random.Random(1).randbytes(24 << 20), list[int]()
+    Client.local(fabric.folder).datasets.publish("obs", {"large": data})
+
+    def ignore_range(path: str) -> Answer:
+        token = {"Authorization": f"Bearer {fabric.token}"}
+        answer = urllib3.request("GET", fabric.url(0) + path, headers=token, timeout=60)
+        sent.append(len(answer.data))
+        return 200, {"Selvedge-Version": "1"}, answer.data
+
+    with proxy(ignore_range) as client:
+        assert blake3(b"".join(client.datasets.read("obs/large"))).digest() == blake3(data).digest()
+    if sum(sent) > 2 * len(data):
+        raise OverflowError(f"{sum(sent)} bytes were sent")

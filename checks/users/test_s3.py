@@ -233,3 +233,9 @@ def test_known_issue_a_catalog_that_is_away_hides_all_buckets(
     if answer.status == 503 and b"suspended" in answer.data:
         raise AwayError(answer.data)
     assert b"<Name>obs</Name>" in answer.data
+
+
+def test_a_prefix_that_names_no_version_is_not_an_empty_folder(s3: Any) -> None:
+    for prefix in ["01/", "+1/a/", "v1/", "/"]:
+        with refused("InvalidArgument"):
+            s3.list_objects_v2(Bucket="obs", Prefix=prefix)

@@ -69,6 +69,9 @@ class Transport:
             raise ValueError("give a list of one or more peers")
         if not all(peer.startswith(("http://", "https://")) for peer in peers):
             raise ValueError("a peer's address begins with http:// or https://")
+        token = token.strip()
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("a token has only printable ASCII characters")
         self.patience = patience
         self._timeout = timeout
         self._peers = [peer.rstrip("/") for peer in peers]

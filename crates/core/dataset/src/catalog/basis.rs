@@ -4,6 +4,7 @@
 
 use super::{records::Record, versions::NUMBERS_PER_VIEW};
 use selvedge_role::{Context, Result, ensure, stored};
+use selvedge_types::Generation;
 
 /// As long as a caller waits for one call.
 const LIFE_MS: u64 = 10_000;
@@ -20,11 +21,15 @@ pub struct Basis {
     pub revision: u64,
     /// When its sender is known to have waited, by the catalog's clock.
     pub at_ms: u64,
+    /// Whose clock that is. A later owner's may show any time.
+    pub generation: Generation,
 }
 
-/// Refuses a change that was long on its way.
+/// Refuses a change that may have been long on its way.
 pub(super) fn check_age(cx: &Context, basis: Option<Basis>) -> Result {
-    ensure!(basis.is_none_or(|it| cx.now_ms().saturating_sub(it.at_ms) < LIFE_MS), "{OUTDATED}");
+    let is_young =
+        |it: Basis| it.generation == cx.steady().0 && cx.now_ms().abs_diff(it.at_ms) < LIFE_MS;
+    ensure!(basis.is_none_or(is_young), "{OUTDATED}");
     Ok(())
 }
 

@@ -224,7 +224,7 @@ impl Catalog {
     /// What a change to a dataset would rest on now. The dataset need not exist.
     pub fn basis(&self, cx: &Context, name: String) -> Result<Basis> {
         let revision = DATASETS.get(cx, &name)?.map_or(0, |it| it.revision);
-        Ok(Basis { revision, at_ms: cx.now_ms() })
+        Ok(Basis { revision, at_ms: cx.now_ms(), generation: cx.steady().0 })
     }
 
     /// What a publication with this key has made.

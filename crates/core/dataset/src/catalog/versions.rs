@@ -64,6 +64,12 @@ impl Catalog {
         let name = &draft.name;
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
         record.revise(cx, basis)?;
+        let leaves_some = record.versions.saturating_sub(MOST_RETIRED) >= keep.unwrap_or(u64::MAX);
+        ensure!(
+            record.is_public || settings.is_public != Some(true) || !leaves_some,
+            "a publication retires at most {MOST_RETIRED} versions, and the rest would be public: \
+             publish privately until few are left"
+        );
         record.apply(settings);
         let added = added.min(MOST_BYTES);
         record.last = record.last.max(cx.restored_in() * NUMBERS_PER_VIEW);

@@ -242,6 +242,7 @@ fn a_change_that_waited_acts_only_if_nothing_has_changed_and_its_time_is_not_up(
         ]
         .map(|it| it.is_err_and(|error| error.is_outdated()))
     };
+    fabric.world().keeps_owners = true;
     // A setting that changes nothing ends an earlier one too.
     let held = basis();
     now(fabric.datasets().set("obs", private)).unwrap();
@@ -255,6 +256,46 @@ fn a_change_that_waited_acts_only_if_nothing_has_changed_and_its_time_is_not_up(
     let dataset = now(fabric.datasets().resolve("obs", None)).unwrap();
     assert_eq!((dataset.is_public, dataset.versions, dataset.version.number), (false, 2, 2));
     assert_eq!(are_refused(basis()), [false, true, true]);
+}
+
+/// Whether a setting acts after so many seconds, when the clock has lost its lead meanwhile.
+fn acts_after(seconds: u64, lead_s: u64, keeps_owners: bool) -> bool {
+    let (fabric, public) = (Memory::default(), Settings { is_public: Some(true), quota: None });
+    fabric.publish("obs", &draw(1, 20), None).unwrap();
+    fabric.world().keeps_owners = keeps_owners;
+    fabric.world().lead_ms = lead_s * 1000;
+    let held = now(fabric.basis("obs")).unwrap();
+    fabric.world().lead_ms = 0;
+    fabric.world().pass(seconds);
+    now(fabric.call(Catalog::of("obs").set("obs".into(), public, held))).is_ok()
+}
+
+#[test]
+fn a_fast_clock_keeps_no_change_young() {
+    assert!(acts_after(9, 0, true));
+    let cases = [(10, 0, true), (40, 600, true), (40, 600, false), (40, 40, false)];
+    assert_eq!(cases.map(|(late, lead, keeps)| acts_after(late, lead, keeps)), [false; 4]);
+}
+
+#[test]
+#[should_panic(expected = "it has acted late")]
+fn known_issue_a_change_acts_late_if_its_catalogs_clock_is_set_back_by_as_much() {
+    assert!(!acts_after(40, 40, true), "it has acted late");
+}
+
+#[test]
+fn a_publication_opens_no_version_that_it_was_to_retire() {
+    let fabric = Memory::default();
+    (0..4097).for_each(|_| _ = fabric.publish("obs", &draw(1, 1), None).unwrap());
+    let open = || {
+        let settings = Settings { is_public: Some(true), quota: None };
+        let commit = Commit { settings, ..begin_again(&fabric, Some(1)) };
+        now(fabric.datasets().commit(commit))
+    };
+    assert!(open().unwrap_err().to_string().contains("the rest would be public"));
+    now(fabric.datasets().retire("obs", 1)).unwrap();
+    open().unwrap();
+    assert_eq!(now(fabric.datasets().resolve("obs", None)).unwrap().versions, 1);
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub struct World {
     /// How far the wall clock is ahead of the steady one.
     pub lead_ms: u64,
     pub keeps_owners: bool,
+    /// Each call has a new owner, who begins before the change's basis is read.
+    has_given_basis: bool,
     generation: Generation,
     resolved: Vec<(CallId, Generation, selvedge_role::Result<Bytes>)>,
 }
@@ -200,6 +202,12 @@ impl World {
         true
     }
 
+    fn change_owners(&mut self) {
+        if !self.keeps_owners {
+            self.generation = Generation(self.serial);
+        }
+    }
+
     /// Lets time pass, and gives each catalog a new owner after every effect and timer.
     pub fn pass(&mut self, seconds: u64) {
         let (start, end) = (self.now_ms, self.now_ms + 1000 * seconds);
@@ -207,9 +215,7 @@ impl World {
             self.now_ms = start;
             loop {
                 self.serial += 1;
-                if !self.keeps_owners {
-                    self.generation = Generation(self.serial);
-                }
+                self.change_owners();
                 let due = self.turn(role, Input::Start).next_timer.filter(|&due| due <= end);
                 if !self.perform(role) {
                     let Some(due) = due else { break };
@@ -235,6 +241,10 @@ impl World {
                 self.put(pin, bytes)
             }
             Operation::Query(to) => {
+                self.has_given_basis = to.method == "basis";
+                if self.has_given_basis {
+                    self.change_owners();
+                }
                 let (probe, empty) = (Probe::default(), State::new());
                 let (env, state) =
                     (self.env(&to.role, &probe), self.roles.get(&to.role).unwrap_or(&empty));
@@ -244,7 +254,9 @@ impl World {
             }
             Operation::Call { invocation: to, .. } => {
                 let id = &CallId::Session { stamp: self.now_ms + 1, session: 1, seq: self.serial };
-                self.generation = Generation(self.serial);
+                if !std::mem::take(&mut self.has_given_basis) {
+                    self.change_owners();
+                }
                 self.turn(&to.role, Input::Start);
                 self.resolved.clear();
                 let turn =

@@ -282,11 +282,12 @@ impl Activation {
         let is_cramped = !self.outbox.ready.is_empty()
             && ocx.store.do_calls_crowd(&self.role)
             && !(self.has_room(ocx.store) && ocx.store.has_memory_for_results(&self.role));
-        let replica = is_cramped.then(|| ocx.store.replicas.get(&self.role)).flatten();
-        let cramped = replica.map(|it| State::clone(&it.log.state()));
-        while let Some((target, effect)) =
-            self.outbox.next(cx.now, commit, resend, cramped.as_ref())
-        {
+        while let Some((target, effect)) = {
+            // The state is only borrowed, and not across a turn: either would copy all of it.
+            let replica = is_cramped.then(|| ocx.store.replicas.get(&self.role)).flatten();
+            let cramped = replica.map(|it| it.log.state());
+            self.outbox.next(cx.now, commit, resend, cramped.as_deref().map(|it| &**it))
+        } {
             moved += 1;
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect {

@@ -79,6 +79,9 @@ impl Buckets {
             return Err(use_number(&dataset));
         }
         let latest = dataset.version;
+        if prefix.split_once('/').is_some_and(|(top, _)| top != latest.number.to_string()) {
+            return Err(retired());
+        }
         let mut keys = match self.0.keys(&asked.bucket, latest, query).await {
             Err(selvedge_dataset::Error::NotFound(_)) => return Err(retired()),
             keys => keys.map_err(failed)?,
