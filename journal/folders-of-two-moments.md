@@ -21,3 +21,18 @@ Waiting is no way out, since the folders are all that is left. Nor is asking the
 **Tests.** `folders_of_two_backups_with_a_stop_between_them_deny_nothing_and_say_why`, and the expected failure beside it. That first lacked the second write, without which its result is a sound restore of the earlier moment.
 
 **Cost.** None.
+
+## A late host from a later backup
+
+**Who found it.** An independent test of the operator's tools, on real processes. The last release has it too.
+
+**How it showed.** Four hosts were restored from Monday. The fifth had Tuesday's archive, and started after them. It was admitted with no warning, and its takedowns erased chunks that had been acknowledged since.
+
+**Cause.** Only the earlier folder compared. The later one took the skip from any member with a majority, and knew the process that this listed for it.
+
+**Fix.** One backup's folders share every view up to their own. So a marked peer refuses a restored view that lacks its own name, or lists another process as admitted in those views. It says why and stays out, but does not exit: the other side may be a leftover of an earlier restore.
+
+**Test.** `a_late_host_from_a_later_backup_stays_out_and_says_why`. **Cost.** None.
+
+**What stays.** Once every peer has started again, the late host's on an empty folder, no view shows anything from before the skip. The archive is then like a sound one that has turned up late, which must join.
+Comparing only the peer's own entry was tried first, and missed any host that had started empty. Closing the rest takes a view that keeps the processes from which it was restored, a change of format that was not made.

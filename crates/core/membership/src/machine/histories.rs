@@ -9,8 +9,8 @@ use crate::presence::Ending;
 use crate::wire::MembershipMessage as Message;
 use alloc::{format, string::String};
 use selvedge_types::net::{Endpoint, Envelope, Protocol, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, Duration, History, RateLimit, Time};
-use selvedge_view::View;
+use selvedge_types::{Bytes, Cx, Duration, History, RateLimit, Time, ViewVersion};
+use selvedge_view::{Member, View};
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Processes of other histories are told of this one so often, and for up to a second's worth at once.
@@ -33,8 +33,8 @@ pub(super) struct Strangers {
     outlived_since: Option<Time>,
     /// Why the process ends, once its folder has given up a borrowed history.
     pub starts_over: Option<String>,
-    /// Whether it has met a later backup than its own.
-    is_older: bool,
+    /// Whether it has met another backup than its own.
+    is_of_other_backup: bool,
     telling: RateLimit,
     warn_at: Time,
 }
@@ -105,7 +105,7 @@ impl Membership {
         if self.history().is_restoring()
             && self.view_log.lineage.backed_up.0 > 0
             && listed.is_some_and(|process| !self.view_log.was_used_by(process))
-            && !core::mem::replace(&mut self.strangers.is_older, true)
+            && !core::mem::replace(&mut self.strangers.is_of_other_backup, true)
         {
             let text = "this folder is from an earlier backup than another host's, and counts as \
                 lost. Restore all hosts from one backup";
@@ -143,7 +143,8 @@ impl Membership {
         if sender.history.may_become(own) && !self.has_majority(now) {
             cx.sender.peer = None;
         }
-        let Membership { follower, view, view_log, strangers, .. } = self;
+        let Membership { follower, view, view_log, strangers, presence, .. } = self;
+        let mut is_later = false;
         let result = follower.on_vetted_frame(cx, from, envelope, body, &mut |offered| {
             // A process that was admitted since the backup belongs to one restore alone.
             let has_taken_part = |view: &View| {
@@ -156,15 +157,23 @@ impl Membership {
                         && member.incarnation.is_some_and(is_known)
                 })
             };
+            let (name, backed_up) = (&presence.identity.name, view_log.lineage.backed_up);
+            is_later = sender.history != own
+                && view.as_deref().is_some_and(|own| lacks_starts(offered, own, name, backed_up));
             let is_taken = sender.history == own
-                || sender.peer.is_some()
-                || view.as_deref().is_none_or(has_taken_part);
+                || !is_later
+                    && (sender.peer.is_some() || view.as_deref().is_none_or(has_taken_part));
             if !is_taken {
                 strangers.refused = Some((sender.history, now + REFUSAL));
             }
             is_taken
         });
         cx.sender.peer = id;
+        if is_later && !core::mem::replace(&mut self.strangers.is_of_other_backup, true) {
+            let text = "this folder is from a later backup than the fabric that has been restored, \
+                and stays out. Restore all hosts from one backup, or start this peer on an empty folder";
+            cx.warn(text.into());
+        }
         result
     }
 
@@ -199,4 +208,17 @@ impl Membership {
             cx.warn(format!("{}, so each ignores the other{advice}", found()));
         }
     }
+}
+
+/// Whether `restored` comes from an earlier backup than the folder of `name`, which had the views up to
+/// `backed_up` and now has `own`. It then lacks that peer, or lists another process for those views.
+fn lacks_starts(restored: &View, own: &View, name: &str, backed_up: ViewVersion) -> bool {
+    let is_old =
+        |it: &Member| it.is_listed() && it.incarnation.is_some() && it.admitted <= backed_up;
+    own.members().filter(|(_, member)| is_old(member)).any(|(_, member)| {
+        match restored.find(&member.name).and_then(|peer| restored.member(peer)) {
+            Some(theirs) => is_old(theirs) && theirs.incarnation != member.incarnation,
+            None => member.name == name,
+        }
+    })
 }

@@ -104,6 +104,49 @@ fn a_host_that_a_restore_has_missed_gives_it_no_view_whichever_history_it_is_of(
     }
 }
 
+/// Restores three hosts from one backup, and then `late` from the next, which has a takedown.
+/// If it is among those `restarted` in between, it has an empty folder then.
+fn restore_with_a_later_backup(late: usize, restarted: &[usize]) -> Fabric {
+    let (mut fabric, backup) = backed_up();
+    FOUNDERS.chain([late]).for_each(|node| fabric.start(node));
+    fabric.wait(60);
+    take_down_and_end(&mut fabric);
+    let later = fabric.disks.clone();
+    restore(&mut fabric, &backup, FOUNDERS.filter(|&node| node != late));
+    fabric.wait(30);
+    fabric.disks[late] = Disk::new(0);
+    for &node in restarted {
+        fabric.start(node);
+        fabric.wait(30);
+    }
+    restore(&mut fabric, &later, [late]);
+    fabric.wait(40);
+    fabric
+}
+
+#[test]
+fn a_late_host_from_a_later_backup_stays_out_and_says_why() {
+    for (late, restarted) in [(0, &[][..]), (0, &[0]), (0, &[1, 2, 3]), (JOINER, &[0, 1, 2, 3])] {
+        let mut fabric = restore_with_a_later_backup(late, restarted);
+        assert!(!fabric.peers[late].as_ref().unwrap().is_listed(), "{late}, {restarted:?}");
+        assert!(fabric.warnings.iter().any(|it| it.contains("a later backup")));
+        // Holders that have rebooted without the third would need an order to do without its disk.
+        if restarted != [1, 2, 3] {
+            fabric.disks[late] = Disk::new(0);
+            fabric.start(late);
+            fabric.wait(40);
+            assert_whole(&mut fabric);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the later backup is admitted")]
+fn known_issue_a_later_backup_is_admitted_once_every_peer_has_started_again_since_the_restore() {
+    let fabric = restore_with_a_later_backup(0, &[0, 1, 2, 3]);
+    assert!(!fabric.peers[0].as_ref().unwrap().is_listed(), "the later backup is admitted");
+}
+
 #[test]
 fn a_restored_host_may_start_late() {
     let (mut fabric, backup) = backed_up();
