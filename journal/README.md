@@ -532,7 +532,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A suspended fetch failed](a-suspended-fetch-failed.md)
 - [A fetch followed the link that the one before it had made](a-fetch-followed-its-own-link.md)
 - [A fast clock kept a dataset's change young](a-fast-clock-kept-a-change-young.md)
-- [Three slips of datasets and clients](three-slips-of-datasets-and-clients.md)
+- [Five slips of datasets and clients](five-slips-of-datasets-and-clients.md)
 - [Python's `publish` never ended](python-published-for-ever.md)
 - [Four faults of `dataset fetch` and `ls`](four-faults-of-fetch-and-ls.md)
 - [A takedown's record led to the file's parts](takedowns-record-led-to-the-parts.md)

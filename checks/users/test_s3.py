@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -239,3 +240,22 @@ def test_a_prefix_that_names_no_version_is_not_an_empty_folder(s3: Any) -> None:
     for prefix in ["01/", "+1/a/", "v1/", "/"]:
         with refused("InvalidArgument"):
             s3.list_objects_v2(Bucket="obs", Prefix=prefix)
+
+
+def test_no_link_or_unreadable_file_passes_for_an_empty_folder(
+    fabric: Fabric, endpoint: str, s3: Any
+) -> None:
+    for prefix in ["1/link/", "1/link/a/b"]:
+        with refused("InvalidArgument"):
+            s3.list_objects_v2(Bucket="obs", Prefix=prefix)
+    s3fs = import_module("s3fs").S3FileSystem(anon=True, endpoint_url=endpoint)
+    assert s3fs.ls("obs/1/a.csv") == ["obs/1/a.csv"]
+    remote = f":s3,provider=Other,endpoint='{endpoint}':obs/1/a.csv"
+    run("rclone", "sync", remote, "copy")
+    selvedge(fabric, "takedown", "obs@1/a.csv", "--for-good")
+    end = time.monotonic() + LIMIT_S
+    while urllib3.request("HEAD", f"{endpoint}/obs/1/a.csv", timeout=LIMIT_S).status == 200:
+        assert time.monotonic() < end
+    with pytest.raises(subprocess.CalledProcessError):
+        run("rclone", "sync", "--retries=1", remote, "copy")
+    assert contents(Path("copy")) == {"a.csv": FILES["a.csv"]}

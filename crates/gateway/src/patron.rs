@@ -51,6 +51,11 @@ pub fn program(client: Patron, headers: &HeaderMap) -> Patron {
     client.program(NonZeroU8::new(HASHER.hash_one(marks) as u8).unwrap_or(NonZeroU8::MAX))
 }
 
+/// Whether a request's `User-Agent` begins with `tool`.
+pub fn is_from(head: &hyper::http::request::Parts, tool: &str) -> bool {
+    head.headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(tool.as_bytes()))
+}
+
 /// Lets the requests of floods in a few at a time. The connections share a thread with the peer, which
 /// would otherwise get one turn for each of thousands of them, as would the other clients.
 pub struct Turnstile {

@@ -140,7 +140,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     }
     let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
     let address = Address::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
-    let is_kept_to = version == "latest" && wget::is_sender(head);
+    let is_kept_to = version == "latest" && crate::patron::is_from(head, "Wget/");
     let number = if is_kept_to { wget::version(head) } else { address.version };
     // A stranger can't tell a private dataset from none.
     let dataset = match (datasets.resolve_or_latest(name, number).await, stranger) {

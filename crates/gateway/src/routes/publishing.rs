@@ -214,6 +214,9 @@ pub async fn set(
     let (Options { keep: None, settings }, revision) = options(head)? else {
         return Err(Error::invalid("only a publication takes keep"));
     };
+    if settings.is_public.is_none() && settings.quota.is_none() {
+        return Err(Error::invalid("give public or quota in the query, such as ?public=false"));
+    }
     consent::of(gateway, given, revision).await?.set(name, settings).await?;
     Ok(reply::json(&json!({ "name": name })))
 }

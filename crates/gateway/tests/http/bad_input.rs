@@ -169,3 +169,10 @@ async fn an_idempotency_key_is_understood_or_refused() {
     fabric.send(APPEND, &two, VALUE).await.assert_error(400, "one idempotency key");
     assert_eq!(fabric.ask(READ, "").await.json()["length"], 4);
 }
+
+#[tokio::test]
+async fn settings_in_a_body_are_not_taken_for_a_change() {
+    let fabric = Fabric::start().await;
+    assert_eq!(fabric.ask("POST /v1/datasets/obs?public=true", vec![0; 1024]).await.status, 201);
+    fabric.ask("PATCH /v1/datasets/obs", r#"{"public":false}"#).await.assert_error(400, "query");
+}

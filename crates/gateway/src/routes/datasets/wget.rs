@@ -6,14 +6,10 @@
 use crate::caching;
 use crate::reply::{self, Reply};
 use headers::{Cookie, HeaderMapExt};
-use hyper::header::{CACHE_CONTROL, HeaderValue, SET_COOKIE, USER_AGENT};
+use hyper::header::{CACHE_CONTROL, HeaderValue, SET_COOKIE};
 use hyper::http::request::Parts;
 
 const COOKIE: &str = "selvedge-version";
-
-pub fn is_sender(head: &Parts) -> bool {
-    head.headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"Wget/"))
-}
 
 /// The version that it has begun with.
 pub fn version(head: &Parts) -> Option<u64> {

@@ -11,9 +11,10 @@ use s3s::dto::{
 };
 use s3s::validation::NameValidation;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use selvedge_dataset::{Datasets, Key, KeyQuery, check_name, escape};
+use selvedge_dataset::{Datasets, Key, KeyQuery, Kind, Node, check_name, escape};
 
-pub struct Buckets(pub Datasets<Peer>);
+/// With whether the client is rclone.
+pub struct Buckets(pub Datasets<Peer>, pub bool);
 
 /// Datasets may have names that Amazon's buckets may not.
 pub struct Names;
@@ -86,6 +87,9 @@ impl Buckets {
             Err(selvedge_dataset::Error::NotFound(_)) => return Err(retired()),
             keys => keys.map_err(failed)?,
         };
+        if keys.is_empty() {
+            self.check_folder(latest.root, prefix).await?;
+        }
         let has_more = keys.len() > most;
         keys.truncate(most);
         let next = keys
@@ -126,6 +130,25 @@ impl Buckets {
             request_charged: None,
         };
         Ok((listing, next))
+    }
+
+    /// Refuses to list a link as an empty folder, which would empty a mirror. Nor a file for rclone,
+    /// which lists one after any error in reading it. s3fs needs that empty list to find a file.
+    async fn check_folder(&self, mut folder: Node, prefix: &str) -> S3Result<()> {
+        let names = prefix.rsplit_once('/').unwrap_or_default().0.split('/');
+        for name in names.skip(1) {
+            match self.0.child(folder, name.as_bytes()).await.map_err(failed)?.map(|it| it.kind) {
+                Some(Kind::Folder(inner)) => folder = inner,
+                Some(Kind::Link(_)) => {
+                    Err(s3_error!(InvalidArgument, "{name:?} is a link, which S3 does not follow"))?
+                }
+                Some(Kind::File(_)) if self.1 => {
+                    Err(s3_error!(InvalidArgument, "{name:?} is a file, which may be unreadable"))?
+                }
+                _ => break,
+            }
+        }
+        Ok(())
     }
 
     /// The answer to a question about a setting that no bucket has.

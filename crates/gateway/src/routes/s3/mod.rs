@@ -8,12 +8,13 @@ mod buckets;
 use super::datasets::{self, Peer};
 use crate::connections::{Asked, Connection};
 use crate::error::Error;
+use crate::patron::is_from;
 use crate::reply::{self, Reply};
 use crate::{Gateway, public};
 use buckets::Buckets;
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
-use hyper::header::{HeaderValue, USER_AGENT};
+use hyper::header::HeaderValue;
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
@@ -95,7 +96,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
         .method(&head.method)
         .uri(format!("{}?{}", head.uri.path(), query.join("&")))
         .body(Body::empty());
-    let mut service = S3ServiceBuilder::new(Buckets(datasets));
+    let mut service = S3ServiceBuilder::new(Buckets(datasets, is_from(head, "rclone/")));
     service.set_validation(buckets::Names);
     let service = service.build();
     // It would log each of a stranger's mistakes as an error.
@@ -109,7 +110,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
 /// Whether this is how s3fs lists a folder. Its `walk` takes every error of S3 for an empty folder.
 fn may_be_walk(head: &Parts, query: &[&str]) -> bool {
     ["list-type=2", "delimiter=%2F"].iter().all(|it| query.contains(it))
-        && head.headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"aiobotocore/"))
+        && is_from(head, "aiobotocore/")
 }
 
 /// Has the error's message where a number belongs, so that s3fs raises a `ValueError` with it.
