@@ -164,6 +164,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The sweeps of `cf93f655`](sweeps-of-cf93f655.md)
 - [16,000 fresh seeds on `fdccb5da`](sweep-of-fdccb5da.md)
 - [The sweeps of `3d6cbb52`](sweeps-of-3d6cbb52.md)
+- [The sweeps of `1bcf6e86`](sweeps-of-1bcf6e86.md)
+- [A late report undid a newer one](a-late-report-undid-a-newer-one.md)
 - [Two excuses in the checks of chunks](two-excuses-in-the-checks-of-chunks.md)
 - [A drain passed over a peer that was down](a-drain-passed-over-a-peer-that-was-down.md)
 - [What was late in the check of cefdae6a](late-in-the-check-of-cefdae6a.md)

@@ -3,7 +3,7 @@
 
 use selvedge_holder::local_store::LocalStore;
 use selvedge_types::disk::{DiskHealth, DiskState};
-use selvedge_types::{Duration, PeerId, SlotId, Time};
+use selvedge_types::{Duration, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{Condition, Disk, Member, MemberRequest, Space};
 
 /// Trouble is reported once it has lasted this long, or has come back this long after it began.
@@ -21,8 +21,8 @@ const NO_MEMORY_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct DiskReport {
-    /// What the view should say, and what it did say, at the last look.
-    last: Option<(Disk, Disk)>,
+    /// What the view should say, and which view that was, at the last look.
+    last: Option<(Disk, ViewVersion)>,
     troubled_since: Option<Time>,
     /// When the condition changes, unless the disk does.
     due: Option<Time>,
@@ -38,7 +38,7 @@ impl DiskReport {
     pub fn look(&mut self, now: Time, store: &LocalStore) -> Option<MemberRequest> {
         self.due = None;
         let (me, member) = store.me().and_then(|me| Some((me, store.view.member(me)?)))?;
-        let last = *self.last.get_or_insert((member.disk, member.disk));
+        let last = *self.last.get_or_insert((member.disk, store.view.version()));
         let mut disk = Disk { size: store.tuning.size, ..last.0 };
         if disk.space.is_some_and(|it| it.slots_without_memory().is_some()) {
             disk.space = self.space;
@@ -56,8 +56,10 @@ impl DiskReport {
         if now < self.no_memory_until && disk.condition == Condition::Sound {
             disk.space = Some(Space::without_memory(disk.space));
         }
-        self.last = Some((disk, member.disk));
-        (self.last != Some(last)).then_some(MemberRequest::Disk(disk))
+        self.last = Some((disk, store.view.version()));
+        // One view may have met the request, and the next undone that with a late copy of an older one.
+        let is_unmet = disk != member.disk && last.1 != store.view.version();
+        (disk != last.0 || is_unmet).then_some(MemberRequest::Disk(disk))
     }
 
     /// There was no memory to copy a role of `slot`. A holder then yields the slot, which asks for

@@ -3,7 +3,7 @@
 use super::{Chain, Checked, Promise};
 use crate::Settings;
 use selvedge_types::{PeerId, SlotId};
-use selvedge_view::{Disk, Member, Space, View};
+use selvedge_view::{Condition, Disk, Member, Space, View};
 
 /// Placement at the end of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -94,7 +94,7 @@ pub fn unplaced(
     })
 }
 
-/// Whether each holder that should leave is only on probation, and no peer of the target
+/// Whether each holder that should leave is on probation, as a full one is for a while, and no peer of the target
 /// could take its place without bringing copies together.
 fn keeps_copies_apart(
     view: &View,
@@ -104,8 +104,10 @@ fn keeps_copies_apart(
 ) -> bool {
     holders.len() >= target.len()
         && holders.iter().filter(|peer| !target.contains(peer)).all(|&leaver| {
-            let waits =
-                |it: &Member| it.is_returning() && view.may_settle(it) && is_on_probation(it);
+            let waits = |it: &Member| {
+                let is_full = it.disk.condition == Condition::Full;
+                (is_full || it.is_returning() && view.may_settle(it)) && is_on_probation(it)
+            };
             let crowds = |&incoming: &PeerId| {
                 let next = holders.iter().map(|&it| if it == leaver { incoming } else { it });
                 view.crowding(&Vec::from_iter(next)) > view.crowding(holders)
