@@ -20,3 +20,5 @@ The last two rows failed `at_four_times_capacity_every_kind_is_served_in_time_an
 **What failed.** Letting long chunks go first too, once as many bytes had passed them, left the p99 at 18 s. Without the quick transfers in the mean, the readier hold made pauses worse: 1,533 failures on one seed.
 
 **Cost.** A flooding caller loses reads that would have come after 10 to 28 s, and its cache still fetches them. A caller that never passes 128 still waits as long as its queue moves.
+
+The rule for rings got its own tests later. They show that it parts two caches, and any that are referred in turn. Three that are referred at one moment still wait for each other. Letting no referred cache take readers would end that, but also the chains by which a hot chunk spreads.

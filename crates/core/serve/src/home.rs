@@ -317,3 +317,57 @@ impl Home {
         CacheStatus { chunks: self.cache.chunks() as u64, bytes, limit_bytes: limit }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_types::net::{Endpoint, Sender};
+    use selvedge_types::{Outputs, Probe, Rng};
+
+    /// Each of so many caches fetches one chunk, and is referred to the next. The first `early` ask
+    /// there before the others have heard of their own referrals. Gives how many then wait for another.
+    fn waiting_in_ring(count: usize, early: usize) -> usize {
+        let (rng, probe, out) = (&mut Rng::new(1), &Probe::default(), &mut Outputs::default());
+        let cx = &mut Cx { now: Time(0), wall_ms: 0, sender: Sender::default(), rng, probe, out };
+        let (upcalls, hash) = (&mut Upcalls::default(), Hash::of(b"hot"));
+        let caller = Caller::new(Endpoint::Peer(([10, 0, 0, 1], 7400).into()), OpId(1));
+        let reader = |stranger: Option<_>| Reader {
+            caller,
+            homes: 1,
+            may_fetch: stranger.is_none(),
+            stranger,
+        };
+        let mut homes = Vec::from_iter((0..count).map(|_| Home::open(cx)));
+        for home in &mut homes {
+            home.cache.flush(cx, 1 << 20);
+            home.get(cx, upcalls, reader(None), hash);
+            home.on_turned(cx, home.fetches[&hash].op, Supplier::Holder);
+        }
+        for group in [0..early, early..count] {
+            for at in group.clone() {
+                let (home, next) = (&mut homes[at], PeerId(((at + 1) % count) as u32));
+                home.on_turned(cx, home.fetches[&hash].op, Supplier::Cache(next));
+            }
+            for at in group {
+                homes[(at + 1) % count].get(cx, upcalls, reader(Some(PeerId(at as u32))), hash);
+            }
+        }
+        homes.iter().map(|home| home.waiting - 1).sum()
+    }
+
+    #[test]
+    fn two_caches_that_are_referred_to_each_other_do_not_both_wait() {
+        assert_eq!([0, 1].map(|early| waiting_in_ring(2, early)), [0, 0]);
+    }
+
+    #[test]
+    fn a_cache_that_is_referred_last_breaks_a_ring() {
+        assert_eq!(waiting_in_ring(3, 2), 2);
+    }
+
+    #[test]
+    #[should_panic(expected = "they all wait")]
+    fn known_issue_three_caches_that_are_referred_at_once_can_wait_in_a_ring() {
+        assert!(waiting_in_ring(3, 0) < 3, "they all wait");
+    }
+}
