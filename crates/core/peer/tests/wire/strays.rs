@@ -148,6 +148,21 @@ fn known_issue_a_later_backup_is_admitted_once_every_peer_has_started_again_sinc
 }
 
 #[test]
+#[should_panic(expected = "the late host stays out")]
+fn known_issue_marking_all_folders_again_after_the_skip_shuts_out_a_host_that_had_not_started() {
+    let (mut fabric, backup) = backed_up();
+    restore(&mut fabric, &backup, 1..4);
+    fabric.wait(30);
+    assert!(fabric.peers[1].as_ref().unwrap().history().restored_in().is_some());
+    let mut folders = fabric.disks.clone();
+    folders[0] = backup[0].clone();
+    restore(&mut fabric, &folders, FOUNDERS);
+    fabric.wait(40);
+    assert!(fabric.peers[1].as_ref().unwrap().is_listed());
+    assert!(fabric.peers[0].as_ref().unwrap().is_listed(), "the late host stays out");
+}
+
+#[test]
 fn a_restored_host_may_start_late() {
     let (mut fabric, backup) = backed_up();
     take_down_and_end(&mut fabric);
