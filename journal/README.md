@@ -432,6 +432,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Five old notes on roles were checked](old-notes-on-roles-were-checked.md)
 - [Slow reads of many roles hold a quick write](slow-reads-held-quick-writes.md)
 - [Writes that were begun together filled the memory](writes-begun-together-filled-the-memory.md)
+- [A slow read copies its role on the replicas](a-slow-read-copies-its-role.md)
 - [A client's raw JSON set a later build's fields](raw-json-set-later-fields.md)
 - [A nested hash table doubled and skipped steps](hash-tables-doubled-steps.md)
 

@@ -15,4 +15,4 @@
 ## Still open
 
 With files of several megabytes on a line of 2 Mbit/s, an outage of 9 s ended four fetches of five early, the first after 4.4 s. By reading, a chunk is not excused all its waits behind the others, and what it has used is not given back until a part of its own arrives.
-Counting from the line's last byte would mend that, but a read of a dead holder would then last as long as other chunks arrive. That was not built. A second fetch keeps what the first has stored.
+Counting from the line's last byte would mend that, but a read of a dead holder would then last as long as other chunks arrive. That was not built. A modelled line with no loss shows 7 s (`known_issue_reads_that_shared_a_thin_line_fail_early_when_it_dies`). A second fetch keeps what the first has stored.

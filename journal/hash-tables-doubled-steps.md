@@ -22,3 +22,6 @@
 **Tests.** `an_async_method_that_was_given_a_hash_table_is_never_replayed`, and a case in `compile_errors.rs`.
 
 **An independent test of this fix** found two gaps. A table with one entry passed, though the method could add to it, so now none does. One within a foreign struct is still unseen. Reading it twice and comparing would catch it only by chance.
+
+**A later one** found that an `Option<HashSet<_>>` which arrived as `None` passed, and the method made a table of it. An absent value and an empty map now go by their type's name (`a_table_that_is_absent_counts_too_since_its_default_is_one`). A table within an absent struct is still unseen, as a helper's is.
+The standard hasher counts the tables that a thread makes, which would show every one. But safe code can't read that count, and it would also refuse each helper that only looks things up in a table.

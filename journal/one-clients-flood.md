@@ -31,3 +31,11 @@ A flood that is refused at once has few unfinished operations, which is why fail
 
 A flood that fills the gateway's own processor waits instead of being refused: a median of 11 s in the second column, where refusals took 3 s. Refusing it there would cost much of what serving it does.
 A client that keeps a full gateway's connections busy loses each after its answer, until it has half. Nothing shares out the memory for uploads and replies. Floods on a full line were not measured.
+
+## A flood of fixed size
+
+[A check of the promises](promises-checked-on-1bcf6e86.md) doubted P107, since 1,500 calls in flight were refused after a median of 1.25 s. The gateway's processor is not the cause.
+In one run it had a core of its own, 13% busy, and the holders shared a busy one. Nothing was refused for 12 s. Then 429 calls were, after a median of 2.3 s, and the next 571 after 0.01 s. Then none was for 12 s.
+
+Such a client asks only as fast as it is served, so its backlog does not grow, and no shortage lasts. When a dip makes one seem to, those that have waited are refused first, and only later calls are refused at once. P107 holds from then on, as its condition says.
+Serving those that have waited would hold up all later calls for as long again. Nothing was changed.

@@ -149,6 +149,16 @@ fn an_async_method_that_was_given_a_hash_table_is_never_replayed() {
 }
 
 #[test]
+fn a_table_that_is_absent_counts_too_since_its_default_is_one() {
+    use selvedge_role::Stored;
+    use std::collections::BTreeMap;
+    assert!(
+        None::<HashSet<u8>>.is_unordered() && BTreeMap::<u8, HashSet<u8>>::new().is_unordered()
+    );
+    assert!(!None::<Vec<u8>>.is_unordered() && !BTreeMap::<u8, Vec<u8>>::new().is_unordered());
+}
+
+#[test]
 fn it_may_end_in_the_turn_that_gives_it_one() {
     for asks in [false, true] {
         assert_eq!(world().call(Hall::at(0).look(asks, false)).unwrap(), 1);

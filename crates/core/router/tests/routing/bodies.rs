@@ -560,3 +560,41 @@ fn a_read_whose_holders_are_silent_holds_up_another_for_one_request_at_most() {
     let waited = wait_behind_a_stuck_read(false);
     assert!(waited < 1000, "{waited} ms");
 }
+
+/// How many whole seconds reads outlast a line that has served them for so many, and then dies.
+fn outlast_a_line(seconds: u64) -> usize {
+    let (mut caller, chunk, total) = (Caller::warm(3, 3, 1), chunk(), SIZE);
+    (0..16).for_each(|_| caller.submit(Operation::Get(Hash::of(&chunk))));
+    let (end, mut line) = (caller.now + Duration::from_secs(seconds), VecDeque::new());
+    let mut carried = 0;
+    while caller.now < end {
+        for sent in caller.drain() {
+            let Portion::Read(ReadPart { offset, most, .. }) = sent.request.portion else {
+                panic!()
+            };
+            let bytes = most.min(SIZE - offset);
+            caller.answer(&sent, Response::Sending { offset, bytes, total, held_ms: 0 });
+            line.push_back((sent, offset, chunk.slice(offset as usize..(offset + bytes) as usize)));
+        }
+        caller.wait(10);
+        carried = if line.is_empty() { 0 } else { carried + 10 * BYTES_PER_MS };
+        while let Some((sent, offset, part)) = line.pop_front_if(|it| it.2.len() <= carried) {
+            carried -= part.len();
+            let response = Response::Part { offset, total, hints: Hints::default() };
+            caller.answer_with(&sent, response, part);
+        }
+    }
+    assert!(std::iter::from_fn(|| caller.outcome()).all(|it| it.is_ok()));
+    let lasts = |_: &u64| {
+        caller.wait(1000);
+        caller.outcome().is_none()
+    };
+    (0..20).take_while(lasts).count()
+}
+
+#[test]
+#[should_panic(expected = "a read was given up early")]
+fn known_issue_reads_that_shared_a_thin_line_fail_early_when_it_dies() {
+    let lasted = [2, 4, 6, 8, 12, 20, 30].map(outlast_a_line);
+    assert!(lasted.iter().all(|&it| it >= 8), "a read was given up early: {lasted:?}");
+}

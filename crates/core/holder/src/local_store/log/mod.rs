@@ -345,6 +345,17 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "the state was copied")]
+    fn known_issue_a_record_copies_all_of_a_role_that_a_slow_read_is_using() {
+        let entry = |it: u32| (StateKey::from_slice(&(!it).to_be_bytes()), Bytes::new());
+        let mut log = Log::from_snapshot(Pos::default(), (0..1000).map(entry).collect());
+        let read = log.state().into_owned();
+        grow(&mut log, &mut Rng::new(1), 1, 1);
+        let last = |state: &State| state.values().next_back().map(core::ptr::from_ref);
+        assert_eq!(last(&read), last(&log.state()), "the state was copied");
+    }
+
     fn catch_up(log: &mut Log, source: &Log) -> Option<Rewind> {
         let after = source.shared_with(&log.summary())?;
         let records = source.records_after(after.index, u64::MAX, log.last());

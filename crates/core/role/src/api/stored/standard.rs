@@ -162,8 +162,9 @@ impl<T: Stored> Stored for Option<T> {
         self.is_none() || !T::MAY_BE_NULL && are_plain(self, depth)
     }
 
+    /// `unwrap_or_default` would make a table of none.
     fn is_unordered(&self) -> bool {
-        self.iter().any(T::is_unordered)
+        self.as_ref().map_or_else(super::names_hash_table::<T>, T::is_unordered)
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -234,7 +235,7 @@ impl<K: Closed + Ord, V: Stored> Stored for BTreeMap<K, V> {
     }
 
     fn is_unordered(&self) -> bool {
-        self.values().any(V::is_unordered)
+        self.values().any(V::is_unordered) || self.is_empty() && super::names_hash_table::<V>()
     }
 
     fn is_same(&self, other: &Self) -> bool {
