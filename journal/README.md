@@ -321,6 +321,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A checkpoint that was all but written began again](checkpoint-began-again-at-its-end.md)
 - [A recovery filled the fabric with dropped data](recovery-filled-the-fabric.md)
 - [`status` hid that writes were refused](status-hid-refused-writes.md)
+- [Uneven sites filled early](uneven-sites-filled-early.md)
 - [A peer over its size reported free space](peer-over-its-size-reported-free-space.md)
 - [One role took the room that all had to grow](one-role-took-the-room-of-all.md)
 - [Without a size, a full peer's copy of a large role waited](large-copy-waited-without-a-size.md)

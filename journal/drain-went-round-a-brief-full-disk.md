@@ -9,3 +9,8 @@
 **Test.** `a_drain_waits_for_a_peer_of_its_site_that_has_no_room_for_a_moment`.
 
 **Cost.** Such a drain can begin 15 s later.
+
+## A peer that was declared lost
+
+An independent test's harsh schedule 1642004655 still moved a slot into two sites, in 11 of 32 seeds. Its leaver had been declared lost, and ran on. The rule took every such holder for one that can't be read, and so skipped the wait.
+One that is being drained, and can be read, now waits like any other. If it is in fact dead, the wait ends when it is marked down. The test is `so_does_the_removal_of_a_running_peer_that_was_declared_lost`.

@@ -17,7 +17,7 @@ Nobody had run these seeds before. No run lost an acknowledged write or gave a w
 | 1641003449 | [Roles waited for bodies](roles-waited-for-bodies.md) | Fixed |
 | 1641003791, 1641008479 | [A peer never settled](a-peer-never-settled.md) | Fixed |
 | 1641017556, 1642008232 | [A dead disk can't list its names](dead-disks-cannot-list-names.md#if-nobody-has-caught-up-since-the-refill) | Fixed, unless another keeper has rebooted. Of 32 seeds of the second, 12 failed and 6 still do |
-| 1641000390, 1642004655, 1642004683, 1642006664 | The planner moved a slot into two sites | The first is fixed in `8645c5a9`. The second is [traced](a-drain-passed-over-a-peer-that-was-down.md) |
+| 1641000390, 1642004655, 1642004683, 1642006664 | The planner moved a slot into two sites | The first is fixed in `8645c5a9`. The second is [traced](a-drain-passed-over-a-peer-that-was-down.md), and had [one more cause](drain-went-round-a-brief-full-disk.md#a-peer-that-was-declared-lost). 32 seeds of each of the others no longer show it |
 | 1642004655, 1642007386 | [A start was admitted after the order](an-order-came-before-the-detector.md#what-is-left) | Open |
 | 1641006531, 1641019703 | The read-back keeps 144 reads open against lines of 1 Mbit/s. Overloaded peers refuse by chance, and one read was unlucky for 25 s | [A fault of the simulator](a-slow-card-seemed-to-hold-megabytes.md). A read-back that eases off hid it, and was undone after a review |
 

@@ -134,7 +134,7 @@ impl View {
     fn share_among(&self, all: &[Candidate]) -> impl Fn(&Candidate) -> u64 + use<> {
         let (shares, slots) = (Shares::among(all), u128::from(self.slot_count()));
         let total: u128 = all.iter().map(|it| u128::from(shares.of(it))).sum();
-        let percent = if shares.are_by_size() { CAP_PERCENT_BY_SIZE.into() } else { 110 };
+        let percent = u128::from(shares.cap_percent());
         move |own| {
             let share = slots * 3 * u128::from(shares.of(own)) * percent;
             share.div_ceil(total * 100).min(slots) as u64

@@ -29,6 +29,11 @@ impl Shares {
         self.0.is_some()
     }
 
+    /// The most that a peer gets of its share, unless copies need it to be apart.
+    pub fn cap_percent(self) -> u64 {
+        if self.are_by_size() { CAP_PERCENT_BY_SIZE } else { 110 }
+    }
+
     /// The peer's size, or what its weight stands for. `None` if no peer has a size.
     pub fn bytes(self, candidate: &Candidate) -> Option<u64> {
         let by_weight = self.0?.saturating_mul(candidate.weight.max(1).into());
@@ -63,10 +68,10 @@ impl Shares {
         candidates.iter().map(cap).collect()
     }
 
-    /// The slots that each of `candidates` takes whatever its ration: 1.1 times its share, or its
+    /// The slots that each of `candidates` takes whatever its ration: the cap on its share, or its
     /// part of what larger peers can't hold. So a fabric that is full all over is placed by shares.
     pub fn dues(self, candidates: &[Candidate], slots: u32) -> Vec<u64> {
-        let by_share = self.in_proportion(candidates, slots, 110).into_iter();
+        let by_share = self.in_proportion(candidates, slots, self.cap_percent()).into_iter();
         by_share.zip(self.levelled(candidates, slots, 100)).map(|(a, b)| a.max(b)).collect()
     }
 }

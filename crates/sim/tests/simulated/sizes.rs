@@ -32,10 +32,13 @@ fn uneven_sites_fill_to_80_percent_before_a_write_is_refused() {
         fabric = { peers = 6, sites = 3, largest_site = 4, roles = 8, slots = 256, sizes = ['32MiB'] }
         load = { rate = 40, mix = { chunk_put = 1 }, chunk_sizes = { 16KiB = 1 } }";
     let scenario = Scenario::parse(text).unwrap();
-    let Run { report, marks, .. } = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap();
-    assert!(report.ok && !marks.contains_key("planner-evict"), "{report}");
-    let stored: u64 = report.requests.values().map(|kind| kind.ok).sum();
-    assert!(stored * 3 * (16 << 10) > (192 << 20) * 80 / 100, "{report}");
+    each_seed(1..=20, |seed| {
+        let Run { report, marks, .. } =
+            Simulator::new(Registry::stock()).run(&scenario, seed).unwrap();
+        assert!(report.ok && !marks.contains_key("planner-evict"), "seed {seed}: {report}");
+        let stored: u64 = report.requests.values().map(|kind| kind.ok).sum();
+        assert!(stored * 3 * (16 << 10) > (192 << 20) * 80 / 100, "seed {seed}: {report}");
+    });
 }
 
 /// The third site is away while the data is written, and is then due a copy of every slot.

@@ -6,7 +6,7 @@ use super::steps::{has_holder, without_memory};
 use super::{Roster, Round};
 use crate::view::Row;
 use crate::{Condition, Member, View};
-use alloc::vec::Vec;
+use alloc::{collections::BTreeSet, vec::Vec};
 use selvedge_types::{Cx, Holders, PeerId, Time};
 
 /// Whether the slot may go from `holders` to `next` now. If only time is lacking, the planner wakes then.
@@ -28,6 +28,19 @@ pub(crate) fn leaves_to_one_host(view: &View, holders: &[PeerId], next: &[PeerId
     !next.iter().any(is_elsewhere)
         && holders.iter().any(is_elsewhere)
         && view.members().any(|(peer, member)| !member.draining && is_elsewhere(&peer))
+}
+
+/// Whether the peer has filled its size under a ration, and no peer without one could keep its
+/// slots' copies as far apart.
+pub(super) fn is_rationed_for_spread(view: &View, peer: PeerId, member: &Member) -> bool {
+    let domains = |peer, member: &Member| [member.site.0.into(), view.host_of(peer).0];
+    let has_gap = |level: usize| {
+        let roomy = view.takers().filter(|(_, it)| it.ration.slots.is_none());
+        let roomy = BTreeSet::from_iter(roomy.map(|(other, it)| domains(other, it)[level]));
+        roomy.len() < 3 && !roomy.contains(&domains(peer, member)[level])
+    };
+    let has_filled = member.has_reached_size() && member.is_limited_by_size();
+    member.ration.slots.is_some() && has_filled && (0..2).any(has_gap)
 }
 
 /// The peers with rations to spare. The target may have spent those on slots that stay on a holder
@@ -65,7 +78,8 @@ fn held_until(
     let peer = *holders.iter().find(|peer| !next.contains(peer))?;
     let incoming = *next.iter().find(|peer| !holders.contains(peer))?;
     let leaver = view.member(peer)?;
-    let is_readable = leaver.is_readable() && !leaver.lost;
+    // One that runs on after it was declared lost can be drained like any other.
+    let is_readable = leaver.is_readable() && (!leaver.lost || leaver.draining);
     if !is_readable || !row.missing().is_empty() {
         return None;
     }

@@ -1,6 +1,7 @@
 //! When peers settle, go out and are removed.
 
 use super::Round;
+use super::apart::is_rationed_for_spread;
 use super::clocks::{Clocks, Trouble};
 use crate::{CopyReports, Edit, Member, View};
 use alloc::{collections::BTreeMap, vec::Vec};
@@ -141,7 +142,9 @@ impl Roster {
                 let freed_by = self.clocks.roomy_for(wait);
                 // The trouble may be older than this planner.
                 let before = self.clocks.trouble_age(peer).saturating_sub(round.now - started);
-                let wait = wait.saturating_sub(before);
+                // Its going would bring all its slots' copies together, so its ration gets a second cut.
+                let turns = if is_rationed_for_spread(view, peer, member) { 2 } else { 1 };
+                let wait = (wait * turns).saturating_sub(before);
                 let is_due = !member.out && round.reached(started + wait);
                 if is_due && member.has_reached_size() && !round.reached(freed_by) {
                     cx.mark("planner-keeps-full-peer");

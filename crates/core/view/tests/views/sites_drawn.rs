@@ -2,7 +2,7 @@
 
 use crate::fabric::{Fabric, applicant};
 use selvedge_types::operation::Order;
-use selvedge_types::{FabricId, PeerId, Rng, SlotConfig};
+use selvedge_types::{FabricId, PeerId, Rng, SlotConfig, SmolStr};
 use selvedge_view::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -156,7 +156,7 @@ fn check(seed: u64) {
 fn copies_come_to_rest_as_far_apart_as_there_is_room_for() {
     // Each of the later seeds has a shape that few others have.
     (0..150)
-        .chain([163, 207, 213, 217, 490, 1189, 1190, 1661, 1744, 2228, 2941, 2957])
+        .chain([163, 207, 213, 217, 490, 808, 1189, 1190, 1661, 1744, 2228, 2941, 2957])
         .for_each(check);
 }
 
@@ -476,19 +476,31 @@ fn peers_that_reach_their_sizes_hand_slots_to_those_that_have_none() {
     }
 }
 
-#[test]
-fn a_drain_waits_for_a_peer_of_its_site_that_has_no_room_for_a_moment() {
+fn drain_beside_a_brief_lack_of_room(orders: &[fn(SmolStr) -> Order]) {
     let mut fabric =
         Disks::new(&[0, 1, 2, 3, 4, 5].map(|it| (it, it / 2, 500 * GB)), 256, false).fabric;
     fabric.run(60);
     let disk = Disk { space: Some(Space { capacity: 1000, slot_bytes: 1000 }), ..Disk::default() };
     let fill = Edit::Disk { peer: PeerId(1), incarnation: fabric.incarnation(1), disk };
-    fabric.decide(vec![fill, Edit::Order(Order::Drain("h0-0".into()))]);
+    fabric.decide(vec![fill]);
+    for order in orders {
+        assert_eq!(fabric.decide(vec![Edit::Order(order("h0-0".into()))]), 1);
+    }
     fabric.run(10);
     assert_eq!(fabric.crowded(), 0);
     fabric.turn(&[1], Condition::Sound);
     fabric.run(10);
     assert_eq!((fabric.view.slots_of(PeerId(0)).len(), fabric.crowded()), (0, 0));
+}
+
+#[test]
+fn a_drain_waits_for_a_peer_of_its_site_that_has_no_room_for_a_moment() {
+    drain_beside_a_brief_lack_of_room(&[Order::Drain]);
+}
+
+#[test]
+fn so_does_the_removal_of_a_running_peer_that_was_declared_lost() {
+    drain_beside_a_brief_lack_of_room(&[Order::Remove, Order::DeclareLost]);
 }
 
 /// Until a move has ended, a write needs two of the old holders.
