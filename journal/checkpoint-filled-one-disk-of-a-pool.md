@@ -30,3 +30,6 @@ twice and with a kill between, under `mfs`, `epmfs` and `ff`. In the case above 
 **Found afterwards.** An independent test showed that `epmfs` with `moveonenospc` was now full at its first disk, though such a pool moves a file on. That policy counts too.
 
 **Still open.** A peer that can't see the pool's disks, as in a container or with `xattr=nosys`, still believes the sum.
+
+And `moveonenospc` moves only a file that meets the end of its disk. With a `minfreespace` above a segment's size, `epmfs` refuses new files before that, so the peer is full beside an empty disk. With 30M on disks of 100 and 400 MiB, this build stopped at 82 MB and the last release at 78.
+The peer could make its folder on the second disk itself, but that would overrule a policy whose purpose is to keep it on one.

@@ -299,3 +299,14 @@ async fn a_read_from_a_stalled_pool_does_not_hold_its_caller() {
     pool.wait().unwrap();
     assert_eq!(result, Ok(None));
 }
+
+#[tokio::test]
+async fn known_issue_a_pool_that_keeps_a_folder_on_one_disk_is_full_at_that_disks_minfreespace() {
+    let Some(machine) = Machine::new() else { return };
+    run(&mut machine.start("a/old"), DiskOp::Survey).await;
+    machine.sh("cp -r a/old a/data; umount pool; fallocate -l 300M a/filler
+        mergerfs -o minfreespace=100M,moveonenospc=true $PWD/a:$PWD/b pool");
+    let survey = run(&mut machine.start("pool/data"), DiskOp::Survey).await;
+    let DiskReply::Space { free, lacks_files, .. } = survey else { panic!("{survey:?}") };
+    assert!(free > 300 << 20 && lacks_files, "the known issue is fixed");
+}
