@@ -94,11 +94,14 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
     }
     left.retain(|_, pins| !pins.is_none());
     // A catalog that has moved to a later pin still knows its versions.
-    if left.values().any(|pins| *pins == spare) {
+    if has_unnamed {
+        let newest: BTreeMap<_, _> =
+            view.pins().filter_map(|(id, pin)| Some((pin.role()?, id))).collect();
         let on_kept = |catalog: &RoleId, hash| {
-            if let Some(pins) = left.get_mut(&hash).filter(|pins| **pins == spare) {
-                let own = view.pins().filter(|(_, pin)| pin.role() == Some(catalog));
-                *pins = own.last().map_or(spare.clone(), |(pin, _)| spare.join(&pin.into()));
+            if let Some(pins) = left.get_mut(&hash)
+                && let Some(&pin) = newest.get(catalog)
+            {
+                *pins = pins.join(&pin.into());
             }
         };
         pages.walk(&client.datasets(), on_kept).await;

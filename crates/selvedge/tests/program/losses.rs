@@ -165,24 +165,27 @@ fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
 fn a_dataset_that_has_moved_to_a_later_pin_is_recovered_under_that() {
     let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
     fs::create_dir_all(fabric.path("tree/old")).unwrap();
-    let publish = |fabric: &Fabric, file, bytes| {
+    let publish = |fabric: &Fabric, name, file, bytes| {
         fs::write(fabric.path("tree").join(file), noise(bytes)).unwrap();
-        fabric.json(&["dataset", "publish", "obs", "tree"]);
+        fabric.json(&["dataset", "publish", name, "tree"]);
     };
-    publish(&fabric, "old/file", 1 << 20);
-    publish(&fabric, "old/file", 3 << 20);
-    await_three_copies(&fabric, 4);
+    publish(&fabric, "obs", "old/file", 1 << 20);
+    publish(&fabric, "obs", "old/file", 3 << 20);
+    // Another catalog's pin, which stays, keeps that file too.
+    publish(&fabric, "aaa", "more", 2 << 20);
+    await_three_copies(&fabric, 6);
     fabric.end();
     copy_to_kept(&fabric);
     fabric.start(&[], &[]);
     fabric.json(&["dataset", "retire", "obs@1"]);
-    let has_moved = || !fabric.json(&["pin", "list"]).to_string().contains("datasets-1");
+    let has_moved = || fabric.json(&["pin", "list"]).to_string().matches("datasets-1").count() == 1;
     eventually("a later pin", has_moved);
     fabric.end();
     lose_all(&mut fabric);
     fabric.json(&["lost-chunks", "--recover-from", "kept"]);
     fabric.json(&["pin", "drop", "recovered"]);
-    eventually("the retired version's end", || {
+    fabric.json(&["dataset", "retire", "aaa@1"]);
+    eventually("the retired versions' end", || {
         let space = fabric.json(&["space"]);
         (0..3).all(|peer| space["peers"][peer]["bytes"].as_u64().is_some_and(|it| it < 4 << 20))
     });
