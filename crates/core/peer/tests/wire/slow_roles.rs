@@ -144,3 +144,40 @@ fn slow_reads_do_not_wait_for_a_failover() {
     let outcomes = ops.map(|op| Call::decode_outcome(fabric.outcome(op).unwrap().clone()));
     assert_eq!(outcomes, [Ok(42), Ok(42)]);
 }
+
+/// The next build's.
+#[stored(crate = selvedge_role)]
+#[derive(Default)]
+struct NewMill;
+
+#[role(kind = "mill", version = 2, crate = selvedge_role)]
+impl NewMill {
+    fn on_migrate(_: &mut Context, _: u32, _: &mut serde_json::Value) -> Result {
+        Ok(())
+    }
+
+    pub fn answer(&self) -> u32 {
+        42
+    }
+}
+
+#[test]
+#[should_panic(expected = "the read has waited for another owner")]
+fn known_issue_a_read_of_a_role_that_has_yet_to_migrate_waits_for_its_owner() {
+    let mut fabric = fabric(Registry::default());
+    fabric.submit(Mill::at(0).rest().into_operation().unwrap());
+    fabric.wait(1);
+    fabric.registry = Registry::default().with_role::<List>().with_role::<NewMill>();
+    (0..PEERS - 1).for_each(|node| fabric.start(node));
+    fabric.wait(25);
+    let role = RoleId::new("mill", 0).unwrap();
+    let owner = |it: &Fabric| it.peers.iter().flatten().next()?.view()?.owner(&role);
+    let silent = owner(&fabric).unwrap();
+    fabric.peers[silent.0 as usize] = None;
+    let op = fabric.submit(NewMill::at(0).answer().into_operation().unwrap());
+    while fabric.outcome(op).is_none() {
+        fabric.step(&mut |_, _| {});
+    }
+    assert_eq!(Call::decode_outcome(fabric.outcome(op).unwrap().clone()), Ok(42));
+    assert_eq!(owner(&fabric), Some(silent), "the read has waited for another owner");
+}
