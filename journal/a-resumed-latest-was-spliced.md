@@ -6,7 +6,7 @@
 
 **Cause.** Neither says which bytes it began with. S3's redirect was refused for a range, but a cache hides that header.
 
-**Fix.** S3's `latest/PATH` is now the same error as its listing, which names the number. Under `/d/`, wget gets a cookie with the version, and keeps to that for the rest of its run, in a crawl too.
+**Fix.** S3's `latest/PATH` is now the same error as its listing, which names the number. Under `/d/`, wget gets a cookie with the file's hash, and 412 if it goes on with a file that has changed.
 
 | Option for `/d/` | Why not |
 |---|---|
@@ -15,6 +15,8 @@
 
 These were reasoned, not built.
 
-**Cost.** rclone and curl can no longer read `latest/PATH` over S3. A run of wget fails if its version is retired meanwhile. A download that a user resumes in a new run still needs a number, as from any server.
+**Cost.** rclone and curl can no longer read `latest/PATH` over S3. Behind a proxy, a new run of wget that has saved its session's cookies can't be told from a retry, so it fails once after its last file has changed. A download that a user resumes in a new run still needs a number, as from any server.
 
-**Tests.** `test_wget_resumes_latest_in_the_version_that_it_began` and `test_latest_names_the_newest_number_and_has_no_bytes`. The checks that followed the redirect now take the number from the error.
+**Tests.** `test_wget_resumes_latest_only_if_its_file_is_the_same` and `test_latest_names_the_newest_number_and_has_no_bytes`. The checks that followed the redirect now take the number from the error.
+
+**A wrong guess:** that wget forgets a session's cookies. The first cookie chose the version to serve. An independent test saved it with `--keep-session-cookies`, and got an old version for good. A cookie can now only refuse, and the refusal replaces it (`test_wgets_saved_cookies_keep_it_at_no_old_version`).

@@ -202,8 +202,11 @@ def test_s3_names_no_old_version_behind_a_cache(fabric: Fabric, cache: str) -> N
 
 @pytest.mark.parametrize("door", ["http"])
 @pytest.mark.parametrize("is_cached", [False, True])
-def test_wget_resumes_latest_in_the_version_that_it_began(
-    fabric: Fabric, cache: str, is_cached: bool
+@pytest.mark.parametrize(
+    "then", [b"old" * 100, b"new" * 100, b"short"], ids=["same", "new", "short"]
+)
+def test_wget_resumes_latest_only_if_its_file_is_the_same(
+    fabric: Fabric, cache: str, is_cached: bool, then: bytes
 ) -> None:
     publish(fabric, {"a": b"old" * 100}, keep=2)
     host, port = (cache if is_cached else fabric.peers[0]["http"]).rsplit(":", 1)
@@ -215,8 +218,16 @@ def test_wget_resumes_latest_in_the_version_that_it_began(
                 with relay.accept()[0] as near, socket.create_connection((host, int(port))) as far:
                     far.sendall(near.recv(4096))
                     near.sendall(b"".join(iter(lambda: far.recv(4096), b""))[:end])
-                    publish(fabric, {"a": b"new" * 100})
-    assert (wget.returncode, Path("a").read_bytes()) == (0, b"old" * 100)
+                    publish(fabric, {"a": then})
+    wanted = (0, then) if then.startswith(b"old") else (8, (b"old" * 100)[:-100])
+    assert (wget.returncode, Path("a").read_bytes()) == wanted
+
+
+def test_wgets_saved_cookies_keep_it_at_no_old_version(fabric: Fabric) -> None:
+    jar = ["--load-cookies=jar", "--save-cookies=jar", "--keep-session-cookies"]
+    for text in ["1", "2", "3"]:
+        publish(fabric, {"a": text.encode()}, keep=2)
+        assert run("wget", "-qO-", *jar, f"{fabric.url(0)}/d/obs/latest/a") == text
 
 
 @pytest.mark.parametrize("door", ["http"])

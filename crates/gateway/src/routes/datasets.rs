@@ -140,13 +140,11 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     }
     let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
     let address = Address::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
-    let is_kept_to = version == "latest" && crate::patron::is_from(head, "Wget/");
-    let number = if is_kept_to { wget::version(head) } else { address.version };
     // A stranger can't tell a private dataset from none.
-    let dataset = match (datasets.resolve_or_latest(name, number).await, stranger) {
+    let dataset = match (datasets.resolve_or_latest(name, address.version).await, stranger) {
         (Ok(Dataset { is_public: false, .. }), Some(refusal))
         | (Err(selvedge_dataset::Error::NotFound(_)), Some(refusal)) => return Err(refusal),
-        (found, _) => at(found?, number),
+        (found, _) => at(found?, address.version),
     };
     let retired = || Error::not_found(format!("{name}@{asked} is retired, or was never published"));
     let dataset = dataset.ok_or_else(retired)?;
@@ -166,6 +164,10 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         // The link may have led to a newer file before.
         entry.modified = dataset.version.date();
     }
+    let mark = match &entry.kind {
+        Kind::File(it) if address.version.is_none() => wget::check(head, it.hash())?,
+        _ => None,
+    };
     let mut reply = match &entry.kind {
         Kind::Folder(node) if real == address.path => folder(&datasets, head, *node).await?,
         Kind::Folder(_) => redirect(path, &Entry::key_of(&real, !real.is_empty())),
@@ -177,9 +179,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Kind::File(it) => file(&datasets, head, &address, &dataset, &entry, it).await?,
         Kind::Link(_) => unreachable!("links have been followed"),
     };
-    if is_kept_to {
-        wget::keep_to(&mut reply, dataset.version.number);
-    }
+    reply.headers_mut().extend(mark.into_iter().flatten());
     label(&mut reply, &address, &dataset);
     name_charset(&mut reply);
     Ok(reply)

@@ -1,25 +1,35 @@
-//! Keeps one run of wget to one version of `latest`.
+//! Keeps wget from joining two versions of a file under `latest`.
 //!
-//! It resumes a broken download by itself and with no `If-Range`, so it would join two versions. All
-//! that it sends back is cookies, and it forgets those when it ends.
+//! It resumes a broken download by itself, with no `If-Range`. All that it sends back is cookies, so
+//! one names the last file that it began in each folder. A cookie never chooses what is served, since
+//! it may have been saved long ago.
 
-use crate::caching;
-use crate::reply::{self, Reply};
+use crate::error::Error;
+use crate::{caching, patron, reply};
 use headers::{Cookie, HeaderMapExt};
-use hyper::header::{CACHE_CONTROL, HeaderValue, SET_COOKIE};
-use hyper::http::request::Parts;
+use hyper::header::{CACHE_CONTROL, CONNECTION, HeaderName, HeaderValue, RANGE, SET_COOKIE};
+use hyper::{StatusCode, http::request::Parts};
+use selvedge_types::Hash;
 
-const COOKIE: &str = "selvedge-version";
+const COOKIE: &str = "selvedge-file";
 
-/// The version that it has begun with.
-pub fn version(head: &Parts) -> Option<u64> {
-    head.headers.typed_get::<Cookie>()?.get(COOKIE)?.parse().ok()
-}
-
-/// With no path, a cookie holds for the request's folder and all below it.
-pub fn keep_to(reply: &mut Reply, version: u64) {
-    reply.headers_mut().extend([
-        (SET_COOKIE, reply::header(format!("{COOKIE}={version}"))),
-        (CACHE_CONTROL, HeaderValue::from_static(caching::PRIVATE)),
-    ]);
+/// Refuses to go on with a file that has changed. Gives the headers for wget's answer.
+pub fn check(head: &Parts, file: Hash) -> Result<Option<[(HeaderName, HeaderValue); 2]>, Error> {
+    if !patron::is_from(head, "Wget/") {
+        return Ok(None);
+    }
+    let (path, file) = (format!("{}.", Hash::of(head.uri.path().as_bytes())), file.to_string());
+    let is_other = |(name, value): (&str, &str)| {
+        name == COOKIE && value.strip_prefix(&path).is_some_and(|begun| begun != file)
+    };
+    let has_changed = head.headers.typed_get::<Cookie>().is_some_and(|it| it.iter().any(is_other));
+    // A cache that hides the range also replaces this header.
+    let is_direct = head.headers.get(CONNECTION).is_some_and(|it| it == "Keep-Alive");
+    let cookie = reply::header(format!("{COOKIE}={path}{file}"));
+    if has_changed && (head.headers.contains_key(RANGE) || !is_direct) {
+        let cause = "the file has changed since this download began; begin it again";
+        let error = Error::new(StatusCode::PRECONDITION_FAILED, "precondition_failed", cause);
+        return Err(error.with(SET_COOKIE, cookie));
+    }
+    Ok(Some([(SET_COOKIE, cookie), (CACHE_CONTROL, HeaderValue::from_static(caching::PRIVATE))]))
 }
