@@ -6,9 +6,11 @@
 
 **Cause.** The first fetch made the destination itself a link. Links in a destination are followed, since the user chose it, but the publisher had chosen this one.
 
-**Fix.** A link alone goes only into a destination that is written as a folder, such as `links/` or `.`. Otherwise the fetch fails, and names the link's target.
+**Fix.** The fetch of a link alone fails, and names the link's target. So does `--delete` with a file that would go into a folder.
 Following the link within the version was not chosen: `fetch obs/current . --delete` would then have emptied the working folder.
 
 **Cost.** Such a command now fails. A link that an earlier release made can't be told from the user's own, so the changelog says to remove it.
 
 **Test.** `a_fetch_makes_no_link_for_the_next_one_to_follow`.
+
+**The first fix** let a link go into `mirror/`. An independent test then made the link a folder, and the same command with `--delete` emptied `mirror/`. The publisher chose whether a destination meant "into" or "as", so no such command now works in the first sense.

@@ -81,7 +81,7 @@ struct Fetch<'a, P> {
 
 impl Client {
     /// Writes the folder or file at `address` to `to`, and nothing outside that. A file goes into
-    /// `to` if that is a folder, and a link only if `to` ends with a slash.
+    /// `to` if that is a folder, and a link alone is refused.
     /// Whatever `to` has already is not moved again. `progress` is told
     /// of bytes of files as they are done, and of how many there are in all. All is on disk when it
     /// returns.
@@ -95,17 +95,16 @@ impl Client {
         let (version, mut entry) = self.datasets().open(address).await?;
         let (mut root, mut only) = (to.to_owned(), None);
         if !matches!(entry.kind, Kind::Folder(_)) {
-            let has_slash = to.as_os_str().as_bytes().ends_with(b"/");
             // The next fetch would follow a link at `to`, to wherever its publisher has chosen.
             if let Kind::Link(target) = &entry.kind {
-                ensure!(
-                    has_slash || to.file_name().is_none(),
-                    "{address} is a link to {}: fetch that, or name a folder for the link, with a / \
-                     at its end",
-                    String::from_utf8_lossy(target)
-                );
+                bail!("{address} is a link to {}: fetch that", String::from_utf8_lossy(target));
             }
-            let is_folder = to.is_dir() || has_slash;
+            let is_folder = to.is_dir() || to.as_os_str().as_bytes().ends_with(b"/");
+            // Once a version has a folder there, the same command would empty `to`.
+            ensure!(
+                !is_folder || leftovers != Leftovers::RemoveAll,
+                "{address} is a file, so with --delete name its copy, and not a folder"
+            );
             if let Some(name) = to.file_name().filter(|_| !is_folder) {
                 entry.name = Bytes::copy_from_slice(name.as_bytes());
                 root = Path::new(".").join(to.with_file_name(""));

@@ -274,12 +274,20 @@ fn a_listing_that_fails_midway_prints_only_its_error_as_json() {
 #[test]
 fn a_fetch_makes_no_link_for_the_next_one_to_follow() {
     let fabric = fabric();
-    shell(&fabric, "mkdir tree mirror data; echo mine > data/a; ln -s ../data tree/current");
+    shell(
+        &fabric,
+        "mkdir tree mirror data; echo mine > data/a; : > tree/file; ln -s ../data tree/current",
+    );
     dataset(&fabric, "publish obs tree");
-    let refused = fabric.run(&["dataset", "fetch", "obs/current", "mirror/current"]);
-    assert!(String::from_utf8_lossy(&refused.stderr).contains("is a link to ../data"));
-    dataset(&fabric, "fetch obs/current links/");
-    assert_eq!(shell(&fabric, "readlink links/current"), r"../data\n");
+    for (line, cause) in [
+        ("obs/current mirror/current", "is a link to ../data"),
+        ("obs/current mirror/", "is a link to ../data"),
+        ("obs/file mirror --delete", "is a file"),
+    ] {
+        let refused = fabric.command(&["dataset", "fetch"]).args(line.split(' ')).output().unwrap();
+        assert!(String::from_utf8_lossy(&refused.stderr).contains(cause), "{refused:?}");
+    }
+    assert_eq!(describe(&fabric, "mirror"), "");
     shell(&fabric, "rm tree/current; mkdir tree/current; echo theirs > tree/current/a");
     dataset(&fabric, "publish obs tree");
     dataset(&fabric, "fetch obs/current mirror/current --delete");

@@ -101,6 +101,11 @@ impl Depot {
         }
     }
 
+    pub async fn spread(cx: Flow<'_, Self>) {
+        let pages = (0..200).map(|it| cx.call(Depot::at(it).take_page(70_000)));
+        futures_util::future::join_all(Vec::from_iter(pages)).await;
+    }
+
     /// Says how many pages it got.
     pub async fn count_pages(cx: Flow<'_, Self>) -> usize {
         let pages = (0..200).map(|_| cx.call(Depot::at("hub").count_page()));
@@ -291,6 +296,17 @@ fn writes_that_were_begun_together_are_undone_once_their_replies_fill_the_memory
 #[should_panic(expected = "it waits for itself: its message to list/")]
 fn known_issue_async_calls_that_were_begun_together_wait_for_the_room_that_their_replies_take() {
     leaf_until_told("fetch_page", 200);
+}
+
+#[test]
+#[should_panic(expected = "it waits for itself: its message to list/")]
+fn known_issue_writes_to_many_roles_wait_for_the_room_that_their_replies_take() {
+    let mut fabric = fabric();
+    fabric.most_deliveries = usize::MAX;
+    if call(&mut fabric, Depot::at("a").spread()).is_err() {
+        fabric.wait(60);
+        panic!("it waits for itself: {}", undelivered(&mut fabric));
+    }
 }
 
 #[test]
