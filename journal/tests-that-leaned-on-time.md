@@ -15,6 +15,10 @@
 
 Run over and over, `a_link_whose_udp_keeps_losing_much_goes_back_to_tcp_and_stays_there` failed in 3 of 2,800 runs. Each time, its random 30% had taken every probe or its answer for 5 s, before the loss had been steady. The link rightly broke as for a cut, and came back on QUIC, since the test then ends the loss. Its proxy now loses the same 30% evenly, each way, and 1,276 runs passed. In those three runs a frame also passed others as its link changed to QUIC, which the port allows.
 
+## Repair mended what a test had spoilt
+
+`no_cache_with_a_token_reads_past_what_other_readers_share` once got its file where it wanted 503. It spoilt each copy as soon as that was there. If one holder had missed the write, its repair found the first copy rotten, and that was fetched again from the third. With a holder paused during the publication, the same steps gave a good copy once in four runs, and with the last holder paused, its copy never came. The test now waits for all three, and so does `a_chunk_with_no_good_copy_gets_503_until_its_loss_is_accepted`. Those steps gave 503 in 37 runs of 37.
+
 ## The tunnel with a large buffer
 
 A link breaks once the other end's window has been shut for 5 s. But nothing is unacknowledged then, so the next sweep takes the link for idle, and gives it 125 s until it is next written to. That race is why the command fails only sometimes: behind a relay that takes 64 KiB at once, four runs failed after 35 to 95 s of a view of 90 s. `known_issue_a_clients_link_breaks_behind_a_slow_tunnel_with_a_large_buffer` keeps writing, and so shows the break each time, within 8 s.

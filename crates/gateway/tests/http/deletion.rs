@@ -161,15 +161,16 @@ async fn a_download_from_just_before_a_part_that_is_gone_gets_the_bytes_up_to_it
 async fn a_chunk_with_no_good_copy_gets_503_until_its_loss_is_accepted() {
     let (fabric, body) = (Fabric::start().await, "a body that will rot");
     let hash = fabric.put(body).await;
-    for settings in &fabric.settings {
-        let rot = |entry: std::fs::DirEntry| {
-            let bytes = std::fs::read(entry.path()).ok()?;
-            let at = bytes.windows(body.len()).position(|it| it == body.as_bytes())?;
-            let file = std::fs::File::options().write(true).open(entry.path()).ok()?;
-            std::os::unix::fs::FileExt::write_all_at(&file, b"rot", at as u64).ok()
-        };
-        let entries = || std::fs::read_dir(&settings.dir).unwrap().flatten();
-        eventually(async || entries().filter_map(rot).count() > 0).await;
+    let find = |entry: std::fs::DirEntry| {
+        let bytes = std::fs::read(entry.path()).ok()?;
+        Some((entry.path(), bytes.windows(body.len()).position(|it| it == body.as_bytes())?))
+    };
+    let copies = |dir: &std::path::Path| std::fs::read_dir(dir).unwrap().flatten().filter_map(find);
+    // None rots until all are there, since repair may have to make the last from the first.
+    eventually(async || fabric.settings.iter().all(|it| copies(&it.dir).count() > 0)).await;
+    for (path, at) in Vec::from_iter(fabric.settings.iter().flat_map(|it| copies(&it.dir))) {
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, b"rot", at as u64).unwrap();
     }
     let get = format!("GET /v1/chunks/{hash}");
     fabric.ask(&get, "").await.assert_error(503, "no holder has a good copy");

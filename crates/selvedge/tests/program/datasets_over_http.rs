@@ -113,12 +113,15 @@ fn no_cache_with_a_token_reads_past_what_other_readers_share() {
     write!(open, "POST /v1/datasets/other HTTP/1.1\r\n{token}\r\n{headers}\r\n\r\n").unwrap();
     open.read_exact(&mut [0]).unwrap();
     eventually("the file", || ask(&fabric, "/d/obs/1/file", &token).1 == bytes);
-    for peer in 0..3 {
+    // None rots until all are there, or the repair that makes the last would mend the first.
+    let copies = [0, 1, 2].map(|peer| {
         let path = fabric.path(&format!("fabric/fabric/peer-{peer}/data/chunks-000000001.seg"));
         let place = || fs::read(&path).ok()?.windows(bytes.len()).position(|it| it == bytes);
         eventually("the copy", || place().is_some());
-        let file = fs::File::options().write(true).open(&path).unwrap();
-        std::os::unix::fs::FileExt::write_all_at(&file, &[0; 99], place().unwrap() as u64).unwrap();
+        (fs::File::options().write(true).open(&path).unwrap(), place().unwrap() as u64)
+    });
+    for (file, place) in copies {
+        std::os::unix::fs::FileExt::write_all_at(&file, &[0; 99], place).unwrap();
     }
     assert!(ask(&fabric, "/d/obs/1/file", "Cache-Control: no-cache").1 == bytes);
     let (head, _) = ask(&fabric, "/d/obs/1/file", &format!("{token}\r\nCache-Control: no-cache"));
