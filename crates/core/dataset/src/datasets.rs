@@ -67,7 +67,12 @@ impl<S: Store> Datasets<S> {
         Ok((found, away))
     }
 
-    async fn list_one(&self, catalog: u64, after: String, most: usize) -> Result<Vec<Dataset>> {
+    pub(crate) async fn list_one(
+        &self,
+        catalog: u64,
+        after: String,
+        most: usize,
+    ) -> Result<Vec<Dataset>> {
         let mut all = Vec::<Dataset>::new();
         loop {
             let (after, left) =

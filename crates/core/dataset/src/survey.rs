@@ -1,15 +1,11 @@
 //! Counts what a new tree adds to a stored one, reading only the pages in which they differ.
 
+use crate::kept::read_some;
 use crate::page::{self, Child};
-use crate::{Error, Result, Store};
+use crate::{Result, Store};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{boxed::Box, vec, vec::Vec};
-use futures_util::future::join_all;
 use selvedge_types::Hash;
-use selvedge_types::operation::Failure;
-
-/// How many pages are read at once.
-const AT_ONCE: usize = 32;
 
 /// The chunks of a new tree that the fabric had already, without their bytes.
 #[derive(Default)]
@@ -50,19 +46,8 @@ impl Survey {
             if left == 0 || unread.is_empty() {
                 return Ok(left);
             }
-            let batch = unread.split_off(unread.len().saturating_sub(AT_ONCE));
-            for read in join_all(batch.into_iter().map(|hash| store.get(hash))).await {
-                match read {
-                    // Whatever a page that is gone or lost had named counts as new.
-                    Err(Error::Fabric(
-                        Failure::Gone(_)
-                        | Failure::Refused { retry_after: Failure::OPERATOR_WAIT, .. },
-                    )) => {}
-                    read => {
-                        named.extend(read?.and_then(|it| page::children(&it)).unwrap_or_default());
-                    }
-                }
-            }
+            // Whatever a page that is gone or lost had named counts as new.
+            named = read_some(store, &mut unread).await?;
         }
     }
 }

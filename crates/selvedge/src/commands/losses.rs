@@ -94,18 +94,13 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
     }
     left.retain(|_, pins| !pins.is_none());
     // A catalog that has moved to a later pin still knows its versions.
-    if has_unnamed {
-        let newest: BTreeMap<_, _> =
-            view.pins().filter_map(|(id, pin)| Some((pin.role()?, id))).collect();
-        let on_kept = |catalog: &RoleId, hash| {
-            if let Some(pins) = left.get_mut(&hash)
-                && let Some(&pin) = newest.get(catalog)
-            {
-                *pins = pins.join(&pin.into());
-            }
-        };
-        pages.walk(&client.datasets(), on_kept).await;
-    }
+    let newest = |catalog: &RoleId| {
+        let own = view.pins().filter(|(_, pin)| has_unnamed && pin.role() == Some(catalog));
+        Some(own.last()?.0)
+    };
+    let on_kept =
+        |hash, pin: PinId| _ = left.entry(hash).and_modify(|it| *it = it.join(&pin.into()));
+    let walked = pages.walk(&client.datasets(), newest, on_kept).await;
     let (mut stored, mut passed, mut allowance) = (0, 0, Allowance::default());
     // Chunks whose known pins were all dropped come last, since they may fill the fabric.
     let last = files.iter().filter(|_| has_unnamed).map(|file| (file, true));
@@ -144,6 +139,11 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
         "stored {stored} chunks again, but can't read {}",
         Vec::from_iter(unread).join("; ")
     );
+    if let Err(error) = walked {
+        return Err(Session::failed(format!(
+            "stored {stored} chunks again, but some datasets could not be read, and theirs may lack their pins ({error}); run this again before you drop any pin"
+        )));
+    }
     if passed > 0 {
         return Err(Session::failed(format!(
             "stored {stored} chunks again, but not {passed} more whose known pins were all dropped, since such chunks get only half of a peer's room; if data is still missing, add room if it is short, and run this again"

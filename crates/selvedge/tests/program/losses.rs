@@ -182,6 +182,9 @@ fn a_dataset_that_has_moved_to_a_later_pin_is_recovered_under_that() {
     eventually("a later pin", has_moved);
     fabric.end();
     lose_all(&mut fabric);
+    fabric.json(&["suspend", "dataset-catalog/11"]);
+    recover_a_part(&fabric);
+    fabric.json(&["resume", "dataset-catalog/11"]);
     fabric.json(&["lost-chunks", "--recover-from", "kept"]);
     fabric.json(&["pin", "drop", "recovered"]);
     fabric.json(&["dataset", "retire", "aaa@1"]);
