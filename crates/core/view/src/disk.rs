@@ -268,16 +268,6 @@ impl View {
             && (self.is_full() || !self.is_full_with(peers))
     }
 
-    /// About the room that `peer` has for chunks by its last word, or `None` if nothing bounds that.
-    pub fn told_room(&self, peer: PeerId) -> Option<u64> {
-        let Disk { space, size, .. } = self.member(peer)?.disk;
-        let held = self.slots_of(peer).len() as u64;
-        let told = space.filter(|it| it.slots_without_memory().is_none());
-        let told = told.map(|it| it.capacity.saturating_sub(it.slot_bytes.saturating_mul(held)));
-        // One that says nothing is under half full.
-        told.or(size.map(|size| (size - size / KEPT_PART) / 2))
-    }
-
     /// How many slots have too many full holders. It looks at every slot.
     pub fn full_slots(&self) -> usize {
         let is_full = self.is_full();

@@ -9,7 +9,6 @@ use selvedge_dataset::{Pages, Store};
 use selvedge_peer::records_in;
 use selvedge_types::operation::{Done, Operation, Order, Topic};
 use selvedge_types::{Hash, PeerId, PinId, Pins, RoleId};
-use selvedge_view::View;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -37,17 +36,11 @@ fn read_around_errors(path: &Path, unread: &mut BTreeSet<String>) -> Vec<u8> {
     bytes
 }
 
-/// The room that a holder has for chunks. One that is away will be sent them when it is back.
-async fn room_of(session: &Session, view: &View, peer: PeerId) -> u64 {
+/// The room that a holder has for chunks, if it says.
+async fn room_of(session: &Session, peer: PeerId) -> Option<u64> {
     let question = Operation::Inspect { peer, topic: Topic::Status };
-    if view.is_up(peer)
-        && let Ok(Done::Report(status)) = session.client.execute(question).await
-        && let Ok(status) = serde_json::from_slice::<serde_json::Value>(&status)
-        && let Some(room) = status["disk"]["room_bytes"].as_u64()
-    {
-        return room;
-    }
-    view.told_room(peer).unwrap_or(u64::MAX)
+    let Ok(Done::Report(status)) = session.client.execute(question).await else { return None };
+    serde_json::from_slice::<serde_json::Value>(&status).ok()?["disk"]["room_bytes"].as_u64()
 }
 
 /// Gives how many lost chunks it has stored, and how many the folder has no good bytes of. In a slot
@@ -121,7 +114,8 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
             };
             if has_unnamed && !is_held {
                 let holders = view.slot(hash.slot(view.slot_count())).holders;
-                let ask = async |peer| room_of(session, &view, peer).await;
+                let ask =
+                    async |peer| if view.is_up(peer) { room_of(session, peer).await } else { None };
                 if !allowance.takes(&view, &holders, body.len(), is_doubtful, ask).await {
                     passed += 1;
                     continue;
@@ -146,7 +140,7 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
     }
     if passed > 0 {
         return Err(Session::failed(format!(
-            "stored {stored} chunks again, but not {passed} more whose known pins were all dropped, since such chunks get only half of a peer's room; if data is still missing, add room if it is short, and run this again"
+            "stored {stored} chunks again, but not {passed} more whose known pins were all dropped, since such chunks get only half of a peer's room; if data is still missing, add room if it is short, start or replace peers that are down, and run this again"
         )));
     }
     Ok((stored, left.len()))

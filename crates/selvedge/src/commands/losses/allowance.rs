@@ -1,7 +1,7 @@
 //! Keeps recovered chunks that may have been dropped to half of each holder's room.
 
 use selvedge_types::{MAX_CHUNK_BYTES, PeerId};
-use selvedge_view::View;
+use selvedge_view::{Member, View};
 use std::collections::BTreeMap;
 
 /// More than a holder writes for a chunk besides its body.
@@ -11,7 +11,7 @@ const RECORD_BYTES: u64 = 512;
 #[derive(Default)]
 pub struct Allowance {
     /// What each holder said before it was sent anything, less the chunks with live pins.
-    rooms: BTreeMap<PeerId, u64>,
+    rooms: BTreeMap<PeerId, Option<u64>>,
     /// What each may still take of the others, from the first of those on.
     credits: BTreeMap<PeerId, u64>,
     /// The holders that may fill up.
@@ -26,30 +26,39 @@ impl Allowance {
         holders: &[PeerId],
         bytes: usize,
         is_doubtful: bool,
-        ask: impl AsyncFn(PeerId) -> u64,
+        ask: impl AsyncFn(PeerId) -> Option<u64>,
     ) -> bool {
         let bytes = bytes as u64 + RECORD_BYTES;
         for &peer in holders {
             if is_doubtful && !self.credits.contains_key(&peer) {
                 // Others may have written meanwhile.
-                let room = ask(peer).await.min(*self.rooms.get(&peer).unwrap_or(&u64::MAX));
-                let credit = self.credit(view, peer, room);
+                let counted = self.rooms.get(&peer).copied().flatten();
+                let credit =
+                    self.credit(view, peer, ask(peer).await.into_iter().chain(counted).min());
                 self.credits.insert(peer, credit);
-            } else if !is_doubtful && !self.rooms.contains_key(&peer) {
-                self.rooms.insert(peer, ask(peer).await);
+            } else if !is_doubtful {
+                let room = match self.rooms.get(&peer) {
+                    Some(&room) => room,
+                    None => ask(peer).await,
+                };
+                self.rooms.insert(peer, room.map(|it| it.saturating_sub(bytes)));
             }
         }
-        let counts = if is_doubtful { &mut self.credits } else { &mut self.rooms };
-        let takes = !is_doubtful || holders.iter().all(|peer| counts[peer] >= bytes);
-        for &peer in holders.iter().filter(|_| takes) {
-            counts.entry(peer).and_modify(|it| *it = it.saturating_sub(bytes));
+        let takes = !is_doubtful || holders.iter().all(|peer| self.credits[peer] >= bytes);
+        for &peer in holders.iter().filter(|_| is_doubtful && takes) {
+            self.credits.entry(peer).and_modify(|it| *it -= bytes);
         }
         takes
     }
 
     /// A half that is less than a chunk would hold back every run. Such a holder is as good as
     /// full, and is left to fill if no write needs it.
-    fn credit(&mut self, view: &View, peer: PeerId, room: u64) -> u64 {
+    fn credit(&mut self, view: &View, peer: PeerId, room: Option<u64>) -> u64 {
+        let Some(room) = room else {
+            // One that is away is sent it all later, and nobody knows what it has missed already.
+            let has_limit = |it: &Member| it.disk.size.is_some() || it.disk.space.is_some();
+            return if view.member(peer).is_some_and(has_limit) { 0 } else { u64::MAX };
+        };
         if room / 2 >= MAX_CHUNK_BYTES as u64 + RECORD_BYTES {
             return room / 2;
         }
@@ -67,6 +76,8 @@ mod tests {
     use super::*;
     use crate::commands::test_views::fabric;
     use futures_util::FutureExt;
+    use selvedge_types::Incarnation;
+    use selvedge_view::{Cause, Edit};
 
     const MIB: u64 = 1 << 20;
 
@@ -77,7 +88,9 @@ mod tests {
         let (holders, mut allowance) =
             ([0, 1, 2].map(|it| PeerId(first + it)), Allowance::default());
         let mut takes = |is_doubtful| {
-            let ask = async |peer: PeerId| rooms[(peer.0 - first) as usize] * MIB;
+            let ask = async |peer: PeerId| {
+                Some(rooms[(peer.0 - first) as usize] * MIB).filter(|_| view.is_up(peer))
+            };
             let bytes = (MIB - RECORD_BYTES) as usize;
             allowance.takes(view, &holders, bytes, is_doubtful, ask).now_or_never().unwrap()
         };
@@ -90,6 +103,18 @@ mod tests {
         let view = fabric(&[1, 2, 3], 0, None);
         assert_eq!(taken(&view, [1000, 1000, 30], 0), 15);
         assert_eq!(taken(&view, [1000, 1000, 30], 10), 10);
+    }
+
+    #[test]
+    fn a_holder_with_a_size_is_owed_none_of_them_while_it_is_down() {
+        let without_last = |size| {
+            let view = fabric(&[1, 2, 3], 0, size);
+            let (peer, incarnation) = (PeerId(2), Incarnation(1));
+            let view =
+                view.prepare(vec![Edit::Down { peer, incarnation, cause: Cause::Refused }]).1;
+            taken(&view, [1000; 3], 1)
+        };
+        assert_eq!((without_last(Some(64 * MIB)), without_last(None)), (0, 100));
     }
 
     #[test]
