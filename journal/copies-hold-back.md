@@ -33,7 +33,7 @@ A majority that the survivor only remembered was not enough either, so it proves
 
 **With no time of birth.** An independent test found that mergerfs gives none, and numbers a folder by its path or by the order of look-ups. So a copy passed for the original, and a remounted folder for a copy, which waited for good.
 The note now names the label's inode and its time of change, which no copy can keep, and a folder is a copy only if both differ. The time alone would make a copy of every folder that a container's start has given to its user with `chown`.
-A copy whose label happens to get the same inode, as on a fresh volume, still counts as an image. The test is `without_a_time_of_birth_only_a_new_inode_and_a_new_time_together_show_a_copy`.
+A copy whose label happens to get the same inode, as on a fresh volume, still counts as an image. A remount together with a `chown` changes both, as an independent test showed, and such a folder still waits. Taking it for the original would do the same for every copy there. The test is `without_a_time_of_birth_only_a_new_inode_and_a_new_time_together_show_a_copy`.
 
 **Also mended.** A folder that is emptied under its peer gets its note back with its label. A copy that waits says why in `/readyz`, and `status` names it if a member that it has asked answers. If none does, `status` points to the seed.
 

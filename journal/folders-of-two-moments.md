@@ -34,5 +34,5 @@ Waiting is no way out, since the folders are all that is left. Nor is asking the
 
 **Test.** `a_late_host_from_a_later_backup_stays_out_and_says_why`. **Cost.** None.
 
-**What stays.** Once every peer has started again, the late host's on an empty folder, no view shows anything from before the skip. The archive is then like a sound one that has turned up late, which must join.
+**What stays.** Once every peer has started again, the late host's on an empty folder, no view shows anything from before the skip. An independent test found the same with no empty start, if the late host's process is one and the same in two paused snapshots. The archive is then like a sound one that has turned up late, which must join.
 Comparing only the peer's own entry was tried first, and missed any host that had started empty. Closing the rest takes a view that keeps the processes from which it was restored, a change of format that was not made.
