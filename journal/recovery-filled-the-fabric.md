@@ -32,8 +32,9 @@ An independent test of the operator's tools found that a retirement, which moves
 
 **Fix.** The catalogs still know their versions' roots. The command walks those trees, through the folder's pages or else the fabric's, and gives what they name the catalog's newest pin. Such chunks are then live like any other, and outlast a drop of `recovered`.
 The first version did so only for chunks with no other live pin, and an independent test lost a shared file when that other pin was dropped.
+It lost another with several folders, whose chunks came back before the pages that name them. So each run ends by pinning what the versions name and other runs have stored.
 If a catalog does not answer, its chunks come last in that run, which exits with 1. Only a catalog's trees can be walked, so a file that a person stored again under a later pin still comes last.
 
-**Test.** `a_dataset_that_has_moved_to_a_later_pin_is_recovered_under_that`.
+**Test.** `a_dataset_that_has_moved_to_a_later_pin_is_recovered_under_that`, and `a_later_folder_gives_the_datasets_pin_to_what_came_back_without_it`.
 
-**Cost.** The folder's bodies are all hashed once more, and the kept versions' pages that it lacks are read once.
+**Cost.** The folder's bodies are all hashed once more, and the kept versions' pages that it lacks are read once. Each of their other chunks in such a slot costs a small request.

@@ -36,7 +36,7 @@ impl Error {
     }
 
     /// Whether a chunk was refused because it has been taken down.
-    pub(crate) fn is_takedown(&self) -> bool {
+    pub fn is_takedown(&self) -> bool {
         matches!(self, Error::Fabric(Failure::Gone(cause)) | Error::Role(RoleError::Rejected(cause))
             if Refusal::is_takedown(cause))
     }

@@ -5,6 +5,7 @@ mod allowance;
 use crate::cli::{Fabric, Session};
 use allowance::Allowance;
 use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
 use selvedge_dataset::{Pages, Store};
 use selvedge_peer::records_in;
 use selvedge_types::operation::{Done, Operation, Order, Topic};
@@ -22,6 +23,9 @@ const PIN: &str = "recovered";
 
 /// What a disk reads, or fails to, as a whole.
 const SECTOR: usize = 4096;
+
+/// How many chunks are given a pin at once.
+const AT_ONCE: usize = 16;
 
 /// The file, with zeros for the sectors that can't be read. `unread` gets the cause of those.
 fn read_around_errors(path: &Path, unread: &mut BTreeSet<String>) -> Vec<u8> {
@@ -91,9 +95,14 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
         let own = view.pins().filter(|(_, pin)| has_unnamed && pin.role() == Some(catalog));
         Some(own.last()?.0)
     };
-    let on_kept =
-        |hash, pin: PinId| _ = left.entry(hash).and_modify(|it| *it = it.join(&pin.into()));
-    let walked = pages.walk(&client.datasets(), newest, on_kept).await;
+    let mut unpinned = BTreeSet::new();
+    let on_kept = |hash, pin: PinId| {
+        left.entry(hash).and_modify(|it| *it = it.join(&pin.into()));
+        if view.may_have_lost(&hash) && view.lost_chunk(&hash).is_none() {
+            unpinned.insert((hash, pin));
+        }
+    };
+    let mut walked = pages.walk(&client.datasets(), newest, on_kept).await;
     let (mut stored, mut passed, mut allowance) = (0, 0, Allowance::default());
     // Chunks whose known pins were all dropped come last, since they may fill the fabric.
     let last = files.iter().filter(|_| has_unnamed).map(|file| (file, true));
@@ -125,7 +134,15 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
             for &pin in &pins[usize::from(is_held)..] {
                 Store::put(client, pin, body.to_vec().into()).await?;
             }
+            pins.iter().for_each(|&pin| _ = unpinned.remove(&(hash, pin)));
         }
+    }
+    // Another folder may have brought a chunk back before the pages that name it.
+    let mut pinning =
+        stream::iter(unpinned).map(|(hash, pin)| client.keep(pin, hash)).buffered(AT_ONCE);
+    while let Some(ended) = pinning.next().await {
+        walked = walked
+            .and(ended.map(drop).or_else(|it| if it.is_takedown() { Ok(()) } else { Err(it) }));
     }
     let is_done = left.is_empty() && !has_unnamed;
     ensure!(
