@@ -21,11 +21,13 @@ Skipping the wait for a folder that was written just now would let through the s
 **What stays.**
 
 - Images and originals that can't reach each other, and a first knock that takes over half a second. The later side exits when they meet, and what it has acknowledged is lost.
+- An independent test found that a mover forgets its old address with its disk, so the old folders fork once most movers have new ones. Each mover could knock at all the old addresses, which was not tried. The knocks also end after 30 days.
 - If the originals had a view after the image was taken and before it ran, nothing says which side should give way. Both run on, and the mover logs that. Such an image is a backup that was put back without `restore`.
   Take two runs with the same disks and messages. In one the images are a forgotten rehearsal, and in the other they have been the fabric ever since a fire. Ending either side ends the real fabric in one of them, and both have acknowledged writes that the other lacks.
 - Originals that all crashed, with no view since the image, are to a knock just what a move leaves. They exit, with their data whole and a cause that names both possibilities. Comparing the files' times spared some of them, but missed every fork whose copy had lost its times or started twice. One stopped side is better than two that acknowledge.
+- Old machines that start on empty folders keep a moved fabric from starting. Having those not answer a mover's question did not help, nor did taking all knocks out, so the cause is older, and untraced. In the model the movers go on waiting after those have stopped, until they restart.
 
 **Tests.** In `moves.rs`, `old_folders_that_were_copied_unseen_exit_at_every_start_within_reach` and `a_fabric_that_has_moved_turns_its_old_and_first_folders_away_before_they_vote` are back, with the tests beside them. `images_decide_nothing_within_reach_of_originals_that_start_about_as_soon` is new.
 On live peers, `the_folders_that_a_whole_fabric_has_left_behind_exit_though_their_copies_could_not_tell`.
 
-**Cost.** A whole fabric's start takes 1 s longer, as does each start of a fabric of one. A restart beside a running member does not. One new message, and one record in the journal of views.
+**Cost.** A whole fabric's start takes 1 s longer, as does each start of a fabric of one. A restart beside a running member does not. Movers knock after `vacate` too. One new message, and one record in the journal of views.

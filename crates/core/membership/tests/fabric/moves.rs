@@ -535,6 +535,38 @@ fn known_issue_old_images_go_on_beside_originals_that_were_down_when_they_starte
 }
 
 #[test]
+#[should_panic(expected = "the chain forks")]
+fn known_issue_old_folders_fork_the_views_within_reach_once_most_movers_have_new_disks() {
+    let mut world = World::running(1, 3, 3);
+    let go_back = leave_behind(&mut world, [0, 1, 2]);
+    for at in move_all(&mut world).into_iter().take(2) {
+        world.restart_from(at, Disk::new(0));
+        world.converge(ms(20_000));
+    }
+    go_back(&mut world);
+    show_copies(&mut world, 0..3);
+    world.run(ms(10_000));
+}
+
+#[test]
+#[should_panic(expected = "the movers wait")]
+fn known_issue_empty_folders_at_the_old_addresses_keep_a_moved_fabric_from_starting() {
+    let mut world = World::running(0, 3, 3);
+    let (images, newest) = (make_images(&mut world, 3), world.newest());
+    for at in 0..3 {
+        world.hosts[at].identity.seeds = (0..3).map(address).collect();
+        world.restart_from(at, Disk::new(0));
+    }
+    start_copies(&mut world, &images, false);
+    world.run(ms(60_000));
+    let has_waited = world.newest() == newest;
+    (0..3).for_each(|at| world.kill(at));
+    start_copies(&mut world, &images, false);
+    world.converge(ms(30_000));
+    assert!(!has_waited, "the movers wait");
+}
+
+#[test]
 fn only_a_start_that_meets_no_running_member_waits_for_a_knock() {
     for (seed, first) in (0..10).flat_map(|seed| [0, 1, 2].map(|first| (seed, first))) {
         let mut world = World::running(seed, 3, 3);
