@@ -16,7 +16,7 @@ A request begins in the last read of the one before it, or in the first read aft
 
 These were reasoned, not built.
 
-**Cost.** A change whose head takes 10 s to arrive gets 503. So does one that an empty line precedes in the same packet, on a connection that was idle for 10 s; its retry passes.
+**Cost.** A change whose head takes 10 s to arrive gets 503. So does one that an empty line precedes in the same packet, on a connection that was idle for 10 s; its retry passes. Skipping that line would make a pipelined head young whose last line comes late.
 
 **What it can't see.** In TLS, a request counts from the end of its first record. A pipelined head that is cut just before a method's name in a header passes for new. Both are like a request that a proxy held, and a stamp covers them.
 

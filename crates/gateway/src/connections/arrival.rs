@@ -57,3 +57,13 @@ fn a_request_is_as_old_as_its_first_byte_wherever_it_is_cut() {
         }
     }
 }
+
+/// The empty line may also be the late end of an old head, which nothing here tells apart.
+#[test]
+#[should_panic(expected = "it is as old as the one before")]
+fn known_issue_an_empty_line_before_a_request_makes_it_old() {
+    let old = Instant::now();
+    let (mut arrival, young) = (Arrival::since(old), old + std::time::Duration::from_secs(20));
+    arrival.note(b"\r\nPOST / HTTP/1.1\r\n\r\n", young);
+    assert_eq!(arrival.of_request(), young, "it is as old as the one before");
+}
