@@ -492,6 +492,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Small writes clogged a new client's line](small-writes-clogged-a-new-clients-line.md)
 - [A slow card seemed to hold megabytes](a-slow-card-seemed-to-hold-megabytes.md)
 - [A client gave up while its first view arrived](first-view-on-a-slow-line.md)
+- [A confirmation of the view never gained priority](a-confirmation-never-gained-priority.md)
 - [Two clients shared a UDP port](two-clients-shared-a-port.md)
 - [Peers stayed out because nobody dialled them](peers-that-nobody-dialled.md)
 - [Handshakes silenced a returning site](handshakes-silenced-a-returning-site.md)

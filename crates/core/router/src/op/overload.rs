@@ -46,6 +46,10 @@ impl Precedence {
             ..Precedence::default()
         }
     }
+
+    pub fn gain(&mut self) {
+        self.priority += (u16::MAX - self.priority) / 2;
+    }
 }
 
 /// Whether the operation may go on now.
@@ -90,7 +94,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
         }
         Place::Seat => {
             precedence.waits = precedence.waits.saturating_add(1);
-            precedence.priority += (u16::MAX - precedence.priority) / 2;
+            precedence.gain();
             Backoff::new(FIRST_WAIT, 3).wait(precedence.waits - 1)
         }
     };

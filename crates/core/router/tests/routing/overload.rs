@@ -6,7 +6,7 @@ use selvedge_router::Tuning;
 use selvedge_types::net::{LONGEST_SEND_INTERVAL, LinkEvent};
 use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Done, Failure, Operation};
-use selvedge_types::request::{RequestKind, Response};
+use selvedge_types::request::{Refusal, RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Generation, Hash, OpId, PeerId};
 
 impl Caller {
@@ -68,7 +68,48 @@ fn requests_below_the_threshold_wait_while_few_do_or_it_is_brief_and_are_otherwi
     assert!(caller.router.in_flight() <= room + 200, "the others are refused at once");
 }
 
-/// The test above holds the 4 s that it takes today.
+/// The failures of 20 operations in turn, at peers that refuse nearly everything, `late_ms` late.
+fn among_starved_peers(operation: &Operation, served: &Response, late_ms: u64) -> Vec<Failure> {
+    let threshold = u16::MAX - 255;
+    let (mut caller, mut failures) = (told(threshold), Vec::new());
+    for _ in 0..20 {
+        caller.submit(operation.clone());
+        let outcome = loop {
+            let asked = caller.drain();
+            caller.wait(late_ms);
+            for sent in asked {
+                let busy = Response::Refused(Refusal::Busy { retry_after_ms: 20 });
+                let is_admitted = sent.request.priority >= threshold;
+                caller.answer(&sent, if is_admitted { served.clone() } else { busy });
+            }
+            if let Some(outcome) = caller.outcome() {
+                break outcome;
+            }
+        };
+        failures.extend(outcome.err());
+    }
+    failures
+}
+
+#[test]
+fn a_lone_confirmation_of_the_view_gets_through_peers_that_refuse_nearly_everything() {
+    for late_ms in [50, 300, 700] {
+        assert_eq!(among_starved_peers(&Operation::ConfirmView, &Response::Current, late_ms), []);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a lone read was refused")]
+fn known_issue_a_lone_read_can_be_refused_by_holders_that_answer_very_late() {
+    let read = Operation::Get(Hash::of(b""));
+    assert_eq!(among_starved_peers(&read, &Response::Chunk, 300), []);
+    let is_for_overload =
+        |it: &Failure| matches!(it, Failure::Refused { cause, .. } if cause.contains("overloaded"));
+    let failures = among_starved_peers(&read, &Response::Chunk, 700);
+    assert!(!failures.iter().any(is_for_overload), "a lone read was refused");
+}
+
+/// The first test holds the 4 s that it takes today.
 #[test]
 #[should_panic(expected = "refusals begin late")]
 fn known_issue_a_lasting_excess_is_not_refused_after_a_second() {

@@ -1,0 +1,15 @@
+# A confirmation of the view never gained priority
+
+**Found by** CI on a starved machine. Two tests' `put --pin` ended with "the peer is overloaded", on fabrics that had nothing else to do. With three peers stopped and continued all the time, 7 of 186 such commands failed, in the last release too. Of about 560 without `--pin`, none did.
+
+**Cause.** The command confirms its view to find the pin. An operation gains priority while it is kept back from the peers that it needs. A confirmation needs none in particular, so it was never kept back, and was refused with its first priority for 10 s.
+
+**Fix.** It gains priority with each refusal.
+
+**Test.** `a_lone_confirmation_of_the_view_gets_through_peers_that_refuse_nearly_everything` fails without it, in CI's words.
+
+**Cost.** An overloaded peer serves confirmations a little sooner than other requests.
+
+**Wrong guess.** The new window for small writes to unmeasured sites. The put had not begun.
+
+**Still open.** The same run refused a read. A read is kept back only while all its holders are known to refuse, and that knowledge lapses in 0.5 s. With answers 0.7 s late, 5 of 20 modelled reads fail. Letting reads gain with each refusal too was not tried: it changes who is refused in every overload, and needs the sweeps.
