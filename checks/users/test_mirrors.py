@@ -48,6 +48,16 @@ def test_wget_copies_a_wide_and_deep_tree(fabric: Fabric) -> None:
     assert len(list(Path("flat").glob("[0-9]*.csv"))) == 510
 
 
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError)
+def test_known_issue_wget_copies_nothing_from_a_link_to_a_folder(fabric: Fabric) -> None:
+    Path("tree/real").mkdir(parents=True)
+    Path("tree/real/data").write_text("data")
+    Path("tree/current").symlink_to("real")
+    selvedge(fabric, "publish", "obs", "tree", "--public")
+    run("wget", "-qr", "-np", "-nd", "-Pflat", f"{fabric.url(0)}/d/obs/1/current/")
+    assert Path("flat/data").read_text() == "data"
+
+
 def test_wget_copies_what_links_lead_to(fabric: Fabric) -> None:
     Path("tree/real").mkdir(parents=True)
     Path("tree/real/data").write_text("data")
