@@ -6,5 +6,4 @@
 Now the drain waits until that peer is back or out, as it already did for the target's own peer. That can cost it the grace time.
 The tests are `a_drain_waits_for_a_peer_of_its_site_that_is_down_though_the_targets_is_full` and the scenario `a-drain-passes-over-a-peer-that-is-down`. Both failed without the fix.
 
-**The check.** In all 14 runs of the whole schedule, the site's last peer had said that it was full, with 10 to 16 of the 64 slots. No planner could have kept three sites and ended the drain. The check took a peer to have room until it has a ration, which comes only after the same wait.
-Now a site does not count for a move if all its peers that take slots are up, and say that another does not fit. The checks of needless moves and of the final target are unchanged.
+**The other cause.** In all 14 runs of the whole schedule, the site's last peer had just said that it had no room. The check was at first taught to excuse that, which was a wrong guess: the leaver had been declared lost, and [skipped the drain's wait](drain-went-round-a-brief-full-disk.md#a-peer-that-was-declared-lost). With that mended, the check is as strict as it was.

@@ -20,7 +20,7 @@ writes don't go on beside a holder that has reached its size in a full fabric, t
 **Fix.** Every holder has a veto again. One whose half is less than the largest chunk is left to fill only if the view says that every slot would go on taking writes (`View::can_do_without`). Otherwise it takes none of these chunks, so no number of runs fills the fabric.
 Excusing every such holder would have passed both scripts, but a few more runs would then have filled it.
 
-The command also asked each holder again whenever its credit was spent, and so believed figures that lag. It now counts what it sends, and asks first whether an earlier run has stored the chunk. A holder that is away at first went by its last word in the view, but each run then got the same half, and an independent test filled it with two. Now it takes none of these chunks if it has a size, or has said that it is half full.
+The command also asked each holder again whenever its credit was spent, and so believed figures that lag. It now counts what it sends, and asks first whether an earlier run has stored the chunk. A holder that is away at first went by its last word in the view, but each run then got the same half, and an independent test filled it with two. Now it takes none of these chunks if it has a size, has said that it is half full, or is a slot's only second host.
 
 **Tests.** Those in `losses/allowance.rs`, and `a_recovery_does_not_fill_the_smallest_holder_and_ends_once_that_has_room`, which replaces the test that demanded the outvoting.
 

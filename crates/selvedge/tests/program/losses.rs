@@ -4,35 +4,10 @@ use crate::support::{Fabric, eventually, noise};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::Output;
 
 fn segments_of(fabric: &Fabric, peer: usize) -> Vec<PathBuf> {
     let files = fs::read_dir(fabric.path(&format!("fabric/fabric/peer-{peer}/data"))).unwrap();
     files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("seg".as_ref())).collect()
-}
-
-/// Commands that are given again while a starved machine makes the fabric shed them or time out.
-trait Patient {
-    fn ended(&self, arguments: &[&str]) -> Output;
-
-    /// The report of one that must succeed.
-    #[track_caller]
-    fn done(&self, arguments: &[&str]) -> serde_json::Value {
-        let ended = self.ended(&[arguments, &["--json"]].concat());
-        assert!(ended.status.success(), "{arguments:?}: {ended:?}");
-        serde_json::from_slice(&ended.stdout).unwrap()
-    }
-}
-
-impl Patient for Fabric {
-    fn ended(&self, arguments: &[&str]) -> Output {
-        let mut last = None;
-        eventually("an answer", || {
-            let error = String::from_utf8_lossy(&last.insert(self.run(arguments)).stderr);
-            !["is overloaded", "in time", "no peer answered"].iter().any(|it| error.contains(it))
-        });
-        last.unwrap()
-    }
 }
 
 #[test]
@@ -40,7 +15,7 @@ fn a_lost_chunk_is_recovered_from_a_folder_that_is_no_longer_in_use() {
     let (fabric, body) =
         (Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]), noise(5000));
     fs::write(fabric.path("file"), &body).unwrap();
-    let hash = fabric.done(&["put", "file"])["hash"].as_str().unwrap().to_owned();
+    let hash = fabric.json(&["put", "file"])["hash"].as_str().unwrap().to_owned();
     let name = "chunks-000000001.seg";
     let segment = |peer| fabric.path(&format!("fabric/fabric/peer-{peer}/data/{name}"));
     let find = |peer| fs::read(segment(peer)).ok()?.windows(body.len()).position(|it| it == body);
@@ -61,14 +36,14 @@ fn a_lost_chunk_is_recovered_from_a_folder_that_is_no_longer_in_use() {
     }
     keep("bad");
     eventually("a listed loss", || {
-        assert!(!fabric.ended(&["get", &hash]).status.success());
-        fabric.done(&["lost-chunks"])["chunks"].as_array().unwrap().len() == 1
+        assert!(!fabric.run(&["get", &hash]).status.success());
+        fabric.json(&["lost-chunks"])["chunks"].as_array().unwrap().len() == 1
     });
     let recover = |folder| fabric.json(&["lost-chunks", "--recover-from", folder]);
     assert_eq!(recover("bad"), serde_json::json!({ "recovered": 0, "left": 1 }));
     assert_eq!(recover("good"), serde_json::json!({ "recovered": 1, "left": 0 }));
-    assert!(fabric.ended(&["get", &hash]).stdout == body);
-    eventually("an empty list", || fabric.done(&["lost-chunks"])["chunks"][0].is_null());
+    assert!(fabric.run(&["get", &hash]).stdout == body);
+    eventually("an empty list", || fabric.json(&["lost-chunks"])["chunks"][0].is_null());
 }
 
 #[test]
@@ -76,8 +51,8 @@ fn so_is_one_that_nobody_can_name() {
     let (mut fabric, body) =
         (Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]), noise(5000));
     fs::write(fabric.path("file"), &body).unwrap();
-    fabric.done(&["pin", "create", "early"]);
-    let hash = fabric.done(&["put", "file", "--pin", "early"])["hash"].as_str().unwrap().to_owned();
+    fabric.json(&["pin", "create", "early"]);
+    let hash = fabric.json(&["put", "file", "--pin", "early"])["hash"].as_str().unwrap().to_owned();
     let name = "chunks-000000001.seg";
     let segments = [0, 1, 2].map(|it| fabric.path(&format!("fabric/fabric/peer-{it}/data/{name}")));
     let list: selvedge_types::Hash = hash.parse().unwrap();
@@ -89,33 +64,33 @@ fn so_is_one_that_nobody_can_name() {
     fs::create_dir(fabric.path("kept")).unwrap();
     fs::copy(&segments[0], fabric.path("kept").join(name)).unwrap();
     // The copy knows only a pin that is gone.
-    fabric.done(&["pin", "create", "late"]);
-    fabric.done(&["put", "file", "--pin", "late"]);
-    fabric.done(&["pin", "drop", "early"]);
+    fabric.json(&["pin", "create", "late"]);
+    fabric.json(&["put", "file", "--pin", "late"]);
+    fabric.json(&["pin", "drop", "early"]);
     fabric.end();
     (0..3).flat_map(|it| segments_of(&fabric, it)).for_each(|it| fs::remove_file(it).unwrap());
     fabric.start(&["--peers", "3"], &[]);
-    eventually("a loss", || !fabric.done(&["lost-chunks"])["slots_with_more"][0].is_null());
-    let refused = fabric.ended(&["lost-chunks", "--recover-from", "kept"]);
+    eventually("a loss", || !fabric.json(&["lost-chunks"])["slots_with_more"][0].is_null());
+    let refused = fabric.run(&["lost-chunks", "--recover-from", "kept"]);
     assert!(String::from_utf8_lossy(&refused.stderr).contains("its chunks may be another's"));
     fs::copy(segments[0].with_file_name("OWNER"), fabric.path("kept/OWNER")).unwrap();
     // The slots of its list and its part may be listed after others.
     eventually("a recovery", || {
-        assert!(!fabric.ended(&["get", &hash]).status.success());
-        fabric.done(&["lost-chunks", "--recover-from", "kept"]);
-        fabric.ended(&["get", &hash]).stdout == body
+        assert!(!fabric.run(&["get", &hash]).status.success());
+        fabric.json(&["lost-chunks", "--recover-from", "kept"]);
+        fabric.run(&["get", &hash]).stdout == body
     });
 }
 
 fn put(fabric: &Fabric, pin: &str, mib: usize) -> String {
     fs::write(fabric.path("file"), noise(mib << 20)).unwrap();
-    fabric.done(&["pin", "create", pin]);
-    fabric.done(&["put", "file", "--pin", pin])["hash"].as_str().unwrap().to_owned()
+    fabric.json(&["pin", "create", pin]);
+    fabric.json(&["put", "file", "--pin", pin])["hash"].as_str().unwrap().to_owned()
 }
 
 fn await_three_copies(fabric: &Fabric, mib: u64) {
     eventually("three copies", || {
-        let space = fabric.done(&["space"]);
+        let space = fabric.json(&["space"]);
         let bytes = [0, 1, 2].map(|peer| space["peers"][peer]["bytes"].as_u64());
         bytes[0] > Some(mib << 20) && bytes == [bytes[0]; 3]
     });
@@ -134,8 +109,8 @@ fn lose_all(fabric: &mut Fabric) {
     (0..3).flat_map(|it| segments_of(fabric, it)).for_each(|it| fs::remove_file(it).unwrap());
     fabric.start(&[], &[]);
     eventually("a loss in every slot", || {
-        let listed = fabric.done(&["lost-chunks"])["slots_with_more"].as_array().unwrap().len();
-        fabric.done(&["peers"])["peers"][0]["slots"] == listed
+        let listed = fabric.json(&["lost-chunks"])["slots_with_more"].as_array().unwrap().len();
+        fabric.json(&["peers"])["peers"][0]["slots"] == listed
     });
 }
 
@@ -150,7 +125,7 @@ fn after_a_loss(sizes: &str) -> (Fabric, String, String) {
     fabric.end();
     copy_to_kept(&fabric);
     lose_all(&mut fabric);
-    fabric.done(&["pin", "drop", "dropped"]);
+    fabric.json(&["pin", "drop", "dropped"]);
     put(&fabric, "newer", 24);
     await_three_copies(&fabric, 24);
     (fabric, dropped, live)
@@ -158,7 +133,7 @@ fn after_a_loss(sizes: &str) -> (Fabric, String, String) {
 
 #[track_caller]
 fn recover_a_part(fabric: &Fabric) {
-    let ended = fabric.ended(&["lost-chunks", "--recover-from", "kept"]);
+    let ended = fabric.run(&["lost-chunks", "--recover-from", "kept"]);
     let error = String::from_utf8_lossy(&ended.stderr);
     assert!(ended.status.code() == Some(1) && error.contains("run this again"), "{error}");
 }
@@ -174,15 +149,15 @@ fn a_recovery_does_not_fill_the_smallest_holder_and_ends_once_that_has_room() {
     eventually("room", || {
         fabric.status(2).is_some_and(|it| it["disk"]["room_bytes"].as_u64() > Some(100 << 20))
     });
-    fabric.done(&["lost-chunks", "--recover-from", "kept"]);
-    assert!(fabric.ended(&["get", &dropped]).stdout == noise(30 << 20));
+    fabric.json(&["lost-chunks", "--recover-from", "kept"]);
+    assert!(fabric.run(&["get", &dropped]).stdout == noise(30 << 20));
 }
 
 #[test]
 fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
     let (fabric, _, live) = after_a_loss("64MiB");
     recover_a_part(&fabric);
-    assert!(fabric.ended(&["get", &live]).stdout == noise(18 << 20));
+    assert!(fabric.run(&["get", &live]).stdout == noise(18 << 20));
     put(&fabric, "newest", 2);
 }
 
@@ -192,7 +167,7 @@ fn outlasts_all_other_pins(recover: impl Fn(&Fabric)) {
     fs::create_dir_all(fabric.path("tree/old")).unwrap();
     let publish = |fabric: &Fabric, name, file, bytes| {
         fs::write(fabric.path("tree").join(file), noise(bytes)).unwrap();
-        fabric.done(&["dataset", "publish", name, "tree"]);
+        fabric.json(&["dataset", "publish", name, "tree"]);
     };
     publish(&fabric, "obs", "old/file", 1 << 20);
     publish(&fabric, "obs", "old/file", 3 << 20);
@@ -202,36 +177,36 @@ fn outlasts_all_other_pins(recover: impl Fn(&Fabric)) {
     fabric.end();
     copy_to_kept(&fabric);
     fabric.start(&[], &[]);
-    fabric.done(&["dataset", "retire", "obs@1"]);
-    let has_moved = || fabric.done(&["pin", "list"]).to_string().matches("datasets-1").count() == 1;
+    fabric.json(&["dataset", "retire", "obs@1"]);
+    let has_moved = || fabric.json(&["pin", "list"]).to_string().matches("datasets-1").count() == 1;
     eventually("a later pin", has_moved);
     fabric.end();
     lose_all(&mut fabric);
     recover(&fabric);
-    fabric.done(&["pin", "drop", "recovered"]);
-    fabric.done(&["dataset", "retire", "aaa@1"]);
+    fabric.json(&["pin", "drop", "recovered"]);
+    fabric.json(&["dataset", "retire", "aaa@1"]);
     eventually("the retired versions' end", || {
-        let space = fabric.done(&["space"]);
+        let space = fabric.json(&["space"]);
         (0..3).all(|peer| space["peers"][peer]["bytes"].as_u64().is_some_and(|it| it < 4 << 20))
     });
-    fabric.done(&["dataset", "fetch", "obs@2", "out"]);
+    fabric.json(&["dataset", "fetch", "obs@2", "out"]);
     assert!(fs::read(fabric.path("out/old/file")).unwrap() == noise(3 << 20));
 }
 
 #[test]
 fn a_dataset_that_has_moved_to_a_later_pin_is_recovered_under_that() {
-    outlasts_all_other_pins(|fabric| _ = fabric.done(&["lost-chunks", "--recover-from", "kept"]));
+    outlasts_all_other_pins(|fabric| _ = fabric.json(&["lost-chunks", "--recover-from", "kept"]));
 }
 
 #[test]
 fn a_later_folder_gives_the_datasets_pin_to_what_came_back_without_it() {
     outlasts_all_other_pins(|fabric| {
-        fabric.done(&["suspend", "dataset-catalog/11"]);
+        fabric.json(&["suspend", "dataset-catalog/11"]);
         recover_a_part(fabric);
-        fabric.done(&["resume", "dataset-catalog/11"]);
+        fabric.json(&["resume", "dataset-catalog/11"]);
         fs::create_dir(fabric.path("other")).unwrap();
         fs::copy(fabric.path("kept/OWNER"), fabric.path("other/OWNER")).unwrap();
         fs::write(fabric.path("other/chunks-000000001.seg"), []).unwrap();
-        fabric.done(&["lost-chunks", "--recover-from", "other"]);
+        fabric.json(&["lost-chunks", "--recover-from", "other"]);
     });
 }

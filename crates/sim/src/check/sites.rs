@@ -2,7 +2,7 @@
 
 use super::{Checked, Promise};
 use selvedge_types::{PeerId, SlotId};
-use selvedge_view::{Member, View};
+use selvedge_view::View;
 use std::collections::BTreeSet;
 
 fn sites(view: &View, peers: impl IntoIterator<Item = PeerId>) -> usize {
@@ -58,14 +58,7 @@ pub fn on_view(before: &View, view: &View) -> Checked {
         let next = new.next.filter(|next| old.next.as_ref() != Some(next) && next.is_full())?;
         let kept = sites(view, next);
         let is_whole = old.missing.is_empty() && new.holders.iter().all(is_sound);
-        // A peer says that it is full before it gets a ration.
-        let could_hold = |&(peer, it): &(PeerId, &Member)| {
-            let has_room = || it.disk.fits(before.slots_of(peer).len() as u64 + 1);
-            it.takes_slots() && (new.holders.contains(&peer) || !it.is_up() || has_room())
-        };
-        let roomy = || sites(before, before.members().filter(could_hold).map(|(peer, _)| peer));
-        (is_whole && kept < sites(view, new.holders.clone()) && kept < roomy())
-            .then_some((slot, kept))
+        (is_whole && kept < sites(view, new.holders)).then_some((slot, kept))
     };
     let Some((slot, kept)) = changed.filter_map(costs_a_site).min_by_key(|it| it.1) else {
         return Ok(());

@@ -57,7 +57,18 @@ impl Allowance {
         let Some(room) = room else {
             // One that is away is sent it all later, and nobody knows what it has missed already.
             let has_limit = |it: &Member| it.disk.size.is_some() || it.disk.space.is_some();
-            return if view.member(peer).is_some_and(has_limit) { 0 } else { u64::MAX };
+            let host = |peer| view.member(peer).map(Member::host);
+            let is_second_host = |slot| {
+                let mut others = view.slot(slot).holders;
+                others.retain(|it| *it != peer);
+                others.iter().all(|&it| host(it) == host(others[0]) && host(it) != host(peer))
+            };
+            let is_needed = view.slots_of(peer).any(is_second_host);
+            return if is_needed || view.member(peer).is_some_and(has_limit) {
+                0
+            } else {
+                u64::MAX
+            };
         };
         if room / 2 >= MAX_CHUNK_BYTES as u64 + RECORD_BYTES {
             return room / 2;
@@ -106,15 +117,17 @@ mod tests {
     }
 
     #[test]
-    fn a_holder_with_a_size_is_owed_none_of_them_while_it_is_down() {
-        let without_last = |size| {
-            let view = fabric(&[1, 2, 3], 0, size);
+    fn a_holder_that_could_stop_writes_is_owed_none_of_them_while_it_is_down() {
+        let without_last = |hosts: &[u8], size| {
+            let view = fabric(hosts, 0, size);
             let (peer, incarnation) = (PeerId(2), Incarnation(1));
             let view =
                 view.prepare(vec![Edit::Down { peer, incarnation, cause: Cause::Refused }]).1;
             taken(&view, [1000; 3], 1)
         };
-        assert_eq!((without_last(Some(64 * MIB)), without_last(None)), (0, 100));
+        assert_eq!(without_last(&[1, 2, 3], Some(64 * MIB)), 0);
+        assert_eq!(without_last(&[1, 1, 3], None), 0);
+        assert_eq!(without_last(&[1, 2, 3], None), 100);
     }
 
     #[test]
