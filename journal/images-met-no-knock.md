@@ -31,3 +31,6 @@ Skipping the wait for a folder that was written just now would let through the s
 On live peers, `the_folders_that_a_whole_fabric_has_left_behind_exit_though_their_copies_could_not_tell`.
 
 **Cost.** A whole fabric's start takes 1 s longer, as does each start of a fabric of one. A restart beside a running member does not. Movers knock after `vacate` too. One new message, and one record in the journal of views.
+
+**A regression.** An independent test restarted two of three twice, 0.7 s apart, and views then waited for the third. A process that ends before it is admitted leaves no boot record, and the wait had widened that gap to a second.
+A stop now sits the wait out, for 2 s at most (`a_stop_during_the_wait_for_a_knock_leaves_a_boot_record`). A kill in that second still costs the record, which is less bad than the fork.

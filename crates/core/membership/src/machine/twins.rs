@@ -43,6 +43,8 @@ pub(super) struct Twins {
     /// Until when it waits for a knock, if it has not.
     listens_until: Time,
     holds_until: Time,
+    /// When a stop that was put off begins at the latest.
+    stop_at: Option<Time>,
     was_knocked: bool,
     knock_at: Time,
     found: Option<Twin>,
@@ -82,6 +84,24 @@ impl Membership {
             (false, true) => self.twins.holds_until,
             (false, false) => self.twins.holds_until.max(self.twins.listens_until),
         }
+    }
+
+    /// Whether a stop must wait for the admission that the wait for a knock has delayed. A process that
+    /// ends sooner leaves no boot record.
+    pub(super) fn puts_off_stop(&mut self, now: Time) -> bool {
+        let latest = self.twins.listens_until + self.tuning.repeat;
+        let is_delayed = self.twins.listens_until > Time(0) && !self.twins.has_company;
+        let waits = is_delayed && self.is_resumed() && !self.presence.was_admitted && now < latest;
+        self.twins.stop_at = waits.then_some(latest);
+        waits
+    }
+
+    /// Begins such a stop if that is due, and says when it is.
+    pub(super) fn resume_stop(&mut self, cx: &mut Cx) -> Time {
+        if self.twins.stop_at.is_some_and(|at| at <= cx.now || self.presence.was_admitted) {
+            self.stop(cx);
+        }
+        self.twins.stop_at.unwrap_or(Time::NEVER)
     }
 
     /// Knocks if that is due, and says when it next is.

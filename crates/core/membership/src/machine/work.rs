@@ -76,7 +76,7 @@ impl Membership {
             self.detector.on_timer(cx.now, cx.now - self.timer);
         }
         let next = self.next_version();
-        let mut due = self.greet(cx);
+        let mut due = self.resume_stop(cx).min(self.greet(cx));
         if let Some(view) = self.view.clone() {
             if !self.presence.is_closing() {
                 self.view_log.mend(&view, &self.voter.acceptor);

@@ -566,6 +566,37 @@ fn known_issue_empty_folders_at_the_old_addresses_keep_a_moved_fabric_from_start
     assert!(!has_waited, "the movers wait");
 }
 
+/// Two of three restart, and are ended while they wait for a knock. Says whether both leave a boot record.
+fn outlast_an_end_during_the_wait(seed: u64, is_orderly: bool) -> bool {
+    let mut world = World::running(seed, 3, 3);
+    world.kill(2);
+    world.run(ms(5000));
+    leave_behind(&mut world, [0, 1])(&mut world);
+    show_copies(&mut world, 0..2);
+    world.run(ms(100 + 80 * seed));
+    (0..2).filter(|_| is_orderly).for_each(|at| world.with(at, Membership::stop));
+    let mut have_records = [false; 2];
+    for _ in 0..if is_orderly { 5000 } else { 1 } {
+        world.run(ms(1));
+        for (host, has_record) in world.hosts.iter().zip(&mut have_records) {
+            *has_record |= host.machine.as_ref().is_some_and(|it| it.bookmark().is_some());
+        }
+    }
+    assert!(!is_orderly || world.hosts.iter().all(|host| host.machine.is_none()));
+    have_records == [true; 2]
+}
+
+#[test]
+fn a_stop_during_the_wait_for_a_knock_leaves_a_boot_record() {
+    (0..10).for_each(|seed| assert!(outlast_an_end_during_the_wait(seed, true), "seed {seed}"));
+}
+
+#[test]
+#[should_panic(expected = "no boot record is left")]
+fn known_issue_a_crash_during_the_wait_for_a_knock_leaves_no_boot_record() {
+    assert!(outlast_an_end_during_the_wait(8, false), "no boot record is left");
+}
+
 #[test]
 fn only_a_start_that_meets_no_running_member_waits_for_a_knock() {
     for (seed, first) in (0..10).flat_map(|seed| [0, 1, 2].map(|first| (seed, first))) {
