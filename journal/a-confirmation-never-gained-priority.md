@@ -6,7 +6,7 @@
 
 **Fix.** It gains priority with each refusal.
 
-**Test.** `a_lone_confirmation_of_the_view_gets_through_peers_that_refuse_nearly_everything` fails without it, in CI's words.
+**Test.** `a_lone_confirmation_of_the_view_gets_through_peers_that_refuse_nearly_everything` fails without it, in CI's words. Live, side by side, 60 of 431 commands failed on three fabrics without it. With it, none of 259 did on two. The third was so starved that it kept losing its majority, and there some still failed, as they did in an earlier, more crowded run.
 
 **Cost.** An overloaded peer serves confirmations a little sooner than other requests.
 
