@@ -210,6 +210,23 @@ def test_s3_names_no_old_version_behind_a_cache(fabric: Fabric, cache: str) -> N
         assert urllib3.request("GET", f"http://{cache}/obs/{number}/a").data == text
 
 
+def resume(fabric: Fabric, address: str, then: bytes, *options: str) -> tuple[int, bytes]:
+    """Cuts a download, publishes `then`, and gives wget's status and file after its retry."""
+    publish(fabric, {"a": b"old" * 100}, keep=2)
+    host, port = address.rsplit(":", 1)
+    with socket.create_server(("127.0.0.1", 0)) as relay:
+        relay.settimeout(LIMIT_S)
+        url = f"http://127.0.0.1:{relay.getsockname()[1]}/d/obs/latest/a"
+        command = ["wget", "-q", "--tries=2", "--no-http-keep-alive", *options, url]
+        with subprocess.Popen(command) as wget:
+            for end in [-100, None]:
+                with relay.accept()[0] as near, socket.create_connection((host, int(port))) as far:
+                    far.sendall(near.recv(4096))
+                    near.sendall(b"".join(iter(lambda: far.recv(4096), b""))[:end])
+                    publish(fabric, {"a": then})
+    return wget.returncode, Path("a").read_bytes()
+
+
 @pytest.mark.parametrize("door", ["http"])
 @pytest.mark.parametrize("is_cached", [False, True])
 @pytest.mark.parametrize(
@@ -218,26 +235,35 @@ def test_s3_names_no_old_version_behind_a_cache(fabric: Fabric, cache: str) -> N
 def test_wget_resumes_latest_only_if_its_file_is_the_same(
     fabric: Fabric, cache: str, is_cached: bool, then: bytes
 ) -> None:
-    publish(fabric, {"a": b"old" * 100}, keep=2)
-    host, port = (cache if is_cached else fabric.peers[0]["http"]).rsplit(":", 1)
-    with socket.create_server(("127.0.0.1", 0)) as relay:
-        relay.settimeout(LIMIT_S)
-        url = f"http://127.0.0.1:{relay.getsockname()[1]}/d/obs/latest/a"
-        with subprocess.Popen(["wget", "-q", "--tries=2", "--no-http-keep-alive", url]) as wget:
-            for end in [-100, None]:
-                with relay.accept()[0] as near, socket.create_connection((host, int(port))) as far:
-                    far.sendall(near.recv(4096))
-                    near.sendall(b"".join(iter(lambda: far.recv(4096), b""))[:end])
-                    publish(fabric, {"a": then})
     wanted = (0, then) if then.startswith(b"old") else (8, (b"old" * 100)[:-100])
-    assert (wget.returncode, Path("a").read_bytes()) == wanted
+    assert resume(fabric, cache if is_cached else fabric.peers[0]["http"], then) == wanted
+
+
+class SplicedError(Exception):
+    """A download joined two versions, and exited with 0."""
+
+
+@pytest.mark.xfail(strict=True, raises=SplicedError)
+@pytest.mark.parametrize("option", ["--no-cookies", "--user-agent=Mozilla/5.0"])
+def test_known_issue_a_wget_that_gets_no_cookie_joins_two_versions(
+    fabric: Fabric, option: str
+) -> None:
+    status, data = resume(fabric, fabric.peers[0]["http"], b"new" * 100, option)
+    if (status, data) == (0, (b"old" * 100)[:-100] + (b"new" * 100)[-100:]):
+        raise SplicedError
+    assert status != 0 or data == b"new" * 100
 
 
 def test_wgets_saved_cookies_keep_it_at_no_old_version(fabric: Fabric) -> None:
     jar = ["--load-cookies=jar", "--save-cookies=jar", "--keep-session-cookies"]
+    command = ["wget", "-qO-", *jar, f"{fabric.url(0)}/d/obs/latest/a"]
     for text in ["1", "2", "3"]:
         publish(fabric, {"a": text.encode()}, keep=2)
-        assert run("wget", "-qO-", *jar, f"{fabric.url(0)}/d/obs/latest/a") == text
+        if text != "1":
+            # This is also how a retry arrives through a cache that hides its range.
+            first = subprocess.run(command, capture_output=True, timeout=LIMIT_S, check=False)
+            assert (first.returncode, first.stdout) == (8, b"")
+        assert run(*command) == text
 
 
 @pytest.mark.parametrize("door", ["http"])

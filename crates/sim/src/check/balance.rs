@@ -94,8 +94,8 @@ pub fn unplaced(
     })
 }
 
-/// Whether each holder that should leave is on probation, as a full one is for a while, and no peer of the target
-/// could take its place without bringing copies together.
+/// Whether each holder that should leave is on probation, as a full one is for a while if its
+/// slot takes writes, and no peer of the target could take its place without bringing copies together.
 fn keeps_copies_apart(
     view: &View,
     holders: &[PeerId],
@@ -105,7 +105,9 @@ fn keeps_copies_apart(
     holders.len() >= target.len()
         && holders.iter().filter(|peer| !target.contains(peer)).all(|&leaver| {
             let waits = |it: &Member| {
-                let is_full = it.disk.condition == Condition::Full;
+                let writes =
+                    |&it: &PeerId| it == leaver || view.member(it).is_some_and(Member::can_write);
+                let is_full = it.disk.condition == Condition::Full && holders.iter().all(writes);
                 (is_full || it.is_returning() && view.may_settle(it)) && is_on_probation(it)
             };
             let crowds = |&incoming: &PeerId| {

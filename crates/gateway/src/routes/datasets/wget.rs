@@ -7,7 +7,7 @@
 use crate::error::Error;
 use crate::{caching, patron, reply};
 use headers::{Cookie, HeaderMapExt};
-use hyper::header::{CACHE_CONTROL, CONNECTION, HeaderName, HeaderValue, RANGE, SET_COOKIE};
+use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue, SET_COOKIE};
 use hyper::{StatusCode, http::request::Parts};
 use selvedge_types::Hash;
 
@@ -23,10 +23,9 @@ pub fn check(head: &Parts, file: Hash) -> Result<Option<[(HeaderName, HeaderValu
         name == COOKIE && value.strip_prefix(&path).is_some_and(|begun| begun != file)
     };
     let has_changed = head.headers.typed_get::<Cookie>().is_some_and(|it| it.iter().any(is_other));
-    // A cache that hides the range also replaces this header.
-    let is_direct = head.headers.get(CONNECTION).is_some_and(|it| it == "Keep-Alive");
     let cookie = reply::header(format!("{COOKIE}={path}{file}"));
-    if has_changed && (head.headers.contains_key(RANGE) || !is_direct) {
+    // A cache may hide the range, so any such request can be a retry.
+    if has_changed {
         let cause = "the file has changed since this download began; begin it again";
         let error = Error::new(StatusCode::PRECONDITION_FAILED, "precondition_failed", cause);
         return Err(error.with(SET_COOKIE, cookie));
