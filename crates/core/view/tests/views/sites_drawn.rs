@@ -161,6 +161,12 @@ fn copies_come_to_rest_as_far_apart_as_there_is_room_for() {
 }
 
 #[test]
+#[should_panic(expected = "seed 6707: too few sites")]
+fn known_issue_a_slot_of_a_nearly_full_fabric_can_rest_in_too_few_sites() {
+    check(6707);
+}
+
+#[test]
 fn small_sites_with_no_sizes_keep_a_copy_of_what_fits() {
     let small = [0, 1, 2].map(|it| (it, it, 500 * GB));
     let peers = [small, [(3, 3, 8000 * GB); 3]].concat();
