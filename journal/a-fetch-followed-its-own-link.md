@@ -14,3 +14,5 @@ Following the link within the version was not chosen: `fetch obs/current . --del
 **Test.** `a_fetch_makes_no_link_for_the_next_one_to_follow`.
 
 **The first fix** let a link go into `mirror/`. An independent test then made the link a folder, and the same command with `--delete` emptied `mirror/`. The publisher chose whether a destination meant "into" or "as", so no such command now works in the first sense.
+
+**What is left.** Without `--delete`, a file still goes into a folder, as with `cp`, so a publisher can still turn "into" to "as". Refusing that too would break every `fetch NAME/FILE .`, and was not built.

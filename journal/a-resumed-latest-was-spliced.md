@@ -15,14 +15,14 @@
 
 These were reasoned, not built.
 
-**Cost.** rclone and curl can no longer read `latest/PATH` over S3. A new run of wget that has saved its session's cookies can't be told from a retry, so it fails once after its last file has changed. A download that a user resumes in a new run still needs a number, as from any server.
+**Cost.** rclone and curl can no longer read `latest/PATH` over S3. A new run of wget that has saved its session's cookies can't be told from a retry, so it fails once if its last file has changed and the cookie is young. A download that a user resumes in a new run still needs a number, as from any server.
 
 **Tests.** `test_wget_resumes_latest_only_if_its_file_is_the_same` and `test_latest_names_the_newest_number_and_has_no_bytes`. The checks that followed the redirect now take the number from the error.
 
 **A wrong guess:** that wget forgets a session's cookies. The first cookie chose the version to serve. An independent test saved it with `--keep-session-cookies`, and got an old version for good. A cookie can now only refuse, and the refusal replaces it (`test_wgets_saved_cookies_keep_it_at_no_old_version`).
 
-**A second wrong guess:** that `Connection: Keep-Alive` and no range mean a new run with no cache between. A test of the last mends found two common nginx settings that send just that, and spliced again. Now every request with a changed cookie is refused. The test of saved cookies demands that one failure, where it had demanded none.
+**A second wrong guess:** that `Connection: Keep-Alive` and no range mean a new run with no cache between. A test of the last mends found two common nginx settings that send just that, and spliced again. Refusing every changed cookie was wrong too: the same test showed that a daily job with a saved jar then failed every day. So the cookie says how long its download can last, which is 20 minutes plus its size at 10 kB/s. A request with no range is refused only within that, and the refusal clears the cookie. The test of saved cookies demands that one failure, where it had demanded none.
 
 ## What is left
 
-A wget with `--no-cookies` or another user agent says nothing of what it began with, like any tool that resumes with a bare range. Only the two options above could stop it. The cookie is also not checked if the file has become a folder.
+A wget with `--no-cookies` or another user agent says nothing of what it began with, like any tool that resumes with a bare range. Only the two options above could stop it. So can a download that is slower than 10 kB/s behind a cache. The cookie is also not checked if the file has become a folder.

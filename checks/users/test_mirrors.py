@@ -2,12 +2,14 @@
 
 import io
 import os
+import re
 import shlex
 import socket
 import subprocess
 import tarfile
 import time
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 
@@ -264,6 +266,12 @@ def test_wgets_saved_cookies_keep_it_at_no_old_version(fabric: Fabric) -> None:
             first = subprocess.run(command, capture_output=True, timeout=LIMIT_S, check=False)
             assert (first.returncode, first.stdout) == (8, b"")
         assert run(*command) == text
+    # A daily job's cookie is too old for a retry.
+    for text in ["4", "5"]:
+        publish(fabric, {"a": text.encode()}, keep=2)
+        aged = re.sub(r"(?m)(?<=\.)\d{10}$", str(int(time.time()) - 60), Path("jar").read_text())
+        Path("jar").write_text(aged)
+        assert run(*command) == text
 
 
 @pytest.mark.parametrize("door", ["http"])
@@ -302,3 +310,21 @@ def test_a_cache_keeps_no_absence_and_nothing_private(fabric: Fabric, cache: str
     assert client.get(client.put(b"hello")) == b"hello"
     client.pins()
     assert urllib3.request("GET", f"http://{cache}/v1/pins").status == 401
+
+
+class OverwrittenError(Exception):
+    """A fetch replaced a file of the user's that its earlier runs had left alone."""
+
+
+@pytest.mark.xfail(strict=True, raises=OverwrittenError)
+def test_known_issue_a_fetch_into_a_folder_overwrites_its_files_if_the_name_becomes_a_folder(
+    fabric: Fabric,
+) -> None:
+    Path("mirror").mkdir()
+    Path("mirror/notes").write_text("mine")
+    for path in ["x", "x/notes"]:
+        publish(fabric, {path: b"theirs"})
+        with suppress(subprocess.CalledProcessError):
+            selvedge(fabric, "fetch", "obs/x", "mirror/")
+    if Path("mirror/notes").read_text() == "theirs":
+        raise OverwrittenError

@@ -165,7 +165,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         entry.modified = dataset.version.date();
     }
     let mark = match &entry.kind {
-        Kind::File(it) if address.version.is_none() => wget::check(head, it.hash())?,
+        Kind::File(it) if address.version.is_none() => wget::check(head, it)?,
         _ => None,
     };
     let mut reply = match &entry.kind {
