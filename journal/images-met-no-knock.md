@@ -33,4 +33,4 @@ On live peers, `the_folders_that_a_whole_fabric_has_left_behind_exit_though_thei
 **Cost.** A whole fabric's start takes 1 s longer, as does each start of a fabric of one. A restart beside a running member does not. Movers knock after `vacate` too. One new message, and one record in the journal of views.
 
 **A regression.** An independent test restarted two of three twice, 0.7 s apart, and views then waited for the third. A process that ends before it is admitted leaves no boot record, and the wait had widened that gap to a second.
-A stop now sits the wait out, for 2 s at most (`a_stop_during_the_wait_for_a_knock_leaves_a_boot_record`). A kill in that second still costs the record, which is less bad than the fork.
+A stop now sits the wait out, for 2 s at most (`a_stop_during_the_wait_for_a_knock_leaves_a_boot_record`). That first counted from the peer's own start, and a later test stopped two that had started over a second apart. It now counts from the stop, so a peer that waits alone takes 2 s longer to stop. A kill in that second still costs the record, which is less bad than the fork.

@@ -87,9 +87,9 @@ impl Membership {
     }
 
     /// Whether a stop must wait for the admission that the wait for a knock has delayed. A process that
-    /// ends sooner leaves no boot record.
+    /// ends sooner leaves no boot record. A fellow's wait may have only just begun.
     pub(super) fn puts_off_stop(&mut self, now: Time) -> bool {
-        let latest = self.twins.listens_until + self.tuning.repeat;
+        let latest = self.twins.stop_at.unwrap_or(now + self.tuning.repeat * 2);
         let is_delayed = self.twins.listens_until > Time(0) && !self.twins.has_company;
         let waits = is_delayed && self.is_resumed() && !self.presence.was_admitted && now < latest;
         self.twins.stop_at = waits.then_some(latest);

@@ -566,13 +566,21 @@ fn known_issue_empty_folders_at_the_old_addresses_keep_a_moved_fabric_from_start
     assert!(!has_waited, "the movers wait");
 }
 
-/// Two of three restart, and are ended while they wait for a knock. Says whether both leave a boot record.
-fn outlast_an_end_during_the_wait(seed: u64, is_orderly: bool) -> bool {
+/// Two of three restart `lag_ms` apart, and are ended while the later waits for a knock. Says whether
+/// both leave a boot record.
+fn outlast_an_end_during_the_wait(seed: u64, lag_ms: u64, is_orderly: bool) -> bool {
     let mut world = World::running(seed, 3, 3);
     world.kill(2);
     world.run(ms(5000));
-    leave_behind(&mut world, [0, 1])(&mut world);
-    show_copies(&mut world, 0..2);
+    let (first, second) = (leave_behind(&mut world, [0]), leave_behind(&mut world, [1]));
+    first(&mut world);
+    show_copies(&mut world, [0]);
+    if lag_ms > 0 {
+        world.kill(1);
+        world.run(ms(lag_ms));
+    }
+    second(&mut world);
+    show_copies(&mut world, [1]);
     world.run(ms(100 + 80 * seed));
     (0..2).filter(|_| is_orderly).for_each(|at| world.with(at, Membership::stop));
     let mut have_records = [false; 2];
@@ -588,13 +596,15 @@ fn outlast_an_end_during_the_wait(seed: u64, is_orderly: bool) -> bool {
 
 #[test]
 fn a_stop_during_the_wait_for_a_knock_leaves_a_boot_record() {
-    (0..10).for_each(|seed| assert!(outlast_an_end_during_the_wait(seed, true), "seed {seed}"));
+    for (seed, lag_ms) in (0..10).flat_map(|seed| [0, 1200, 4000].map(|lag| (seed, lag))) {
+        assert!(outlast_an_end_during_the_wait(seed, lag_ms, true), "seed {seed}, {lag_ms} ms");
+    }
 }
 
 #[test]
 #[should_panic(expected = "no boot record is left")]
 fn known_issue_a_crash_during_the_wait_for_a_knock_leaves_no_boot_record() {
-    assert!(outlast_an_end_during_the_wait(8, false), "no boot record is left");
+    assert!(outlast_an_end_during_the_wait(8, 0, false), "no boot record is left");
 }
 
 #[test]
