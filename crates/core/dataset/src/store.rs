@@ -85,6 +85,8 @@ impl<F: Fabric> Store for F {
         }
         match insist(self, Operation::GetHeld(hash)).await {
             Err(Failure::Gone(_)) => Ok(true),
+            // The quorum that lacks it would have said so if it were taken down.
+            Err(Failure::Refused { cause, .. }) if cause == Failure::NO_GOOD_COPY => Ok(false),
             outcome => Ok(outcome.map(|_| false)?),
         }
     }

@@ -330,6 +330,10 @@ impl Failure {
     /// The cause of a refusal by a caller's own router, when more transfers wait than a line carries.
     pub const LINE_IS_FULL: &str = "the line to or from the chunk's holders is full";
 
+    /// The cause of a read's refusal when a quorum lacks the chunk, and it may have been lost.
+    pub const NO_GOOD_COPY: &str = "no holder has a good copy of the chunk; \
+        store it again, or accept its loss with `accept-loss`";
+
     /// The `retry_after` of a refusal that stands until an operator acts. All others are shorter.
     pub const OPERATOR_WAIT: Duration = Duration::from_secs(10);
 }

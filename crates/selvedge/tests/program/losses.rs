@@ -210,3 +210,17 @@ fn a_later_folder_gives_the_datasets_pin_to_what_came_back_without_it() {
         fabric.json(&["lost-chunks", "--recover-from", "other"]);
     });
 }
+
+#[test]
+fn a_dataset_is_published_again_beside_losses_that_nobody_can_name() {
+    let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/file"), noise(1 << 20)).unwrap();
+    fabric.json(&["dataset", "publish", "obs", "tree"]);
+    await_three_copies(&fabric, 1);
+    fabric.end();
+    lose_all(&mut fabric);
+    fabric.json(&["dataset", "publish", "obs", "tree"]);
+    fabric.json(&["dataset", "fetch", "obs", "out"]);
+    assert!(fs::read(fabric.path("out/file")).unwrap() == noise(1 << 20));
+}

@@ -112,9 +112,7 @@ impl Get {
                 return Some(Ok(Done::Absent));
             }
             if self.is_lost && (self.lacked.is_some() || config.is_quorum(lacks)) {
-                let cause = "no holder has a good copy of the chunk; \
-                    store it again, or accept its loss with `accept-loss`";
-                let (cause, retry_after) = (cause.into(), Failure::OPERATOR_WAIT);
+                let (cause, retry_after) = (Failure::NO_GOOD_COPY.into(), Failure::OPERATOR_WAIT);
                 return Some(Err(Failure::Refused { cause, retry_after }));
             }
             if self.lacked.is_none() && config.is_quorum(lacks) {
