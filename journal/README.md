@@ -149,10 +149,12 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The scenarios of strain on fresh seeds](strain-on-fresh-seeds.md)
 - [The tests that changed up to `753044bd`](tests-that-changed-up-to-753044bd.md)
 - [The promises, checked on `1bcf6e86`](promises-checked-on-1bcf6e86.md)
+- [The promises, checked on `d23e178c`](promises-checked-on-d23e178c.md)
 - [What the fixes up to `936fb5a9` cost](cost-of-the-fixes-to-936fb5a9.md)
 - [The tests that changed from `f2522a34` to `8b840311`](tests-that-changed-up-to-8b840311.md)
 - [Unnamed losses refused every publication](unnamed-losses-refused-publications.md)
 - [The main job on `f2522a34`](ordinary-internet-on-f2522a34.md)
+- [What the fixes up to `aed7510a` cost](cost-of-the-fixes-to-aed7510a.md)
 - [The promises, checked on `3f238be4`](promises-of-3f238be4.md)
 - [Bugs that the simulator found](simulator-bugs.md)
 - [Each promise, checked from outside](promises-checked-from-outside.md)

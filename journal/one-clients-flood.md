@@ -39,3 +39,5 @@ In one run it had a core of its own, 13% busy, and the holders shared a busy one
 
 Such a client asks only as fast as it is served, so its backlog does not grow, and no shortage lasts. When a dip makes one seem to, those that have waited are refused first, and only later calls are refused at once. P107 holds from then on, as its condition says.
 Serving those that have waited would hold up all later calls for as long again. Nothing was changed.
+
+That is not all of it. [A later check](promises-checked-on-d23e178c.md) saw the refusals for one busy owner stay slow for 14 s, which breaks P107.

@@ -9,6 +9,17 @@
 | `pause-busy` | 3.9 to 4.0 s |
 | `site-restart-feeds-itself` | 1.8 to 2.8 s, but 13.6 s on seed 830104, which is not traced |
 
-None ran live, and the thousand slow peers did not run.
+The thousand slow peers did not run.
 
 The known issues still had a second line for the slow host, from before [its fix](receipts-kept-a-slow-host-behind.md). Seeds 1 to 12 pass too, among them the four that showed it, so that line is gone.
+
+## Live
+
+`selvedge run` of `8b840311` ran the first two once on each seed from 9401, on four and five cores of a busy machine. No write was lost, and no running peer was marked down.
+
+| Scenario | Passed | Result |
+|---|---|---|
+| `homes-lose-their-hub` | 9 of 10 | The longest role gap was 2.0 to 4.6 s, but 12.4 s on seed 9410 |
+| `full-lines-keep-requests-waiting` | 3 of 3 | The reads' p99 was 10.0 s |
+
+Other live tests had begun on the same cores during seed 9410, and its load was sent up to 775 ms late. That is the likely cause, but it was neither traced nor run again. There was no time for more seeds of the second.
