@@ -36,4 +36,6 @@ Each other line has a fix and a test, or remains in a narrower form.
 
 ## Afterwards
 
-The repeats (1) and the excuse (2) were taken out again, and the audit now asks that the slot takes writes. A recovery owes nothing to a down holder with no size. The throttle's test (3) still has no random case.
+The repeats (1) and the excuse (2) were taken out again, and the audit now asks that the slot takes writes. A recovery owes nothing to a down holder with no size, if that is a slot's only second host or has said how full it is. The throttle's test (3) still has no random case.
+
+A second review read the changes up to `931e3b68`. It judged the test of wget's saved cookies weaker, since that demands one failure where it demanded none. That is [the price](a-resumed-latest-was-spliced.md) of stopping a splice, and is now a known issue. The test now checks the status and the cookie's deadline, and the expected failure of a crawl has its own symptom. The others were as strict or stricter.

@@ -50,13 +50,19 @@ def test_wget_copies_a_wide_and_deep_tree(fabric: Fabric) -> None:
     assert len(list(Path("flat").glob("[0-9]*.csv"))) == 510
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError)
+class NothingCopiedError(Exception):
+    """A crawl exited with 0, and left the file out."""
+
+
+@pytest.mark.xfail(strict=True, raises=NothingCopiedError)
 def test_known_issue_wget_copies_nothing_from_a_link_to_a_folder(fabric: Fabric) -> None:
     Path("tree/real").mkdir(parents=True)
     Path("tree/real/data").write_text("data")
     Path("tree/current").symlink_to("real")
     selvedge(fabric, "publish", "obs", "tree", "--public")
     run("wget", "-qr", "-np", "-nd", "-Pflat", f"{fabric.url(0)}/d/obs/1/current/")
+    if not Path("flat/data").exists():
+        raise NothingCopiedError
     assert Path("flat/data").read_text() == "data"
 
 
@@ -256,22 +262,44 @@ def test_known_issue_a_wget_that_gets_no_cookie_joins_two_versions(
     assert status != 0 or data == b"new" * 100
 
 
-def test_wgets_saved_cookies_keep_it_at_no_old_version(fabric: Fabric) -> None:
+def with_saved_cookies(fabric: Fabric) -> str | None:
+    """What wget gives for a file of `latest`, or nothing if it gets 412."""
     jar = ["--load-cookies=jar", "--save-cookies=jar", "--keep-session-cookies"]
-    command = ["wget", "-qO-", *jar, f"{fabric.url(0)}/d/obs/latest/a"]
+    command = ["wget", "-O-", *jar, f"{fabric.url(0)}/d/obs/latest/a"]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=LIMIT_S, check=False)
+    if (ended.returncode, ended.stdout) == (8, "") and "412 Precondition Failed" in ended.stderr:
+        return None
+    ended.check_returncode()
+    return ended.stdout
+
+
+class TakenForRetryError(Exception):
+    """A new download was refused as if it went on with an old one."""
+
+
+@pytest.mark.xfail(strict=True, raises=TakenForRetryError)
+def test_known_issue_wgets_saved_cookie_fails_a_new_run_soon_after_a_change(fabric: Fabric) -> None:
+    for text in ["1", "2"]:
+        publish(fabric, {"a": text.encode()})
+        if (got := with_saved_cookies(fabric)) is None:
+            raise TakenForRetryError
+        assert got == text
+
+
+def test_wgets_saved_cookies_keep_it_at_no_old_version(fabric: Fabric) -> None:
     for text in ["1", "2", "3"]:
         publish(fabric, {"a": text.encode()}, keep=2)
         if text != "1":
             # This is also how a retry arrives through a cache that hides its range.
-            first = subprocess.run(command, capture_output=True, timeout=LIMIT_S, check=False)
-            assert (first.returncode, first.stdout) == (8, b"")
-        assert run(*command) == text
-    # A daily job's cookie is too old for a retry.
+            assert with_saved_cookies(fabric) is None
+        assert with_saved_cookies(fabric) == text
+    # A small file's cookie is too old for a retry after 20 minutes.
     for text in ["4", "5"]:
         publish(fabric, {"a": text.encode()}, keep=2)
-        aged = re.sub(r"(?m)(?<=\.)\d{10}$", str(int(time.time()) - 60), Path("jar").read_text())
+        jar = Path("jar").read_text()
+        aged = re.sub(r"(?m)(?<=\.)\d{10}$", lambda end: str(int(end[0]) - 1260), jar)
         Path("jar").write_text(aged)
-        assert run(*command) == text
+        assert with_saved_cookies(fabric) == text
 
 
 @pytest.mark.parametrize("door", ["http"])

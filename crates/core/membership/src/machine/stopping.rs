@@ -13,7 +13,7 @@ const LARGE_STOP_FACTOR: u32 = 3;
 impl Membership {
     /// Begins an orderly stop. [`Notice::MayStop`] follows.
     pub fn stop(&mut self, cx: &mut Cx) {
-        if self.presence.ending == Ending::No && self.puts_off_stop(cx.now) {
+        if self.puts_off_stop(cx.now) {
             self.work_at = Time(0);
             return;
         }

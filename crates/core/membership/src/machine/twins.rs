@@ -6,6 +6,7 @@
 //! keeps knocking at its old address, and a start that meets no running member first waits for a knock.
 
 use super::Membership;
+use crate::presence::Ending;
 use crate::view_log::Parting;
 use crate::wire::{MembershipMessage as Message, TwinMessage};
 use alloc::{format, string::String, vec::Vec};
@@ -91,7 +92,8 @@ impl Membership {
     pub(super) fn puts_off_stop(&mut self, now: Time) -> bool {
         let latest = self.twins.stop_at.unwrap_or(now + self.tuning.repeat * 2);
         let is_delayed = self.twins.listens_until > Time(0) && !self.twins.has_company;
-        let waits = is_delayed && self.is_resumed() && !self.presence.was_admitted && now < latest;
+        let is_starting = !self.presence.was_admitted && self.presence.ending == Ending::No;
+        let waits = is_delayed && self.is_resumed() && is_starting && now < latest;
         self.twins.stop_at = waits.then_some(latest);
         waits
     }
