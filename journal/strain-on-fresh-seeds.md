@@ -20,6 +20,6 @@ The known issues still had a second line for the slow host, from before [its fix
 | Scenario | Passed | Result |
 |---|---|---|
 | `homes-lose-their-hub` | 9 of 10 | The longest role gap was 2.0 to 4.6 s, but 12.4 s on seed 9410 |
-| `full-lines-keep-requests-waiting` | 3 of 3 | The reads' p99 was 10.0 s |
+| `full-lines-keep-requests-waiting` | 8 of 9 | The reads' p99 was 10.0 s. On seed 9408, a write of the preload failed with no fault, as "stopped moving" |
 
-Other live tests had begun on the same cores during seed 9410, and its load was sent up to 775 ms late. That is the likely cause, but it was neither traced nor run again. There was no time for more seeds of the second.
+Other live tests had begun on the same cores during seed 9410, and its load was sent up to 775 ms late. That is the likely cause, but it was neither traced nor run again. Seed 9408 is not traced either, and there was no time for a tenth seed of the second.
