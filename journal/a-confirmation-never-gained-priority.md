@@ -12,4 +12,4 @@
 
 **Wrong guess.** The new window for small writes to unmeasured sites. The put had not begun.
 
-**Still open.** The same run refused a read. A read is kept back only while all its holders are known to refuse, and that knowledge lapses in 0.5 s. With answers 0.7 s late, 5 of 20 modelled reads fail. Letting reads gain with each refusal too was not tried: it changes who is refused in every overload, and needs the sweeps.
+The same run refused a read, for [a similar reason](a-read-never-gained-priority.md).

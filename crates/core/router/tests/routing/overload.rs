@@ -99,14 +99,11 @@ fn a_lone_confirmation_of_the_view_gets_through_peers_that_refuse_nearly_everyth
 }
 
 #[test]
-#[should_panic(expected = "a lone read was refused")]
-fn known_issue_a_lone_read_can_be_refused_by_holders_that_answer_very_late() {
+fn a_lone_read_gets_through_holders_that_answer_very_late() {
     let read = Operation::Get(Hash::of(b""));
-    assert_eq!(among_starved_peers(&read, &Response::Chunk, 300), []);
-    let is_for_overload =
-        |it: &Failure| matches!(it, Failure::Refused { cause, .. } if cause.contains("overloaded"));
-    let failures = among_starved_peers(&read, &Response::Chunk, 700);
-    assert!(!failures.iter().any(is_for_overload), "a lone read was refused");
+    for late_ms in [50, 300, 500, 700, 1000, 1500] {
+        assert_eq!(among_starved_peers(&read, &Response::Chunk, late_ms), []);
+    }
 }
 
 /// The first test holds the 4 s that it takes today.
