@@ -497,6 +497,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A slow card seemed to hold megabytes](a-slow-card-seemed-to-hold-megabytes.md)
 - [A client gave up while its first view arrived](first-view-on-a-slow-line.md)
 - [A confirmation of the view never gained priority](a-confirmation-never-gained-priority.md)
+- [A read of very late holders never gained priority](a-read-never-gained-priority.md)
 - [Two clients shared a UDP port](two-clients-shared-a-port.md)
 - [Peers stayed out because nobody dialled them](peers-that-nobody-dialled.md)
 - [Handshakes silenced a returning site](handshakes-silenced-a-returning-site.md)
@@ -601,6 +602,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A test lent its clock to every thread](a-test-lent-its-clock-to-all-threads.md)
 - [Tests that leaned on time](tests-that-leaned-on-time.md)
+- [Tests that failed beside each other](tests-beside-each-other.md)
 - [A frozen watcher's report was fresh, and its receipts were not](frozen-watcher-reports-young-receipts.md)
 - [A peer that had slept gave its old verdict](woken-peer-gave-its-old-verdict.md)
 - [A peer was called drained while it had the only copy](drained-with-the-only-copy.md)

@@ -53,7 +53,7 @@ pub struct Folder {
     _lock: File,
 }
 
-fn once_released<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+pub(super) fn once_released<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let began = Instant::now();
     loop {
         match attempt() {

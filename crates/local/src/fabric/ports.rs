@@ -28,12 +28,13 @@ fn loopback(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
 }
 
-fn claim(first: u16) -> Result<(u16, UdpSocket)> {
+/// Claims a block, if the ports of so many `peers` are free in it.
+fn claim(first: u16, peers: usize) -> Result<(u16, UdpSocket)> {
     let taken = |port| move || format!("port {port} is in use");
     ensure!(RANGE.contains(&first), "port {first} is not from {} to {}", RANGE.start, RANGE.end);
     let marker =
         UdpSocket::bind(loopback(first + BLOCK - 1)).with_context(taken(first + BLOCK - 1))?;
-    for port in first..first + BLOCK {
+    for port in first..first + 2 * peers.min(PEERS_PER_BLOCK) as u16 {
         TcpListener::bind(loopback(port)).with_context(taken(port))?;
     }
     Ok((first, marker))
@@ -46,17 +47,18 @@ impl Ports {
         let mut firsts: Vec<_> = RANGE.step_by(BLOCK.into()).collect();
         rng.shuffle(&mut firsts);
         let wanted = peers.div_ceil(PEERS_PER_BLOCK);
-        let free = firsts.into_iter().filter_map(|first| claim(first).ok());
+        let free = firsts.into_iter().filter_map(|first| claim(first, PEERS_PER_BLOCK).ok());
         let blocks: Vec<_> = free.take(wanted).collect();
         let room = blocks.len() * PEERS_PER_BLOCK;
         ensure!(room >= peers, "this machine has free ports for {room} peers, not {peers}");
         Ok(Ports::Loopback(blocks))
     }
 
-    /// Claims the blocks that [`Ports::blocks`] gave before.
+    /// Claims the blocks that [`Ports::blocks`] gave before. A listener on a port that no peer
+    /// needs is no obstacle, so it can keep the block for a fabric that is stopped.
     pub fn reclaim(blocks: &[u16], peers: usize) -> Result<Ports> {
         ensure!(blocks.len() * PEERS_PER_BLOCK >= peers, "there are too few for {peers} peers");
-        Ok(Ports::Loopback(blocks.iter().map(|&first| claim(first)).collect::<Result<_>>()?))
+        Ok(Ports::Loopback(blocks.iter().map(|&it| claim(it, peers)).collect::<Result<_>>()?))
     }
 
     /// The first port of each block.
@@ -93,5 +95,16 @@ mod tests {
         assert!(first.blocks().iter().all(|block| !second.blocks().contains(block)));
         let error = Ports::reclaim(&first.blocks(), 40).err().unwrap();
         assert!(error.to_string().contains("is in use"), "{error}");
+    }
+
+    #[test]
+    fn a_listener_on_a_spare_port_keeps_a_block_for_its_fabric() {
+        let blocks = |ports: Result<Ports>| ports.unwrap().blocks();
+        let running = Ports::choose(3, &mut Rng::new(2)).unwrap();
+        let own = running.blocks();
+        let _kept = TcpListener::bind(loopback(own[0] + BLOCK - 1)).unwrap();
+        drop(running);
+        assert_ne!(blocks(Ports::choose(3, &mut Rng::new(2))), own);
+        assert_eq!(blocks(crate::fabric::folder::once_released(|| Ports::reclaim(&own, 3))), own);
     }
 }

@@ -91,11 +91,10 @@ fn a_removed_peer_hands_everything_over() {
     let owner = fabric.json(&["explain", "list/19"])["owner"].as_str().unwrap().to_owned();
     assert_eq!(fabric.json(&["drain", &owner, "--wait"])["state"], "drained");
     assert_eq!(fabric.json(&["remove", &owner, "--wait"])["state"], "removed");
-    let removed = fabric.peer(fabric.find(&owner.as_str().into()));
-    let folder = std::fs::File::open(removed["dir"].as_str().unwrap()).unwrap();
-    eventually("the removed peer's end", || folder.try_lock().is_ok());
-    drop(folder);
-    let words = removed["command"].as_array().unwrap()[1..].iter().flat_map(|word| word.as_str());
+    let removed = fabric.find(&owner.as_str().into());
+    fabric.await_end(removed);
+    let words = fabric.peer(removed)["command"].as_array().unwrap()[1..].iter();
+    let words = words.flat_map(|word| word.as_str());
     let code = fabric.run(&words.collect::<Vec<_>>()).status.code().unwrap();
     let unit = include_str!("../../../../deploy/selvedge@.service");
     assert!(code == 3 && unit.contains("\nRestartPreventExitStatus=3\n"), "{code}");

@@ -144,15 +144,15 @@ fn a_missed_host_is_refused_and_ends_no_peer_that_it_saw_removed() {
     (0..4).for_each(|peer| fabric.signal(peer, "CONT"));
     fabric.json(&["remove", "peer-3", "--wait"]);
     eventually("the removal", || !fabric.get(0, "/v1/peers").unwrap().contains("peer-3"));
-    let lock = fs::File::open(folder(&fabric, 3)).unwrap();
-    eventually("its end", || lock.try_lock().is_ok());
+    fabric.await_end(3);
     (0..3).for_each(|peer| fabric.stop(peer));
     (1..4).for_each(|peer| shell(&fabric, peer, RESTORE));
 
     fabric.restart(0);
     eventually("the old view", || fabric.get(0, "/v1/peers").is_some_and(|it| it.contains("up")));
     (1..4).for_each(|peer| fabric.restart(peer));
-    eventually("its end", || fabric.status(0).is_none());
+    eventually("its gateway's end", || fabric.status(0).is_none());
+    fabric.await_end(0);
     let again = command_of(&fabric, 0).output().unwrap();
     let said = String::from_utf8_lossy(&again.stderr);
     assert!(again.status.code() == Some(1) && said.contains("was restored in view"), "{said}");

@@ -55,6 +55,7 @@ fn up_brings_back_the_same_fabric_and_leaves_no_orphan() {
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path();
     let mut first = Up::start(folder, "--peers 3");
+    let _kept = support::keep_ports(&first.1);
     assert_refused(&mut selvedge(folder, "up --dir ."), "another process is using it");
     kill_process(Pid::from_child(&first.0), Signal::TERM).unwrap();
     assert!(first.0.wait().unwrap().success());

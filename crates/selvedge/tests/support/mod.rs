@@ -6,7 +6,7 @@ pub mod sample;
 use selvedge::client::{Client, ClientCredentials, Options};
 use serde_json::Value;
 use std::io::Write;
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -18,6 +18,14 @@ pub struct Fabric {
     /// `up`, and then any peers that were started again.
     children: Vec<Child>,
     home: tempfile::TempDir,
+    kept_ports: Option<TcpListener>,
+}
+
+/// Listens on the last port of a running fabric's block, so that no other `up` chooses the block
+/// while this one is stopped. A fabric of 16 peers or more needs that port itself.
+pub fn keep_ports(manifest: &Value) -> TcpListener {
+    let first: SocketAddr = manifest["peers"][0]["address"].as_str().unwrap().parse().unwrap();
+    TcpListener::bind((first.ip(), first.port() + 31)).unwrap()
 }
 
 /// Waits until `condition` holds. The limit only keeps a broken test from hanging.
@@ -61,8 +69,10 @@ impl Fabric {
 
     pub fn up_with(program: &'static str, flags: &[&str], environment: &[(&str, &str)]) -> Fabric {
         let home = tempfile::tempdir().unwrap();
-        let mut fabric = Fabric { program, manifest: Value::Null, children: Vec::new(), home };
+        let (manifest, children) = (Value::Null, Vec::new());
+        let mut fabric = Fabric { program, manifest, children, home, kept_ports: None };
         fabric.start(flags, environment);
+        fabric.kept_ports = Some(keep_ports(&fabric.manifest));
         fabric
     }
 
@@ -150,9 +160,14 @@ impl Fabric {
         });
     }
 
-    /// Stops a peer in order, and waits until its process has let go of its folder.
+    /// Stops a peer in order, and waits for its end.
     pub fn stop(&self, peer: usize) {
         self.signal(peer, "TERM");
+        self.await_end(peer);
+    }
+
+    /// Waits until a peer's process has let go of its folder.
+    pub fn await_end(&self, peer: usize) {
         let folder = std::fs::File::open(self.peer(peer)["dir"].as_str().unwrap()).unwrap();
         eventually("the peer's end", || folder.try_lock().is_ok());
         // Closing would not do, since a child that another test is starting has a copy of the handle.

@@ -1,0 +1,26 @@
+# Tests that failed beside each other
+
+**Found by** running all live test programs over and over, side by side, with over 20 runnable threads for each core.
+
+## A stopped fabric's ports went to another
+
+**How it showed.** Once in nine runs of the ledger's tests, `up` ended with "can't have its ports back".
+
+**Cause.** `up` draws one of 704 blocks of ports, and holds it only while it runs. Many tests stop a fabric and start it again, while others found theirs.
+
+**Fix.** A new fabric still needs a wholly free block, but an old one needs only its peers' ports. So a test keeps its block with a listener on the last port.
+
+**Test.** `a_listener_on_a_spare_port_keeps_a_block_for_its_fabric` fails without it.
+
+**Not chosen.** Holding `up`'s own marker while it is stopped leaves a gap at each end.
+
+## A start after the loss of all segments took over two minutes
+
+Such a start records a loss in each of 65,536 slots, for 3 s of processor time at each peer, and twice that when it is starved. Nothing was stuck: 18 such starts, six at a time on one share of the processors, all ended, in 28 to 66 s.
+In CI it took up to 48 s of the 120 s that tests wait. Some 500 threads of modelled tests ran beside it at niceness 10, and so weighed as much as 54 others. They now run at 19. No limit has changed.
+
+**Wrong guess.** That the views of small disks made the catching up begin again. It took as long without `--sizes`.
+
+## A lock that a test took for a moment
+
+Two tests waited for a peer's end by locking its folder, and one then closed the handle and started the peer. A child that another test is starting has a copy of the handle, and so of the lock. Both now unlock it, as a stop did already. This was found by reading, and never seen.
