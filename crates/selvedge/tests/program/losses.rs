@@ -146,8 +146,11 @@ fn a_recovery_does_not_fill_the_smallest_holder_and_ends_once_that_has_room() {
     fabric.stop(2);
     fabric.reword(|text| text.replace(&format!("\"{}\"", 64 << 20), "\"256MiB\""));
     fabric.restart(2);
-    eventually("room", || {
-        fabric.status(2).is_some_and(|it| it["disk"]["room_bytes"].as_u64() > Some(100 << 20))
+    // Until a view lists it, it is down, and takes none of these chunks.
+    eventually("room on a peer that is up", || {
+        fabric.status(2).is_some_and(|it| {
+            it["admitted"] == true && it["disk"]["room_bytes"].as_u64() > Some(100 << 20)
+        })
     });
     fabric.json(&["lost-chunks", "--recover-from", "kept"]);
     assert!(fabric.run(&["get", &dropped]).stdout == noise(30 << 20));
