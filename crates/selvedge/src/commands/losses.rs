@@ -6,9 +6,9 @@ use crate::cli::{Fabric, Session};
 use allowance::Allowance;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-use selvedge_dataset::{Pages, Store};
+use selvedge_dataset::{Error, Pages, Store};
 use selvedge_peer::records_in;
-use selvedge_types::operation::{Done, Operation, Order, Topic};
+use selvedge_types::operation::{Done, Failure, Operation, Order, Topic};
 use selvedge_types::{Hash, PeerId, PinId, Pins, RoleId};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -108,9 +108,10 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
     let last = files.iter().filter(|_| has_unnamed).map(|file| (file, true));
     for (file, is_last) in files.iter().map(|file| (file, false)).chain(last) {
         let (name, bytes) = (file.file_name(), read_around_errors(&file.path(), &mut unread));
-        for (hash, _, body) in records_in(&name.to_string_lossy(), &bytes, |it| {
-            left.get(it).is_some_and(|pins| is_last || *pins != spare)
-        }) {
+        let is_due = |pins: Option<&Pins>| pins.is_some_and(|it| is_last || *it != spare);
+        let records = records_in(&name.to_string_lossy(), &bytes, |it| is_due(left.get(it)));
+        'chunks: for (hash, _, body) in records {
+            let body = body.filter(|_| is_due(left.get(&hash)));
             let Some((body, pins)) = body.and_then(|it| Some((it, left.remove(&hash)?))) else {
                 continue;
             };
@@ -130,10 +131,21 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
                     continue;
                 }
             }
-            stored += 1;
             for &pin in &pins[usize::from(is_held)..] {
-                Store::put(client, pin, body.to_vec().into()).await?;
+                match Store::put(client, pin, body.to_vec().into()).await {
+                    Err(error) if error.is_takedown() => continue 'chunks,
+                    // A catalog that waited for these very chunks drops its old pin.
+                    Err(Error::Fabric(Failure::Gone(_))) if spare != pin.into() => {
+                        let newer = client.current_view().await?;
+                        left.retain(|hash, pins| {
+                            *pins = newer.keeping(hash, pins);
+                            !pins.is_none()
+                        });
+                    }
+                    ended => ended?,
+                }
             }
+            stored += 1;
             pins.iter().for_each(|&pin| _ = unpinned.remove(&(hash, pin)));
         }
     }

@@ -4,6 +4,7 @@ use crate::support::{Fabric, eventually, noise};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::process::{Command, Stdio};
 
 fn segments_of(fabric: &Fabric, peer: usize) -> Vec<PathBuf> {
     let files = fs::read_dir(fabric.path(&format!("fabric/fabric/peer-{peer}/data"))).unwrap();
@@ -162,6 +163,34 @@ fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
     recover_a_part(&fabric);
     assert!(fabric.run(&["get", &live]).stdout == noise(18 << 20));
     put(&fabric, "newest", 2);
+}
+
+#[test]
+fn a_recovery_goes_on_past_what_is_deleted_while_it_runs() {
+    let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
+    let (_, live, banned) =
+        (put(&fabric, "dropped", 1), put(&fabric, "live", 2), put(&fabric, "other", 3));
+    await_three_copies(&fabric, 6);
+    fabric.end();
+    copy_to_kept(&fabric);
+    lose_all(&mut fabric);
+    // Opening a pipe waits for its other end, which holds the command once it has its view.
+    let mkfifo =
+        Command::new("mkfifo").args(["a.seg", "b.seg"]).current_dir(fabric.path("kept")).status();
+    assert!(mkfifo.unwrap().success());
+    let files = fs::read_dir(fabric.path("kept")).unwrap().map(|it| it.unwrap().path());
+    let pipes = Vec::from_iter(files.filter(|it| !it.is_file()));
+    let mut command = fabric.command(&["lost-chunks", "--recover-from", "kept"]);
+    let recovery = command.stderr(Stdio::piped()).spawn().unwrap();
+    let open = |pipe| fs::File::options().write(true).open(pipe).unwrap();
+    let _first = open(&pipes[0]);
+    fabric.json(&["pin", "drop", "dropped"]);
+    fabric.json(&["takedown", "--chunk", "--for-good", &banned]);
+    let _second = open(&pipes[1]);
+    let ended = recovery.wait_with_output().unwrap();
+    assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
+    assert!(fabric.run(&["get", &live]).stdout == noise(2 << 20));
+    assert!(!fabric.run(&["get", &banned]).status.success());
 }
 
 /// Has `recover` bring back a dataset whose catalog has left the pin that the folder `kept` knows.
