@@ -324,6 +324,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A refused copy kept a small holder from hearing of a deletion](refused-copy-hid-a-deletion.md)
 - [A checkpoint that was all but written began again](checkpoint-began-again-at-its-end.md)
 - [A recovery filled the fabric with dropped data](recovery-filled-the-fabric.md)
+- [A recovery stopped at a pin that it had freed](recovery-stopped-at-a-dropped-pin.md)
 - [`status` hid that writes were refused](status-hid-refused-writes.md)
 - [Uneven sites filled early](uneven-sites-filled-early.md)
 - [A peer over its size reported free space](peer-over-its-size-reported-free-space.md)
@@ -527,6 +528,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A fetch changed what it had not judged](fetch-changed-what-it-had-not-judged.md)
 - [A fetch took one page for the whole folder](fetch-took-a-page-for-its-folder.md)
 - [A mapped file was published torn](mapped-file-was-published-torn.md)
+- [Python fell silent while it read a file again](a-second-reading-was-silent.md)
 - [A path's date did not rise with its bytes](dates-did-not-rise.md)
 - [A retired version listed as empty](retired-version-listed-as-empty.md)
 - [A role could not publish once its catalog's pin was dropped](role-kept-a-dropped-pin.md)

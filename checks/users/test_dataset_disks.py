@@ -7,10 +7,11 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
-from selvedge_client import Client
+from selvedge_client import Client, archive
 
 from .conftest import PROGRAM, Fabric, needs_root
 from .test_s3 import contents, run, selvedge
@@ -95,6 +96,24 @@ def test_a_mapped_file_is_not_published_torn(fabric: Fabric, tmp_path: Path, too
         has_ended.set()
     published = b"".join(datasets.read("obs/grid"))
     assert published[-8:] <= published[:8]
+
+
+def test_python_goes_on_sending_while_it_reads_a_file_again(
+    fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Gateways and proxies end a silent body. Here any reading counts as a long one."""
+    monkeypatch.setattr(archive, "LONGEST_SILENCE_S", 0, raising=False)
+    files = {"large": bytes(range(256)) * 30_001, "later": b"odd"}
+    (tree := tmp_path / "tree").mkdir()
+    for name, data in files.items():
+        (tree / name).write_bytes(data)
+    counts = Path("/proc/thread-self/io")
+    read = [int(counts.read_text().split()[1]) for _ in archive.Archive(tree)]
+    assert max(after - before for before, after in pairwise(read)) < 1 << 20
+    datasets = Client.local(fabric.folder).datasets
+    datasets.publish("obs", tree)
+    selvedge(fabric, "fetch", "obs", tmp_path / "out")
+    assert contents(tmp_path / "out") == files
 
 
 def test_get_keeps_the_mode_of_the_file_that_it_replaces(fabric: Fabric, tmp_path: Path) -> None:

@@ -103,3 +103,22 @@ def test_known_issue_python_gives_up_a_file_that_its_gateway_still_passes_on(
             raise TimedOutError from error
         finally:
             gateway.kill()
+
+
+class StillWaitingError(AssertionError):
+    """The client waits for a silent gateway long after its timeout."""
+
+
+@pytest.mark.xfail(strict=True, raises=StillWaitingError)
+def test_known_issue_a_small_publication_waits_minutes_for_a_hung_gateway(fabric: Fabric) -> None:
+    with ThreadPoolExecutor() as pool, socket.create_server(("127.0.0.1", 0)) as hung:
+        peers = [f"http://127.0.0.1:{hung.getsockname()[1]}", fabric.url(0)]
+        datasets = Client(peers, fabric.token, timeout=2).datasets
+        pool.submit(datasets.publish, "obs", {"file": b"small"})
+        with hung.accept()[0] as taken, suppress(TimeoutError):
+            # The client's leaving ends the stream.
+            taken.settimeout(8)
+            while taken.recv(1 << 16):
+                pass
+            return
+    raise StillWaitingError

@@ -3,6 +3,7 @@
 import os
 import stat
 import tarfile
+import time
 from collections.abc import Iterator, Mapping
 from functools import cache
 
@@ -11,6 +12,8 @@ from blake3 import blake3
 from .transport import BLOCK_BYTES
 
 Tree = str | os.PathLike[str] | Mapping[str, bytes]
+# A gateway that is short of memory ends a body that has been silent for twice as long.
+LONGEST_SILENCE_S = 1.0
 
 
 class UnreadableError(Exception):
@@ -70,8 +73,7 @@ class Archive:
             elif stat.S_ISREG(found.st_mode):
                 info.mode, info.size = found.st_mode, found.st_size
                 yield _header(info)
-                yield from _read(path, found)
-                yield self._end_file(info.size)
+                yield from _read(path, found, self._end_file(info.size))
             else:
                 raise OSError(f"{path!r} is not a file, a folder or a symbolic link")
 
@@ -100,11 +102,19 @@ def _pax_header() -> bytes:
     return _header(info)
 
 
+@cache
+def _filler() -> bytes:
+    """A block of headers that say nothing."""
+    info = tarfile.TarInfo("filler")
+    info.type = tarfile.XGLTYPE
+    return _header(info) * (BLOCK_BYTES // tarfile.BLOCKSIZE)
+
+
 def _stamp(found: os.stat_result) -> tuple[int, ...]:
     return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
 
 
-def _read(path: str, found: os.stat_result) -> Iterator[bytes]:
+def _read(path: str, found: os.stat_result, padding: bytes) -> Iterator[bytes]:
     """Reads it twice, since writes through a memory map move no time."""
     with open(path, "rb", buffering=0) as file:
         left, first, second = found.st_size, blake3(), blake3()
@@ -112,9 +122,14 @@ def _read(path: str, found: os.stat_result) -> Iterator[bytes]:
             left -= len(block)
             first.update(block)
             yield block
+        yield padding
         file.seek(0)
+        sent = time.monotonic()
         while file.tell() <= found.st_size and (block := file.read(BLOCK_BYTES)):
             second.update(block)
+            if time.monotonic() - sent >= LONGEST_SILENCE_S:
+                yield _filler()
+                sent = time.monotonic()
         is_steady = first.digest() == second.digest()
         if left or not is_steady or _stamp(os.fstat(file.fileno())) != _stamp(found):
             raise OSError(f"{path!r} changed while it was read")
