@@ -543,6 +543,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A hangup left a draft, and a refusal named the wrong cause](hangup-left-a-draft.md)
 - [A suspended fetch failed](a-suspended-fetch-failed.md)
 - [A fetch followed the link that the one before it had made](a-fetch-followed-its-own-link.md)
+- [A fetched name changed its kind](a-fetched-name-changed-its-kind.md)
 - [A fast clock kept a dataset's change young](a-fast-clock-kept-a-change-young.md)
 - [Five slips of datasets and clients](five-slips-of-datasets-and-clients.md)
 - [Python's `publish` never ended](python-published-for-ever.md)

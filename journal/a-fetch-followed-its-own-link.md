@@ -15,4 +15,4 @@ Following the link within the version was not chosen: `fetch obs/current . --del
 
 **The first fix** let a link go into `mirror/`. An independent test then made the link a folder, and the same command with `--delete` emptied `mirror/`. The publisher chose whether a destination meant "into" or "as", so no such command now works in the first sense.
 
-**What is left.** Without `--delete`, a file still goes into a folder, as with `cp`, so a publisher can still turn "into" to "as". Refusing that too would break every `fetch NAME/FILE .`, and was not built.
+**The second fix** still let a file go into a folder without `--delete`, which had [the same flaw](a-fetched-name-changed-its-kind.md).

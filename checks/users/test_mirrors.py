@@ -9,7 +9,6 @@ import subprocess
 import tarfile
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 
@@ -340,19 +339,25 @@ def test_a_cache_keeps_no_absence_and_nothing_private(fabric: Fabric, cache: str
     assert urllib3.request("GET", f"http://{cache}/v1/pins").status == 401
 
 
-class OverwrittenError(Exception):
-    """A fetch replaced a file of the user's that its earlier runs had left alone."""
+@pytest.mark.parametrize("to", ["mirror", "mirror/", "new/", "new/.", "."])
+def test_a_fetch_puts_no_file_into_a_folder(fabric: Fabric, to: str) -> None:
+    """Such a command would write over that folder's own files, once the name is a folder's."""
+    Path("mirror").mkdir()
+    publish(fabric, {"x": b"theirs"})
+    with pytest.raises(subprocess.CalledProcessError):
+        selvedge(fabric, "fetch", "obs/x", to)
+    assert not Path(to, "x").exists() and not Path("new").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=OverwrittenError)
-def test_known_issue_a_fetch_into_a_folder_overwrites_its_files_if_the_name_becomes_a_folder(
-    fabric: Fabric,
+@pytest.mark.parametrize("paths", [("x", "x/notes"), ("x/notes", "x")])
+def test_a_fetch_fails_once_its_name_has_changed_its_kind(
+    fabric: Fabric, paths: tuple[str, str]
 ) -> None:
     Path("mirror").mkdir()
     Path("mirror/notes").write_text("mine")
-    for path in ["x", "x/notes"]:
-        publish(fabric, {path: b"theirs"})
-        with suppress(subprocess.CalledProcessError):
-            selvedge(fabric, "fetch", "obs/x", "mirror/")
-    if Path("mirror/notes").read_text() == "theirs":
-        raise OverwrittenError
+    publish(fabric, {paths[0]: b"old"})
+    selvedge(fabric, "fetch", "obs/x", "mirror/x")
+    publish(fabric, {paths[1]: b"new"})
+    with pytest.raises(subprocess.CalledProcessError):
+        selvedge(fabric, "fetch", "obs/x", "mirror/x")
+    assert contents(Path("mirror")) == {"notes": b"mine", paths[0]: b"old"}

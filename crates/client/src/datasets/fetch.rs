@@ -80,11 +80,10 @@ struct Fetch<'a, P> {
 }
 
 impl Client {
-    /// Writes the folder or file at `address` to `to`, and nothing outside that. A file goes into
-    /// `to` if that is a folder, and a link alone is refused.
-    /// Whatever `to` has already is not moved again. `progress` is told
-    /// of bytes of files as they are done, and of how many there are in all. All is on disk when it
-    /// returns.
+    /// Makes `to` a copy of the folder or file at `address`, and writes nothing outside that.
+    /// A file goes into no folder, and a link alone is refused. Whatever `to` has already is not
+    /// moved again. `progress` is told of bytes of files as they are done, and of how many there
+    /// are in all. All is on disk when it returns.
     pub async fn fetch(
         &self,
         address: &Address,
@@ -99,16 +98,15 @@ impl Client {
             if let Kind::Link(target) = &entry.kind {
                 bail!("{address} is a link to {}: fetch that", String::from_utf8_lossy(target));
             }
-            let is_folder = to.is_dir() || to.as_os_str().as_bytes().ends_with(b"/");
-            // Once a version has a folder there, the same command would empty `to`.
-            ensure!(
-                !is_folder || leftovers != Leftovers::RemoveAll,
-                "{address} is a file, so with --delete name its copy, and not a folder"
-            );
-            if let Some(name) = to.file_name().filter(|_| !is_folder) {
-                entry.name = Bytes::copy_from_slice(name.as_bytes());
-                root = Path::new(".").join(to.with_file_name(""));
-            }
+            let last = to.as_os_str().as_bytes().rsplit(|it| *it == b'/').next();
+            let is_folder = to.is_dir() || matches!(last, Some(b"" | b"."));
+            // Once a version has a folder there, the same command would write over all of `to`.
+            let Some(name) = to.file_name().filter(|_| !is_folder) else {
+                let copy = to.join(&*String::from_utf8_lossy(&entry.name));
+                bail!("{address} is a file, so name its copy, such as {copy:?}, and not a folder");
+            };
+            entry.name = Bytes::copy_from_slice(name.as_bytes());
+            root = Path::new(".").join(to.with_file_name(""));
             only = Some(entry.name.clone());
         }
         if !self.has_recent_view() {

@@ -185,13 +185,13 @@ async fn the_fetch_of_one_file_clears_what_an_earlier_one_left() {
     fs::write(fabric.path("tree/grid"), noise(9_000_000)).unwrap();
     dataset(&fabric, "publish obs tree");
     let (client, moved) = (fabric.client().await, tokio::sync::Notify::new());
-    let (address, copy) = ("obs/grid".parse().unwrap(), fabric.path("copy"));
+    let (address, copy) = ("obs/grid".parse().unwrap(), fabric.path("copy/grid"));
     tokio::select! {
         biased;
         () = moved.notified() => {}
         _ = client.fetch(&address, &copy, Default::default(), |_, _| moved.notify_one()) => {}
     }
-    dataset(&fabric, "fetch obs/grid copy");
+    dataset(&fabric, "fetch obs/grid copy/grid");
     assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
 }
 
