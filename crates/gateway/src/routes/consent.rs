@@ -81,7 +81,7 @@ impl Fabric for OnBehalf {
         self.peer.lists_takedown(hash)
     }
 
-    fn consent(&self, Basis { revision, at_ms, generation }: Basis) -> Result<Basis> {
+    fn consent(&self, basis @ Basis { revision, .. }: Basis) -> Result<Basis> {
         let mut newest = lock(&self.newest);
         let given = match &self.upload {
             Some(on) if self.named.is_some() || *newest == Some(revision) => {
@@ -98,8 +98,8 @@ impl Fabric for OnBehalf {
             }
             (named, _) => Ok(Basis {
                 revision: named.unwrap_or(revision),
-                at_ms: at_ms.saturating_sub(given.age().as_millis() as u64),
-                generation,
+                age_ms: given.age().as_millis() as u64,
+                ..basis
             }),
         }
     }

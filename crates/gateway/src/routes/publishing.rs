@@ -8,7 +8,7 @@ use crate::upload::Upload;
 use crate::{Gateway, archive, reply};
 use futures_util::{Stream, TryStreamExt, stream};
 use hyper::{StatusCode, http::request::Parts};
-use selvedge_dataset::catalog::Commit;
+use selvedge_dataset::catalog::{Catalog, Commit};
 use selvedge_dataset::{Built, Chunk, Described, Options, Settings, Sink, Source, Store, Version};
 use selvedge_types::{Bytes, Duration, net::Access};
 use serde::{Deserialize, Serialize};
@@ -197,7 +197,8 @@ fn created(name: &str) -> impl Fn(Version) -> Reply {
 
 pub async fn revision(gateway: &Gateway, name: &str) -> Answer {
     selvedge_dataset::check_name(name)?;
-    let revision = datasets::of(gateway).await?.0.basis(name).await?.map(|it| it.revision);
+    let revision =
+        datasets::of(gateway).await?.0.call(Catalog::of(name).revision(name.into())).await?;
     let mut reply = reply::json(&json!({ "name": name, "revision": revision }));
     datasets::confine(&mut reply);
     Ok(reply)

@@ -19,16 +19,20 @@ pub const OUTDATED: &str =
 pub struct Basis {
     /// Rises with each of the dataset's publications, retirements and settings.
     pub revision: u64,
-    /// When its sender is known to have waited, by the catalog's clock.
-    pub at_ms: u64,
-    /// Whose clock that is. A later owner's may show any time.
-    pub generation: Generation,
+    /// When it was read, by the owner's steady clock, which nobody sets. A later owner has another.
+    pub steady: (Generation, u64),
+    /// The same by its wall clock, which may also count a time for which the machine slept.
+    pub wall_ms: u64,
+    /// How long before that its sender is last known to have waited.
+    pub age_ms: u64,
 }
 
 /// Refuses a change that may have been long on its way.
 pub(super) fn check_age(cx: &Context, basis: Option<Basis>) -> Result {
-    let is_young =
-        |it: Basis| it.generation == cx.steady().0 && cx.now_ms().abs_diff(it.at_ms) < LIFE_MS;
+    let is_young = |it: Basis| {
+        let passed = cx.ms_since(it.steady).max(cx.now_ms().abs_diff(it.wall_ms));
+        it.steady.0 == cx.steady().0 && passed.saturating_add(it.age_ms) < LIFE_MS
+    };
     ensure!(basis.is_none_or(is_young), "{OUTDATED}");
     Ok(())
 }

@@ -221,10 +221,15 @@ impl Catalog {
         }
     }
 
-    /// What a change to a dataset would rest on now. The dataset need not exist.
+    /// How far a dataset's changes have come. It need not exist.
+    pub fn revision(&self, cx: &Context, name: String) -> Result<u64> {
+        Ok(DATASETS.get(cx, &name)?.map_or(0, |it| it.revision))
+    }
+
+    /// What a change to a dataset would rest on now. Only the owner can say.
     pub fn basis(&self, cx: &Context, name: String) -> Result<Basis> {
-        let revision = DATASETS.get(cx, &name)?.map_or(0, |it| it.revision);
-        Ok(Basis { revision, at_ms: cx.now_ms(), generation: cx.steady().0 })
+        let revision = self.revision(cx, name)?;
+        Ok(Basis { revision, steady: cx.steady(), wall_ms: cx.now_ms(), age_ms: 0 })
     }
 
     /// What a publication with this key has made.

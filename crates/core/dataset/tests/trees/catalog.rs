@@ -278,9 +278,8 @@ fn a_fast_clock_keeps_no_change_young() {
 }
 
 #[test]
-#[should_panic(expected = "it has acted late")]
-fn known_issue_a_change_acts_late_if_its_catalogs_clock_is_set_back_by_as_much() {
-    assert!(!acts_after(40, 40, true), "it has acted late");
+fn a_clock_that_is_set_back_keeps_no_change_young() {
+    assert!(!acts_after(40, 40, true) && !acts_after(10, 1, true));
 }
 
 #[test]

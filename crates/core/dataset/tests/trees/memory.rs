@@ -249,7 +249,8 @@ impl World {
                 let (env, state) =
                     (self.env(&to.role, &probe), self.roles.get(&to.role).unwrap_or(&empty));
                 let registry = Registry::default().with_role::<Catalog>();
-                let result = registry.query(state, &env, &to.method, &to.args);
+                let result =
+                    registry.query_at(Some(self.now_ms), state, &env, &to.method, &to.args);
                 Ok(Done::Reply { generation: self.generation, result })
             }
             Operation::Call { invocation: to, .. } => {

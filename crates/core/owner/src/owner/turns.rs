@@ -85,6 +85,10 @@ pub fn refuse_to_create(store: &LocalStore, registry: &Registry, work: &Work) ->
     store.me().filter(|_| is_new && !store.has_memory_for(role)).map(|me| no_memory(store, me))
 }
 
+fn steady_ms(cx: &Cx) -> u64 {
+    (cx.now - Time(0)).as_millis() as u64
+}
+
 fn no_memory(store: &LocalStore, holder: PeerId) -> Refusal {
     let name = store.view.member(holder).map_or("a holder", |member| &member.name);
     Refusal::NeedsOperator(format!(
@@ -132,10 +136,11 @@ impl Activation {
         let shortened = self.prepare_discard(cx, store, shared, &work);
         let Work { invocation: Invocation { mut method, mut args, .. }, id, round_trips } = work;
         let Some(id) = id else {
+            let now = Some(steady_ms(cx));
             let (state, env) = self.prepare(cx, store);
             let reply = (
                 self.generation,
-                shared.timed(|| shared.registry.query(&state, &env, &method, &args)),
+                shared.timed(|| shared.registry.query_at(now, &state, &env, &method, &args)),
             );
             let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
             let (generation, result) = reply;
@@ -285,8 +290,7 @@ impl Activation {
         if !has_memory {
             self.ask_about_memory(cx, store);
         }
-        let steady_ms = (cx.now - Time(0)).as_millis() as u64;
-        let history = cx.sender.history;
+        let (steady_ms, history) = (steady_ms(cx), cx.sender.history);
         let machine = Machine { steady_ms, has_memory, history, process: self.process };
         let (state, env) = self.prepare(cx, store);
         shared.timed(|| shared.registry.turn_on(machine, &state, &env, input))

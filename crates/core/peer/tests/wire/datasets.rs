@@ -1,8 +1,8 @@
-//! Freeing a retired version while a kept one has lost a chunk.
+//! Catalogs on real peers: freeing beside a lost chunk, and the age of a change.
 
 use super::fabric::{Fabric, PEERS};
 use super::lost_chunks::{assert_healthy, order, peer, run};
-use selvedge_dataset::{Catalog, Chunk, Cuts, Files, Settings, Sink, catalog::Commit};
+use selvedge_dataset::{Basis, Catalog, Chunk, Cuts, Files, Settings, Sink, catalog::Commit};
 use selvedge_role::{Call, Registry, Stored};
 use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::{Bytes, Hash};
@@ -43,13 +43,63 @@ fn publish(fabric: &mut Fabric, byte: u8) -> [Bytes; 2] {
     chunks.0.try_into().unwrap()
 }
 
-/// Of two versions, one loses a chunk, and the other, which has this `number`, is then retired.
-fn retire_beside_a_loss(number: u8, lost: usize) -> (Fabric, Hash, Bytes) {
+fn fabric() -> Fabric {
     let mut fabric = Fabric::new(1);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     fabric.registry = Registry::stock().with_role::<Catalog>();
     (0..PEERS).for_each(|node| fabric.start(node));
     fabric.wait(60);
+    fabric
+}
+
+/// Whether a change that rests on `basis` acts.
+fn opens(fabric: &mut Fabric, basis: Basis) -> bool {
+    let public = Settings { is_public: Some(true), quota: None };
+    let set = Catalog::of("obs").set("obs".into(), public, Some(basis));
+    let _outcome = run(fabric, set.into_operation().unwrap());
+    call(fabric, Catalog::of("obs").resolve("obs".into(), None)).unwrap().is_public
+}
+
+#[test]
+fn a_change_ages_though_the_clocks_are_set_back_meanwhile() {
+    let mut fabric = fabric();
+    publish(&mut fabric, 1);
+    let basis = |fabric: &mut Fabric| call(fabric, Catalog::of("obs").basis("obs".into()));
+    let held = basis(&mut fabric);
+    fabric.wait(12);
+    fabric.first_wall_ms -= 12_000;
+    assert!(!opens(&mut fabric, held), "it has acted late");
+    let fresh = basis(&mut fabric);
+    assert_eq!(fresh.steady.0, held.steady.0, "the owner has stayed");
+    assert!(opens(&mut fabric, fresh));
+}
+
+#[test]
+fn only_an_owner_dates_a_change_and_any_holder_gives_the_revision() {
+    let (mut fabric, catalog) = (fabric(), Catalog::of("obs"));
+    publish(&mut fabric, 1);
+    fabric.wait(1);
+    let role = catalog.free_now().into_invocation().unwrap().role;
+    let owner = |it: &Fabric| it.peers.iter().flatten().next()?.view()?.owner(&role);
+    let silent = owner(&fabric).unwrap();
+    fabric.peers[silent.0 as usize] = None;
+    let ops = [
+        fabric.submit(catalog.revision("obs".into()).into_operation().unwrap()),
+        fabric.submit(catalog.basis("obs".into()).into_operation().unwrap()),
+    ];
+    let [revision, basis] = ops.map(|op| {
+        while fabric.outcome(op).is_none() {
+            fabric.step(&mut |_, _| {});
+        }
+        (fabric.outcome(op).unwrap().clone(), owner(&fabric) == Some(silent))
+    });
+    assert_eq!((Call::decode_outcome(revision.0), revision.1), (Ok(1_u64), true));
+    assert!(opens(&mut fabric, Call::decode_outcome(basis.0).unwrap()));
+}
+
+/// Of two versions, one loses a chunk, and the other, which has this `number`, is then retired.
+fn retire_beside_a_loss(number: u8, lost: usize) -> (Fabric, Hash, Bytes) {
+    let mut fabric = fabric();
     let versions = [1, 2].map(|byte| publish(&mut fabric, byte));
     let retired = Hash::of(&versions[usize::from(number - 1)][0]);
     let lost = versions[usize::from(2 - number)][lost].clone();
