@@ -49,20 +49,21 @@ def test_wget_copies_a_wide_and_deep_tree(fabric: Fabric) -> None:
     assert len(list(Path("flat").glob("[0-9]*.csv"))) == 510
 
 
-class NothingCopiedError(Exception):
-    """A crawl exited with 0, and left the file out."""
-
-
-@pytest.mark.xfail(strict=True, raises=NothingCopiedError)
-def test_known_issue_wget_copies_nothing_from_a_link_to_a_folder(fabric: Fabric) -> None:
-    Path("tree/real").mkdir(parents=True)
-    Path("tree/real/data").write_text("data")
-    Path("tree/current").symlink_to("real")
+@pytest.mark.parametrize("door", ["http"])
+def test_wget_copies_all_under_a_link_to_a_folder_and_ends(fabric: Fabric, cache: str) -> None:
+    Path("tree/real/inner").mkdir(parents=True)
+    Path("tree/links").mkdir()
+    Path("tree/real/inner/data").write_text("data")
+    for link, target in {"links/now": "../real", "real/a": ".", "real/inner/b": ".."}.items():
+        Path("tree", link).symlink_to(target)
     selvedge(fabric, "publish", "obs", "tree", "--public")
-    run("wget", "-qr", "-np", "-nd", "-Pflat", f"{fabric.url(0)}/d/obs/1/current/")
-    if not Path("flat/data").exists():
-        raise NothingCopiedError
-    assert Path("flat/data").read_text() == "data"
+    for number, start in enumerate(["now/", "now", "now/inner/", "now/inner"]):
+        url = f"http://{cache}/d/obs/1/links/{start}"
+        # A cache must not keep another reader's redirect for wget.
+        assert urllib3.request("GET", url, timeout=LIMIT_S).status == 200
+        run("wget", "-qr", "-linf", "-np", "--content-disposition", "-nH", f"-P{number}", url)
+        copy = {it: data for it, data in contents(Path(str(number))).items() if "data" in it}
+        assert copy == {"d/obs/1/links/now/inner/data": b"data"}
 
 
 def test_wget_copies_what_links_lead_to(fabric: Fabric) -> None:

@@ -169,7 +169,11 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         _ => None,
     };
     let mut reply = match &entry.kind {
-        Kind::Folder(node) if real == address.path => folder(&datasets, head, *node).await?,
+        // `wget -np` goes nowhere but under the address where it began. No list gives a link with a
+        // last `/`, so a crawl that meets one is still sent to the real folder, and does not loop.
+        Kind::Folder(node) if real == address.path || path.ends_with('/') || wget::begins(head) => {
+            folder(&datasets, head, *node).await?
+        }
         Kind::Folder(_) => redirect(path, &Entry::key_of(&real, !real.is_empty())),
         _ if path.ends_with('/') => Err(Error::not_found(format!("{address} is not a folder")))?,
         Kind::File(it) if head.uri.query() == Some("parts") && !datasets.0.is_for_stranger => {
@@ -180,6 +184,11 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Kind::Link(_) => unreachable!("links have been followed"),
     };
     reply.headers_mut().extend(mark.into_iter().flatten());
+    if reply.status() == StatusCode::FOUND && real != address.path {
+        // Where it leads depends on who asks.
+        let keeping = HeaderValue::from_static(caching::PRIVATE);
+        reply.headers_mut().insert(header::CACHE_CONTROL, keeping);
+    }
     label(&mut reply, &address, &dataset);
     name_charset(&mut reply);
     Ok(reply)

@@ -7,7 +7,7 @@
 use crate::error::Error;
 use crate::{caching, patron, reply};
 use headers::{Cookie, HeaderMapExt};
-use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue, RANGE, SET_COOKIE};
+use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue, RANGE, REFERER, SET_COOKIE};
 use hyper::{StatusCode, http::request::Parts};
 use selvedge_dataset::File;
 use selvedge_types::Hash;
@@ -18,6 +18,11 @@ const COOKIE: &str = "selvedge-file";
 const SILENCE_S: u64 = 1200;
 /// The bytes a second of the slowest download that is guarded behind a cache.
 const SLOWEST: u64 = 10_000;
+
+/// Whether wget's user gave this address, and no page.
+pub fn begins(head: &Parts) -> bool {
+    patron::is_from(head, "Wget/") && !head.headers.contains_key(REFERER)
+}
 
 /// Refuses to go on with a file that has changed. Gives the headers for wget's answer.
 pub fn check(head: &Parts, file: &File) -> Result<Option<[(HeaderName, HeaderValue); 2]>, Error> {
