@@ -19,15 +19,17 @@ impl Arrival {
         Arrival { last: opened, request: None }
     }
 
-    /// Notes that the parser gets `bytes`, which came no earlier than `since`.
-    pub fn note(&mut self, bytes: &[u8], since: Instant) {
-        // No request begins in an empty line.
-        if bytes.iter().all(|it| b"\r\n".contains(it)) {
-            return;
+    /// Says how many of `bytes`, which came no earlier than `since`, the parser is to get now.
+    pub fn admit(&mut self, bytes: &[u8], since: Instant) -> usize {
+        // No request begins in an empty line, but an old head may end there. So it goes alone.
+        let empty = bytes.iter().take_while(|it| b"\r\n".contains(it)).count();
+        if empty == bytes.len() || empty > 0 && self.request.is_none() {
+            return empty;
         }
         let begins = |method: &&str| method.bytes().zip(bytes).all(|(a, b)| a == *b);
         let last = std::mem::replace(&mut self.last, since);
         self.request.get_or_insert_with(|| if METHODS.iter().any(begins) { since } else { last });
+        bytes.len()
     }
 
     /// The date of the request whose head has been parsed.
@@ -48,22 +50,13 @@ fn a_request_is_as_old_as_its_first_byte_wherever_it_is_cut() {
     for cut in 0..=next.len() {
         for is_pipelined in [false, true] {
             let ((early, late), mut arrival) = (next.split_at(cut), Arrival::since(opened));
-            arrival.note(&[before, if is_pipelined { early } else { b"\r\n" }].concat(), old);
+            arrival.admit(&[before, if is_pipelined { early } else { b"\r\n" }].concat(), old);
             assert_eq!(arrival.of_request(), old);
             arrival.note_answer();
-            arrival.note(if is_pipelined { b"" } else { early }, old);
-            arrival.note(late, young);
+            arrival.admit(if is_pipelined { b"" } else { early }, old);
+            let taken = arrival.admit(late, young);
+            arrival.admit(&late[taken..], young);
             assert_eq!(arrival.of_request(), if cut == 0 { young } else { old }, "{cut}");
         }
     }
-}
-
-/// The empty line may also be the late end of an old head, which nothing here tells apart.
-#[test]
-#[should_panic(expected = "it is as old as the one before")]
-fn known_issue_an_empty_line_before_a_request_makes_it_old() {
-    let old = Instant::now();
-    let (mut arrival, young) = (Arrival::since(old), old + std::time::Duration::from_secs(20));
-    arrival.note(b"\r\nPOST / HTTP/1.1\r\n\r\n", young);
-    assert_eq!(arrival.of_request(), young, "it is as old as the one before");
 }

@@ -56,13 +56,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for Heeded<'_, S> {
             let filled = buffer.filled().len();
             ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
             let activity = &mut *lock(&self.connection.activity);
-            activity.arrival.note(&buffer.filled()[filled..], activity.read_since);
+            let read = &buffer.filled()[filled..];
+            let taken = activity.arrival.admit(read, activity.read_since);
+            (self.ahead, self.ahead_since) = (read[taken..].into(), activity.read_since);
+            buffer.set_filled(filled + taken);
             return Ok(()).into();
         }
-        let taken = self.ahead.len().min(buffer.remaining());
-        buffer.put_slice(&self.ahead[..taken]);
         let mut activity = lock(&self.connection.activity);
-        activity.arrival.note(&self.ahead[..taken], self.ahead_since);
+        let offered = &self.ahead[..self.ahead.len().min(buffer.remaining())];
+        let taken = activity.arrival.admit(offered, self.ahead_since);
+        buffer.put_slice(&offered[..taken]);
         activity.presence.is_hidden = false;
         self.ahead = self.ahead.split_off(taken);
         Ok(()).into()
@@ -134,9 +137,40 @@ async fn a_look_ahead_makes_no_waiting_request_young() {
     let on = Connection::new(0, selvedge_types::op_id::Patron(0));
     let long_ago = Instant::now() - std::time::Duration::from_secs(60);
     let mut heeded = Heeded::new(super::watched::Watched::new(socket, &on).unwrap(), &on);
-    lock(&on.activity).arrival.note(b"DELETE /", long_ago);
+    lock(&on.activity).arrival.admit(b"DELETE /", long_ago);
     lock(&on.activity).arrival.note_answer();
     heeded.look_ahead(&mut Context::from_waker(std::task::Waker::noop()));
     let date = lock(&on.activity).arrival.of_request();
     assert_eq!((&heeded.ahead[..], date), (&b"later"[..], long_ago));
+}
+
+#[tokio::test]
+async fn an_empty_line_makes_no_request_old_and_no_old_head_young() {
+    use hyper::{server::conn::http1, service::service_fn};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let old = Instant::now();
+    let young = old + std::time::Duration::from_secs(20);
+    let (first, held) = ("GET / HTTP/1.1\r\n\r\n", "DELETE / HTTP/1.1\r\nHost: x\r\n\r\n");
+    for cut in 0..held.len() {
+        let on = Connection::new(0, selvedge_types::op_id::Patron(0));
+        let (dates, (mut sender, stream)) = (std::sync::Mutex::new(vec![]), tokio::io::duplex(999));
+        let answer = service_fn(|_| {
+            lock(&dates).push(lock(&on.activity).arrival.of_request());
+            lock(&on.activity).arrival.note_answer();
+            async { io::Result::Ok(hyper::Response::new(String::new())) }
+        });
+        let (early, late) = held.split_at(cut);
+        let late = if cut == 0 { "\r\n" } else { late };
+        let client = async {
+            lock(&on.activity).read_since = old;
+            sender.write_all([first, early].concat().as_bytes()).await.unwrap();
+            sender.read_u8().await.unwrap();
+            lock(&on.activity).read_since = young;
+            let last = [late, "POST / HTTP/1.1\r\nConnection: close\r\n\r\n"].concat();
+            sender.write_all(last.as_bytes()).await.unwrap();
+        };
+        let stream = hyper_util::rt::TokioIo::new(Heeded::new(stream, &on));
+        tokio::join!(http1::Builder::new().serve_connection(stream, answer), client).0.unwrap();
+        assert_eq!(lock(&dates)[1], if cut == 0 { young } else { old }, "{cut}");
+    }
 }
