@@ -24,6 +24,8 @@ const HELD_BYTES: usize = 15 << 20;
 /// The most that the body of a commit may have.
 const COMMIT_BYTES: usize = 16 << 10;
 
+const ONCE: &str = "a draft and its commit take no Idempotency-Key; a draft commits only once";
+
 type Step = selvedge_dataset::Result<Built>;
 
 #[derive(Deserialize)]
@@ -89,7 +91,7 @@ pub async fn publish(
     granted.require(Access::Write)?;
     let ((options, revision), key) = (options(head)?, roles::idempotency_key(head)?);
     if is_draft {
-        refuse_key(head)?;
+        refuse_key(head, ONCE)?;
     }
     let mut datasets = consent::of(gateway, given, revision).await?;
     datasets.0.upload = Some(body.connection().clone());
@@ -157,7 +159,7 @@ pub async fn commit(
     else {
         return Err(Error::invalid("a commit takes only a revision; give the rest to its draft"));
     };
-    refuse_key(head)?;
+    refuse_key(head, ONCE)?;
     let prepared = serde_json::from_slice(&body.read("a commit", COMMIT_BYTES).await?);
     let prepared = prepared.ok().filter(|it: &Prepared| it.commit.draft.name == name);
     let no_draft = || Error::invalid(format!("the body is not the answer to a draft of {name}"));
@@ -173,8 +175,8 @@ struct Prepared {
     commit: Commit,
 }
 
-fn refuse_key(head: &Parts) -> Result<(), Error> {
-    let cause = "a draft and its commit take no Idempotency-Key; a draft commits only once";
+/// A key that nothing remembers would let its sender take a retry for safe.
+fn refuse_key(head: &Parts, cause: &str) -> Result<(), Error> {
     roles::idempotency_key(head)?.map_or(Ok(()), |_| Err(Error::invalid(cause)))
 }
 
@@ -218,6 +220,7 @@ pub async fn set(
     if settings.is_public.is_none() && settings.quota.is_none() {
         return Err(Error::invalid("give public or quota in the query, such as ?public=false"));
     }
+    refuse_key(head, "a setting takes no Idempotency-Key; give ?revision=N to make a retry safe")?;
     consent::of(gateway, given, revision).await?.set(name, settings).await?;
     Ok(reply::json(&json!({ "name": name })))
 }

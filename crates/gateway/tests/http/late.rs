@@ -310,3 +310,13 @@ async fn a_draft_takes_no_key_and_its_answer_has_only_exact_numbers() {
     assert!(draft.json()["commit"]["oldest_change"].as_i64().unwrap() < 1 << 53);
     assert_eq!(fabric.ask("POST /v1/datasets/obs/commit", draft.body).await.status, 201);
 }
+
+#[tokio::test]
+async fn a_setting_takes_no_key_that_it_would_forget() {
+    let fabric = Fabric::start().await;
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
+    let keyed = [&fabric.bearer(Access::Write), "idempotency-key: monday"];
+    let answer = fabric.send("PATCH /v1/datasets/obs?public=true", &keyed, "").await;
+    answer.assert_error(400, "Idempotency-Key");
+    assert_eq!(fabric.send("GET /d/obs/1/", &[], "").await.status, 401);
+}
