@@ -66,6 +66,25 @@ def test_wget_copies_all_under_a_link_to_a_folder_and_ends(fabric: Fabric, cache
         assert copy == {"d/obs/1/links/now/inner/data": b"data"}
 
 
+def test_rclone_copies_all_of_a_wide_folder_over_http(fabric: Fabric) -> None:
+    files = {f"{it}.csv": b"%d" % it for it in range(1100)} | {"z/last": b"last"}
+    url = f"{fabric.url(0)}/d/obs/{publish(fabric, files)}/"
+    run("rclone", "sync", "--http-url", url, ":http:", "copy")
+    assert contents(Path("copy")) == files
+    whole = urllib3.request("GET", url, timeout=LIMIT_S)
+    assert int(whole.headers["Content-Length"]) == len(whole.data)
+    for query, accepted in [("", "text/html,*/*"), ("?from=", "*/*")]:
+        page = urllib3.request("GET", url + query, headers={"Accept": accepted}, timeout=LIMIT_S)
+        assert len(re.findall(rb'href="\d+\.csv"', page.data)) == 1000 and b"?from=" in page.data
+
+
+def test_wget_follows_a_browsers_pages(fabric: Fabric) -> None:
+    publish(fabric, {f"{it}.csv": b"" for it in range(5100)})
+    url = f"{fabric.url(0)}/d/obs/1/"
+    run("wget", "-qr", "-np", "-nd", "-Pflat", "--header=Accept: text/html", url, "-A*9.csv")
+    assert len(list(Path("flat").glob("[0-9]*.csv"))) == 510
+
+
 def test_wget_copies_what_links_lead_to(fabric: Fabric) -> None:
     Path("tree/real").mkdir(parents=True)
     Path("tree/real/data").write_text("data")

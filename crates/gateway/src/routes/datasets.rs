@@ -2,6 +2,7 @@
 
 pub mod downloads;
 mod wget;
+mod whole;
 
 use super::conditions::{etag, unchanged, unchanged_since};
 use super::listing::{self, Row};
@@ -34,7 +35,7 @@ const WINDOW: usize = 24;
 const CROWDED_WINDOW: usize = 2;
 const CROWDED_BYTES: u64 = 384 << 10;
 
-/// The most names in one answer.
+/// The most names in one page.
 pub const PAGE: usize = 1000;
 
 /// The end of the year 9999, which no HTTP date passes.
@@ -172,7 +173,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         // `wget -np` goes nowhere but under the address where it began. No list gives a link with a
         // last `/`, so a crawl that meets one is still sent to the real folder, and does not loop.
         Kind::Folder(node) if real == address.path || path.ends_with('/') || wget::begins(head) => {
-            folder(&datasets, head, *node).await?
+            folder(&datasets, head, name, *node).await?
         }
         Kind::Folder(_) => redirect(path, &Entry::key_of(&real, !real.is_empty())),
         _ if path.ends_with('/') => Err(Error::not_found(format!("{address} is not a folder")))?,
@@ -249,15 +250,19 @@ async fn all(datasets: &Datasets<Peer>, head: &Parts) -> Answer {
     Ok(listing::reply(head, "datasets", found.iter().map(Row::dataset), rest))
 }
 
-async fn folder(datasets: &Datasets<Peer>, head: &Parts, node: Node) -> Answer {
+async fn folder(datasets: &Datasets<Peer>, head: &Parts, name: &str, node: Node) -> Answer {
     let (mut unread, mut entries) = (datasets.entries(node), Vec::new());
     let [from, to] = ["from=", "to="].map(|name| parameter(head, name));
     let is_wanted = |key: &[u8]| to.as_deref().is_none_or(|to| key < to);
+    let wants_all = from.is_none() && to.is_none() && whole::is_needed(head);
     unread.seek(&from.unwrap_or_default());
     while entries.len() <= PAGE
         && let Some(entry) = unread.next().await?.filter(|it| is_wanted(&it.key()))
     {
         entries.push(entry);
+    }
+    if wants_all && entries.len() > PAGE {
+        return whole::reply(datasets, head, name, node).await;
     }
     let rest = entries.get(PAGE).map(|next| {
         let later = unread.landmarks().take_while(|it| is_wanted(it)).map(Vec::from);

@@ -6,6 +6,10 @@ use hyper::{StatusCode, http::request::Parts};
 use selvedge_dataset::{Dataset, Described, Entry, Version, escape};
 use serde_json::{Value, json};
 
+/// What comes before and after the lines of a list in HTML.
+pub const TOP: &str = "<!doctype html>\n<title>Datasets</title>\n<pre>\n";
+pub const BOTTOM: &str = "</pre>\n";
+
 pub struct Row(Entry, Value);
 
 impl Row {
@@ -45,6 +49,11 @@ pub fn redirect(status: StatusCode, location: String) -> Reply {
     reply
 }
 
+/// Whether the reader asks for this type by name.
+pub fn accepts(head: &Parts, kind: &str) -> bool {
+    head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).is_some_and(|it| it.contains(kind))
+}
+
 pub fn reply(
     head: &Parts,
     what: &str,
@@ -55,9 +64,8 @@ pub fn reply(
         let last = escape(&Vec::from_iter(percent_encoding::percent_decode_str(last)));
         return redirect(StatusCode::FOUND, format!("./{last}/"));
     }
-    let accepted = head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let next = rest.as_ref().map(|it| query(&it.starts[0], it.end.as_ref(), "&"));
-    let mut reply = match accepted.contains(reply::JSON) {
+    let mut reply = match accepts(head, reply::JSON) {
         true => reply::json(&json!({ what: Vec::from_iter(rows.map(|row| row.1)), "next": next })),
         false => reply::bytes("text/html; charset=utf-8", html(rows, rest)),
     };
@@ -68,14 +76,15 @@ pub fn reply(
     reply
 }
 
+pub fn line(entry: &Entry) -> String {
+    let (key, bytes) = (entry.key(), entry.kind.totals().bytes);
+    let name = String::from_utf8_lossy(&key).replace('&', "&amp;").replace('<', "&lt;");
+    format!("{} {bytes:>15}  <a href=\"{}\">{name}</a>\n", entry.modified, escape(&key))
+}
+
 fn html(rows: impl Iterator<Item = Row>, rest: Option<Rest>) -> String {
-    let mut page = String::from("<!doctype html>\n<title>Datasets</title>\n<pre>\n");
-    for Row(entry, _) in rows {
-        let (key, bytes) = (entry.key(), entry.kind.totals().bytes);
-        let name = String::from_utf8_lossy(&key).replace('&', "&amp;").replace('<', "&lt;");
-        page +=
-            &format!("{} {bytes:>15}  <a href=\"{}\">{name}</a>\n", entry.modified, escape(&key));
-    }
+    let mut page = String::from(TOP);
+    page.extend(rows.map(|row| line(&row.0)));
     // A link to each stretch, since a crawler follows only a few links in a row.
     if let Some(Rest { starts, end }) = rest {
         for (index, start) in starts.iter().enumerate() {
@@ -83,5 +92,5 @@ fn html(rows: impl Iterator<Item = Row>, rest: Option<Rest>) -> String {
             page += &format!("<a href=\"{query}\">more, from {}</a>\n", escape(start));
         }
     }
-    page + "</pre>\n"
+    page + BOTTOM
 }

@@ -62,6 +62,11 @@ pub fn of_dataset(
     pieces: impl Stream<Item = selvedge_dataset::Result<Bytes>> + Send + 'static,
 ) -> Parts {
     let parts = until_takedown(datasets.0.handle.clone(), file.ban(), pieces.err_into().boxed());
+    while_allowed(datasets, name, parts)
+}
+
+/// `parts`, until their reader loses access to the dataset `name`.
+pub fn while_allowed(datasets: &Datasets<Peer>, name: &str, parts: Parts) -> Parts {
     let (datasets, name) = (datasets.clone(), name.to_owned());
     checked(parts, move || {
         let (datasets, name) = (datasets.clone(), name.clone());

@@ -1,0 +1,23 @@
+# Mirrors took a page for a whole folder
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A folder grew from 900 files to 1,100. Over `/d/`, `rclone sync` and `lftp mirror --delete` then deleted 100 files from their copies, and exited with 0. The last release does the same.
+
+**Cause.** A list in HTML had 1,000 names, and links with `?from=` to the rest. Such tools skip links with a query, as they must for Apache's links that sort.
+
+**Fix.** Only a reader that is known to understand pages gets one: it names JSON or, as browsers do, HTML in `Accept`, or gives `from` or `to`. Any other gets the whole folder, as a stream with a stated length.
+
+| Option | Why not |
+|---|---|
+| A stream with no length | nginx asks in HTTP/1.0, where a cut looks like the end, so a fault would again delete files |
+| Whole lists for the tools that we know by name | The next tool would fail in the same way |
+| Whole lists for browsers too | A million names make a page of 100 MB |
+
+These were reasoned, not built.
+
+**Cost.** For such a reader, a folder of over 1,000 names is read twice, and the answer begins only after the first reading. `?from=` gives the first page as before.
+
+**What it can't see.** A tool that asks for `text/html` by name, and ignores the links.
+
+**Test.** `test_rclone_copies_all_of_a_wide_folder_over_http`.
