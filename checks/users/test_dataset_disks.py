@@ -45,6 +45,29 @@ def test_a_fetched_folder_outlasts_a_power_cut(fabric: Fabric, tmp_path: Path, t
 
 
 @needs_root
+@pytest.mark.parametrize("path", ["", "/deep/large"])
+def test_unfinished_files_keep_no_version_from_a_disk_that_it_fits(
+    fabric: Fabric, tmp_path: Path, path: str
+) -> None:
+    files = {"deep/large": os.urandom(20 << 20)}
+    Client.local(fabric.folder).datasets.publish("obs", files)
+    run("mkfs.ext4", "-q", "-O", "^has_journal", tmp_path / "disk", "32M")
+    with mounted(tmp_path / "disk") as place:
+        (copy := place / "copy").mkdir()
+        (copy / "notes").write_bytes(b"mine")
+        fetch = [PROGRAM, "dataset", "fetch", f"obs{path}", f"{copy}{path}"]
+        fetch.append(f"--dir={fabric.folder}")
+        cut = subprocess.run(["prlimit", f"--fsize={15 << 20}", "--core=0", *fetch], check=False)
+        assert cut.returncode and sorted(map(len, contents(copy).values())) == [4, 15 << 20]
+        full = subprocess.run(fetch, check=False, capture_output=True, text=True)
+        assert full.returncode and "No space left" in full.stderr
+        assert list(contents(copy)) == ["notes"]
+        run(*fetch)
+        is_same = contents(copy) == files | {"notes": b"mine"}
+        assert is_same
+
+
+@needs_root
 def test_a_disk_that_ignores_case_gets_the_version_or_an_error(
     fabric: Fabric, tmp_path: Path
 ) -> None:

@@ -1,6 +1,6 @@
 //! What an older copy has, so that a fetch moves only the rest, and changes only what it saw.
 
-use super::folder::{Folder, is_unfinished, modified, split, unfinished_stem};
+use super::folder::{Folder, modified, split};
 use super::off_thread;
 use super::scan::{Reader, Scan};
 use crate::Client;
@@ -126,6 +126,18 @@ fn lock(root: &Folder) -> io::Result<bool> {
     Ok(false)
 }
 
+/// Removes the unfinished files of the folder at `path`, unless another fetch has that by now, or
+/// those of `only` one name in it.
+pub fn remove_unfinished(path: &Path, only: Option<&[u8]>) -> io::Result<()> {
+    let root = Folder::open(path)?;
+    match only {
+        Some(name) => root.drafts_of(name)?.iter().try_for_each(|key| root.remove(key))?,
+        None if lock(&root)? => root.remove_unfinished(),
+        None => {}
+    }
+    Ok(())
+}
+
 impl Copy {
     /// Reads all of the folder at `path`, or `only` one name in it.
     pub fn read(client: &Client, path: PathBuf, only: Option<&[u8]>) -> anyhow::Result<Copy> {
@@ -134,9 +146,8 @@ impl Copy {
         let (mut survey, mut unfinished) = (Survey(client, Found::default()), Vec::new());
         let mut scan = Scan::new(&path, &mut survey);
         if let Some(name) = only {
-            let stem = unfinished_stem(name);
-            unfinished = root.keys().with_context(|| format!("can't read {}", path.display()))?;
-            unfinished.retain(|key| is_unfinished(key) && key.starts_with(stem.as_bytes()));
+            unfinished =
+                root.drafts_of(name).with_context(|| format!("can't read {}", path.display()))?;
             for name in unfinished.iter().map(Vec::as_slice).chain([name]) {
                 scan.entry(&root, b"", name)?;
             }

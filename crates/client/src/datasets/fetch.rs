@@ -1,6 +1,6 @@
 //! Makes a folder on disk equal to one in a version.
 
-use super::copy::{Beside, Copy};
+use super::copy::{Beside, Copy, remove_unfinished};
 use super::folder::{Folder, modified, name_in, split, unfinished_name};
 use super::leftovers::{Leftovers, Sweeper};
 use super::off_thread;
@@ -13,7 +13,7 @@ use selvedge_dataset::{Modified, Node, Store, Version, check_depth, join};
 use selvedge_types::operation::Failure;
 use selvedge_types::{Bytes, Duration, file};
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -113,7 +113,8 @@ impl Client {
             drop(tokio::time::timeout(VIEW_WAIT, self.current_view()).await);
         }
         let (client, takedowns) = (self.clone(), self.takedowns());
-        let copy = Arc::new(off_thread(move || Copy::read(&client, root, only.as_deref())).await?);
+        let (path, name) = (root.clone(), only.clone());
+        let copy = Arc::new(off_thread(move || Copy::read(&client, path, name.as_deref())).await?);
         let total = entry.kind.totals().bytes;
         let fetch = Fetch {
             datasets: Datasets(Beside(self.clone(), copy.clone())),
@@ -133,6 +134,12 @@ impl Client {
         // After an error, other jobs' writes may still be under way.
         drop(fetch);
         let _closed = in_use.changed().await;
+        // The next try would copy their pieces, and so need yet more room.
+        if fetched.as_ref().is_err_and(is_out_of_room)
+            && off_thread(move || remove_unfinished(&root, only.as_deref())).await.is_ok()
+        {
+            return fetched.context("unfinished files are now removed, so another try may fit");
+        }
         fetched
     }
 
@@ -370,7 +377,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
     }
 
     /// A file that fails stays under its unfinished name, where the next fetch finds its pieces,
-    /// unless it is taken down.
+    /// unless it is taken down or the disk is full.
     async fn write(&self, above: &[u8], Entry { name, modified, kind }: Entry) -> Result<()> {
         let draft = Bytes::from(unfinished_name(&name));
         match (kind, draft.clone()) {
@@ -454,6 +461,11 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
 
 fn is_takedown(error: &Error) -> bool {
     matches!(error, Error::Fabric(Failure::Gone(_)))
+}
+
+fn is_out_of_room(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(std::io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 fn type_of(stat: &Stat) -> FileType {

@@ -37,7 +37,7 @@ pub fn stamp(stat: &Stat) -> impl PartialEq + use<> {
 }
 
 /// Begins the names of what was to become `name`.
-pub fn unfinished_stem(name: &[u8]) -> String {
+fn unfinished_stem(name: &[u8]) -> String {
     format!("{UNFINISHED}{}", &Hash::of(name).to_string()[..10])
 }
 
@@ -82,6 +82,13 @@ impl Folder {
             keys.push(Entry::key_of(name, kind.is_dir()));
         }
         keys.sort_unstable();
+        Ok(keys)
+    }
+
+    /// The keys of what was to become `name`.
+    pub fn drafts_of(&self, name: &[u8]) -> Result<Vec<Vec<u8>>> {
+        let (stem, mut keys) = (unfinished_stem(name), self.keys()?);
+        keys.retain(|key| is_unfinished(key) && key.starts_with(stem.as_bytes()));
         Ok(keys)
     }
 
@@ -155,7 +162,18 @@ impl Folder {
         Ok(fs::unlinkat(&self.0, name_in(key), flags)?)
     }
 
-    /// The same, with all that a folder has.
+    /// Removes what it can of the unfinished files in and under it.
+    pub fn remove_unfinished(&self) {
+        for key in self.keys().unwrap_or_default() {
+            if is_unfinished(&key) {
+                drop(self.remove(&key));
+            } else if key.ends_with(b"/") {
+                self.at(&key).iter().for_each(Folder::remove_unfinished);
+            }
+        }
+    }
+
+    /// Removes what a key names, with all that a folder has.
     pub fn remove_all(&self, key: &[u8]) -> Result<()> {
         if key.ends_with(b"/") {
             let inner = self.at(key)?;
