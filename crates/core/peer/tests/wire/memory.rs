@@ -25,6 +25,19 @@ impl Depot {
         ITEMS.insert(cx, &key, &"x".repeat(bytes));
     }
 
+    pub fn keep_many(&mut self, cx: &mut Context, from: u64) {
+        (from..from + 500).for_each(|key| self.keep(cx, key, 0));
+    }
+
+    /// Holds a chunk, and sends a message each second.
+    pub async fn pester(cx: Flow<'_, Self>, part: Hash) -> Result {
+        cx.get(part).await?;
+        loop {
+            cx.sleep(Duration::from_secs(1)).await?;
+            cx.call(Depot::at("hub").evict(0)).await?;
+        }
+    }
+
     pub fn evict(&mut self, cx: &mut Context, key: u64) -> bool {
         ITEMS.remove(cx, &key)
     }
@@ -226,6 +239,22 @@ fn a_full_role_can_remove_a_small_entry() {
     call(&mut fabric, Depot::at("a").keep(0, 5)).unwrap();
     fill(&mut fabric, "a");
     assert_eq!(Call::decode_outcome(call(&mut fabric, Depot::at("a").evict(0))), Ok(true));
+}
+
+#[test]
+fn a_full_role_is_not_copied_for_each_message_that_it_sends() {
+    const LARGE: u64 = 4 << 20;
+    let mut fabric = fabric();
+    fabric.tuning = Default::default();
+    fabric.tuning.data_plane.memory_bytes = LARGE;
+    restart(&mut fabric);
+    let part = store(&mut fabric, LARGE as usize / 6);
+    fabric.submit(Depot::at("a").pester(part).into_operation().unwrap());
+    fabric.wait(3);
+    assert!((0..200).any(|it| call(&mut fabric, Depot::at("a").keep_many(500 * it)).is_err()));
+    fabric.wait(3);
+    let most = allocation_counter::measure(|| fabric.wait(3)).bytes_max;
+    assert!(most < LARGE / 8, "{most} more bytes were in use");
 }
 
 /// A role that has had a reply of 20 kB asks for one of `bytes`, once the other role is full.
