@@ -112,9 +112,17 @@ impl<S: Store> Datasets<S> {
 
     /// Changes a dataset's settings.
     pub async fn set(&self, name: &str, settings: Settings) -> Result {
-        self.resolve(name, None).await?;
+        self.set_and_describe(name, settings).await.map(drop)
+    }
+
+    /// The same, and gives the dataset as it was found, with those settings. A read afterwards
+    /// could be refused, which would deny the change.
+    pub async fn set_and_describe(&self, name: &str, settings: Settings) -> Result<Dataset> {
+        let found = self.resolve(name, None).await?;
         self.change(name, |basis| self.0.call(Catalog::of(name).set(name.into(), settings, basis)))
-            .await
+            .await?;
+        let is_public = settings.is_public.unwrap_or(found.is_public);
+        Ok(Dataset { is_public, quota: settings.quota.unwrap_or(found.quota), ..found })
     }
 
     /// Sends a change with the dataset's newest basis, until that is still the newest where it commits.

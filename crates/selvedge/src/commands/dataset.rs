@@ -165,9 +165,8 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             fabric.run(async |it| take_down(it, &address).await)
         }
         Action::Set { name, changes, fabric } => fabric.run(async |session| {
-            let datasets = session.client.datasets();
-            datasets.set(&name, changes.into()).await?;
-            session.output.print(&Described(&datasets.resolve(&name, None).await?), String::new)
+            let dataset = session.client.datasets().set_and_describe(&name, changes.into()).await?;
+            session.output.print(&Described(&dataset), String::new)
         }),
         Action::Free { fabric } => fabric.run(async |session| {
             session.client.datasets().free().await?;

@@ -3,7 +3,7 @@
 use super::status::ask_health;
 use crate::cli::{Fabric, Session};
 use anyhow::{Result, anyhow};
-use selvedge_types::operation::{Operation, Order, Topic};
+use selvedge_types::operation::{Failure, Operation, Order, Topic};
 use selvedge_types::{Duration, PeerId};
 use selvedge_view::View;
 use serde_json::json;
@@ -28,13 +28,28 @@ async fn obstacle(session: &Session, peer: &str) -> Option<String> {
     Some(verdict.drains.into_iter().find(|it| it.peer == peer)?.text)
 }
 
+/// How long a wait rests between its looks at the view.
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// Waits for a view that has the order. That stands already, so no error may say "refused".
+async fn catch_up<T>(confirm: impl AsyncFn() -> Result<T, Failure>) -> Result<T> {
+    loop {
+        match confirm().await {
+            Err(Failure::Refused { .. } | Failure::Unknown(_)) => tokio::time::sleep(PAUSE).await,
+            ended => {
+                return ended
+                    .map_err(|why| Session::failed(format!("the order stands, but {why}")));
+            }
+        }
+    }
+}
+
 /// Shows the peer's slots going, until `is_done`.
 async fn watch(
     session: &Session,
     peer: &str,
     is_done: impl Fn(&View, PeerId) -> bool,
 ) -> Result<()> {
-    session.client.current_view().await?;
     let bar =
         indicatif::ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
     let (mut was_draining, mut said) = (false, None);
@@ -56,7 +71,7 @@ async fn watch(
         // An idle client does not follow the view, but any peer's answer brings it up to date.
         let informant = view.succession()[round % view.up_count().max(1)];
         session.inspect(informant, Topic::Roles(Vec::new())).await;
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        tokio::time::sleep(PAUSE).await;
     }
     Ok(())
 }
@@ -93,6 +108,7 @@ pub(super) mod drain {
             let order = if undo { Order::Undrain } else { Order::Drain };
             give(session, order(peer.as_str().into())).await?;
             if wait {
+                catch_up(async || session.client.current_view().await).await?;
                 watch(session, &peer, |view, id| view.slots_needing(id).next().is_none()).await?;
                 return report(session, &peer, "drained");
             }
@@ -129,7 +145,12 @@ pub(super) mod remove {
             };
             let is_done = |view: &View, id| view.was_removed(&peer) || !wait && !is_due(view, id);
             let view = session.view();
-            if wait || view.find(&peer).is_some_and(|id| !is_done(&view, id)) {
+            if wait {
+                catch_up(async || session.client.current_view().await).await?;
+                watch(session, &peer, is_done).await?;
+            } else if view.find(&peer).is_some_and(|id| !is_done(&view, id))
+                && session.client.current_view().await.is_ok()
+            {
                 watch(session, &peer, is_done).await?;
             }
             if let Some(text) = obstacle(session, &peer).await {
@@ -194,4 +215,15 @@ pub(super) mod declare {
             session.output.print(&report, || format!("{kind}: {count} declared"))
         })
     }
+}
+
+#[tokio::test]
+async fn a_wait_gives_no_refusal_of_an_order_that_stands() {
+    let refusal = Failure::Refused { cause: "no majority".into(), retry_after: PAUSE };
+    let denial = Failure::Forbidden("the token is no longer accepted".into());
+    let answers = std::cell::RefCell::new(vec![Err(denial), Ok(()), Err(refusal)]);
+    let confirm = async || answers.borrow_mut().pop().unwrap();
+    catch_up(&confirm).await.unwrap();
+    let error = catch_up(&confirm).await.unwrap_err();
+    assert_eq!(error.to_string(), "the order stands, but the token is no longer accepted");
 }

@@ -5,6 +5,7 @@ use selvedge_dataset::catalog::{Commit, LEASE};
 use selvedge_dataset::{Catalog, Cuts, Error, Kind, Options, Settings, Store};
 use selvedge_types::Hash;
 use selvedge_types::operation::{Failure, Operation, Outcome};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Version 2 leaves out what version 1 has. Before it commits, version 1 is retired and `seconds` pass.
 fn retire_the_base_before_the_commit(seconds: u64) -> (Memory, Contents, Result<u64, Error>) {
@@ -436,4 +437,30 @@ fn a_publisher_that_waits_through_a_long_audit_needs_no_second_one() {
         assert_eq!(fabric.world().now_ms, 31_000);
         assert_eq!(fabric.read("obs@2").unwrap(), tree);
     }
+}
+
+/// A fabric that fails for good once it has run a call.
+#[derive(Clone)]
+struct LastCall(Memory, std::sync::Arc<AtomicBool>);
+
+impl selvedge_dataset::Fabric for LastCall {
+    async fn execute(&self, operation: Operation) -> Outcome {
+        if self.1.fetch_or(matches!(operation, Operation::Call { .. }), Relaxed) {
+            let cause = "no majority".into();
+            return Err(Failure::Refused { cause, retry_after: Failure::OPERATOR_WAIT });
+        }
+        self.0.execute(operation).await
+    }
+
+    async fn sleep(&self, _: selvedge_types::Duration) {}
+}
+
+#[test]
+fn a_setting_that_has_acted_is_described_though_the_fabric_then_fails() {
+    let (fabric, settings) = (Memory::default(), Settings { is_public: Some(true), quota: None });
+    fabric.publish("obs", &draw(1, 12), None).unwrap();
+    let failing = selvedge_dataset::Datasets(LastCall(fabric.clone(), Default::default()));
+    let described = now(failing.set_and_describe("obs", settings)).unwrap();
+    assert!(described.is_public);
+    assert_eq!(described, now(fabric.datasets().resolve("obs", None)).unwrap());
 }
