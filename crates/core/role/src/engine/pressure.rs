@@ -4,11 +4,16 @@
 //! So a message only ever waits for something that ends without it: for a sleep, or for a backlog
 //! that is far longer than its sender's, which can't be true all the way round a cycle.
 
+use super::layout::Space;
+use super::overlay::Direction;
 use crate::Context;
 
 /// Work that is already inside the fabric gets this many times the room that clients get, so that
 /// it can finish while new work is held back.
 const INSIDE_ROOM: u64 = 4;
+
+/// A role that awaits this many results takes none of its calls for a sleeper, and counts no further.
+const MANY_AWAITED: usize = 256;
 
 /// What began a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,11 +54,20 @@ impl Context<'_> {
             Cause::Message { .. } => {
                 !is_full(ledger.flows_running.min(ledger.timers), limit)
                     || is_full(ledger.effects_waiting, self.tuning.outbox)
-                    || !self.has_sleeping_flow()
+                    || !self.is_full_of_sleepers()
             }
             Cause::Itself => !is_full(ledger.flows_running, limit),
             Cause::Start | Cause::Migration => true,
         }
+    }
+
+    /// A call that awaits an effect is no sleeper, even if it has a timer, as under `timeout`.
+    fn is_full_of_sleepers(&self) -> bool {
+        let waiters = self.store.scan(Space::Waiters.span(), Direction::Up);
+        let awaited = waiters.take(MANY_AWAITED).count();
+        awaited < MANY_AWAITED
+            && is_full(self.ledger.flows_running.saturating_sub(awaited as u64), self.tuning.flows)
+            && self.has_sleeping_flow()
     }
 }
 

@@ -251,6 +251,18 @@ impl Crowd {
         })
     }
 
+    /// As `summon`, but each call back has a day's timeout.
+    pub fn summon_timed(&mut self, cx: &mut Context, to: String, count: u64) {
+        for _ in 0..count {
+            cx.send(Crowd::at(&to).timed_visit(cx.name().into()));
+        }
+    }
+
+    pub async fn timed_visit(cx: Flow<'_, Self>, from: String) -> Result {
+        let visit = cx.call(Crowd::at(from).visit(cx.name().into(), 1));
+        cx.timeout(Duration::from_secs(86_400), visit).await.map(drop)
+    }
+
     pub async fn doze(cx: Flow<'_, Self>) -> Result {
         cx.sleep(Duration::from_secs(1)).await
     }
@@ -280,6 +292,16 @@ fn roles_past_the_limit_on_async_calls_still_finish_in_a_cycle() {
         world.run(3_600_000);
         let ended = ["a", "b"].map(|name| world.call(Crowd::at(name).ended()).unwrap());
         assert_eq!(ended.iter().sum::<u64>(), pairs.len() as u64 * 30 * 4, "seed {seed}");
+    }
+}
+
+#[test]
+fn calls_with_timeouts_are_no_sleepers_and_finish_in_a_cycle() {
+    for (seed, count) in (0..6).zip([30, 400].into_iter().cycle()) {
+        let mut world = crowds(seed, 1000);
+        world.call(Crowd::at("a").summon_timed("b".into(), count)).unwrap();
+        world.run(3_600_000);
+        assert_eq!(world.call(Crowd::at("a").ended()), Ok(count), "seed {seed}");
     }
 }
 
