@@ -441,6 +441,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A slow read copies its role on the replicas](a-slow-read-copies-its-role.md)
 - [A client's raw JSON set a later build's fields](raw-json-set-later-fields.md)
 - [A nested hash table doubled and skipped steps](hash-tables-doubled-steps.md)
+- [Timeouts deadlocked a cycle of roles](timeouts-passed-for-sleeps.md)
+- [A method that ran away undid a stop](a-runaway-undid-a-stop.md)
 
 ### Backups and restores
 

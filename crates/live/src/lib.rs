@@ -33,7 +33,7 @@ pub use selvedge_links::{
     TokenDigests, Traffic, delivery, is_half_full, listen, parse_secret, silence, unanswered_for,
 };
 pub use vacated::mark_vacated;
-pub use watchdog::start_again;
+pub use watchdog::{carry_over, start_again};
 
 /// What a launcher of many peers adds to their environment. A peer turns huge pages off by
 /// itself, but by then the stock program's allocator has already taken a few.

@@ -2,6 +2,7 @@
 
 mod support;
 
+use nix::sys::signal::{Signal, raise};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use selvedge::{Context, Duration, Program, role, stored};
@@ -62,6 +63,11 @@ impl Oops {
         depth(u64::MAX)
     }
 
+    pub fn recurse_at_a_stop(&mut self) -> u64 {
+        raise(Signal::SIGTERM).unwrap();
+        depth(u64::MAX)
+    }
+
     pub fn read_for_ever(&self) -> u64 {
         loop {
             black_box(self.count);
@@ -105,6 +111,7 @@ fn main() -> ExitCode {
         threads.spawn(an_overflow_that_locks_the_heap_still_restarts_its_peer);
         threads.spawn(a_peer_whose_shelves_are_damaged_starts_again);
         threads.spawn(a_limit_on_addresses_leaves_room_for_the_memory_that_a_peer_counts_on);
+        threads.spawn(a_restart_forgets_no_stop);
         threads.spawn(a_starved_method_is_not_set_aside);
         threads.spawn(a_panic_beside_an_unread_log_is_no_runaway);
     });
@@ -166,6 +173,17 @@ fn an_overflow_that_locks_the_heap_still_restarts_its_peer() {
     });
     await_readiness(&fabric);
     assert_eq!(fabric.json(&["call", "oops/a", "add"])["result"], 2);
+}
+
+fn a_restart_forgets_no_stop() {
+    let fabric = up(&[]);
+    fabric.run(&["call", "oops/a", "recurse_at_a_stop"]);
+    let has_restarted = |peer: &usize| fabric.log(*peer).contains("has started again");
+    eventually("a restart", || restarts(&fabric) > 0);
+    (0..PEERS).filter(has_restarted).for_each(|peer| {
+        eventually("the stop", || fabric.log(peer).contains("stopping in order"));
+        fabric.await_end(peer);
+    });
 }
 
 fn a_starved_method_is_not_set_aside() {

@@ -13,7 +13,7 @@ mod restart;
 mod sandbox;
 
 pub use last_words::on_renewal;
-pub use restart::inherited;
+pub use restart::{carry_over, inherited};
 
 use crate::Settings;
 use anyhow::{Context, Result, ensure};

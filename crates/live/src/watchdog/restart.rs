@@ -2,18 +2,33 @@
 //!
 //! A method may have crashed with the heap locked, so all that this needs is allocated beforehand.
 
+use super::lock;
 use anyhow::Result;
+use nix::sys::signal::{SigSet, Signal, raise};
 use selvedge_types::operation::Runaway;
 use std::ffi::{CString, c_char};
 use std::io::Write;
 use std::os::unix::ffi::OsStringExt;
 use std::ptr::null;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
 /// Has lines of JSON: why the process ended, and then the reports that it knew of. The first is a
 /// report too, or else `null` for reads that ran away, or a sentence.
 const VARIABLE: &str = "SELVEDGE_PEER_RUNAWAY";
 /// Half of what Linux allows a variable.
 const VARIABLE_BYTES: usize = 64 << 10;
+
+static CARRIED: Mutex<Vec<(Signal, Arc<AtomicBool>)>> = Mutex::new(Vec::new());
+
+/// Gives a flag that `signal` sets. While it is set, a restart leaves the signal blocked and pending
+/// for the next process.
+pub fn carry_over(signal: Signal) -> Result<Arc<AtomicBool>> {
+    let has_come = Arc::<AtomicBool>::default();
+    signal_hook::flag::register(signal as i32, has_come.clone())?;
+    lock(&CARRIED).push((signal, has_come.clone()));
+    Ok(has_come)
+}
 
 pub struct Restart {
     program: CString,
@@ -78,6 +93,12 @@ impl Restart {
         let identity = |path| rustix::fs::stat(path).map(|it| (it.st_dev, it.st_ino));
         let (named, running) = (self.program.as_c_str(), c"/proc/self/exe");
         let program = if identity(named) == identity(running) { named } else { running };
+        for (signal, has_come) in &*lock(&CARRIED) {
+            let _ = SigSet::from(*signal).thread_block();
+            if has_come.load(SeqCst) {
+                let _ = raise(*signal);
+            }
+        }
         // SAFETY: both lists end with a null pointer, and all their strings with a 0.
         unsafe {
             nix::libc::execve(

@@ -10,6 +10,7 @@ use crate::cli::resolve;
 use addresses::Addresses;
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::SigSet;
+use nix::sys::signal::Signal::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_gateway::{Budgets, Gateway, Server};
@@ -18,6 +19,7 @@ use std::cell::Cell;
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
@@ -160,7 +162,6 @@ fn renew_certificate(server: &Server, options: &Options) {
 
 /// The signals that a peer heeds.
 pub(super) fn signals() -> SigSet {
-    use nix::sys::signal::Signal::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
     SigSet::from_iter([SIGTERM, SIGINT, SIGUSR1, SIGHUP, SIGUSR2])
 }
 
@@ -170,6 +171,9 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let mut read_faults = signal(SignalKind::user_defined1())?;
     let mut reload = signal(SignalKind::hangup())?;
     let mut leave = signal(SignalKind::user_defined2())?;
+    selvedge_live::carry_over(SIGTERM)?;
+    selvedge_live::carry_over(SIGINT)?;
+    let is_leave_unheard = selvedge_live::carry_over(SIGUSR2)?;
     signals().thread_unblock()?;
 
     let working_folder = std::env::current_dir();
@@ -237,7 +241,10 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
             ending = &mut task => break ending.unwrap_or_else(|panic| Err(panic.into())),
             () = &mut stop => break Err(anyhow::anyhow!("the orderly stop took over {STOP:?}")),
             _ = reload.recv() => renew_certificate(&server, options),
-            _ = leave.recv() => drop(handle.visit(Host::leave).await),
+            _ = leave.recv() => {
+                handle.visit(Host::leave).await;
+                is_leave_unheard.store(false, SeqCst);
+            }
             _ = read_faults.recv() => {
                 if let Some(Err(error)) = handle.visit(Host::read_faults).await {
                     break Err(error);
