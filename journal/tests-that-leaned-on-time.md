@@ -24,3 +24,18 @@ Run over and over, `a_link_whose_udp_keeps_losing_much_goes_back_to_tcp_and_stay
 A link breaks once the other end's window has been shut for 5 s. But nothing is unacknowledged then, so the next sweep takes the link for idle, and gives it 125 s until it is next written to. That race is why the command fails only sometimes: behind a relay that takes 64 KiB at once, four runs failed after 35 to 95 s of a view of 90 s. `known_issue_a_clients_link_breaks_behind_a_slow_tunnel_with_a_large_buffer` keeps writing, and so shows the break each time, within 8 s.
 
 Not tried: giving clients' links the longer limit throughout. A client learns from the peer's resets that its path drops large packets.
+
+## The Python tests, run side by side
+
+Eight copies of `checks/users` and three outside checks shared five cores. The first row failed there. The others were found by reading, and by their times.
+
+| Test | Trouble | Now |
+|---|---|---|
+| Every test behind nginx | The fixture held a port on 127.0.0.1, and nginx also listened on that port of 127.0.0.2, from which the gateway's tests dial. One start failed | Both addresses are held |
+| `test_known_issue_python_gives_up_a_file_that_its_gateway_still_passes_on` | It restarted a holder of 39,000 slots at 1 Mbit/s, which then used its line to catch up. It was ready after 8 to 43 s, and the next part took up to 51 s, each of 60 s | The gateway is capped from its first start, in a fabric of 64 slots. The part came within 6 s in 20 runs of 20 |
+| `test_it_shows_latency_and_then_the_handoffs_from_a_dead_peer`, `test_it_tells_the_truth_about_a_full_disk_and_a_cut` | A request before the page's first look at the metrics is never shown. With that look held for 3 s, the first test failed | They wait for the table |
+| `test_a_refresh_takes_neither_the_focus_nor_a_click` | It waited for one view's number, which the page skips if another follows. With one more view, it failed | It waits for that view or a later one |
+| `test_it_shows_failed_downloads_suspended_roles_and_what_it_has_missed` | It took up to 47 s, and sent 24 MiB through Playwright, which allows a request 30 s | The Python client stores the file |
+| The proxies that lose or hold a change | `urllib3.request` gives up after 3 s unless told otherwise, and does not send a change again | They wait as long as other steps |
+
+**Wrong guess.** A peer might answer just after `SIGSTOP` was sent to it. It did not, in 100 tries.

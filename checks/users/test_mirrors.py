@@ -9,6 +9,7 @@ import subprocess
 import tarfile
 import time
 from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from importlib import import_module
 from pathlib import Path
 
@@ -174,14 +175,20 @@ def is_proxied() -> bool:
     return False
 
 
-@pytest.fixture
-def cache(fabric: Fabric, tmp_path: Path, door: str, is_proxied: bool) -> Iterator[str]:
-    """nginx in front of a peer's `door`. It keeps whatever does not forbid that."""
+@contextmanager
+def held_address() -> Iterator[str]:
+    """An address on which nginx can listen, and which the kernel gives to nobody else meanwhile."""
     with socket.socket() as holder:
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         holder.bind(("127.0.0.1", 0))
-        address = f"127.0.0.1:{holder.getsockname()[1]}"
-        peer, proxy = fabric.peers[0][door], f"127.0.0.2:{holder.getsockname()[1]}"
+        yield f"127.0.0.1:{holder.getsockname()[1]}"
+
+
+@pytest.fixture
+def cache(fabric: Fabric, tmp_path: Path, door: str, is_proxied: bool) -> Iterator[str]:
+    """nginx in front of a peer's `door`. It keeps whatever does not forbid that."""
+    with held_address() as address, held_address() as proxy:
+        peer = fabric.peers[0][door]
         kinds = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
         Path("nginx.conf").write_text(f"""daemon off; master_process off; pid pid; events {{}}
             http {{ access_log off; {"".join(f"{it}_temp_path {it};" for it in kinds)}

@@ -1,5 +1,6 @@
 """The page that every peer serves, in a real browser."""
 
+import io
 import os
 import signal
 import socket
@@ -12,6 +13,7 @@ from playwright.sync_api import Page, expect
 from selvedge_client import Client
 
 from .conftest import LIMIT_S, Fabric
+from .test_host import eventually
 
 MARKUP = "<img src=x><b>bold</b>"
 
@@ -31,6 +33,8 @@ def test_it_shows_latency_and_then_the_handoffs_from_a_dead_peer(
     expect(page.locator("#figures")).to_contain_text("Peers up5 of 5")
     expect(page.locator("#roles tbody tr")).to_have_count(40)
 
+    # The page counts only what follows its first look at the metrics.
+    expect(page.locator("#latency")).to_contain_text("Role calls")
     client = Client([fabric.url(0)], fabric.token)
     client.call("list/0", "append", {"value": 1})
     expect(page.locator("#latency tr", has_text="Role calls")).to_contain_text(" ms")
@@ -61,10 +65,10 @@ def test_it_shows_failed_downloads_suspended_roles_and_what_it_has_missed(
     sign_in(page, fabric.token)
     reads = page.locator("#latency tr", has_text="File reads").locator("td").last
     expect(reads).to_have_text("0")
-    stored = page.request.post(f"{page.url}v1/files", headers=headers, data=os.urandom(24 << 20))
+    name = Client([fabric.url(0)], fabric.token).put_file(io.BytesIO(os.urandom(24 << 20)))
     host, port = fabric.peers[0]["http"].split(":")
     with socket.create_connection((host, int(port))) as link:
-        head = f"GET /v1/files/{stored.json()['hash']} HTTP/1.1\r\nHost: {host}\r\n"
+        head = f"GET /v1/files/{name} HTTP/1.1\r\nHost: {host}\r\n"
         link.sendall(f"{head}Authorization: Bearer {fabric.token}\r\n\r\n".encode())
         assert link.recv(12) == b"HTTP/1.1 200"
     expect(reads).to_have_text("1")
@@ -161,6 +165,11 @@ def test_a_refresh_takes_neither_the_focus_nor_a_click(fabric: Fabric, page: Pag
     sign_in(page, fabric.token)
     fabric.send_signal(3, signal.SIGKILL)
     headers = {"Authorization": f"Bearer {fabric.token}"}
+
+    def await_view(view: int) -> None:
+        """The fabric may make a later one before the page looks."""
+        eventually(lambda: int(page.locator("#figures dd").first.inner_text()) >= view)
+
     for turn, part in enumerate(["#troubles", "#sites", "#lines", "#peers", "#roles"]):
         expect(page.locator("#troubles")).to_contain_text("peer-3 is down")
         page.get_by_label("Filter").fill("")
@@ -169,8 +178,7 @@ def test_a_refresh_takes_neither_the_focus_nor_a_click(fabric: Fabric, page: Pag
         link.hover()
         page.mouse.down()
         assert page.request.put(f"{page.url}v1/pins/view-{turn}", headers=headers).ok
-        view = page.request.get(f"{page.url}v1/status", headers=headers).json()["view"]
-        expect(page.locator("#figures")).to_contain_text(f"View{view}")
+        await_view(page.request.get(f"{page.url}v1/status", headers=headers).json()["view"])
         expect(link).to_be_focused(timeout=1)
         # Other parts may have grown meanwhile.
         box = link.bounding_box()

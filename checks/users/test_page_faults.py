@@ -46,6 +46,8 @@ def watch(fabric: Fabric, router: Router, inside: Page, outside: Page) -> None:
         page.goto(url)
         sign_in(page, fabric.token)
         expect(page.get_by_role("status")).to_contain_text("Healthy")
+        # The page counts only what follows its first look at the metrics.
+        expect(page.locator("#latency")).to_contain_text("File writes")
 
     headers = {"Authorization": f"Bearer {fabric.token}"}
     stored = inside.request.post(f"{urls[0]}/v1/files", headers=headers, data=os.urandom(8 << 20))

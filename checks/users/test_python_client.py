@@ -18,7 +18,7 @@ import pytest
 import urllib3
 from selvedge_client import Client, RefusedError, RequestError, UnknownOutcomeError
 
-from .conftest import COURIERS, PROGRAM, ROOT, Fabric
+from .conftest import COURIERS, LIMIT_S, PROGRAM, ROOT, Fabric
 
 
 @pytest.fixture
@@ -28,9 +28,8 @@ def mute(fabric: Fabric) -> Iterator[str]:
     class Mute(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            urllib3.request(
-                "POST", fabric.url(0) + self.path, body=body, headers=dict(self.headers)
-            )
+            url, headers = fabric.url(0) + self.path, dict(self.headers)
+            urllib3.request("POST", url, body=body, headers=headers, timeout=LIMIT_S)
 
     with HTTPServer(("127.0.0.1", 0), Mute) as server:
         threading.Thread(target=server.serve_forever).start()

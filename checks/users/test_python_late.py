@@ -11,7 +11,7 @@ import pytest
 import urllib3
 from selvedge_client import Client, RefusedError, UnknownOutcomeError
 
-from .conftest import Fabric
+from .conftest import LIMIT_S, Fabric
 
 Send = Callable[[], urllib3.BaseHTTPResponse]
 
@@ -27,9 +27,8 @@ def proxy(fabric: Fabric, keeps: Callable[[str, Send], bool]) -> Iterator[str]:
                 body += self.rfile.read(size + 2)[:-2]
             del self.headers["Transfer-Encoding"]
             url, headers = fabric.url(0) + self.path, dict(self.headers)
-            send = partial(
-                urllib3.request, self.command, url, body=body, headers=headers, retries=False
-            )
+            once = partial(urllib3.request, retries=False, timeout=LIMIT_S)
+            send = partial(once, self.command, url, body=body, headers=headers)
             if self.command == "GET" or not keeps(self.path, send):
                 answer = send()
                 self.wfile.write(b"HTTP/1.0 %d \r\n\r\n%s" % (answer.status, answer.data))

@@ -6,13 +6,18 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
+from pathlib import Path
 from urllib.request import Request, urlopen
 
 import pytest
 from selvedge_client import Client, UnknownOutcomeError
+
+from checks.outside import fabric as outside
+from checks.outside.history import History
+from checks.outside.network import loopback
 
 from .conftest import LIMIT_S, PROGRAM, Fabric
 
@@ -82,27 +87,37 @@ def chunks_beyond_the_first_peer(fabric: Fabric) -> float:
     return sum(float(it.split()[1]) for it in lines if it.startswith("selvedge_chunks_chunks "))
 
 
+@pytest.fixture
+def capped(tmp_path: Path) -> Iterator[Fabric]:
+    """Five peers. The first has the slowest line that the client plans for.
+
+    It has that from its first start, and few slots, so that only a test's own bytes fill the line.
+    """
+    hosts, founding = loopback(6), outside.Founding(slots=64)
+    peers = outside.Fabric(Path(PROGRAM), tmp_path, hosts, [], History(), founding, couriers=False)
+    peers.options[0] = "--max-upload=1Mbit/s"
+    with closing(peers):
+        peers.start(*peers.peers)
+        fabric = Fabric(tmp_path, peers.token, [{"http": f"{it.front}:{it.http}"} for it in hosts])
+        wait_until(lambda: all(ask(fabric, it, "GET", "/readyz") for it in peers.peers))
+        yield fabric
+
+
 @pytest.mark.xfail(strict=True, raises=TimedOutError)
 def test_known_issue_python_gives_up_a_file_that_its_gateway_still_passes_on(
-    fabric: Fabric,
+    capped: Fabric,
 ) -> None:
     """A gateway takes several parts at once, and reads no more until one has crossed its line."""
     file = io.BytesIO(random.Random(1).randbytes(50 << 20))
-    fabric.kill(0)
-    # The slowest line that the client plans for.
-    with subprocess.Popen([*fabric.peers[0]["command"], "--max-upload=1Mbit/s"]) as gateway:
-        try:
-            wait_until(lambda: ask(fabric, 0, "GET", "/readyz"))
-            Client([fabric.url(0)], fabric.token, patience=0).put_file(file)
-        except UnknownOutcomeError as error:
-            if "timed out" not in str(error):
-                raise
-            # The file was moving, since the next of its parts arrives.
-            arrived = chunks_beyond_the_first_peer(fabric)
-            wait_until(lambda: chunks_beyond_the_first_peer(fabric) > arrived)
-            raise TimedOutError from error
-        finally:
-            gateway.kill()
+    try:
+        Client([capped.url(0)], capped.token, patience=0).put_file(file)
+    except UnknownOutcomeError as error:
+        if "timed out" not in str(error):
+            raise
+        # The file was moving, since the next of its parts arrives.
+        arrived = chunks_beyond_the_first_peer(capped)
+        wait_until(lambda: chunks_beyond_the_first_peer(capped) > arrived)
+        raise TimedOutError from error
 
 
 class StillWaitingError(AssertionError):
