@@ -9,8 +9,8 @@ use crate::presence::Ending;
 use crate::wire::MembershipMessage as Message;
 use alloc::{format, string::String};
 use selvedge_types::net::{Endpoint, Envelope, Protocol, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, Duration, History, RateLimit, Time, ViewVersion};
-use selvedge_view::{Member, View};
+use selvedge_types::{Bytes, Cx, Duration, History, RateLimit, Time};
+use selvedge_view::View;
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Processes of other histories are told of this one so often, and for up to a second's worth at once.
@@ -159,7 +159,7 @@ impl Membership {
             };
             let (name, backed_up) = (&presence.identity.name, view_log.lineage.backed_up);
             is_later = sender.history != own
-                && view.as_deref().is_some_and(|own| lacks_starts(offered, own, name, backed_up));
+                && view.as_deref().is_some_and(|own| offered.lacks_starts(own, name, backed_up));
             let is_taken = sender.history == own
                 || !is_later
                     && (sender.peer.is_some() || view.as_deref().is_none_or(has_taken_part));
@@ -208,17 +208,4 @@ impl Membership {
             cx.warn(format!("{}, so each ignores the other{advice}", found()));
         }
     }
-}
-
-/// Whether `restored` comes from an earlier backup than the folder of `name`, which had the views up to
-/// `backed_up` and now has `own`. It then lacks that peer, or lists another process for those views.
-fn lacks_starts(restored: &View, own: &View, name: &str, backed_up: ViewVersion) -> bool {
-    let is_old =
-        |it: &Member| it.is_listed() && it.incarnation.is_some() && it.admitted <= backed_up;
-    own.members().filter(|(_, member)| is_old(member)).any(|(_, member)| {
-        match restored.find(&member.name).and_then(|peer| restored.member(peer)) {
-            Some(theirs) => is_old(theirs) && theirs.incarnation != member.incarnation,
-            None => member.name == name,
-        }
-    })
 }

@@ -141,10 +141,42 @@ fn a_late_host_from_a_later_backup_stays_out_and_says_why() {
 }
 
 #[test]
-#[should_panic(expected = "the later backup is admitted")]
-fn known_issue_a_later_backup_is_admitted_once_every_peer_has_started_again_since_the_restore() {
-    let fabric = restore_with_a_later_backup(0, &[0, 1, 2, 3]);
-    assert!(!fabric.peers[0].as_ref().unwrap().is_listed(), "the later backup is admitted");
+fn a_later_backup_stays_out_though_every_peer_has_started_again_since_the_restore() {
+    for (late, restarted) in [(0, &[0, 1, 2, 3][..]), (JOINER, &[JOINER, 0, 1, 2, 3])] {
+        let fabric = restore_with_a_later_backup(late, restarted);
+        assert!(!fabric.peers[late].as_ref().unwrap().is_listed(), "the later backup is admitted");
+        assert!(fabric.warnings.iter().any(|it| it.contains("a later backup")));
+    }
+}
+
+/// Each snapshot is of the same processes, and a takedown is the only view between them.
+#[test]
+fn a_late_snapshot_joins_peers_that_have_restarted_since_the_restore_only_if_it_is_no_later() {
+    for (late, case) in FOUNDERS.flat_map(|late| (0..4).map(move |case| (late, case))) {
+        let [is_later, was_restored_before] = [1, 2].map(|bit| case & bit != 0);
+        let (mut fabric, mut backup) = backed_up();
+        if was_restored_before {
+            restore(&mut fabric, &backup, FOUNDERS);
+            fabric.wait(60);
+            FOUNDERS.for_each(|node| fabric.start(node));
+            fabric.wait(60);
+            backup = fabric.disks.clone();
+        }
+        take_down_and_end(&mut fabric);
+        if is_later {
+            backup[late] = fabric.disks[late].clone();
+        }
+        let others = || FOUNDERS.filter(|&node| node != late);
+        restore(&mut fabric, &backup, others());
+        for node in others() {
+            fabric.wait(30);
+            fabric.start(node);
+        }
+        fabric.wait(30);
+        restore(&mut fabric, &backup, [late]);
+        fabric.wait(40);
+        assert_eq!(fabric.peers[late].as_ref().unwrap().is_listed(), !is_later, "{late}, {case}");
+    }
 }
 
 #[test]

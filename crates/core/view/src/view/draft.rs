@@ -264,6 +264,7 @@ impl<'a> Draft<'a> {
             // The link covers the random incarnations of this restore's processes.
             let chance = self.body.header.link.0.first_chunk().map(|it| u64::from_le_bytes(*it));
             self.skip_pins(version, chance.unwrap_or(0));
+            self.note_skip(version);
             self.body.header.version = version;
             return self.body.seal(None);
         }

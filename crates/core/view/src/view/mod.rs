@@ -1,5 +1,6 @@
 //! One version of the roster and of every slot's holders.
 
+mod backups;
 mod cards;
 mod declared;
 mod deletions;
@@ -84,6 +85,7 @@ struct Body {
     deletions: Arc<Deletions>,
     lost_chunks: Arc<lost_chunks::LostChunks>,
     partings: Arc<partings::Partings>,
+    skip: Option<Arc<backups::Skip>>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,

@@ -60,7 +60,7 @@ type Uplinks = Vec<(PeerId, Uplink)>;
 /// Follows those, unless it and the next are empty.
 type MayBeDead = Vec<PeerId>;
 
-/// Follows those.
+/// Follows those. The last skip follows it, if there was one.
 type Heard = Vec<(SlotId, Holders)>;
 
 impl View {
@@ -108,9 +108,10 @@ impl View {
                 let heard = self.unusual_slots().map(|slot| (slot, self.slot(slot).heard));
                 let last: (MayBeDead, Heard) =
                     (dead.collect(), heard.filter(|it| !it.1.is_empty()).collect());
-                if last != Default::default() {
+                if last != Default::default() || self.body.past().is_some() {
                     bytes = encode(&last, bytes);
                 }
+                bytes = self.body.past().iter().fold(bytes, |bytes, it| encode(it, bytes));
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -167,14 +168,17 @@ impl View {
         let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
         let (uplinks, mut rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
-        let mut partings = Arc::default();
+        let (mut partings, mut skip) = Default::default();
         if header.rules >= 5 {
             ((partings, lost_chunks.accepted), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
         }
         if header.rules >= 5 && !rest.is_empty() {
-            let (dead, heard): (MayBeDead, Heard) =
-                take_addition(rest, &header).map_err(damaged)?.0;
+            let (dead, heard): (MayBeDead, Heard);
+            ((dead, heard), rest) = take_addition(rest, &header).map_err(damaged)?;
+            if !rest.is_empty() {
+                skip = take_addition(rest, &header).map_err(damaged)?.0;
+            }
             for (slot, heard) in heard {
                 let Some(mut fields) = rows.get(slot.0).map(Row::fields) else {
                     return Err(DecodeError::Damaged("it lists the holders of no slot".into()));
@@ -223,6 +227,7 @@ impl View {
             deletions: deletions.into(),
             lost_chunks: lost_chunks.into(),
             partings,
+            skip,
             ..body.map_err(DecodeError::Damaged)?
         };
         let view = body.seal(None);
@@ -350,6 +355,7 @@ impl Body {
             lost_chunks: Arc::default(),
             lone_starts: Arc::default(),
             partings: Arc::default(),
+            skip: None,
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
@@ -363,6 +369,11 @@ impl Body {
         })
     }
 
+    /// What only a fabric that was restored has.
+    fn past(&self) -> Option<impl Serialize> {
+        self.skip.is_some().then_some(&self.skip)
+    }
+
     pub(super) fn seal(self, delta: Option<Delta>) -> View {
         let covered = (&self.header, &self.sites, &self.declared.kinds, self.sum);
         let mut covered = encode(&covered, Vec::new());
@@ -370,6 +381,7 @@ impl Body {
         covered.extend(self.lost_chunks.digest().iter().flat_map(|digest| digest.0));
         covered.extend(self.lone_starts.iter().flat_map(|start| start.0.to_le_bytes()));
         let covered = self.partings.iter().fold(covered, |covered, it| encode(&it, covered));
+        let covered = self.past().iter().fold(covered, |covered, it| encode(it, covered));
         View {
             digest: Hash::of(&covered),
             body: self,
