@@ -1,6 +1,6 @@
 //! The steps from one view to the next, and what peers ask the proposer for.
 
-use crate::{Applicant, Cause, Disk, Outgrown, Recall, Sighting, UplinkReport};
+use crate::{Applicant, Cause, Disk, OldAddress, Outgrown, Recall, Sighting, UplinkReport};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::dating::OrderId;
 use selvedge_types::net::{Card, SocketAddr};
@@ -101,6 +101,8 @@ pub enum Edit {
     Runs(PeerId),
     /// Most of the holders have the role logs of the missing ones that the move of this version brings.
     Hear { slot: SlotId, placed: ViewVersion },
+    /// The listed incarnation's word on where its old folders may be.
+    OldAddresses { peer: PeerId, incarnation: Incarnation, all: Vec<OldAddress> },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -176,6 +178,8 @@ pub enum MemberRequest {
     Runs,
     /// I have caught up in the move of this version, but for bodies, and its slot's roles wait.
     HasLogs { slot: SlotId, placed: ViewVersion },
+    /// These are the addresses that I have left together with most members.
+    OldAddresses(Vec<OldAddress>),
 }
 
 /// Why a change makes no view.

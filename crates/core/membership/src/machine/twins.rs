@@ -4,19 +4,18 @@
 //! address asks at the listed one, and casts no vote while a twin answers. If most members have moved
 //! all the same, their old folders are a quorum that knows none of the new addresses. So each mover
 //! keeps knocking at its old address, and a start that meets no running member first waits for a knock.
+//! Views list those addresses too, for a mover that gets a new disk or is removed.
 
 use super::Membership;
 use crate::presence::Ending;
-use crate::view_log::Parting;
 use crate::wire::{MembershipMessage as Message, TwinMessage};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::net::{Sender, SocketAddr};
-use selvedge_types::{Cx, Duration, Incarnation, PeerId, Time, ViewVersion};
-use selvedge_view::View;
+use selvedge_types::{Cx, Duration, Incarnation, PeerId, SmolStr, Time, ViewVersion};
+use selvedge_view::{MemberRequest, OldAddress, View};
 
 /// An old address may be a stranger's by now, so it is not dialled for ever.
 const KNOCK_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
-const ADDRESSES_KEPT: usize = 4;
 const RESUMPTIONS_KEPT: usize = 32;
 /// How long a start withholds its vote once it knows of a twin.
 const HOLD: Duration = Duration::from_secs(3);
@@ -48,6 +47,10 @@ pub(super) struct Twins {
     stop_at: Option<Time>,
     was_knocked: bool,
     knock_at: Time,
+    /// The old addresses of the removed members that it knocks for.
+    inherited: Vec<(SmolStr, OldAddress)>,
+    /// What it has asked views to list, until one does.
+    told: Option<Vec<OldAddress>>,
     found: Option<Twin>,
 }
 
@@ -69,6 +72,22 @@ impl Membership {
         }
         if member.address != self.presence.identity.address && !self.is_resumed() {
             self.twins.origins = view.members().map(|(peer, it)| (peer, it.address)).collect();
+        }
+    }
+
+    /// Takes what a new view has of old addresses. Only the one that admits this process may know more
+    /// of its own than the folder does.
+    pub(super) fn follow_old_addresses(&mut self, view: &View, is_admission: bool) {
+        let inherited = self.me().into_iter().flat_map(|me| view.old_addresses_left_to(me));
+        self.twins.inherited = inherited.map(|(name, it)| (name.into(), *it)).collect();
+        for listed in
+            self.me().filter(|_| is_admission).map_or(&[][..], |me| view.old_addresses(me))
+        {
+            let is_known =
+                |it: &OldAddress| it.address == listed.address && it.wall_ms >= listed.wall_ms;
+            if !self.view_log.partings.left.iter().any(is_known) {
+                self.keep_old_address(*listed);
+            }
         }
     }
 
@@ -111,17 +130,18 @@ impl Membership {
         if self.presence.is_listed && core::mem::take(&mut self.twins.is_suspect) {
             self.note_resumption(cx, view);
         }
-        if self.twins.origins.is_empty() && self.view_log.partings.left.is_empty()
-            || self.presence.is_closing()
-        {
+        if self.presence.is_closing() {
             return Time::NEVER;
         }
         if let Some(me) = self.me() {
             self.note_move(cx, view, me);
             self.view_log.partings.left.retain(|it| age(cx, it.wall_ms) < KNOCK_FOR);
-            if self.view_log.partings.left.is_empty() {
-                return Time::NEVER;
-            }
+            self.twins.inherited.retain(|(_, it)| age(cx, it.wall_ms) < KNOCK_FOR);
+            self.tell_old_addresses(cx, view, me);
+        }
+        let may_ask = self.me().is_none() && !self.twins.origins.is_empty();
+        if !may_ask && self.view_log.partings.left.is_empty() && self.twins.inherited.is_empty() {
+            return Time::NEVER;
         }
         if self.twins.knock_at <= cx.now {
             self.twins.knock_at = cx.now + self.tuning.repeat / 2;
@@ -129,13 +149,25 @@ impl Membership {
             if let Some(listed) = self.listed_elsewhere(view) {
                 send(cx, listed, TwinMessage::Knock(name.clone(), None));
             }
-            for left in self.view_log.partings.left.iter().filter(|_| self.presence.is_listed) {
+            let own = self.view_log.partings.left.iter().map(|it| (name, it));
+            let all = own.chain(self.twins.inherited.iter().map(|(name, it)| (name, it)));
+            for (name, left) in all.filter(|_| self.presence.is_listed) {
                 if !view.listed_at(left.address).any(|(_, member)| member.is_up()) {
                     send(cx, left.address, TwinMessage::Knock(name.clone(), Some(left.view)));
                 }
             }
         }
         self.twins.knock_at
+    }
+
+    fn tell_old_addresses(&mut self, cx: &mut Cx, view: &View, me: PeerId) {
+        let left = &self.view_log.partings.left;
+        if view.old_addresses(me) == left {
+            self.twins.told = None;
+        } else if self.twins.told.as_ref() != Some(left) {
+            let all = self.twins.told.insert(left.clone()).clone();
+            self.request_edit(cx, MemberRequest::OldAddresses(all));
+        }
     }
 
     /// A fabric that starts again after a pause may be the second to go on from its view.
@@ -171,7 +203,7 @@ impl Membership {
     /// The old folders of fewer need the vote of a member that has stayed, and can be told by it.
     fn note_move(&mut self, cx: &Cx, view: &View, me: PeerId) {
         let Twins { origins, counted_in, first_view, .. } = &mut self.twins;
-        if core::mem::replace(counted_in, view.version()) == view.version() {
+        if origins.is_empty() || core::mem::replace(counted_in, view.version()) == view.version() {
             return;
         }
         let moved = |&(peer, old): &_| view.member(peer).filter(|it| it.address != old);
@@ -183,12 +215,17 @@ impl Membership {
         // The old folders may learn from each other all that any of them had.
         let shared = ViewVersion(first.0.saturating_sub(1)).max(*first_view);
         if let Some((_, address)) = core::mem::take(origins).into_iter().find(|it| it.0 == me) {
-            let left = &mut self.view_log.partings.left;
-            left.retain(|it| it.address != address);
-            left.push(Parting { address, view: shared, wall_ms: cx.wall_ms });
-            left.drain(..left.len().saturating_sub(ADDRESSES_KEPT));
-            self.record_partings();
+            self.keep_old_address(OldAddress { address, view: shared, wall_ms: cx.wall_ms });
         }
+    }
+
+    fn keep_old_address(&mut self, old: OldAddress) {
+        let left = &mut self.view_log.partings.left;
+        left.retain(|it| it.address != old.address);
+        left.push(old);
+        left.sort_by_key(|it| it.wall_ms);
+        left.drain(..left.len().saturating_sub(OldAddress::KEPT));
+        self.record_partings();
     }
 
     pub(super) fn on_twin(&mut self, cx: &mut Cx, from: SocketAddr, message: TwinMessage) {
@@ -212,12 +249,14 @@ impl Membership {
             }
             TwinMessage::Here { incarnation, was_admitted, apart } => {
                 let left = &mut self.view_log.partings.left;
-                let Some(at) = left.iter().position(|it| it.address == from) else { return };
-                if apart.is_some_and(|it| it <= age(cx, left[at].wall_ms)) {
+                let own = left.iter().position(|it| it.address == from);
+                let mut inherited = self.twins.inherited.iter().map(|(_, it)| it);
+                let old = own.map(|at| &left[at]).or(inherited.find(|it| it.address == from));
+                if apart.zip(old).is_some_and(|(apart, old)| apart <= age(cx, old.wall_ms)) {
                     let twin = Twin { address: from, incarnation, was_admitted, heard_at: cx.now };
                     self.twins.found.get_or_insert(twin);
                     self.detector.confirm(cx, cx.now);
-                } else if was_admitted {
+                } else if let Some(at) = own.filter(|_| was_admitted) {
                     left.remove(at);
                     cx.warn(format!(
                         "peer {name:?} also runs at {from}, which may have gone on first. \

@@ -4,8 +4,8 @@ mod lineage;
 mod record;
 mod start_marks;
 
+pub(crate) use record::Token;
 pub use record::founding_files;
-pub(crate) use record::{Parting, Token};
 
 use crate::paxos::Acceptor;
 use crate::{Identity, Tuning};

@@ -6,9 +6,8 @@ use crate::wire::encode;
 use alloc::{format, string::String, vec, vec::Vec};
 use core::ops::Range;
 use selvedge_store::Journal;
-use selvedge_types::net::SocketAddr;
 use selvedge_types::{Bytes, FabricId, Incarnation, SmolStr, ViewVersion};
-use selvedge_view::{Clocks, View};
+use selvedge_view::{Clocks, OldAddress, View};
 use serde::{Deserialize, Serialize};
 
 pub(super) const PREFIX: &str = "views";
@@ -41,17 +40,9 @@ pub(super) enum Record {
 /// Where and when a folder may have parted from its images. Times are the wall clock's, in ms.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Partings {
-    pub left: Vec<Parting>,
+    pub left: Vec<OldAddress>,
     /// The starts that met no running member, with the views that each had before its admission.
     pub resumed: Vec<(Range<ViewVersion>, u64)>,
-}
-
-/// An address that a peer has left together with most members, with the last view from before that.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Parting {
-    pub address: SocketAddr,
-    pub view: ViewVersion,
-    pub wall_ms: u64,
 }
 
 impl Record {

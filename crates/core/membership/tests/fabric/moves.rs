@@ -5,6 +5,7 @@ use selvedge_membership::{Identity, Membership};
 use selvedge_store::testing::Disk;
 use selvedge_testkit::{address, ms};
 use selvedge_types::operation::Order;
+use selvedge_view::MemberRequest;
 
 /// The folders stay on their machines, with their boot records.
 fn leave_behind<const N: usize>(
@@ -535,14 +536,86 @@ fn known_issue_old_images_go_on_beside_originals_that_were_down_when_they_starte
 }
 
 #[test]
+fn old_folders_are_turned_away_though_all_movers_have_new_disks() {
+    for (seed, peers) in (0..10).flat_map(|seed| [3, 4, 5].map(|peers| (seed, peers))) {
+        let mut world = World::running(seed, peers, 3);
+        let go_back = leave_behind(&mut world, [0, 1, 2]);
+        let movers = move_all(&mut world);
+        for &at in &movers {
+            world.restart_from(at, Disk::new(0));
+            world.converge(ms(20_000));
+        }
+        if seed % 2 == 1 {
+            movers.iter().for_each(|&at| move_away(&mut world, at));
+            world.converge(ms(20_000));
+        }
+        go_back(&mut world);
+        (3..peers).for_each(|at| world.start(at));
+        show_copies(&mut world, 0..peers);
+        assert_turned_away(&mut world, peers);
+    }
+}
+
+#[test]
+fn old_folders_are_turned_away_though_all_movers_were_replaced_by_new_names() {
+    for seed in 0..10 {
+        let mut world = World::running(seed, 3, 3);
+        let go_back = leave_behind(&mut world, [0, 1, 2]);
+        let movers = move_all(&mut world);
+        for _ in 0..3 {
+            let joiner = world.add_host();
+            world.hosts[joiner].identity.seeds = movers.iter().copied().map(address).collect();
+            world.start(joiner);
+            world.converge(ms(20_000));
+        }
+        for &at in &movers {
+            let order = Order::Remove(world.hosts[at].identity.name.clone());
+            world.with(at, |it, cx| _ = it.take_order(cx, order, cx.now));
+        }
+        for _ in 0..300 {
+            let view = world.view(8);
+            for at in (3..9).filter(|&at| world.hosts[at].machine.is_some()).collect::<Vec<_>>() {
+                let ready = view.unusual_slots().map(|slot| (slot, view.slot(slot).placed));
+                let ready = ready.map(|(slot, placed)| MemberRequest::MoveReady { slot, placed });
+                let all = ready.chain([MemberRequest::HandedOver { since: view.version() }]);
+                world.with(at, |it, cx| all.for_each(|request| it.request_edit(cx, request)));
+            }
+            world.run(ms(100));
+        }
+        assert_eq!(world.view(8).roster_len(), 3);
+        go_back(&mut world);
+        show_copies(&mut world, 0..3);
+        assert_turned_away(&mut world, 3);
+    }
+}
+
+#[test]
+fn a_mover_with_a_new_disk_may_return_to_its_old_address() {
+    for seed in 0..10 {
+        let mut world = World::running(seed, 3, 3);
+        let movers = move_all(&mut world);
+        for (old, &at) in movers.iter().enumerate() {
+            world.kill(at);
+            world.run(ms(500 * seed));
+            world.hosts[old].identity.seeds = (0..6).map(address).collect();
+            world.restart_from(old, Disk::new(0));
+            world.converge(ms(20_000));
+        }
+        (0..3).for_each(|at| move_away(&mut world, at));
+        show_copies(&mut world, 0..3);
+        world.run(ms(10_000));
+        assert!((0..3).all(|at| serves(&world, at)), "seed {seed}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the chain forks")]
-fn known_issue_old_folders_fork_the_views_within_reach_once_most_movers_have_new_disks() {
+fn known_issue_old_folders_fork_the_views_within_reach_30_days_after_the_move() {
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1, 2]);
-    for at in move_all(&mut world).into_iter().take(2) {
-        world.restart_from(at, Disk::new(0));
-        world.converge(ms(20_000));
-    }
+    move_all(&mut world);
+    world.wall_lead_ms = 30 * 24 * 3_600_000;
+    world.run(ms(3000));
     go_back(&mut world);
     show_copies(&mut world, 0..3);
     world.run(ms(10_000));

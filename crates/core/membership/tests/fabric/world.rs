@@ -44,6 +44,8 @@ pub struct World {
     pub may_fork: bool,
     /// Whether a cut answers as a closed port does, like a firewall that rejects.
     pub cuts_refuse: bool,
+    /// How far all wall clocks have been set forward.
+    pub wall_lead_ms: u64,
     /// The frames sent for joining, agreeing and fetching.
     pub frames: usize,
     sites: usize,
@@ -66,6 +68,7 @@ impl World {
             chain: BTreeMap::new(),
             may_fork: false,
             cuts_refuse: false,
+            wall_lead_ms: 0,
             frames: 0,
             sites,
         };
@@ -233,6 +236,7 @@ impl World {
         let machine = host.machine.as_mut().expect("the process runs");
         host.bench.now = self.net.now();
         let mut cx = host.bench.cx();
+        cx.wall_ms += self.wall_lead_ms;
         input(machine, &mut cx);
         machine.flush(&mut cx);
         let mut exits = false;

@@ -138,6 +138,9 @@ impl<'a> Draft<'a> {
             Edit::Readdress { peer, incarnation, address } => {
                 self.readdress(peer, incarnation, address)
             }
+            Edit::OldAddresses { peer, incarnation, ref all } => {
+                self.list_old_addresses(peer, incarnation, all)
+            }
             Edit::Recall(ref recall) => self.recall(recall),
             Edit::ForgetTakedowns(count) => self.forget_takedowns(count),
             Edit::Skip(version) => self.skip(version),

@@ -13,6 +13,7 @@ mod lone_starts;
 mod losses;
 mod lost_chunks;
 mod member_requests;
+mod old_addresses;
 mod owner;
 mod partings;
 mod recall;
@@ -27,6 +28,7 @@ pub use deletions::Pin;
 pub use founding::{Founding, FoundingError, Grace};
 pub use leftovers::{CopyReports, Need};
 pub use lost_chunks::{LossReport, LostChunk, MAX_LOST_CHUNKS, Sighting};
+pub use old_addresses::OldAddress;
 pub use recall::Recall;
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
@@ -86,6 +88,7 @@ struct Body {
     lost_chunks: Arc<lost_chunks::LostChunks>,
     partings: Arc<partings::Partings>,
     skip: Option<Arc<backups::Skip>>,
+    old_addresses: Arc<old_addresses::OldAddresses>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,

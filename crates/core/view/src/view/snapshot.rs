@@ -60,7 +60,7 @@ type Uplinks = Vec<(PeerId, Uplink)>;
 /// Follows those, unless it and the next are empty.
 type MayBeDead = Vec<PeerId>;
 
-/// Follows those. The last skip follows it, if there was one.
+/// Follows those. The last skip and the old addresses follow it, if there are any.
 type Heard = Vec<(SlotId, Holders)>;
 
 impl View {
@@ -168,7 +168,7 @@ impl View {
         let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
         let (uplinks, mut rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
-        let (mut partings, mut skip) = Default::default();
+        let (mut partings, mut skip, mut old_addresses) = Default::default();
         if header.rules >= 5 {
             ((partings, lost_chunks.accepted), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
@@ -177,7 +177,7 @@ impl View {
             let (dead, heard): (MayBeDead, Heard);
             ((dead, heard), rest) = take_addition(rest, &header).map_err(damaged)?;
             if !rest.is_empty() {
-                skip = take_addition(rest, &header).map_err(damaged)?.0;
+                (skip, old_addresses) = take_addition(rest, &header).map_err(damaged)?.0;
             }
             for (slot, heard) in heard {
                 let Some(mut fields) = rows.get(slot.0).map(Row::fields) else {
@@ -228,6 +228,7 @@ impl View {
             lost_chunks: lost_chunks.into(),
             partings,
             skip,
+            old_addresses,
             ..body.map_err(DecodeError::Damaged)?
         };
         let view = body.seal(None);
@@ -356,6 +357,7 @@ impl Body {
             lone_starts: Arc::default(),
             partings: Arc::default(),
             skip: None,
+            old_addresses: Arc::default(),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
@@ -369,9 +371,10 @@ impl Body {
         })
     }
 
-    /// What only a fabric that was restored has.
+    /// What only a fabric that was restored or has moved has.
     fn past(&self) -> Option<impl Serialize> {
-        self.skip.is_some().then_some(&self.skip)
+        let is_any = self.skip.is_some() || !self.old_addresses.is_empty();
+        is_any.then_some((&self.skip, &self.old_addresses))
     }
 
     pub(super) fn seal(self, delta: Option<Delta>) -> View {
