@@ -3,17 +3,20 @@
 //! A disk can't be rolled back unseen while the machine's memory lives. So a process notes there
 //! how far its files are durable, before anything that rests on them leaves it. The next start that
 //! finds the files so gets back the trust level that its vote and its slots had, and never more.
+//! One that waits to be admitted passes on what it was given, with its own bookmark.
 //!
 //! The head changes with every sync, and is small. The lists after it seldom change.
 
 use crate::local_store::{Contents, Ends, LocalStore, Remembered};
 use alloc::vec::Vec;
 use selvedge_membership::Bookmark;
-use selvedge_types::{Bytes, Cx, Hash};
+use selvedge_types::{Bytes, Cx, Hash, Incarnation, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// A record in another format counts as none.
 const FORMAT: u8 = 1;
+/// That of one which is passed on, and which an older build would take for more.
+const PASSED_ON: u8 = 2;
 /// The head is padded to this, so that it can be written alone.
 const HEAD_BYTES: usize = 192;
 const CHECKSUM_BYTES: usize = 32;
@@ -24,6 +27,8 @@ struct Head {
     bookmark: Bookmark,
     ends: Ends,
     contents: Digest,
+    /// Whose record this passes on, and the last view that it speaks for. Padding reads as `None`.
+    origin: Option<(Incarnation, ViewVersion)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,16 +41,26 @@ struct Digest {
 pub fn read(bytes: &[u8]) -> Option<(Bookmark, Remembered)> {
     let (head, rest) = bytes.split_at_checked(HEAD_BYTES)?;
     let (checksum, head) = head.split_at(CHECKSUM_BYTES);
-    let Head { format, bookmark, ends, contents: digest } = postcard::from_bytes(head).ok()?;
+    let Head { format, mut bookmark, ends, contents: digest, origin } =
+        postcard::from_bytes(head).ok()?;
     let contents = rest.get(..digest.len as usize)?;
-    if format != FORMAT || checksum != Hash::of(head).0 || Hash::of(contents) != digest.hash {
+    if format != format_of(origin)
+        || checksum != Hash::of(head).0
+        || Hash::of(contents) != digest.hash
+    {
         return None;
     }
     let (mut contents, rest): (Contents, _) = postcard::take_from_bytes(contents).ok()?;
     let (unsure, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     (contents.unsure, contents.unvouched) =
         (unsure, postcard::from_bytes(rest).unwrap_or_default());
-    Some((bookmark, Remembered { ends, contents }))
+    let seen;
+    (bookmark.heir_of, seen) = origin.unzip();
+    Some((bookmark, Remembered { ends, contents, seen }))
+}
+
+fn format_of(origin: Option<(Incarnation, ViewVersion)>) -> u8 {
+    if origin.is_some() { PASSED_ON } else { FORMAT }
 }
 
 /// Makes the record unreadable, so that it serves only one start.
@@ -60,17 +75,47 @@ pub struct BootRecord {
 }
 
 impl BootRecord {
-    /// Call it after each input, before the outputs are carried out.
-    pub fn update(&mut self, cx: &mut Cx, bookmark: Bookmark, store: &LocalStore) {
-        let ends = store.ends();
+    /// Call it after each input, before the outputs are carried out. `given` is the last process's record.
+    pub fn update(
+        &mut self,
+        cx: &mut Cx,
+        bookmark: Option<Bookmark>,
+        store: &LocalStore,
+        given: Option<&Remembered>,
+    ) {
+        let given = given.and_then(|it| Some((it, store.still_matches(it)?)));
+        match (bookmark, bookmark.and_then(|it| it.heir_of), given) {
+            (Some(bookmark), None, _) => {
+                self.write(cx, bookmark, store.ends(), None, || encode(&store.contents()))
+            }
+            (Some(bookmark), Some(listed), Some((given, seen))) => {
+                self.write(cx, bookmark, given.ends, Some((listed, seen)), || {
+                    encode(&given.contents)
+                })
+            }
+            _ => self.written.take().into_iter().for_each(|_| spend(cx)),
+        }
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Cx,
+        bookmark: Bookmark,
+        ends: Ends,
+        origin: Option<(Incarnation, ViewVersion)>,
+        contents: impl FnOnce() -> (Digest, Vec<u8>),
+    ) {
         if self.written.as_ref().is_some_and(|it| it.bookmark == bookmark && it.ends == ends) {
             return;
         }
         let (contents, rest) = match self.written.take() {
-            Some(old) if old.ends.has_same_contents(&ends) => (old.contents, Vec::new()),
-            _ => encode(&store.contents()),
+            Some(old) if old.origin == origin && old.ends.has_same_contents(&ends) => {
+                (old.contents, Vec::new())
+            }
+            _ => contents(),
         };
-        let head = self.written.insert(Head { format: FORMAT, bookmark, ends, contents });
+        let format = format_of(origin);
+        let head = self.written.insert(Head { format, bookmark, ends, contents, origin });
         let mut bytes = [0; HEAD_BYTES];
         let (checksum, fields) = bytes.split_at_mut(CHECKSUM_BYTES);
         postcard::to_slice(head, fields).expect("a head has room for the largest numbers");

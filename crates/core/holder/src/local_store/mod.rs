@@ -286,6 +286,7 @@ impl LocalStore {
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) -> Vec<SlotId> {
         let disk = self.roles_opened.min(self.chunks_opened).unwrap_or(TrustLevel::Blank);
         let first = admitted.is_first();
+        let seen = self.seen_by(admitted.remembered.as_ref());
         let mut trust_level =
             if first { TrustLevel::Trusted } else { admitted.trust_level.min(disk) };
         // A doubted disk is believed up to its records of catching up, but this one lost older
@@ -375,7 +376,7 @@ impl LocalStore {
         let (view, replicas) = (&self.view, &self.replicas);
         // A first process has missed nothing before its admission. A record speaks for the views
         // that its writer had seen.
-        let vouched = if first { since } else { since.min(self.opened_in) };
+        let vouched = if first { since } else { since.min(seen) };
         let is_vouched = |slot| {
             trust_level == TrustLevel::Trusted && (first || closed.contains(&slot))
                 || inherited.binary_search(&slot).is_ok() && !replicas.is_blank(slot)

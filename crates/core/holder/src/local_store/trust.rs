@@ -5,7 +5,7 @@ use super::{LocalStore, Slot, Slots};
 use alloc::vec::Vec;
 use selvedge_chunks::Chunks;
 use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
-use selvedge_types::{Cx, Duration, SlotId, Time, TrustLevel};
+use selvedge_types::{Cx, Duration, SlotId, Time, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// Listing the trusted slots visits them all, so it is done at most this often.
@@ -49,6 +49,8 @@ pub struct Remembered {
     pub ends: Ends,
     /// What else it knew of them.
     pub contents: Contents,
+    /// The last view that it speaks for, if another process has passed it on since.
+    pub seen: Option<ViewVersion>,
 }
 
 /// The slots that are trusted for what is on the disk, and not only in memory.
@@ -151,7 +153,19 @@ impl LocalStore {
         Contents { trusted, earlier_segments, unsure, unvouched }
     }
 
-    pub(super) fn has_segments(&self, Remembered { ends, contents }: &Remembered) -> bool {
+    /// The last view that the record of an earlier process speaks for, until this one writes or finds a loss.
+    pub fn still_matches(&self, remembered: &Remembered) -> Option<ViewVersion> {
+        let is_unchanged =
+            self.replicas.journal.last() == Lsn(0) && !self.chunks.store().has_lost_bodies();
+        is_unchanged.then(|| self.seen_by(Some(remembered)))
+    }
+
+    /// The last view that the writer of the folder's record had seen.
+    pub(super) fn seen_by(&self, remembered: Option<&Remembered>) -> ViewVersion {
+        remembered.and_then(|it| it.seen).map_or(self.opened_in, |it| it.min(self.opened_in))
+    }
+
+    pub(super) fn has_segments(&self, Remembered { ends, contents, .. }: &Remembered) -> bool {
         let mut segments = contents.earlier_segments.iter().chain([&ends.last_segment]);
         segments.all(|&end| self.chunks.store().was_found_to(end))
     }
@@ -164,7 +178,7 @@ impl LocalStore {
     /// The slots that the last process trusted, in order, if the start found all that it had written.
     pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Option<Vec<SlotId>> {
         let has_segments = self.has_segments(&remembered);
-        let Remembered { ends, contents } = remembered;
+        let Remembered { ends, contents, .. } = remembered;
         let Contents { mut trusted, unvouched, .. } = contents;
         trusted.extend(unvouched);
         trusted.sort_unstable();

@@ -189,9 +189,15 @@ impl Membership {
         self.view_log.is_open() && self.view_log.bookmark.is_some()
     }
 
-    /// How far this process has written, once it has been admitted.
+    /// How far this process has written, if it has been admitted or has the listed one's bookmark.
     pub fn bookmark(&self) -> Option<Bookmark> {
-        self.presence.was_admitted.then(|| self.view_log.own_bookmark())
+        if self.presence.was_admitted {
+            return Some(self.view_log.own_bookmark(None));
+        }
+        let listed = self.presence.member(self.view.as_ref()?)?.incarnation?;
+        let is_heir = self.view_log.resumes(listed) && self.view_log.has_journaled_start();
+        (is_heir && !self.is_halted && !self.was_knocked())
+            .then(|| self.view_log.own_bookmark(Some(listed)))
     }
 
     /// The peer's credentials have been replaced, and now name the fabric's second peer.

@@ -106,8 +106,13 @@ impl Membership {
         }
     }
 
+    /// Whether a mover has said that this folder was left behind.
+    pub(super) fn was_knocked(&self) -> bool {
+        self.twins.was_knocked
+    }
+
     /// Whether a stop must wait for the admission that the wait for a knock has delayed. A process that
-    /// ends sooner leaves no boot record. A fellow's wait may have only just begun.
+    /// ends sooner leaves no stop token. A fellow's wait may have only just begun.
     pub(super) fn puts_off_stop(&mut self, now: Time) -> bool {
         let latest = self.twins.stop_at.unwrap_or(now + self.tuning.repeat * 2);
         let is_delayed = self.twins.listens_until > Time(0) && !self.twins.has_company;
@@ -162,7 +167,9 @@ impl Membership {
 
     fn tell_old_addresses(&mut self, cx: &mut Cx, view: &View, me: PeerId) {
         let left = &self.view_log.partings.left;
-        if view.old_addresses(me) == left {
+        // Turning a twin away is not worth a view.
+        let key = |it: &OldAddress| (it.address, it.wall_ms);
+        if view.old_addresses(me).iter().map(key).eq(left.iter().map(key)) {
             self.twins.told = None;
         } else if self.twins.told.as_ref() != Some(left) {
             let all = self.twins.told.insert(left.clone()).clone();

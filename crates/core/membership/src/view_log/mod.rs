@@ -25,11 +25,14 @@ const STARTS_KEPT: usize = 1024;
 /// A larger change is written at once, so that it does not add to the time of the next vote.
 const RIDING_BYTES: usize = 32 << 10;
 
-/// How far a process that was admitted has written its votes and views.
+/// How far a process has written its votes and views.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
     by: Incarnation,
     end: JournalEnd,
+    /// The listed process whose bookmark it took over, if it has yet to be admitted itself.
+    #[serde(skip)]
+    pub heir_of: Option<Incarnation>,
 }
 
 /// What the folder held at the start.
@@ -274,7 +277,7 @@ impl ViewLog {
         self.has_journaled_start() || self.start_marks.is_written()
     }
 
-    fn has_journaled_start(&self) -> bool {
+    pub fn has_journaled_start(&self) -> bool {
         self.started_at.is_some_and(|lsn| lsn <= self.journal.durable())
     }
 
@@ -300,9 +303,9 @@ impl ViewLog {
         }
     }
 
-    /// Whether the folder is known to have all that `process` wrote, and nothing of another's since.
-    fn resumes(&self, process: Incarnation) -> bool {
-        self.bookmark.is_some_and(|bookmark| bookmark.by == process)
+    /// Whether the folder is known to have all that `process` wrote, and nothing since but its heirs' votes and views.
+    pub fn resumes(&self, process: Incarnation) -> bool {
+        self.bookmark.is_some_and(|it| it.by == process || it.heir_of == Some(process))
     }
 
     /// Whether `process` has started on this folder.
@@ -311,8 +314,8 @@ impl ViewLog {
     }
 
     /// Where this process has got to.
-    pub fn own_bookmark(&self) -> Bookmark {
-        Bookmark { by: self.incarnation, end: self.journal.end() }
+    pub fn own_bookmark(&self, heir_of: Option<Incarnation>) -> Bookmark {
+        Bookmark { by: self.incarnation, end: self.journal.end(), heir_of }
     }
 
     /// The last process that left a stop token here, unless a later one is known to have run.

@@ -1,6 +1,6 @@
 //! Folders that a move leaves behind without `vacate`, and that are started again.
 
-use crate::world::World;
+use crate::world::{Host, World};
 use selvedge_membership::{Identity, Membership};
 use selvedge_store::testing::Disk;
 use selvedge_testkit::{address, ms};
@@ -639,9 +639,8 @@ fn known_issue_empty_folders_at_the_old_addresses_keep_a_moved_fabric_from_start
     assert!(!has_waited, "the movers wait");
 }
 
-/// Two of three restart `lag_ms` apart, and are ended while the later waits for a knock. Says whether
-/// both leave a boot record.
-fn outlast_an_end_during_the_wait(seed: u64, lag_ms: u64, is_orderly: bool) -> bool {
+/// Two of three restart `lag_ms` apart beside a dead one, and the later still waits for a knock.
+fn waiting_for_a_knock(seed: u64, lag_ms: u64) -> World {
     let mut world = World::running(seed, 3, 3);
     world.kill(2);
     world.run(ms(5000));
@@ -655,29 +654,50 @@ fn outlast_an_end_during_the_wait(seed: u64, lag_ms: u64, is_orderly: bool) -> b
     second(&mut world);
     show_copies(&mut world, [1]);
     world.run(ms(100 + 80 * seed));
-    (0..2).filter(|_| is_orderly).for_each(|at| world.with(at, Membership::stop));
-    let mut have_records = [false; 2];
-    for _ in 0..if is_orderly { 5000 } else { 1 } {
-        world.run(ms(1));
-        for (host, has_record) in world.hosts.iter().zip(&mut have_records) {
-            *has_record |= host.machine.as_ref().is_some_and(|it| it.bookmark().is_some());
-        }
-    }
-    assert!(!is_orderly || world.hosts.iter().all(|host| host.machine.is_none()));
-    have_records == [true; 2]
+    world
 }
 
 #[test]
 fn a_stop_during_the_wait_for_a_knock_leaves_a_boot_record() {
     for (seed, lag_ms) in (0..10).flat_map(|seed| [0, 1200, 4000].map(|lag| (seed, lag))) {
-        assert!(outlast_an_end_during_the_wait(seed, lag_ms, true), "seed {seed}, {lag_ms} ms");
+        let mut world = waiting_for_a_knock(seed, lag_ms);
+        (0..2).for_each(|at| world.with(at, Membership::stop));
+        world.run(ms(5000));
+        assert!(world.hosts.iter().all(|host| host.machine.is_none()));
+        let is_admitted = |host: &Host| host.trust_level.is_some();
+        assert!(world.hosts[..2].iter().all(is_admitted), "seed {seed}, {lag_ms} ms");
     }
 }
 
 #[test]
-#[should_panic(expected = "no boot record is left")]
-fn known_issue_a_crash_during_the_wait_for_a_knock_leaves_no_boot_record() {
-    assert!(outlast_an_end_during_the_wait(8, 0, false), "no boot record is left");
+fn crashes_during_the_wait_for_a_knock_leave_a_boot_record() {
+    for (seed, lag_ms) in (0..10).flat_map(|seed| [0, 1200, 4000].map(|lag| (seed, lag))) {
+        let mut world = waiting_for_a_knock(seed, lag_ms);
+        for _ in 0..3 {
+            leave_behind(&mut world, [0, 1])(&mut world);
+            show_copies(&mut world, 0..2);
+            world.run(ms(500));
+        }
+        world.converge(ms(5000));
+    }
+}
+
+#[test]
+fn an_old_folder_that_has_met_a_knock_leaves_no_boot_record() {
+    let mut world = World::running(1, 3, 3);
+    let go_back = leave_behind(&mut world, [0, 1, 2]);
+    move_all(&mut world);
+    go_back(&mut world);
+    show_copies(&mut world, 0..3);
+    let mut last = [None; 3];
+    for _ in 0..3000 {
+        world.run(ms(1));
+        for (host, last) in world.hosts.iter().zip(&mut last) {
+            host.machine.iter().for_each(|it| *last = it.bookmark());
+        }
+    }
+    assert_turned_away(&mut world, 3);
+    assert_eq!(last, [None; 3]);
 }
 
 #[test]

@@ -321,7 +321,7 @@ impl World {
                     let store = &self.data_plane(node).expect("only a running peer crashes").store;
                     let mut contents = store.contents();
                     contents.unsure.take_if(|_| self.has_old_records);
-                    Remembered { ends: store.ends(), contents }
+                    Remembered { ends: store.ends(), contents, seen: None }
                 });
                 self.kill(node);
                 match step {

@@ -206,6 +206,74 @@ fn holders_that_end_while_they_load_their_disks_need_no_order_beside_a_dead_one(
     }
 }
 
+/// Ends every process. These then start, and wait for a knock as live ones do.
+fn start_and_wait_for_a_knock(fabric: &mut Fabric, nodes: &[usize]) {
+    fabric.peers.fill_with(|| None);
+    for &node in nodes {
+        fabric.start(node);
+        fabric.give(node, Input::MayBeCopied);
+    }
+    (0..25).for_each(|_| fabric.step(&mut |_, _| {}));
+    assert!(fabric.peers.iter().flatten().all(|peer| !peer.is_listed()));
+}
+
+/// A fabric with boot records whose list has a value, and the holders of that.
+fn with_a_value() -> (Fabric, [usize; 3]) {
+    let mut fabric = settled();
+    fabric.boot_records = Some(Default::default());
+    (0..4).for_each(|node| fabric.start(node));
+    fabric.wait(30);
+    let invocation = list("append", r#"{"value":7}"#);
+    run(&mut fabric, Operation::Call { invocation, key: None }, 5).unwrap();
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    let holders = view.slot(list("", "").role.slot(view.slot_count())).holders;
+    (fabric, [0, 1, 2].map(|it| holders[it].0 as usize))
+}
+
+fn read_list(fabric: &mut Fabric) -> Option<Bytes> {
+    match run(fabric, Operation::Query(list("read", r#"{"from":0}"#)), 15)? {
+        Done::Reply { result, .. } => result.ok(),
+        done => panic!("{done:?}"),
+    }
+}
+
+#[test]
+fn holders_that_are_killed_while_they_wait_for_a_knock_need_no_order_beside_a_dead_one() {
+    let (mut fabric, [.., dead]) = with_a_value();
+    let before = read_list(&mut fabric);
+    let others = Vec::from_iter((0..4).filter(|&node| node != dead));
+    (0..3).for_each(|_| start_and_wait_for_a_knock(&mut fabric, &others));
+    fabric.wait(15);
+    assert!(before.is_some() && read_list(&mut fabric) == before, "{:?}", fabric.warnings);
+    assert!(!fabric.warnings.iter().any(|it| it.contains("not as the last process left it")));
+}
+
+#[test]
+fn a_record_that_was_passed_on_still_shows_a_rollback() {
+    for is_passed_on_first in [false, true] {
+        let (mut fabric, [loser, behind, dead]) = with_a_value();
+        let earlier = fabric.disks[loser].clone();
+        fabric.net.loses = Box::new(move |packet| {
+            packet.to == behind && packet.frame.open().unwrap().protocol == Protocol::Replication
+        });
+        let invocation = list("append", r#"{"value":8}"#);
+        run(&mut fabric, Operation::Call { invocation, key: None }, 1).unwrap();
+        let others = Vec::from_iter((0..4).filter(|&node| node != dead));
+        if is_passed_on_first {
+            start_and_wait_for_a_knock(&mut fabric, &others);
+        }
+        fabric.disks[loser].remove_all("roles-");
+        for (name, bytes) in earlier.files().filter(|(name, _)| name.starts_with("roles-")) {
+            fabric.disks[loser].insert(name, &[Bytes::copy_from_slice(bytes)]);
+        }
+        fabric.net.loses = Box::new(|_| false);
+        (0..2).for_each(|_| start_and_wait_for_a_knock(&mut fabric, &others));
+        fabric.wait(15);
+        assert_eq!(read_list(&mut fabric), None);
+        assert!(fabric.warnings.iter().any(|it| it.contains("not as the last process left it")));
+    }
+}
+
 /// Makes the stop's list of segments what the released builds write. They make no markers either.
 fn drop_the_ends(disk: &mut Disk) {
     disk.remove_all("expect-");
