@@ -466,6 +466,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Folders that were left without `vacate` forked the fabric](unvacated-folders-forked-the-fabric.md)
 - [The copy holds back, and not the original](copies-hold-back.md)
 - [Images forked the fabric within reach](images-met-no-knock.md)
+- [A start that was never admitted spent the boot record](an-unadmitted-start-spent-the-boot-record.md)
 - [A restart overtook the order that waited for it](a-restart-overtook-the-order.md)
 - [Old folders evicted running peers when a cut healed](old-folders-evicted-running-peers.md)
 - [Restores by earlier releases had no name](earlier-restores-had-no-name.md)

@@ -34,5 +34,14 @@ Waiting is no way out, since the folders are all that is left. Nor is asking the
 
 **Test.** `a_late_host_from_a_later_backup_stays_out_and_says_why`. **Cost.** None.
 
-**What stays.** Once every peer has started again, the late host's on an empty folder, no view shows anything from before the skip. An independent test found the same with no empty start, if the late host's process is one and the same in two paused snapshots. The archive is then like a sound one that has turned up late, which must join.
-Comparing only the peer's own entry was tried first, and missed any host that had started empty. Closing the rest takes a view that keeps the processes from which it was restored, a change of format that was not made.
+**It was incomplete.** Once every peer had started again, the late host's on an empty folder, no view showed anything from before the skip. An independent test found the same with no empty start, if the late host's process is one and the same in two paused snapshots.
+Comparing only the peer's own entry had been tried first, and missed any host that had started empty.
+
+**Second fix.** The skip now keeps each member's process and the view that admitted it, and a late host compares those too. So it is judged as if it had come right after the skip, and no sound archive is refused that was not before.
+One witness would be smaller, but the peer that asks for the skip need not be the first that was admitted, and one takedown's view is enough of a difference.
+
+**Tests.** `a_later_backup_stays_out_though_every_peer_has_started_again_since_the_restore`, and `a_late_snapshot_joins_peers_that_have_restarted_since_the_restore_only_if_it_is_no_later`.
+
+**Cost.** About 12 bytes for each member in the views of a restored fabric.
+
+**What stays.** An earlier release's skip kept nothing, and the upgrade restarts every peer, so nothing is left to compare.

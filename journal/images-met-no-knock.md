@@ -21,7 +21,7 @@ Skipping the wait for a folder that was written just now would let through the s
 **What stays.**
 
 - Images and originals that can't reach each other, and a first knock that takes over half a second. The later side exits when they meet, and what it has acknowledged is lost.
-- An independent test found that a mover forgets its old address with its disk, so the old folders fork once most movers have new ones. Each mover could knock at all the old addresses, which was not tried. The knocks also end after 30 days.
+- The knocks end [after 30 days](#movers-that-forgot).
 - If the originals had a view after the image was taken and before it ran, nothing says which side should give way. Both run on, and the mover logs that. Such an image is a backup that was put back without `restore`.
   Take two runs with the same disks and messages. In one the images are a forgotten rehearsal, and in the other they have been the fabric ever since a fire. Ending either side ends the real fabric in one of them, and both have acknowledged writes that the other lacks.
 - Originals that all crashed, with no view since the image, are to a knock just what a move leaves. They exit, with their data whole and a cause that names both possibilities. Comparing the files' times spared some of them, but missed every fork whose copy had lost its times or started twice. One stopped side is better than two that acknowledge.
@@ -33,4 +33,24 @@ On live peers, `the_folders_that_a_whole_fabric_has_left_behind_exit_though_thei
 **Cost.** A whole fabric's start takes 1 s longer, as does each start of a fabric of one. A restart beside a running member does not. Movers knock after `vacate` too. One new message, and one record in the journal of views.
 
 **A regression.** An independent test restarted two of three twice, 0.7 s apart, and views then waited for the third. A process that ends before it is admitted leaves no boot record, and the wait had widened that gap to a second.
-A stop now sits the wait out, for 2 s at most (`a_stop_during_the_wait_for_a_knock_leaves_a_boot_record`). That first counted from the peer's own start, and a later test stopped two that had started over a second apart. It now counts from the stop, so a peer that waits alone takes 2 s longer to stop. A kill in that second still costs the record, which is less bad than the fork.
+A stop now sits the wait out, for 2 s at most (`a_stop_during_the_wait_for_a_knock_leaves_a_boot_record`). That first counted from the peer's own start, and a later test stopped two that had started over a second apart. It now counts from the stop, so a peer that waits alone takes 2 s longer to stop. A kill in that second [no longer costs the record](an-unadmitted-start-spent-the-boot-record.md) either.
+
+## Movers that forgot
+
+**Who found it.** An independent test on real processes.
+
+**How it showed.** After a move, two of three movers got empty folders in turn. The old machines started again, and two of them forked the fabric with no cut. Removing the movers did the same.
+
+**Cause.** A mover's old address was only in its own folder.
+
+**Fix.** Each mover has views list its old addresses, and a process takes those up as it is admitted. For a member that was removed, one that is up knocks in its place.
+
+**Not chosen.** Each mover knocking at all the old addresses. That fails once all have new disks, and costs the square of the roster. Nor may anybody knock for a member that is only down: its successor may start at the old address on an empty folder, and would be turned away.
+At first the list also followed each twin that was turned away. That made a view of it, which a test of a healed cut forbids.
+
+**Tests.** `old_folders_are_turned_away_though_all_movers_have_new_disks`, the same `..._were_replaced_by_new_names`, and `a_mover_with_a_new_disk_may_return_to_its_old_address`.
+
+**Cost.** A view or a few after a move and again 30 days later, and about 20 bytes for each mover in between. A fabric that never moved sends nothing new.
+
+**The 30 days stay.** The old folders know no new address, so only a knock can tell them from a fabric that restarts, and it must come within their wait. Dropping the limit works, but then each mover dials what is by now a stranger's address twice a second for good, with nothing to end it.
+Slower knocks would need a wait that grows with the time that a folder lay unused, and no folder knows that: a fabric that had run for a year would have to wait as if it had lain for one. `vacate`, or deleting the old folders, has no such limit.

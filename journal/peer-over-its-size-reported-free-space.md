@@ -10,4 +10,6 @@
 
 **Test.** `a_peer_that_holds_more_than_its_size_reports_nothing_free`.
 
+**The reserve.** A later test found a third of the size free on peers that were full, because their roles' reserve was that large. The manual's alert now reads the room for chunks, which leaves the reserve out (`a_peer_that_its_roles_reserve_has_filled_reports_no_room`).
+
 **Left as it is.** That test also found that no peer of a full fabric is ready. P55 promises that, and the manual now says so.

@@ -63,18 +63,21 @@ fn format_of(origin: Option<(Incarnation, ViewVersion)>) -> u8 {
     if origin.is_some() { PASSED_ON } else { FORMAT }
 }
 
-/// Makes the record unreadable, so that it serves only one start.
-pub fn spend(cx: &mut Cx) {
-    cx.out.boot_record.push(Bytes::from_static(&[0; HEAD_BYTES]));
-}
-
 /// Keeps this process's record up to date.
 #[derive(Default)]
 pub struct BootRecord {
     written: Option<Head>,
+    is_spent: bool,
 }
 
 impl BootRecord {
+    /// Makes the record unreadable, so that it serves only one start.
+    pub fn spend(&mut self, cx: &mut Cx) {
+        if self.written.take().is_some() | !core::mem::replace(&mut self.is_spent, true) {
+            cx.out.boot_record.push(Bytes::from_static(&[0; HEAD_BYTES]));
+        }
+    }
+
     /// Call it after each input, before the outputs are carried out. `given` is the last process's record.
     pub fn update(
         &mut self,
@@ -93,7 +96,7 @@ impl BootRecord {
                     encode(&given.contents)
                 })
             }
-            _ => self.written.take().into_iter().for_each(|_| spend(cx)),
+            _ => self.spend(cx),
         }
     }
 

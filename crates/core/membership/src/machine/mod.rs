@@ -184,6 +184,11 @@ impl Membership {
         self.view_log.bookmark = Some(bookmark);
     }
 
+    /// Whether it has read its votes. Until then it has added nothing to them, and said nothing.
+    pub fn has_read_folder(&self) -> bool {
+        self.view_log.is_open()
+    }
+
     /// Whether the folder has turned out to be as the process with that bookmark left it.
     pub fn is_resumed(&self) -> bool {
         self.view_log.is_open() && self.view_log.bookmark.is_some()

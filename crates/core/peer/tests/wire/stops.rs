@@ -7,7 +7,7 @@ use selvedge_store::{Journal, JournalNotice};
 use selvedge_types::disk::Area;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation, Order};
-use selvedge_types::{Bytes, Hash, PeerId};
+use selvedge_types::{Bytes, Hash, OpId, PeerId};
 
 fn stop(fabric: &mut Fabric, node: usize) {
     fabric.give(node, Input::Stop);
@@ -242,10 +242,30 @@ fn holders_that_are_killed_while_they_wait_for_a_knock_need_no_order_beside_a_de
     let (mut fabric, [.., dead]) = with_a_value();
     let before = read_list(&mut fabric);
     let others = Vec::from_iter((0..4).filter(|&node| node != dead));
-    (0..3).for_each(|_| start_and_wait_for_a_knock(&mut fabric, &others));
+    for _ in 0..3 {
+        // These end before they have read anything.
+        others.iter().for_each(|&node| fabric.start(node));
+        start_and_wait_for_a_knock(&mut fabric, &others);
+    }
     fabric.wait(15);
     assert!(before.is_some() && read_list(&mut fabric) == before, "{:?}", fabric.warnings);
     assert!(!fabric.warnings.iter().any(|it| it.contains("not as the last process left it")));
+}
+
+/// A gateway finishes its requests before its peer stops.
+#[test]
+#[should_panic(expected = "the call still waits")]
+fn known_issue_a_call_waits_out_its_time_if_the_other_peers_stop_in_their_first_second() {
+    let (mut fabric, [first, others @ ..]) = with_a_value();
+    start_and_wait_for_a_knock(&mut fabric, &[0, 1, 2, 3]);
+    let (op, invocation) = (OpId(1 << 40), list("append", r#"{"value":8}"#));
+    fabric.give(first, Input::Submit { op, operation: Operation::Call { invocation, key: None } });
+    others.into_iter().for_each(|node| _ = fabric.give(node, Input::Stop));
+    fabric.wait(8);
+    let has_waited = fabric.outcome(op).is_none();
+    fabric.wait(4);
+    assert!(fabric.outcome(op).is_some());
+    assert!(!has_waited, "the call still waits");
 }
 
 #[test]

@@ -358,6 +358,18 @@ fn known_issue_two_restores_by_earlier_releases_pass_for_one() {
     assert!(!fabric.peers[3].as_ref().unwrap().is_listed(), "the stray is admitted");
 }
 
+#[test]
+#[should_panic(expected = "the later backup is admitted")]
+fn known_issue_a_later_backup_is_admitted_to_an_earlier_releases_restore() {
+    let (mut fabric, _) = backed_up();
+    take_down_and_end(&mut fabric);
+    let later = fabric.disks.clone();
+    restore_unnamed(&mut fabric, 0..3, 130_000_000);
+    restore(&mut fabric, &later, [3]);
+    fabric.wait(40);
+    assert!(!fabric.peers[3].as_ref().unwrap().is_listed(), "the later backup is admitted");
+}
+
 /// Waits for a minute, in which processes end only to start over.
 fn let_start_over(fabric: &mut Fabric) {
     fabric.wait(60);

@@ -215,6 +215,19 @@ fn a_peer_that_holds_more_than_its_size_reports_nothing_free() {
 }
 
 #[test]
+fn a_peer_that_its_roles_reserve_has_filled_reports_no_room() {
+    let mut full = Full::with_disks_of(4 * SIZE);
+    let node = full.replicas_of(7)[0];
+    let disk = |full: &Full| full.0.peers[node].as_ref().unwrap().status(full.0.now()).disk;
+    assert!(disk(&full).room_bytes > disk(&full).total_bytes / 10);
+    full.grow([7; 15]);
+    full.fill(20_000, 4, |_| PinId::PERMANENT);
+    let disk = disk(&full);
+    assert!(disk.full && disk.free_bytes > disk.total_bytes / 10, "{disk:?}");
+    assert!(disk.room_bytes < disk.total_bytes / 10, "{disk:?}");
+}
+
+#[test]
 fn roles_that_just_fit_a_lowered_size_are_compacted_once_most_are_deleted() {
     let mut full = Full::with_disks_of(16 * SIZE);
     full.grow(2..62);
