@@ -248,3 +248,18 @@ fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
         assert_eq!(forgotten, number + 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "it is said to be retired")]
+fn known_issue_a_number_that_a_restore_has_skipped_can_be_retired() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/a"), "a").unwrap();
+    fabric.stop(0);
+    shell(&fabric, 0, BACK_UP);
+    shell(&fabric, 0, RESTORE);
+    start(&mut fabric, 0..1);
+    assert!(fabric.run(&["dataset", "publish", "obs", "tree"]).status.success());
+    let retired = fabric.run(&["dataset", "retire", "obs@2"]);
+    assert!(!retired.status.success(), "it is said to be retired");
+}
