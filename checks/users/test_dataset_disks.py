@@ -1,17 +1,21 @@
 """What publishing and fetching must know of the client's own disk."""
 
+import io
+import itertools
 import mmap
 import os
 import shutil
 import subprocess
+import tarfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from itertools import pairwise
 from pathlib import Path
 
 import pytest
 from selvedge_client import Client, archive
+from selvedge_client.archive import Archive, UnreadableError
 
 from .conftest import PROGRAM, Fabric, needs_root
 from .test_s3 import contents, run, selvedge
@@ -137,6 +141,26 @@ def test_python_goes_on_sending_while_it_reads_a_file_again(
     datasets.publish("obs", tree)
     selvedge(fabric, "fetch", "obs", tmp_path / "out")
     assert contents(tmp_path / "out") == files
+
+
+class Watched:
+    """A folder in which something happens just before each use of its path."""
+
+    def __init__(self, path: Path, happen: Callable[[int], object]) -> None:
+        self._path, self._happen, self._uses = path, happen, itertools.count()
+
+    def __fspath__(self) -> str:
+        self._happen(next(self._uses))
+        return str(self._path)
+
+
+def test_python_publishes_no_listing_of_a_folder_that_changed_meanwhile(tmp_path: Path) -> None:
+    saved_late = Watched(tmp_path, lambda use: (tmp_path / "saved").touch() if use == 1 else None)
+    with tarfile.open(fileobj=io.BytesIO(b"".join(iter(Archive(saved_late))))) as tar:
+        assert tar.getnames() == ["saved"]
+    restless = Watched(tmp_path, lambda use: os.utime(tmp_path, (use, use)))
+    with pytest.raises(UnreadableError, match="changed while it was read"):
+        b"".join(iter(Archive(restless)))
 
 
 def test_get_keeps_the_mode_of_the_file_that_it_replaces(fabric: Fabric, tmp_path: Path) -> None:

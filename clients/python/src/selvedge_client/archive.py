@@ -15,6 +15,9 @@ Tree = str | os.PathLike[str] | Mapping[str, bytes]
 # A gateway that is short of memory ends a body that has been silent for twice as long.
 LONGEST_SILENCE_S = 1.0
 
+# How often a folder that keeps changing is listed.
+LISTINGS = 32
+
 
 class UnreadableError(Exception):
     """Carries a local `OSError` through urllib3, which would take it for the network's."""
@@ -59,7 +62,7 @@ class Archive:
             yield self._end_file(info.size)
 
     def _folder(self, folder: str | os.PathLike[str], above: str) -> Iterator[bytes]:
-        for name in sorted(os.listdir(folder), key=os.fsencode):
+        for name in _names(folder):
             path, info = os.path.join(folder, name), tarfile.TarInfo(above + name)
             found = os.lstat(path)
             yield _time(found.st_mtime_ns)
@@ -112,6 +115,17 @@ def _filler() -> bytes:
 
 def _stamp(found: os.stat_result) -> tuple[int, ...]:
     return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
+
+
+def _names(folder: str | os.PathLike[str]) -> list[str]:
+    """What two looks in a row agree on. A listing can miss a name that is replaced meanwhile."""
+    last = None
+    for _ in range(LISTINGS):
+        look = sorted(os.listdir(folder), key=os.fsencode), _stamp(os.stat(folder))
+        if look == last:
+            return look[0]
+        last = look
+    raise OSError(f"{os.fspath(folder)!r} changed while it was read")
 
 
 def _read(path: str, found: os.stat_result, padding: bytes) -> Iterator[bytes]:

@@ -85,6 +85,11 @@ impl Folder {
         Ok(keys)
     }
 
+    /// Its keys, and then its stamp.
+    pub fn look(&self) -> Result<(Vec<Vec<u8>>, impl PartialEq + use<>)> {
+        Ok((self.keys()?, stamp(&fs::fstat(&self.0)?)))
+    }
+
     /// The keys of what was to become `name`.
     pub fn drafts_of(&self, name: &[u8]) -> Result<Vec<Vec<u8>>> {
         let (stem, mut keys) = (unfinished_stem(name), self.keys()?);

@@ -9,7 +9,7 @@ use selvedge_types::Bytes;
 use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{Read, Seek};
+use std::io::{self, Read, Seek};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -17,10 +17,24 @@ const READ_BYTES: usize = 1 << 20;
 
 const CHANGED: &str = "it changed while it was read";
 
+/// How often a folder that keeps changing is listed.
+const LISTINGS: usize = 32;
+
+/// What two looks in a row agree on. A listing can miss a name that is replaced meanwhile.
+fn settled<T: PartialEq>(mut look: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let mut last = look()?;
+    for _ in 1..LISTINGS {
+        if std::mem::replace(&mut last, look()?) == last {
+            return Ok(last);
+        }
+    }
+    Err(io::Error::other(CHANGED))
+}
+
 /// A sink that also follows the reading.
 pub trait Reader: Sink {
-    /// Whether each file is read again and compared. Writes through a memory map move no time, so
-    /// nothing else shows that the bytes are all from one moment.
+    /// Whether each file and folder is read again and compared. Writes through a memory map move no
+    /// time, so nothing else shows that the bytes are all from one moment.
     const READS_TWICE: bool = false;
 
     /// Hears of each entry that has been read, before it goes into its page.
@@ -56,7 +70,11 @@ impl<'a, R: Reader> Scan<'a, R> {
 
     pub fn folder(&mut self, folder: &Folder, path: &[u8]) -> Result<Node> {
         let mut builder = FolderBuilder::new(Cuts::STANDARD, path)?;
-        for key in folder.keys().map_err(|why| self.fault(path, why))? {
+        let keys = match R::READS_TWICE {
+            true => settled(|| folder.look()).map(|(keys, _)| keys),
+            false => folder.keys(),
+        };
+        for key in keys.map_err(|why| self.fault(path, why))? {
             let mut entry = self.entry(folder, path, name_in(&key))?;
             if entry.key() != key {
                 entry.kind = self.stand_in(path, &key)?;
@@ -149,4 +167,22 @@ impl<'a, R: Reader> Scan<'a, R> {
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_listing_counts_only_if_its_folder_stood_still() {
+    let place = tempfile::tempdir().unwrap();
+    let (folder, mut looks) = (Folder::open(place.path()).unwrap(), 0);
+    let saved_late = settled(|| {
+        let seen = folder.look();
+        std::fs::write(place.path().join("saved"), "")?;
+        seen
+    });
+    assert_eq!(saved_late.unwrap().0, [b"saved"]);
+    let restless = settled(|| {
+        looks += 1;
+        let modified = selvedge_dataset::Modified { seconds: looks, nanos: 0 };
+        folder.set_time(b".", modified).and_then(|()| folder.look())
+    });
+    assert_eq!(restless.err().unwrap().to_string(), CHANGED);
 }

@@ -1,0 +1,17 @@
+# A file that was being saved was left out
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A program saved one of 3,000 files every 10 ms. Up to 12 of 100 publications succeeded without one of them, by the command and by Python. On btrfs that happened even to a file that was replaced by a rename, and so was there at every instant. The last release does the same.
+
+**Cause.** A folder was listed once. POSIX lets a listing miss any name that is added or removed meanwhile.
+
+**Fix.** A folder is listed until two listings in a row have the same names and the same stamp after them. So the second is of a folder that stood still. The names are compared too, since times are coarse. After 32 listings the publication fails.
+
+The test advised checking the folder again after all its files were read. That was not built, since it would fail every long publication of a folder to which files are added.
+
+**Cost.** Each folder is listed twice. One that never rests for as long as a listing takes can't be published.
+
+**What it can't see.** A program that has removed a file, and stands still for both listings before it makes the new one. The folder then truly lacks it, just as a file can be truly half written.
+
+**Tests.** `a_listing_counts_only_if_its_folder_stood_still` and `test_python_publishes_no_listing_of_a_folder_that_changed_meanwhile`.
