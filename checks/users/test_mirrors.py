@@ -388,3 +388,12 @@ def test_a_fetch_fails_once_its_name_has_changed_its_kind(
     with pytest.raises(subprocess.CalledProcessError):
         selvedge(fabric, "fetch", "obs/x", "mirror/x")
     assert contents(Path("mirror")) == {"notes": b"mine", paths[0]: b"old"}
+
+
+def test_only_text_that_is_utf_8_is_called_so(fabric: Fabric) -> None:
+    named = {"utf-8": "text/csv; charset=utf-8", "cp1252": "text/csv"}
+    text = "Z\u00fcrich \u20ac\u20ac\u20ac\n" * 99_000
+    publish(fabric, {f"{it}.csv": text.encode(it) for it in named})
+    for charset, kind in named.items():
+        answer = urllib3.request("GET", f"{fabric.url(0)}/d/obs/1/{charset}.csv", timeout=LIMIT_S)
+        assert (answer.headers["Content-Type"], answer.data.decode(charset) == text) == (kind, True)

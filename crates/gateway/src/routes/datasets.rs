@@ -14,6 +14,7 @@ use crate::reply::{self, Reply};
 use crate::sharing::Reads;
 use crate::transfers::Transfer;
 use crate::{Gateway, caching, public};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
 use percent_encoding::percent_decode_str;
@@ -195,9 +196,22 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     Ok(reply)
 }
 
+/// Marks the whole of a file whose first piece shows it to be UTF-8. ASCII shows nothing.
+#[derive(Clone, Copy)]
+struct Utf8;
+
+fn shows_utf8(piece: &[u8]) -> bool {
+    // A piece may end amid a character.
+    match str::from_utf8(piece) {
+        Ok(text) => !text.is_ascii(),
+        Err(cut) => cut.error_len().is_none() && !piece[..cut.valid_up_to()].is_ascii(),
+    }
+}
+
 /// Browsers take text for Latin-1 unless they are told. HTML and XML say it themselves.
 fn name_charset(reply: &mut Reply) {
-    if let Some(value) = reply.headers_mut().get_mut(header::CONTENT_TYPE)
+    if reply.extensions().get::<Utf8>().is_some()
+        && let Some(value) = reply.headers_mut().get_mut(header::CONTENT_TYPE)
         && let Some(kind) = value.to_str().ok().and_then(|it| it.strip_prefix("text/"))
         && !kind.starts_with("html")
         && kind != "xml"
@@ -299,8 +313,14 @@ pub async fn file(
                 reply.extensions_mut().insert(reply::Holds(CROWDED_BYTES));
             }
             let pieces = datasets.read(file, range, window).await?;
-            let pieces = downloads::of_dataset(datasets, &dataset.name, file, pieces);
-            files::stream(head, hash, reply, pieces).await?
+            let mut pieces = downloads::of_dataset(datasets, &dataset.name, file, pieces).fuse();
+            let is_whole = head.method == Method::GET && reply.status() == StatusCode::OK;
+            let first = if is_whole { pieces.try_next().await? } else { None };
+            if first.as_deref().is_some_and(shows_utf8) {
+                reply.extensions_mut().insert(Utf8);
+            }
+            files::stream(head, hash, reply, stream::iter(first.map(Ok)).chain(pieces).boxed())
+                .await?
         }
     };
     let kind =

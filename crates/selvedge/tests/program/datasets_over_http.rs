@@ -57,7 +57,7 @@ fn strangers_read_a_dataset_only_while_it_is_public() {
     fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
     let hash = Hash::of(&large);
     let lines = [
-        "text/csv; charset=utf-8",
+        "content-type: text/csv\r\n",
         "last-modified",
         "public, max-age=5, must-revalidate",
         &format!("etag: \"{hash}\""),
