@@ -549,6 +549,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A fetched name changed its kind](a-fetched-name-changed-its-kind.md)
 - [wget copied nothing from a link to a folder](wget-copied-nothing-from-a-link.md)
 - [A file that was being saved was left out](a-saved-file-was-left-out.md)
+- [A swapped folder was published empty](a-swapped-folder-was-published-empty.md)
+- [All text was called UTF-8](all-text-was-called-utf-8.md)
 - [Commands denied changes that they had made](commands-denied-their-changes.md)
 - [A fetch's unfinished files filled the disk](unfinished-files-filled-the-disk.md)
 - [Mirrors took a page for a whole folder](mirrors-took-a-page-for-a-folder.md)

@@ -12,6 +12,6 @@ The test advised checking the folder again after all its files were read. That w
 
 **Cost.** Each folder is listed twice. One that never rests for as long as a listing takes can't be published.
 
-**What it can't see.** A program that has removed a file, and stands still for both listings before it makes the new one. The folder then truly lacks it, just as a file can be truly half written.
+**What it can't see.** A program that has removed a file, and stands still for both listings before it makes the new one. The folder then truly lacks it, just as a file can be truly half written. On a saturated machine, that test's saves in git's style still cost 6 of 100 publications a file. Those in vim's style cost none, and btrfs was not at hand.
 
-**Tests.** `a_listing_counts_only_if_its_folder_stood_still` and `test_python_publishes_no_listing_of_a_folder_that_changed_meanwhile`.
+**Tests.** `a_listing_counts_only_if_its_folder_stood_still` and `test_python_takes_only_a_listing_that_the_next_agrees_with`.

@@ -8,14 +8,13 @@ import shutil
 import subprocess
 import tarfile
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from itertools import pairwise
 from pathlib import Path
 
 import pytest
 from selvedge_client import Client, archive
-from selvedge_client.archive import Archive, UnreadableError
 
 from .conftest import PROGRAM, Fabric, needs_root
 from .test_s3 import contents, run, selvedge
@@ -143,24 +142,48 @@ def test_python_goes_on_sending_while_it_reads_a_file_again(
     assert contents(tmp_path / "out") == files
 
 
-class Watched:
-    """A folder in which something happens just before each use of its path."""
-
-    def __init__(self, path: Path, happen: Callable[[int], object]) -> None:
-        self._path, self._happen, self._uses = path, happen, itertools.count()
-
-    def __fspath__(self) -> str:
-        self._happen(next(self._uses))
-        return str(self._path)
+def test_python_takes_only_a_listing_that_the_next_agrees_with() -> None:
+    assert archive._settled("tree", iter(["a", "ab", "ab"]).__next__) == "ab"
+    with pytest.raises(OSError, match="changed while it was read"):
+        archive._settled("tree", itertools.count().__next__)
 
 
-def test_python_publishes_no_listing_of_a_folder_that_changed_meanwhile(tmp_path: Path) -> None:
-    saved_late = Watched(tmp_path, lambda use: (tmp_path / "saved").touch() if use == 1 else None)
-    with tarfile.open(fileobj=io.BytesIO(b"".join(iter(Archive(saved_late))))) as tar:
-        assert tar.getnames() == ["saved"]
-    restless = Watched(tmp_path, lambda use: os.utime(tmp_path, (use, use)))
-    with pytest.raises(UnreadableError, match="changed while it was read"):
-        b"".join(iter(Archive(restless)))
+def archived(place: Path, meanwhile: str) -> dict[str, int]:
+    """The sizes of the files that Python sends of `current`, if a script runs amid the first."""
+    setup = """mkdir -p old/b new/b; truncate -s 9M old/a new/a; echo new > new/b/c; : > old/b/c
+        touch -t 200001010000 old old/b; ln -s old current"""
+    subprocess.run(["sh", "-ec", setup], cwd=place, check=True)
+    blocks = iter(archive.Archive(place / "current"))
+    first = next(blocks)
+    subprocess.run(["sh", "-ec", meanwhile], cwd=place, check=True)
+    with tarfile.open(fileobj=io.BytesIO(first + b"".join(blocks))) as tar:
+        return {it.name: it.size for it in tar if it.isfile()}
+
+
+def test_python_sends_one_release_though_its_link_is_turned(tmp_path: Path) -> None:
+    assert archived(tmp_path, "ln -sfn new current") == {"a": 9 << 20, "b/c": 0}
+
+
+def test_python_sends_no_folder_that_is_replaced_and_emptied(tmp_path: Path) -> None:
+    with pytest.raises(archive.UnreadableError, match="changed while it was read"):
+        archived(tmp_path, "ln -sfn new current; rm -r old/b; mkdir old/b")
+
+
+class LeftOutError(Exception):
+    """A tree lacks a file that was back before all of it was read."""
+
+
+@pytest.mark.xfail(strict=True, raises=LeftOutError)
+def test_known_issue_a_file_that_is_away_while_its_folder_is_listed_is_left_out(
+    tmp_path: Path,
+) -> None:
+    (tmp_path / "a").write_bytes(bytes(9 << 20))
+    blocks = iter(archive.Archive(tmp_path))
+    first = next(blocks)
+    (tmp_path / "saved").touch()
+    with tarfile.open(fileobj=io.BytesIO(first + b"".join(blocks))) as tar:
+        if tar.getnames() == ["a"]:
+            raise LeftOutError
 
 
 def test_get_keeps_the_mode_of_the_file_that_it_replaces(fabric: Fabric, tmp_path: Path) -> None:

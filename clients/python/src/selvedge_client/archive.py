@@ -4,13 +4,15 @@ import os
 import stat
 import tarfile
 import time
-from collections.abc import Iterator, Mapping
-from functools import cache
+from collections.abc import Callable, Iterator, Mapping
+from functools import cache, partial
+from typing import TypeVar
 
 from blake3 import blake3
 
 from .transport import BLOCK_BYTES
 
+T = TypeVar("T")
 Tree = str | os.PathLike[str] | Mapping[str, bytes]
 # A gateway that is short of memory ends a body that has been silent for twice as long.
 LONGEST_SILENCE_S = 1.0
@@ -42,7 +44,9 @@ class Archive:
         self.files = self.size = 0
         tree, block = self._tree, bytearray()
         try:
-            for piece in self._given(tree) if isinstance(tree, Mapping) else self._folder(tree, ""):
+            for piece in (
+                self._given(tree) if isinstance(tree, Mapping) else self._folder(None, tree, "")
+            ):
                 block += piece
                 if len(block) >= BLOCK_BYTES:
                     yield bytes(block)
@@ -61,24 +65,39 @@ class Archive:
             yield from (data[at : at + BLOCK_BYTES] for at in range(0, len(data), BLOCK_BYTES))
             yield self._end_file(info.size)
 
-    def _folder(self, folder: str | os.PathLike[str], above: str) -> Iterator[bytes]:
-        for name in _names(folder):
-            path, info = os.path.join(folder, name), tarfile.TarInfo(above + name)
-            found = os.lstat(path)
-            yield _time(found.st_mtime_ns)
-            if stat.S_ISDIR(found.st_mode):
-                info.type = tarfile.DIRTYPE
-                yield _header(info)
-                yield from self._folder(path, f"{above}{name}/")
-            elif stat.S_ISLNK(found.st_mode):
-                info.type, info.linkname = tarfile.SYMTYPE, os.readlink(path)
-                yield _header(info)
-            elif stat.S_ISREG(found.st_mode):
-                info.mode, info.size = found.st_mode, found.st_size
-                yield _header(info)
-                yield from _read(path, found, self._end_file(info.size))
-            else:
-                raise OSError(f"{path!r} is not a file, a folder or a symbolic link")
+    def _folder(self, at: int | None, name: str | os.PathLike[str], above: str) -> Iterator[bytes]:
+        """Reads through the open folder, since its path may come to lead to another."""
+        flags = os.O_RDONLY | os.O_DIRECTORY | (0 if at is None else os.O_NOFOLLOW)
+        folder, path = os.open(name, flags, dir_fd=at), above or os.fspath(name)
+        try:
+            before = _stamp(os.fstat(folder))
+            names, _ = _settled(path, lambda: (set(os.listdir(folder)), _stamp(os.fstat(folder))))
+            for inner in sorted(names, key=os.fsencode):
+                yield from self._entry(folder, inner, above + inner)
+            # Whoever has replaced it may be emptying it.
+            after = os.fstat(folder)
+            is_intact = after.st_nlink and _stamp(after) == before
+            if not (is_intact or os.path.samestat(after, os.stat(name, dir_fd=at))):
+                raise _changed(path)
+        finally:
+            os.close(folder)
+
+    def _entry(self, folder: int, name: str, path: str) -> Iterator[bytes]:
+        info, found = tarfile.TarInfo(path), os.lstat(name, dir_fd=folder)
+        yield _time(found.st_mtime_ns)
+        if stat.S_ISDIR(found.st_mode):
+            info.type = tarfile.DIRTYPE
+            yield _header(info)
+            yield from self._folder(folder, name, f"{path}/")
+        elif stat.S_ISLNK(found.st_mode):
+            info.type, info.linkname = tarfile.SYMTYPE, os.readlink(name, dir_fd=folder)
+            yield _header(info)
+        elif stat.S_ISREG(found.st_mode):
+            info.mode, info.size = found.st_mode, found.st_size
+            yield _header(info)
+            yield from _read(folder, path, found, self._end_file(info.size))
+        else:
+            raise OSError(f"{path!r} is not a file, a folder or a symbolic link")
 
     def _end_file(self, size: int) -> bytes:
         self.files += 1
@@ -117,20 +136,24 @@ def _stamp(found: os.stat_result) -> tuple[int, ...]:
     return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
 
 
-def _names(folder: str | os.PathLike[str]) -> list[str]:
+def _changed(path: str) -> OSError:
+    return OSError(f"{path!r} changed while it was read")
+
+
+def _settled(path: str, look: Callable[[], T]) -> T:
     """What two looks in a row agree on. A listing can miss a name that is replaced meanwhile."""
-    last = None
-    for _ in range(LISTINGS):
-        look = sorted(os.listdir(folder), key=os.fsencode), _stamp(os.stat(folder))
-        if look == last:
-            return look[0]
-        last = look
-    raise OSError(f"{os.fspath(folder)!r} changed while it was read")
+    last = look()
+    for _ in range(1, LISTINGS):
+        before, last = last, look()
+        if before == last:
+            return last
+    raise _changed(path)
 
 
-def _read(path: str, found: os.stat_result, padding: bytes) -> Iterator[bytes]:
+def _read(folder: int, path: str, found: os.stat_result, padding: bytes) -> Iterator[bytes]:
     """Reads it twice, since writes through a memory map move no time."""
-    with open(path, "rb", buffering=0) as file:
+    opener = partial(os.open, dir_fd=folder)
+    with open(os.path.basename(path), "rb", buffering=0, opener=opener) as file:
         left, first, second = found.st_size, blake3(), blake3()
         while left and (block := file.read(min(left, BLOCK_BYTES))):
             left -= len(block)
@@ -146,4 +169,4 @@ def _read(path: str, found: os.stat_result, padding: bytes) -> Iterator[bytes]:
                 sent = time.monotonic()
         is_steady = first.digest() == second.digest()
         if left or not is_steady or _stamp(os.fstat(file.fileno())) != _stamp(found):
-            raise OSError(f"{path!r} changed while it was read")
+            raise _changed(path)

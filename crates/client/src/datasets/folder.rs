@@ -85,9 +85,13 @@ impl Folder {
         Ok(keys)
     }
 
+    pub fn own_stat(&self) -> Result<Stat> {
+        Ok(fs::fstat(&self.0)?)
+    }
+
     /// Its keys, and then its stamp.
     pub fn look(&self) -> Result<(Vec<Vec<u8>>, impl PartialEq + use<>)> {
-        Ok((self.keys()?, stamp(&fs::fstat(&self.0)?)))
+        Ok((self.keys()?, stamp(&self.own_stat()?)))
     }
 
     /// The keys of what was to become `name`.

@@ -84,6 +84,21 @@ impl<'a, R: Reader> Scan<'a, R> {
         builder.finish(self.reader)
     }
 
+    /// Fails if a folder has both changed since `before` and left its place, which has `now`.
+    /// Whoever has replaced it may be emptying it.
+    pub fn check_stayed(
+        &self,
+        folder: &Folder,
+        path: &[u8],
+        before: &Stat,
+        now: Option<Stat>,
+    ) -> Result {
+        let after = folder.own_stat().map_err(|why| self.fault(path, why))?;
+        let is_there = now.is_some_and(|it| (it.st_dev, it.st_ino) == (after.st_dev, after.st_ino));
+        let is_intact = after.st_nlink > 0 && stamp(&after) == stamp(before);
+        if is_there || is_intact { Ok(()) } else { Err(self.fault(path, CHANGED)) }
+    }
+
     /// What takes the place of `key` in its page. With a gap, that could pass for a version's.
     fn stand_in(&mut self, above: &[u8], key: &[u8]) -> Result<Kind> {
         let kind = self.reader.unreadable(self.fault(&join(above, key), CHANGED))?;
@@ -112,7 +127,11 @@ impl<'a, R: Reader> Scan<'a, R> {
             FileType::RegularFile => self.file(folder, name, path, stat),
             FileType::Directory => {
                 let inner = folder.at(name).map_err(|why| self.fault(path, why))?;
-                self.folder(&inner, path).map(Kind::Folder)
+                let node = self.folder(&inner, path)?;
+                if R::READS_TWICE {
+                    self.check_stayed(&inner, path, stat, folder.stat(name).ok())?;
+                }
+                Ok(Kind::Folder(node))
             }
             FileType::Symlink => {
                 Ok(Kind::Link(folder.target(name).map_err(|why| self.fault(path, why))?.into()))
