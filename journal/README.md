@@ -611,6 +611,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The first peer of a single host had no seed](first-peer-had-no-seed.md)
 - [`host` gave all its peers one port for S3](host-gave-all-peers-one-port-for-s3.md)
 - [A fabric that had shrunk to one peer could not be upgraded](shrunk-fabrics-could-not-be-upgraded.md)
+- [Single files were stored and fetched wrong](single-files-were-stored-wrong.md)
 
 ### Checkers, reports and health
 

@@ -11,3 +11,5 @@
 **Test.** `calls_with_timeouts_are_no_sleepers_and_finish_in_a_cycle`, which failed before the fix.
 
 **Cost.** A role with 65,536 calls and timers reads up to 256 keys for each message that begins another. While it awaits 256 results or more, only its size limits its sleepers.
+
+**Left.** The same test showed that the alarm of a timeout whose work has ended stays armed until its call ends, and so counts towards the role's timers. Disarming it must act once and not on each replay, which needs a new kind of step; that was not tried.

@@ -25,6 +25,7 @@ from selvedge_client import (
     SelvedgeError,
     UnknownOutcomeError,
     WrongAnswerError,
+    answers,
     lists,
 )
 
@@ -410,3 +411,16 @@ def test_known_issue_python_reads_all_of_a_file_for_each_range_that_a_cache_igno
         assert blake3(b"".join(client.datasets.read("obs/large"))).digest() == blake3(data).digest()
     if sum(sent) > 2 * len(data):
         raise OverflowError(f"{sum(sent)} bytes were sent")
+
+
+def test_a_doubtful_calls_key_holds_for_the_same_arguments(fabric: Fabric) -> None:
+    arguments = {"value": {"name": "x", "age": 1}}
+
+    def lose_the_answer(_: urllib3.BaseHTTPResponse) -> None:
+        raise urllib3.exceptions.ProtocolError
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(UnknownOutcomeError) as doubt:
+        patch.setattr(answers, "reply", lose_the_answer)
+        Client([fabric.url(0)], fabric.token, patience=1).call("list/0", "append", arguments)
+    again = Client.local(fabric.folder).call("list/0", "append", arguments, key=doubt.value.key)
+    assert again.value == {"index": 0}

@@ -16,7 +16,7 @@ from .archive import UnreadableError
 from .datasets import Datasets
 from .errors import RefusedError, RequestError, UnknownOutcomeError
 from .files import Upload, download
-from .keys import Keys
+from .keys import SERIES, Keys
 from .transport import Transport, segment
 
 _ROLES_PER_PAGE = 1000
@@ -102,7 +102,8 @@ class Client:
         """Runs a method of the role `KIND/NAME` once. Calls with the same `key` count as one."""
         # A key is only good for the same bytes, whatever order the arguments were given in.
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
-        if key is not None:
+        # A series' key comes from an `UnknownOutcomeError`, whose call had no key of the caller's.
+        if key is not None and not key.startswith(SERIES):
             body = json.dumps(json.loads(body), sort_keys=True).encode()
         path = f"/v1/roles/{_role_path(role)}/{segment(method)}"
         with self._keys.next() if key is None else nullcontext(key) as sent:
@@ -140,14 +141,23 @@ class Client:
         self.call(role, "$resume")
 
     def put_file(self, file: IO[bytes], *, pin: int | None = None) -> str:
-        """Stores the rest of a seekable file, of any size, and gives its name."""
-        upload, path = Upload(file), _pinned("/v1/files", pin)
+        """Stores the rest of a seekable file, of any size, and gives its name.
+
+        A failure leaves the file's position where it was, so the call can be repeated.
+        """
+        upload = Upload(file)
         try:
             answer = self._transport.request(
-                "POST", path, lambda it: answers.fields(it, hash=upload.name), upload
+                "POST",
+                _pinned("/v1/files", pin),
+                lambda it: answers.fields(it, hash=upload.name),
+                upload,
             )
-        except UnreadableError as local:
-            raise local.error from None
+        except BaseException as failure:
+            upload.rewind()
+            if isinstance(failure, UnreadableError):
+                raise failure.error from None
+            raise
         return str(answer["hash"])
 
     def read_file(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[bytes]:

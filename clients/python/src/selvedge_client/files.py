@@ -1,9 +1,11 @@
 """Files in both directions, checked against their names."""
 
 import os
+import stat
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from http import HTTPStatus
 from typing import IO
 
@@ -26,6 +28,11 @@ class Upload:
 
     def __init__(self, file: IO[bytes]) -> None:
         self._file, self._start = file, file.tell()
+        self._descriptor = None
+        with suppress(OSError, AttributeError):
+            if stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+                self._descriptor = file.fileno()
+        # This also writes out what the caller has left in the file's buffer.
         self._size = file.seek(0, os.SEEK_END) - self._start
         # Known once the last attempt has sent all of it.
         self.name: str | None = None
@@ -39,9 +46,19 @@ class Upload:
         except OSError as error:
             raise UnreadableError(error) from error
 
-    def _blocks(self) -> Iterator[bytes]:
-        self.name = None
+    def rewind(self) -> None:
+        """Puts the file's position back."""
         self._file.seek(self._start)
+
+    def _stamp(self) -> tuple[int, int] | None:
+        if self._descriptor is None:
+            return None
+        found = os.fstat(self._descriptor)
+        return found.st_size, found.st_mtime_ns
+
+    def _blocks(self) -> Iterator[bytes]:
+        self.name, before = None, self._stamp()
+        self.rewind()
         parts: list[Part] = []
         while not parts or parts[-1].size == PART_BYTES:
             hasher, size = blake3(), 0
@@ -52,6 +69,8 @@ class Upload:
                 size += len(block)
                 yield block
             parts.append(Part(hasher.hexdigest(), size))
+        if self._stamp() != before:
+            raise OSError("the file changed while it was read")
         self.name = name_of([part for part in parts if part.size])
 
 

@@ -13,6 +13,7 @@ from .errors import RequestError
 
 # A role remembers a series for a day from its first call, so it is left long before that.
 SERIES_SECONDS = 600
+SERIES = "selvedge-series:"
 
 
 @dataclass
@@ -39,7 +40,7 @@ class Keys:
         series = self._take()
         series.calls += 1
         try:
-            yield f"selvedge-series:{series.name}:{series.calls}"
+            yield f"{SERIES}{series.name}:{series.calls}"
         except RequestError:
             self._idle.append(series)
             raise

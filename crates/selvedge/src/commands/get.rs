@@ -7,9 +7,9 @@ use selvedge_client::Client;
 use selvedge_types::Hash;
 use selvedge_types::file::{ChunkList, Part};
 use serde_json::json;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use tokio::io::AsyncWrite;
@@ -73,8 +73,9 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
         return fetch(client, list, sink).await;
     }
     let path = path.canonicalize().or_else(|_| std::path::absolute(path)).with_context(cannot)?;
-    let kept = existing.map(|old| old.permissions());
-    let mode = kept.clone().unwrap_or(PermissionsExt::from_mode(0o666));
+    // New bytes don't run as the old ones' owner, as after any user's write.
+    let kept = existing.as_ref().map(|old| Permissions::from_mode(old.mode() & 0o777));
+    let mode = kept.clone().unwrap_or(Permissions::from_mode(0o666));
     let folder = path.parent().with_context(cannot)?;
     // From here on a signal ends the command through its error, which deletes the draft.
     let (mut interrupt, mut terminate) =
@@ -96,7 +97,12 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
         Some(()) = async { hangup.as_mut()?.recv().await } => return Err(Session::failed("hung up")),
     }
     file.sync_all().await.with_context(cannot)?;
-    draft.persist(path).map(drop).with_context(cannot)
+    // Only root may give a file away.
+    existing.inspect(|old| _ = fchown(draft.as_file(), Some(old.uid()), Some(old.gid())));
+    let saved = draft.persist(&path).with_context(cannot)?;
+    // A folder that its user may not read can be synced only with its whole disk.
+    let synced = File::open(folder).and_then(|folder| folder.sync_all());
+    synced.or_else(|_| rustix::fs::syncfs(saved)).with_context(cannot)
 }
 
 /// If `path` leads to one of this process's descriptors, as `/dev/stdout` does, opens that. Whoever

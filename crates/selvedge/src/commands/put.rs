@@ -5,8 +5,10 @@ use crate::cli::{Fabric, output};
 use anyhow::{Context, Result, ensure};
 use selvedge_types::PinId;
 use serde_json::json;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::SystemTime;
 use tokio::io::AsyncRead;
 
 /// Store a file of any size, and print the hash that names it
@@ -27,23 +29,36 @@ pub fn run(Args { file, pin, fabric }: Args, _: &Program) -> Result<ExitCode> {
             Some(pin) => super::pin::resolve(session, &pin).await?,
             None => PinId::PERMANENT,
         };
-        let (source, size) =
-            open(&file).await.with_context(|| format!("can't read {}", file.display()))?;
-        let bar = output::progress(size);
+        let cannot = || format!("can't read {}", file.display());
+        let opened = open(&file).await.with_context(cannot)?;
+        let before = stamp(opened.as_ref()).with_context(cannot)?;
+        let source: Box<dyn AsyncRead + Unpin> = match &opened {
+            Some(file) => Box::new(tokio::fs::File::from_std(file.try_clone()?)),
+            None => Box::new(tokio::io::stdin()),
+        };
+        let bar = output::progress(before.map(|(size, _)| size));
         let stored = session.client.put_file_pinned(pin, source, |bytes| bar.inc(bytes)).await;
         bar.finish_and_clear();
         let stored = stored?;
+        let after = stamp(opened.as_ref()).with_context(cannot)?;
+        ensure!(after == before, "{}: it changed while it was read", cannot());
         let report = json!({ "hash": stored.hash, "bytes": stored.bytes });
         session.output.print(&report, || stored.hash.to_string())
     })
 }
 
-async fn open(path: &Path) -> Result<(Box<dyn AsyncRead + Unpin>, Option<u64>)> {
+/// Gives none for standard input.
+async fn open(path: &Path) -> Result<Option<File>> {
     if path == Path::new("-") {
-        return Ok((Box::new(tokio::io::stdin()), None));
+        return Ok(None);
     }
     let file = tokio::fs::File::open(path).await?;
-    let metadata = file.metadata().await?;
-    ensure!(!metadata.is_dir(), "it is a folder");
-    Ok((Box::new(file), metadata.is_file().then_some(metadata.len())))
+    ensure!(!file.metadata().await?.is_dir(), "it is a folder");
+    Ok(Some(file.into_std().await))
+}
+
+/// The size of a regular file, and the time of its last write.
+fn stamp(file: Option<&File>) -> Result<Option<(u64, SystemTime)>> {
+    let found = file.map(File::metadata).transpose()?.filter(|it| it.is_file());
+    found.map(|it| Ok((it.len(), it.modified()?))).transpose()
 }

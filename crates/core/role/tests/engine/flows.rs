@@ -263,6 +263,13 @@ impl Crowd {
         cx.timeout(Duration::from_secs(86_400), visit).await.map(drop)
     }
 
+    pub async fn hurry_and_doze(cx: Flow<'_, Self>) -> Result {
+        for _ in 0..500 {
+            cx.timeout(Duration::from_secs(3600), async { Ok(()) }).await?;
+        }
+        cx.sleep(Duration::from_secs(3600)).await
+    }
+
     pub async fn doze(cx: Flow<'_, Self>) -> Result {
         cx.sleep(Duration::from_secs(1)).await
     }
@@ -302,6 +309,17 @@ fn calls_with_timeouts_are_no_sleepers_and_finish_in_a_cycle() {
         world.call(Crowd::at("a").summon_timed("b".into(), count)).unwrap();
         world.run(3_600_000);
         assert_eq!(world.call(Crowd::at("a").ended()), Ok(count), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the limit is 100000 timers")]
+fn known_issue_timeouts_that_have_ended_fill_a_roles_timers() {
+    let mut world = World::new(Registry::default().with_role::<Crowd>());
+    for _ in 0..201 {
+        let call = world.fresh_id();
+        let answer = world.send(&call, Crowd::at("a").hurry_and_doze());
+        assert!(answer.is_none(), "{answer:?}");
     }
 }
 

@@ -1,0 +1,79 @@
+"""Storing and fetching one file, beside failures and other programs."""
+
+import io
+import os
+import shutil
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from selvedge_client import Client, SelvedgeError
+
+from .conftest import LIMIT_S, PROGRAM, Fabric, needs_root
+from .test_dataset_disks import mounted
+from .test_s3 import run
+
+
+def test_python_can_repeat_an_upload_that_has_failed(fabric: Fabric) -> None:
+    client, file = Client.local(fabric.folder), io.BytesIO(b"skipped, and the rest")
+    file.seek(9)
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        away = Client([f"http://127.0.0.1:{deaf.getsockname()[1]}"], fabric.token, patience=0)
+        with pytest.raises(SelvedgeError):
+            away.put_file(file)
+    assert b"".join(client.read_file(client.put_file(file))) == b"and the rest"
+
+
+def test_python_stores_no_file_that_is_saved_meanwhile(fabric: Fabric, tmp_path: Path) -> None:
+    (path := tmp_path / "file").write_bytes(bytes(1 << 20))
+
+    class Saved(io.FileIO):
+        def read(self, size: int | None = -1, /) -> bytes:
+            block = super().read(size)
+            path.write_bytes(b"begun anew")
+            return block
+
+    with Saved(path) as file, pytest.raises(OSError, match="changed while it was read"):
+        Client.local(fabric.folder).put_file(file)
+
+
+def position_in(process: int, path: Path) -> int:
+    """How much of a file a process has read."""
+    for link in Path(f"/proc/{process}/fd").iterdir():
+        if os.path.realpath(link) == str(path):
+            return int((link.parent.with_name("fdinfo") / link.name).read_text().split()[1])
+    return 0
+
+
+def test_put_names_no_file_that_is_saved_meanwhile(fabric: Fabric, tmp_path: Path) -> None:
+    """The file is far too large to be stored before its save."""
+    (path := tmp_path / "file").touch()
+    os.truncate(path, 1 << 40)
+    words = [PROGRAM, "put", str(path), f"--dir={fabric.folder}"]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as put:
+        try:
+            while put.poll() is None and not position_in(put.pid, path):
+                time.sleep(0.01)
+        finally:
+            path.write_bytes(b"begun anew")
+        assert "changed while it was read" in put.communicate(timeout=LIMIT_S)[1]
+    assert put.returncode == 2
+
+
+@needs_root
+def test_get_outlasts_a_power_cut_and_gives_away_no_rights(fabric: Fabric, tmp_path: Path) -> None:
+    name = Client.local(fabric.folder).put(b"new")
+    run("mkfs.ext4", "-q", tmp_path / "disk", "16M")
+    with mounted(tmp_path / "disk") as place:
+        (place / "file").write_bytes(b"old")
+        os.chown(place / "file", 1234, 5678)
+        (place / "file").chmod(0o4755)
+        run(PROGRAM, "get", name, "-o", place / "file", "--dir", fabric.folder)
+        shutil.copy(tmp_path / "disk", tmp_path / "after-the-cut")
+    with mounted(tmp_path / "after-the-cut") as place:
+        found = (place / "file").stat()
+        assert (place / "file").read_bytes() == b"new"
+        assert (found.st_uid, found.st_gid, found.st_mode & 0o7777) == (1234, 5678, 0o755)
