@@ -4,7 +4,7 @@
 
 ## A stopped fabric's ports went to another
 
-**How it showed.** Once in nine runs of the ledger's tests, `up` ended with "can't have its ports back".
+**How it showed.** In 2 of 18 runs of the ledger's tests, and 2 of 18 of the program's, `up` ended with "can't have its ports back".
 
 **Cause.** `up` draws one of 704 blocks of ports, and holds it only while it runs. Many tests stop a fabric and start it again, while others found theirs.
 
@@ -24,3 +24,7 @@ In CI it took up to 48 s of the 120 s that tests wait. Some 500 threads of model
 ## A lock that a test took for a moment
 
 Two tests waited for a peer's end by locking its folder, and one then closed the handle and started the peer. A child that another test is starting has a copy of the handle, and so of the lock. Both now unlock it, as a stop did already. This was found by reading, and never seen.
+
+## What is left
+
+For a minute the load was doubled again. Six commands or calls then ran out of their 10 s, on peers that had lost their majority, were catching up or were overloaded. No test allows for that, and none was changed to.
