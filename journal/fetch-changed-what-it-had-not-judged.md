@@ -23,3 +23,15 @@ The property test then showed that a failed fetch returned while its other jobs 
 
 **Tests.** `fetches_drawn.rs` holds random fetches to a plain model, with changes of type and case, interruptions and edits meanwhile. See also `a_fetch_replaces_no_pipe_and_changes_no_other_name_of_a_file`, and exFAT in `test_dataset_disks.py`.
 `a_fetch_follows_no_link_and_removes_the_users_files_only_if_told_to` had expected the link to go, and now expects the refusal.
+
+## The instant after the last look
+
+A later independent test saved one of 40 files at a random moment of their fetch. The save was destroyed, with exit 0, in 8 of 721 fetches. So that instant was neither negligible nor a limit of Linux.
+
+**Fix.** A draft is exchanged with the file that it replaces. If what comes out is not what was judged, they are exchanged again, and the fetch fails. A free name is taken with `RENAME_NOREPLACE`, and a leftover is renamed aside before it is compared and removed.
+
+**Cost.** One more look and one removal for each file that is replaced.
+
+**What is left.** A write through a descriptor that was opened before the exchange, a second save or a crash between the two exchanges, and disks that know neither flag, such as NFS. Nothing can make those atomic.
+
+**Test.** `a_save_after_the_last_look_is_neither_replaced_nor_removed`.
