@@ -17,7 +17,7 @@ The property test then showed that a failed fetch returned while its other jobs 
 
 **Also checked.** `--delete` removed by path, and so could follow a link that had replaced a folder meanwhile. It now goes through open folders. `get -o` already spares pipes, but let the umask change the mode of a file that it replaced, and now keeps it. Python fetches only into a new folder.
 
-**Limit.** Linux has no rename or unlink that is conditional on content, so an edit in the instant after the last look is not seen.
+**Limit.** Linux has no rename or unlink that is conditional on content, so an edit in the instant after the last look was not seen. See [below](#the-instant-after-the-last-look).
 
 **Cost.** A file that is replaced or removed is read twice. A link that becomes a file or a folder needs `--delete` once the version that had it is retired.
 
@@ -29,6 +29,8 @@ The property test then showed that a failed fetch returned while its other jobs 
 A later independent test saved one of 40 files at a random moment of their fetch. The save was destroyed, with exit 0, in 8 of 721 fetches. So that instant was neither negligible nor a limit of Linux.
 
 **Fix.** A draft is exchanged with the file that it replaces. If what comes out is not what was judged, they are exchanged again, and the fetch fails. A free name is taken with `RENAME_NOREPLACE`, and a leftover is renamed aside before it is compared and removed.
+
+That test's script then lost none of 215 saves.
 
 **Cost.** One more look and one removal for each file that is replaced.
 
