@@ -51,8 +51,7 @@ impl Roster {
         }
         if self.seen == ViewVersion(0) {
             // The last planner may have been waiting for any of these.
-            let may_have_run = |&&peer: &&PeerId| !view.is_up(peer) && !view.left_while_down(peer);
-            let down = self.watched.keys().filter(may_have_run);
+            let down = self.watched.keys().filter(|&&peer| !view.is_up(peer));
             self.awaited = down.map(|&peer| (peer, now)).collect();
         }
         self.seen = view.version();
@@ -176,7 +175,8 @@ impl Roster {
             let is_idle = view.slots_of(peer).len() == 0;
             let running = member.is_up().then(|| round.now + UNNOTICED * u32::from(!is_idle));
             let ran = awaited.get(&peer).copied().into_iter().chain(running).min();
-            let ran = ran.filter(|_| member.leaving && !view.has_handed_over(peer));
+            let may_have_run = member.leaving && !view.left_while_down(peer);
+            let ran = ran.filter(|_| may_have_run && !view.has_handed_over(peer));
             self.awaited.extend(ran.map(|since| (peer, since)));
             if member.is_up() && view.is_parting(peer) {
                 let since = parting.get(&peer).copied().unwrap_or(round.now);

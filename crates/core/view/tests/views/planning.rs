@@ -694,3 +694,19 @@ fn a_new_proposer_waits_only_for_a_leaver_that_has_run_since_the_order() {
         assert_eq!(fabric.view.roster_len(), if was_dead { 5 } else { 6 });
     }
 }
+
+#[test]
+fn so_does_one_that_gets_the_order_before_its_first_plan() {
+    for has_run in [false, true] {
+        let mut fabric = Fabric::new(6, 6, 64);
+        fabric.planner = Planner::new(Tuning::default());
+        fabric.kill([5]);
+        fabric.order(Order::Remove, 5);
+        if has_run {
+            fabric.start([5]);
+            fabric.kill([5]);
+        }
+        fabric.run(60);
+        assert_eq!(fabric.view.was_removed("p5"), !has_run);
+    }
+}
