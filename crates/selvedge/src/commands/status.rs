@@ -112,7 +112,8 @@ async fn survey(session: &Session, all: bool) -> Report {
     };
     let (mut slots, mut problems) = survey_slots(&view);
     let answered = answers.iter().filter(|(_, status)| status.is_some()).map(|(peer, _)| *peer);
-    let health = ask_health(session, answered).await;
+    let statuses = answers.iter().filter_map(|(_, status)| status.as_ref());
+    let health = ask_health(session, answered).await.map(|it| unless_outdated(it, statuses));
     let short = health.as_ref().map_or(0, |health| health.slots_short);
     slots.degraded = slots.degraded.max(short.saturating_sub(slots.without_quorum));
     problems.splice(
@@ -172,6 +173,16 @@ pub(super) async fn ask_health(
         .into_iter()
         .flatten()
         .min_by_key(|it| (Reverse(it.view), it.age_ms.is_none(), it.age_ms))
+}
+
+/// A verdict rests on the reports of the processes that its view lists. Another process has not
+/// reported, and may have an empty folder.
+fn unless_outdated<'a>(verdict: Verdict, mut statuses: impl Iterator<Item = &'a Value>) -> Verdict {
+    if verdict.condition != Condition::Healthy || statuses.all(|it| it["admitted"] == true) {
+        return verdict;
+    }
+    let text = "some peers have started again, and have not reported".into();
+    Verdict { condition: Condition::Unknown, text, ..verdict }
 }
 
 fn survey_slots(view: &View) -> (Slots, Vec<String>) {
@@ -331,4 +342,16 @@ fn status_says_when_full_holders_refuse_new_chunks() {
     };
     assert_eq!(problems(&[1, 1, 2]), [format!("16 slots: {NO_ROOM}")]);
     assert!(problems(&[1, 2, 3]).is_empty());
+}
+
+#[test]
+fn status_does_not_say_healthy_beside_a_process_that_is_not_admitted() {
+    let shown = |condition, admitted: [bool; 2]| {
+        let status = |admitted| selvedge_peer::Status { admitted, ..Default::default() };
+        let statuses = admitted.map(|it| serde_json::to_value(status(it)).unwrap());
+        unless_outdated(Verdict { condition, ..Verdict::default() }, statuses.iter()).condition
+    };
+    assert_eq!(shown(Condition::Healthy, [true, true]), Condition::Healthy);
+    assert_eq!(shown(Condition::Healthy, [true, false]), Condition::Unknown);
+    assert_eq!(shown(Condition::Degraded, [true, false]), Condition::Degraded);
 }
