@@ -313,6 +313,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Roles refused calls in a full fabric](roles-refused-in-a-full-fabric.md)
 - [Two full holders kept a slot incomplete](two-full-holders-kept-a-slot-incomplete.md)
 - [A full role cost its holders their slots](a-full-role-cost-its-holders-their-slots.md)
+- [Slots go round a fabric that roles have filled](slots-went-round-a-fabric-full-of-roles.md)
 - [Names left more room than role records](names-left-more-room-than-role-records.md)
 - [A fabric that filled on mergerfs did not return from a restart](volumes-that-make-no-files.md)
 - [A volume that stayed full ran out of spare files](spare-files-ran-out.md)
@@ -343,6 +344,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A peer whose address changed was marked down](moved-peer-was-marked-down.md)
 - [A flood cost the other programs at its address](programs-at-one-address.md)
 - [A dead peer's removal waited for the grace time](removal-waited-for-a-dead-peer.md)
+- [A dead proposer's removal waited for the grace time](a-dead-proposers-removal-waited.md)
 - [A drain went round a disk that was full for a moment](drain-went-round-a-brief-full-disk.md)
 - [Third copies went round for ever](third-copies-went-round.md)
 - [Small peers made a roomy fabric full](sizes-beside-peers-without.md)
@@ -629,6 +631,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [False alarms of the checkers](false-alarms.md)
 - [Health said `degraded` while every role waited for an operator](degraded-while-roles-wait.md)
 - [Health said `healthy` while a holder lacked chunks](healthy-too-soon.md)
+- [`status` said `healthy` beside a peer that had started empty](healthy-beside-an-empty-peer.md)
 - [Reports passed what they had not checked](excuses-as-narrow-as-their-reasons.md)
 - [Reports that left out a wait, a disk or a site](reports-that-left-out-a-wait-or-a-disk.md)
 - [Runs passed with nothing measured](passed-with-nothing-measured.md)

@@ -17,6 +17,7 @@ pub const PEERS: usize = 5;
 const FOUNDERS: usize = PEERS - 1;
 pub const CLIENT: usize = PEERS;
 
+const SLOTS: u32 = 4;
 const STEP: Duration = Duration::from_millis(20);
 /// Bounds the work of a run, since lies may set peers arguing for ever on links with no delay.
 const MOST_DELIVERIES: usize = 40_000;
@@ -100,23 +101,28 @@ impl Fabric {
 
     /// Founds it as a build with these rules would have.
     pub fn under_rules(seed: u64, rules: u16) -> Fabric {
-        Fabric::found(seed, rules, 3, FOUNDERS)
+        Fabric::found(seed, rules, 3, FOUNDERS, SLOTS)
     }
 
     /// Each founder has a site of its own, and so three of the four slots.
     pub fn even(seed: u64) -> Fabric {
-        Fabric::found(seed, RULES, FOUNDERS, FOUNDERS)
+        Fabric::found(seed, RULES, FOUNDERS, FOUNDERS, SLOTS)
+    }
+
+    /// Every peer has a site of its own.
+    pub fn with_slots(seed: u64, slots: u32) -> Fabric {
+        Fabric::found(seed, RULES, PEERS, FOUNDERS, slots)
     }
 
     /// The first peer founds it alone.
     pub fn alone(seed: u64) -> Fabric {
-        Fabric::found(seed, RULES, 3, 1)
+        Fabric::found(seed, RULES, 3, 1, SLOTS)
     }
 
-    fn found(seed: u64, rules: u16, sites: usize, founders: usize) -> Fabric {
+    fn found(seed: u64, rules: u16, sites: usize, founders: usize, slots: u32) -> Fabric {
         let members = (0..founders).map(|node| identity(node, sites).applicant()).collect();
         let (declared, grace) = (vec![("list".into(), 2)], Grace::default());
-        let founding = Founding { fabric: FabricId(1), slots: 4, members, declared, grace };
+        let founding = Founding { fabric: FabricId(1), slots, members, declared, grace };
         let (view, mut rng) = (View::found(founding).unwrap().under_rules(rules), Rng::new(seed));
         let mut fabric = Fabric {
             tuning: Tuning::draw(&mut rng),

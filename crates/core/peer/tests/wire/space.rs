@@ -1,6 +1,7 @@
 //! A full fabric reads, runs roles and deletes, also after a restart.
 
 mod journals;
+mod newcomers;
 
 use super::fabric::{Fabric, PEERS, list};
 use selvedge_peer::Input;
