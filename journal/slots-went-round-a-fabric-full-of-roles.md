@@ -2,6 +2,9 @@
 
 **Open. Found by** an independent test of the operator's tools. Roles filled four peers of 100 MiB, and a fifth was added, as `status` advises. For all three minutes that it watched, there were two views a second, 1.3 GB were sent for 60 MB of data, and three writes in ten were refused or slow. Nothing was lost. The last release has it too.
 
+The tester later found that it keeps itself going in a fabric that is a quarter full: with four more peers, or after three of seven had outstayed the grace time and returned (4 runs of 5). Under load with faults, 83% and 96% of chunk writes failed. Restarting all peers did not end it. Deleting the roles did, as did a size four times as large. It did not happen if chunks were four fifths of the data.
+Those cases have not been modelled or traced. In them a peer was seen to count as full with nine tenths of its disk free, and so to shed nearly all its slots, which the cause below does not explain.
+
 ## In modelled time
 
 It showed in all eight fabrics that were tried: peers of 8 or 16 MiB, 16 or 64 slots, 6 or 40 roles. Each made one to two and a half views a second until the run ended.
