@@ -36,6 +36,9 @@ Eight copies of `checks/users` and three outside checks shared five cores. The f
 | `test_it_shows_latency_and_then_the_handoffs_from_a_dead_peer`, `test_it_tells_the_truth_about_a_full_disk_and_a_cut` | A request before the page's first look at the metrics is never shown. With that look held for 3 s, the first test failed | They wait for the table |
 | `test_a_refresh_takes_neither_the_focus_nor_a_click` | It waited for one view's number, which the page skips if another follows. With one more view, it failed | It waits for that view or a later one |
 | `test_it_shows_failed_downloads_suspended_roles_and_what_it_has_missed` | It took up to 47 s, and sent 24 MiB through Playwright, which allows a request 30 s | The Python client stores the file |
+| `test_put_names_no_file_that_is_saved_meanwhile` | It followed each link in `/proc/PID/fd`, which raises if that one is closed meanwhile: in 77 of 11,258 looks at short commands | A closed one is passed over |
 | The proxies that lose or hold a change | `urllib3.request` gives up after 3 s unless told otherwise, and does not send a change again | They wait as long as other steps |
+
+That was the only failure in 3,938 runs of 172 tests, each run at least eight times. The outside check passed 89 runs of 89.
 
 **Wrong guess.** A peer might answer just after `SIGSTOP` was sent to it. It did not, in 100 tries.

@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -43,8 +44,10 @@ def test_python_stores_no_file_that_is_saved_meanwhile(fabric: Fabric, tmp_path:
 def position_in(process: int, path: Path) -> int:
     """How much of a file a process has read."""
     for link in Path(f"/proc/{process}/fd").iterdir():
-        if os.path.realpath(link) == str(path):
-            return int((link.parent.with_name("fdinfo") / link.name).read_text().split()[1])
+        # It may have closed this one since.
+        with suppress(FileNotFoundError):
+            if link.readlink() == path:
+                return int((link.parent.with_name("fdinfo") / link.name).read_text().split()[1])
     return 0
 
 
