@@ -52,5 +52,8 @@ At first the list also followed each twin that was turned away. That made a view
 
 **Cost.** A view or a few after a move and again 30 days later, and about 20 bytes for each mover in between. A fabric that never moved sends nothing new.
 
+**It is incomplete.** An independent test of this fix forked the fabric with the old folders of movers that were down, and of one that had moved on an empty folder and so never knew its old address. After a restore the knocks are of another history, and are ignored.
+No mend was built. Knocking for a member that is down could spare an empty successor by its lack of a view. But it would turn away that member's old folder, which the manual lets an operator start in its place, and which may have the last copy of a chunk. Having the movers list the empty one's address looks safe, and is untried.
+
 **The 30 days stay.** The old folders know no new address, so only a knock can tell them from a fabric that restarts, and it must come within their wait. Dropping the limit works, but then each mover dials what is by now a stranger's address twice a second for good, with nothing to end it.
 Slower knocks would need a wait that grows with the time that a folder lay unused, and no folder knows that: a fabric that had run for a year would have to wait as if it had lain for one. `vacate`, or deleting the old folders, has no such limit.

@@ -621,6 +621,25 @@ fn known_issue_old_folders_fork_the_views_within_reach_30_days_after_the_move() 
     world.run(ms(10_000));
 }
 
+/// Nobody knocks for a mover that is down, nor for one that came with an empty folder.
+#[test]
+#[should_panic(expected = "the chain forks")]
+fn known_issue_old_folders_fork_the_views_within_reach_beside_a_dead_mover_and_an_empty_one() {
+    let mut world = World::running(1, 3, 3);
+    let go_back = leave_behind(&mut world, [0, 1, 2]);
+    let images = make_images(&mut world, 3);
+    world.hosts[images[2]].bench.disk = Disk::new(0);
+    start_copies(&mut world, &images, false);
+    world.converge(ms(30_000));
+    world.run(ms(3000));
+    world.kill(images[0]);
+    world.run(ms(5000));
+    assert!(images[1..].iter().all(|&at| serves(&world, at)));
+    go_back(&mut world);
+    show_copies(&mut world, 0..3);
+    world.run(ms(10_000));
+}
+
 #[test]
 #[should_panic(expected = "the movers wait")]
 fn known_issue_empty_folders_at_the_old_addresses_keep_a_moved_fabric_from_starting() {
