@@ -21,3 +21,9 @@ These were reasoned, not built.
 **What it can't see.** A tool that asks for `text/html` by name, and ignores the links.
 
 **Test.** `test_rclone_copies_all_of_a_wide_folder_over_http`.
+
+## The first fix let strangers stall a gateway
+
+An independent test of it sent 100 requests for a folder of 200,000 names. Other requests then took 6 s, and 250 for a million names took the peer past its memory. Each request measured the folder by itself, in no budget, and never yielded while its pages came from the shared reads.
+
+Now two folders are measured at once, the last 256 lengths are remembered, and both readings yield after each 1,000 names. A request that gets no turn in 10 s gets 503. The stream itself was in the replies' budget already. The test is `a_crowd_has_few_folders_measured_at_once_and_each_few_times`.

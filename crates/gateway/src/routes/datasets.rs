@@ -2,7 +2,7 @@
 
 pub mod downloads;
 mod wget;
-mod whole;
+pub mod whole;
 
 use super::conditions::{etag, unchanged, unchanged_since};
 use super::listing::{self, Row};
@@ -174,7 +174,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         // `wget -np` goes nowhere but under the address where it began. No list gives a link with a
         // last `/`, so a crawl that meets one is still sent to the real folder, and does not loop.
         Kind::Folder(node) if real == address.path || path.ends_with('/') || wget::begins(head) => {
-            folder(&datasets, head, name, *node).await?
+            folder(gateway, &datasets, head, name, *node).await?
         }
         Kind::Folder(_) => redirect(path, &Entry::key_of(&real, !real.is_empty())),
         _ if path.ends_with('/') => Err(Error::not_found(format!("{address} is not a folder")))?,
@@ -264,7 +264,13 @@ async fn all(datasets: &Datasets<Peer>, head: &Parts) -> Answer {
     Ok(listing::reply(head, "datasets", found.iter().map(Row::dataset), rest))
 }
 
-async fn folder(datasets: &Datasets<Peer>, head: &Parts, name: &str, node: Node) -> Answer {
+async fn folder(
+    gateway: &Gateway,
+    datasets: &Datasets<Peer>,
+    head: &Parts,
+    name: &str,
+    node: Node,
+) -> Answer {
     let (mut unread, mut entries) = (datasets.entries(node), Vec::new());
     let [from, to] = ["from=", "to="].map(|name| parameter(head, name));
     let is_wanted = |key: &[u8]| to.as_deref().is_none_or(|to| key < to);
@@ -276,7 +282,8 @@ async fn folder(datasets: &Datasets<Peer>, head: &Parts, name: &str, node: Node)
         entries.push(entry);
     }
     if wants_all && entries.len() > PAGE {
-        return whole::reply(datasets, head, name, node).await;
+        drop((unread, entries));
+        return whole::reply(&gateway.lengths, datasets, head, name, node).await;
     }
     let rest = entries.get(PAGE).map(|next| {
         let later = unread.landmarks().take_while(|it| is_wanted(it)).map(Vec::from);

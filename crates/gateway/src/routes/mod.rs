@@ -3,7 +3,7 @@
 mod chunks;
 mod conditions;
 mod consent;
-mod datasets;
+pub mod datasets;
 mod deletion;
 mod fabric;
 mod files;
