@@ -7,6 +7,7 @@
 **Cause.** The fix for UTF-8 named it for all text, though a dataset does not know its files' charsets.
 
 **Fix.** It is named only if a file's first piece is valid UTF-8 and not just ASCII. That piece is read before the head is sent anyway.
+A test of this fix found that a 304 then took the charset from a cache's copy, so a 304 now has no type.
 
 **Cost.** Ranges, `HEAD` and a file whose first piece is all ASCII name no charset, as in the last release. A wrong guess of Latin-1 loses no byte, but one of UTF-8 does.
 

@@ -395,5 +395,9 @@ def test_only_text_that_is_utf_8_is_called_so(fabric: Fabric) -> None:
     text = "Z\u00fcrich \u20ac\u20ac\u20ac\n" * 99_000
     publish(fabric, {f"{it}.csv": text.encode(it) for it in named})
     for charset, kind in named.items():
-        answer = urllib3.request("GET", f"{fabric.url(0)}/d/obs/1/{charset}.csv", timeout=LIMIT_S)
+        url = f"{fabric.url(0)}/d/obs/1/{charset}.csv"
+        answer = urllib3.request("GET", url, timeout=LIMIT_S)
+        kept = {"If-None-Match": answer.headers["ETag"]}
+        again = urllib3.request("GET", url, headers=kept, timeout=LIMIT_S)
+        assert again.status == 304 and "Content-Type" not in again.headers
         assert (answer.headers["Content-Type"], answer.data.decode(charset) == text) == (kind, True)

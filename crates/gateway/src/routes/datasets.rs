@@ -332,7 +332,10 @@ pub async fn file(
     };
     let kind =
         mime_guess::from_path(&*String::from_utf8_lossy(&entry.name)).first_or_octet_stream();
-    reply.headers_mut().typed_insert(headers::ContentType::from(kind));
+    // A cache would take it in place of the type that it has, with its charset.
+    if reply.status() != StatusCode::NOT_MODIFIED {
+        reply.headers_mut().typed_insert(headers::ContentType::from(kind));
+    }
     reply.headers_mut().typed_insert(headers::LastModified::from(date));
     reply.headers_mut().insert(header::ETAG, reply::header(etag(hash)));
     Ok(reply)
