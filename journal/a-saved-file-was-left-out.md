@@ -10,8 +10,10 @@
 
 The test advised checking the folder again after all its files were read. That was not built, since it would fail every long publication of a folder to which files are added.
 
-**Cost.** Each folder is listed twice. One that never rests for as long as a listing takes can't be published.
+**Cost.** Each folder is listed twice. One that never rests for as long as a listing takes can't be published, unless it only grows.
+
+**The first fix** failed those too, which an independent test met at 50,000 files and 50 new ones a second. Nine listings in a row that lose no name, and gain some, now count as well. In such a folder, a name that is replaced during all nine can still be missed.
 
 **What it can't see.** A program that has removed a file, and stands still for both listings before it makes the new one. The folder then truly lacks it, just as a file can be truly half written. On a saturated machine, that test's saves in git's style still cost 6 of 100 publications a file. Those in vim's style cost none, and btrfs was not at hand.
 
-**Tests.** `a_listing_counts_only_if_its_folder_stood_still` and `test_python_takes_only_a_listing_that_the_next_agrees_with`.
+**Tests.** `a_listing_counts_only_if_its_folder_stood_still`, `a_folder_that_only_grows_is_listed_though_it_never_rests` and `test_python_takes_only_a_listing_that_the_next_agrees_with`.

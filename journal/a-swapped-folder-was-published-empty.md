@@ -6,10 +6,12 @@
 
 **Cause.** The command read the folder that it had opened, and a removed folder lists as empty. Python looked up each file's whole path anew.
 
-**Fix.** Python reads through open folders too. After its entries, both check each folder: if it has changed since it was opened, and its path no longer leads to it, the publication fails. Either alone is no error, so files may still be added, and a link may be turned while the old release stays whole.
+**Fix.** Python reads through open folders too. After its entries, both check each folder: if its path no longer leads to it, the publication fails.
 
-**Cost.** A folder that is renamed while it is read now mostly fails, since that moves its `ctime`. Python's errors name a file within the tree, not by its whole path.
+**The first fix** let a folder pass that had left its place unchanged, so that a link could be turned. An independent test then emptied only the old release's subfolders, and all their files were left out. Times could tell that only by the clock of the disk's server.
+
+**Cost.** A publication now fails if a link to its folder is turned, even if the old release stays whole. Python's errors name a file within the tree, not by its whole path.
 
 **What it can't see.** A tree that is emptied in place, by a program that stands still while it is read. That is then what the path has.
 
-**Tests.** `a_folder_that_is_replaced_and_emptied_is_not_published`, `test_python_sends_one_release_though_its_link_is_turned` and `test_python_sends_no_folder_that_is_replaced_and_emptied`.
+**Tests.** `a_folder_that_is_replaced_and_emptied_is_not_published`, `test_python_sends_one_release_though_its_link_is_turned_and_back` and `test_python_sends_no_folder_that_is_replaced_and_emptied`.

@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import tarfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from itertools import pairwise
 from pathlib import Path
@@ -143,30 +143,40 @@ def test_python_goes_on_sending_while_it_reads_a_file_again(
 
 
 def test_python_takes_only_a_listing_that_the_next_agrees_with() -> None:
-    assert archive._settled("tree", iter(["a", "ab", "ab"]).__next__) == "ab"
-    with pytest.raises(OSError, match="changed while it was read"):
-        archive._settled("tree", itertools.count().__next__)
+    def listed(looks: Iterable[tuple[str, int]]) -> str:
+        sets = ((set(names), stamp) for names, stamp in looks)
+        return "".join(sorted(archive._settled("tree", lambda: next(sets))))
+
+    assert listed([("a", 1), ("ab", 2), ("ab", 2)]) == "ab"
+    assert listed(("abcdefghijk"[:it], it) for it in itertools.count(1)) == "abcdefghi"
+    for names in [["a"], ["a", "ab"]]:
+        with pytest.raises(OSError, match="changed while it was read"):
+            listed(zip(itertools.cycle(names), itertools.count()))
 
 
-def archived(place: Path, meanwhile: str) -> dict[str, int]:
-    """The sizes of the files that Python sends of `current`, if a script runs amid the first."""
-    setup = """mkdir -p old/b new/b; truncate -s 9M old/a new/a; echo new > new/b/c; : > old/b/c
-        touch -t 200001010000 old old/b; ln -s old current"""
+def archived(place: Path, early: str, late: str = ":") -> dict[str, int]:
+    """The sizes of the files that Python sends of `current`. Scripts run amid `a` and `z`."""
+    setup = """mkdir -p old/b new/b; truncate -s 9M old/a new/a old/z new/z
+        echo new > new/b/c; : > old/b/c; ln -s old current"""
     subprocess.run(["sh", "-ec", setup], cwd=place, check=True)
-    blocks = iter(archive.Archive(place / "current"))
-    first = next(blocks)
-    subprocess.run(["sh", "-ec", meanwhile], cwd=place, check=True)
-    with tarfile.open(fileobj=io.BytesIO(first + b"".join(blocks))) as tar:
+    blocks, sent = iter(archive.Archive(place / "current")), bytearray()
+    for script, least in [(early, 1), (late, 10 << 20)]:
+        while len(sent) < least:
+            sent += next(blocks)
+        subprocess.run(["sh", "-ec", script], cwd=place, check=True)
+    with tarfile.open(fileobj=io.BytesIO(sent + b"".join(blocks))) as tar:
         return {it.name: it.size for it in tar if it.isfile()}
 
 
-def test_python_sends_one_release_though_its_link_is_turned(tmp_path: Path) -> None:
-    assert archived(tmp_path, "ln -sfn new current") == {"a": 9 << 20, "b/c": 0}
+def test_python_sends_one_release_though_its_link_is_turned_and_back(tmp_path: Path) -> None:
+    sizes = archived(tmp_path, "ln -sfn new current", "ln -sfn old current")
+    assert sizes == {"a": 9 << 20, "b/c": 0, "z": 9 << 20}
 
 
-def test_python_sends_no_folder_that_is_replaced_and_emptied(tmp_path: Path) -> None:
+@pytest.mark.parametrize("emptying", ["rm -r old/b; mkdir old/b", "rm old/b/c"])
+def test_python_sends_no_folder_that_is_replaced_and_emptied(tmp_path: Path, emptying: str) -> None:
     with pytest.raises(archive.UnreadableError, match="changed while it was read"):
-        archived(tmp_path, "ln -sfn new current; rm -r old/b; mkdir old/b")
+        archived(tmp_path, f"ln -sfn new current; {emptying}")
 
 
 class LeftOutError(Exception):

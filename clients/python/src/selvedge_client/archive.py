@@ -6,19 +6,18 @@ import tarfile
 import time
 from collections.abc import Callable, Iterator, Mapping
 from functools import cache, partial
-from typing import TypeVar
 
 from blake3 import blake3
 
 from .transport import BLOCK_BYTES
 
-T = TypeVar("T")
 Tree = str | os.PathLike[str] | Mapping[str, bytes]
 # A gateway that is short of memory ends a body that has been silent for twice as long.
 LONGEST_SILENCE_S = 1.0
 
-# How often a folder that keeps changing is listed.
+# How often a folder that keeps changing is listed, and how often one that only grows.
 LISTINGS = 32
+GROWING = 8
 
 
 class UnreadableError(Exception):
@@ -70,14 +69,11 @@ class Archive:
         flags = os.O_RDONLY | os.O_DIRECTORY | (0 if at is None else os.O_NOFOLLOW)
         folder, path = os.open(name, flags, dir_fd=at), above or os.fspath(name)
         try:
-            before = _stamp(os.fstat(folder))
-            names, _ = _settled(path, lambda: (set(os.listdir(folder)), _stamp(os.fstat(folder))))
+            names = _settled(path, lambda: (set(os.listdir(folder)), _stamp(os.fstat(folder))))
             for inner in sorted(names, key=os.fsencode):
                 yield from self._entry(folder, inner, above + inner)
-            # Whoever has replaced it may be emptying it.
-            after = os.fstat(folder)
-            is_intact = after.st_nlink and _stamp(after) == before
-            if not (is_intact or os.path.samestat(after, os.stat(name, dir_fd=at))):
+            # Whoever has replaced it may have been emptying it, at any depth.
+            if not os.path.samestat(os.fstat(folder), os.stat(name, dir_fd=at)):
                 raise _changed(path)
         finally:
             os.close(folder)
@@ -140,13 +136,19 @@ def _changed(path: str) -> OSError:
     return OSError(f"{path!r} changed while it was read")
 
 
-def _settled(path: str, look: Callable[[], T]) -> T:
-    """What two looks in a row agree on. A listing can miss a name that is replaced meanwhile."""
+def _settled(path: str, look: Callable[[], tuple[set[str], object]]) -> set[str]:
+    """A folder's names, once two looks agree on them and on its stamp, or several only add some.
+
+    A listing can miss a name that is replaced meanwhile.
+    """
     last = look()
-    for _ in range(1, LISTINGS):
+    since, least = 0, len(last[0])
+    for count in range(1, LISTINGS):
         before, last = last, look()
-        if before == last:
-            return last
+        if not before[0] <= last[0]:
+            since, least = count, len(last[0])
+        elif before == last or (count - since >= GROWING and len(last[0]) > least):
+            return last[0]
     raise _changed(path)
 
 

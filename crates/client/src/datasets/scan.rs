@@ -17,15 +17,23 @@ const READ_BYTES: usize = 1 << 20;
 
 const CHANGED: &str = "it changed while it was read";
 
-/// How often a folder that keeps changing is listed.
+/// How often a folder that keeps changing is listed, and how often one that only grows.
 const LISTINGS: usize = 32;
+const GROWING: usize = 8;
 
-/// What two looks in a row agree on. A listing can miss a name that is replaced meanwhile.
-fn settled<T: PartialEq>(mut look: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+/// The sorted names of a folder, once two looks agree on them and on its stamp, or several in a row
+/// have only added some. A listing can miss a name that is replaced meanwhile.
+fn settled<Name: Ord, Stamp: PartialEq>(
+    mut look: impl FnMut() -> io::Result<(Vec<Name>, Stamp)>,
+) -> io::Result<Vec<Name>> {
     let mut last = look()?;
-    for _ in 1..LISTINGS {
-        if std::mem::replace(&mut last, look()?) == last {
-            return Ok(last);
+    let (mut since, mut least) = (0, last.0.len());
+    for round in 1..LISTINGS {
+        let before = std::mem::replace(&mut last, look()?);
+        if before.0.iter().any(|it| last.0.binary_search(it).is_err()) {
+            (since, least) = (round, last.0.len());
+        } else if before == last || round - since >= GROWING && last.0.len() > least {
+            return Ok(last.0);
         }
     }
     Err(io::Error::other(CHANGED))
@@ -71,7 +79,7 @@ impl<'a, R: Reader> Scan<'a, R> {
     pub fn folder(&mut self, folder: &Folder, path: &[u8]) -> Result<Node> {
         let mut builder = FolderBuilder::new(Cuts::STANDARD, path)?;
         let keys = match R::READS_TWICE {
-            true => settled(|| folder.look()).map(|(keys, _)| keys),
+            true => settled(|| folder.look()),
             false => folder.keys(),
         };
         for key in keys.map_err(|why| self.fault(path, why))? {
@@ -84,19 +92,12 @@ impl<'a, R: Reader> Scan<'a, R> {
         builder.finish(self.reader)
     }
 
-    /// Fails if a folder has both changed since `before` and left its place, which has `now`.
-    /// Whoever has replaced it may be emptying it.
-    pub fn check_stayed(
-        &self,
-        folder: &Folder,
-        path: &[u8],
-        before: &Stat,
-        now: Option<Stat>,
-    ) -> Result {
-        let after = folder.own_stat().map_err(|why| self.fault(path, why))?;
-        let is_there = now.is_some_and(|it| (it.st_dev, it.st_ino) == (after.st_dev, after.st_ino));
-        let is_intact = after.st_nlink > 0 && stamp(&after) == stamp(before);
-        if is_there || is_intact { Ok(()) } else { Err(self.fault(path, CHANGED)) }
+    /// Fails if a folder has left its place, which has `now`. Whoever has replaced it may have been
+    /// emptying it, at any depth.
+    pub fn check_stayed(&self, folder: &Folder, path: &[u8], now: Option<Stat>) -> Result {
+        let own = folder.own_stat().map_err(|why| self.fault(path, why))?;
+        let is_there = now.is_some_and(|it| (it.st_dev, it.st_ino) == (own.st_dev, own.st_ino));
+        if is_there { Ok(()) } else { Err(self.fault(path, CHANGED)) }
     }
 
     /// What takes the place of `key` in its page. With a gap, that could pass for a version's.
@@ -129,7 +130,7 @@ impl<'a, R: Reader> Scan<'a, R> {
                 let inner = folder.at(name).map_err(|why| self.fault(path, why))?;
                 let node = self.folder(&inner, path)?;
                 if R::READS_TWICE {
-                    self.check_stayed(&inner, path, stat, folder.stat(name).ok())?;
+                    self.check_stayed(&inner, path, folder.stat(name).ok())?;
                 }
                 Ok(Kind::Folder(node))
             }
@@ -197,11 +198,21 @@ fn a_listing_counts_only_if_its_folder_stood_still() {
         std::fs::write(place.path().join("saved"), "")?;
         seen
     });
-    assert_eq!(saved_late.unwrap().0, [b"saved"]);
+    assert_eq!(saved_late.unwrap(), [b"saved"]);
     let restless = settled(|| {
         looks += 1;
         let modified = selvedge_dataset::Modified { seconds: looks, nanos: 0 };
         folder.set_time(b".", modified).and_then(|()| folder.look())
     });
     assert_eq!(restless.err().unwrap().to_string(), CHANGED);
+}
+
+#[test]
+fn a_folder_that_only_grows_is_listed_though_it_never_rests() {
+    let listed = |names: fn(u32) -> Vec<u32>| {
+        let mut looks = 1..;
+        settled(|| Ok(looks.next().map(|it| (names(it), it)).unwrap())).ok()
+    };
+    assert_eq!(listed(|it| Vec::from_iter(0..it)), Some(Vec::from_iter(0..9)));
+    assert_eq!(listed(|it| Vec::from_iter(it % 2..2 * it)), None);
 }

@@ -25,8 +25,7 @@ impl Client {
     ) -> Result<Version> {
         let unreadable = |why| Error::Invalid(format!("can't read {}: {why}", path.display()));
         let root = Folder::open(path).map_err(unreadable)?;
-        let found = root.own_stat().map_err(unreadable)?;
-        let source = OnDisk { path: path.into(), root, found, progress: Box::new(progress) };
+        let source = OnDisk { path: path.into(), root, progress: Box::new(progress) };
         self.datasets().publish(name, source, options).await
     }
 }
@@ -34,8 +33,6 @@ impl Client {
 struct OnDisk {
     path: PathBuf,
     root: Folder,
-    /// As it was when it was opened.
-    found: rustix::fs::Stat,
     progress: Progress,
 }
 
@@ -76,7 +73,7 @@ impl Source for OnDisk {
             let mut scan = Scan::new(&self.path, &mut pass);
             let root = scan.folder(&self.root, b"").and_then(|node| {
                 let now = rustix::fs::stat(&self.path).ok();
-                scan.check_stayed(&self.root, b"", &self.found, now).map(|()| node)
+                scan.check_stayed(&self.root, b"", now).map(|()| node)
             });
             let _unheard = pass.listener.blocking_send(root.map(Built::Root));
         });
@@ -88,7 +85,7 @@ impl Source for OnDisk {
 async fn a_folder_that_is_replaced_and_emptied_is_not_published() {
     use futures_util::TryStreamExt;
     for (meanwhile, is_published) in [
-        ("ln -sfn new current", true),
+        ("ln -sfn new current; rm old/b/c", false),
         ("touch old/more", true),
         ("ln -sfn new current; rm -r old", false),
         ("ln -sfn new current; rm old/a", false),
@@ -99,12 +96,11 @@ async fn a_folder_that_is_replaced_and_emptied_is_not_published() {
             let mut command = std::process::Command::new("sh");
             assert!(command.args(["-ec", line]).current_dir(&place).status().unwrap().success());
         };
-        shell("mkdir old new; touch old/a old/b; touch -t 200001010000 old; ln -s old current");
+        shell("mkdir -p old/b new; touch old/a old/b/c; ln -s old current");
         let path = place.path().join("current");
         let root = Folder::open(&path).unwrap();
-        let found = root.own_stat().unwrap();
         shell(meanwhile);
-        let built = OnDisk { path, root, found, progress: Box::new(drop) }.build();
+        let built = OnDisk { path, root, progress: Box::new(drop) }.build();
         assert_eq!(built.try_collect::<Vec<_>>().await.is_ok(), is_published, "{meanwhile}");
     }
 }
