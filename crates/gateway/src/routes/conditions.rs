@@ -42,6 +42,7 @@ pub fn unchanged_since(head: &Parts, date: SystemTime) -> Result<Option<Reply>, 
 
 fn not_modified() -> Reply {
     let mut reply = reply::bytes(OCTETS, Bytes::new());
+    reply.headers_mut().remove(hyper::header::CONTENT_TYPE);
     *reply.status_mut() = StatusCode::NOT_MODIFIED;
     reply
 }
