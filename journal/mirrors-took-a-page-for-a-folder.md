@@ -27,3 +27,7 @@ These were reasoned, not built.
 An independent test of it sent 100 requests for a folder of 200,000 names. Other requests then took 6 s, and 250 for a million names took the peer past its memory. Each request measured the folder by itself, in no budget, and never yielded while its pages came from the shared reads.
 
 Now two folders are measured at once, the last 256 lengths are remembered, and both readings yield after each 1,000 names. A request that gets no turn in 10 s gets 503. The stream itself was in the replies' budget already. The test is `a_crowd_has_few_folders_measured_at_once_and_each_few_times`.
+
+## The list of datasets had the same mistake
+
+The same test killed two of five peers. `/d/` left the datasets of absent catalogs [to its next page](one-catalog-hid-all-datasets.md), so a mirror of `/d/` deleted 9 of 12. Readers that don't understand pages now get 503 there, as in the last release. The test is `test_a_mirror_of_all_datasets_keeps_those_whose_catalog_is_away`.

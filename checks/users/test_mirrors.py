@@ -401,3 +401,17 @@ def test_only_text_that_is_utf_8_is_called_so(fabric: Fabric) -> None:
         again = urllib3.request("GET", url, headers=kept, timeout=LIMIT_S)
         assert again.status == 304 and "Content-Type" not in again.headers
         assert (answer.headers["Content-Type"], answer.data.decode(charset) == text) == (kind, True)
+
+
+def test_a_mirror_of_all_datasets_keeps_those_whose_catalog_is_away(fabric: Fabric) -> None:
+    client = Client.local(fabric.folder)
+    homes = {it: import_module("blake3").blake3(it.encode()).digest()[0] % 16 for it in "abc"}
+    assert len(set(homes.values())) > 1
+    for name in homes:
+        client.datasets.publish(name, {"file": b"1"}, public=True)
+    sync = ["rclone", "sync", "--retries=1", "--low-level-retries=1", "--http-url"]
+    sync += [f"{fabric.url(0)}/d/", ":http:", "copy"]
+    run(*sync)
+    client.suspend(f"dataset-catalog/{homes['a']}")
+    assert subprocess.run(sync, check=False, timeout=LIMIT_S).returncode
+    assert contents(Path("copy")) == {f"{name}/1/file": b"1" for name in homes}

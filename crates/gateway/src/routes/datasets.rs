@@ -252,12 +252,17 @@ pub fn parameter(head: &Parts, start: &str) -> Option<Vec<u8>> {
     pairs.find_map(|it| it.strip_prefix(start)).map(|it| Vec::from_iter(percent_decode_str(it)))
 }
 
-/// Catalogs that are away are left for the next page, which names each by a letter.
+/// Catalogs that are away are left for the next page, which names each by a letter. A reader that
+/// would not follow it gets an error.
 async fn all(datasets: &Datasets<Peer>, head: &Parts) -> Answer {
     let (from, letter) = (parameter(head, "from="), |catalog| b'a' + catalog as u8);
     let is_wanted =
         |catalog| from.as_ref().is_none_or(|it| it.is_empty() || it.contains(&letter(catalog)));
     let (mut found, away) = datasets.list_present(is_wanted).await?;
+    if !away.is_empty() && from.is_none() && whole::is_needed(head) {
+        let cause = "some datasets' catalogs are away; ?from= lists the others";
+        return Err(Error::refused(cause, Duration::from_secs(1)));
+    }
     found.retain(|it| it.is_public || !datasets.0.is_for_stranger);
     let away = Vec::from_iter(away.into_iter().map(letter));
     let rest = (!away.is_empty()).then(|| listing::Rest { starts: vec![away], end: None });
