@@ -179,6 +179,16 @@ def test_python_sends_no_folder_that_is_replaced_and_emptied(tmp_path: Path, emp
         archived(tmp_path, f"ln -sfn new current; {emptying}")
 
 
+def test_python_sends_no_working_folder_that_was_removed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "out").mkdir()
+    monkeypatch.chdir(tmp_path / "out")
+    (tmp_path / "out").rmdir()
+    with pytest.raises(archive.UnreadableError):
+        b"".join(iter(archive.Archive(".")))
+
+
 class LeftOutError(Exception):
     """A tree lacks a file that was back before all of it was read."""
 

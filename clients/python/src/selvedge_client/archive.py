@@ -73,7 +73,10 @@ class Archive:
             for inner in sorted(names, key=os.fsencode):
                 yield from self._entry(folder, inner, above + inner)
             # Whoever has replaced it may have been emptying it, at any depth.
-            if not os.path.samestat(os.fstat(folder), os.stat(name, dir_fd=at)):
+            own = os.fstat(folder)
+            # `.` still leads to a removed folder. Some disks count no links of any folder.
+            is_removed = at is None and not own.st_nlink and not names
+            if is_removed or not os.path.samestat(own, os.stat(name, dir_fd=at)):
                 raise _changed(path)
         finally:
             os.close(folder)

@@ -97,7 +97,10 @@ impl<'a, R: Reader> Scan<'a, R> {
     pub fn check_stayed(&self, folder: &Folder, path: &[u8], now: Option<Stat>) -> Result {
         let own = folder.own_stat().map_err(|why| self.fault(path, why))?;
         let is_there = now.is_some_and(|it| (it.st_dev, it.st_ino) == (own.st_dev, own.st_ino));
-        if is_there { Ok(()) } else { Err(self.fault(path, CHANGED)) }
+        // `.` still leads to a removed folder. Some disks count no links of any folder.
+        let is_removed =
+            path.is_empty() && own.st_nlink == 0 && folder.keys().is_ok_and(|it| it.is_empty());
+        if is_there && !is_removed { Ok(()) } else { Err(self.fault(path, CHANGED)) }
     }
 
     /// What takes the place of `key` in its page. With a gap, that could pass for a version's.

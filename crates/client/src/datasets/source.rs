@@ -104,3 +104,16 @@ async fn a_folder_that_is_replaced_and_emptied_is_not_published() {
         assert_eq!(built.try_collect::<Vec<_>>().await.is_ok(), is_published, "{meanwhile}");
     }
 }
+
+#[tokio::test]
+async fn a_removed_folder_is_not_published_though_a_path_leads_to_it() {
+    use futures_util::TryStreamExt;
+    use std::os::fd::AsRawFd;
+    let place = tempfile::tempdir().unwrap();
+    let held = std::fs::File::open(&place).unwrap();
+    place.close().unwrap();
+    let path = PathBuf::from(format!("/proc/self/fd/{}", held.as_raw_fd()));
+    let root = Folder::open(&path).unwrap();
+    let built = OnDisk { path, root, progress: Box::new(drop) }.build();
+    assert!(built.try_collect::<Vec<_>>().await.is_err());
+}
