@@ -19,6 +19,7 @@ Such a record has its own format number, so an older build takes it for none.
 **Not chosen.** Leaving the old record unspent during the wait. The start is in the journal by then, so that no longer matches. Passing it on only during the wait for a knock, which was built first: the simulator never waits, so no sweep would have tried it.
 
 **What stays.** A kill during the first sync of a start costs the record. One just after the admission, before the slots are taken up, [leaves those in doubt](record-of-an-unread-journal.md).
+An independent test found that a record names only its writer and the process that this saw listed. An heir between them may have been admitted unawares, and the vote is then doubted. Accepting every start between the two should mend that, and has yet to be swept.
 
 **Tests.** `crashes_during_the_wait_for_a_knock_leave_a_boot_record` and `an_old_folder_that_has_met_a_knock_leaves_no_boot_record` in membership's `moves.rs`. In `wire/stops.rs`, `holders_that_are_killed_while_they_wait_for_a_knock_need_no_order_beside_a_dead_one` and `a_record_that_was_passed_on_still_shows_a_rollback`.
 

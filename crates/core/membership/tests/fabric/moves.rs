@@ -702,6 +702,31 @@ fn crashes_during_the_wait_for_a_knock_leave_a_boot_record() {
 }
 
 #[test]
+#[should_panic(expected = "views wait for the dead peer")]
+fn known_issue_a_lone_start_loses_the_vote_of_a_process_that_never_heard_of_its_admission() {
+    let mut world = World::running(1, 3, 3);
+    let other = world.proposer(0);
+    let [heir, dead] = [1, 2].map(|step| (other + step) % 3);
+    let before = world.newest();
+    leave_behind(&mut world, [heir])(&mut world);
+    world.until(ms(5000), |world| world.newest() > before);
+    world.net.partition(&[heir]);
+    let resume_heir = leave_behind(&mut world, [heir]);
+    assert_eq!(world.hosts[heir].trust_level, None);
+    world.kill(heir);
+    world.run(ms(100));
+    let resume_other = leave_behind(&mut world, [other]);
+    [other, dead].into_iter().for_each(|at| world.kill(at));
+    world.net.heal();
+    resume_heir(&mut world);
+    world.run(ms(3000));
+    leave_behind(&mut world, [heir])(&mut world);
+    resume_other(&mut world);
+    world.run(ms(20_000));
+    assert!(serves(&world, heir), "views wait for the dead peer");
+}
+
+#[test]
 fn an_old_folder_that_has_met_a_knock_leaves_no_boot_record() {
     let mut world = World::running(1, 3, 3);
     let go_back = leave_behind(&mut world, [0, 1, 2]);
