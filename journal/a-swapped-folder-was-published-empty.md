@@ -8,7 +8,7 @@
 
 **Fix.** Python reads through open folders too. After its entries, both check each folder: if its path no longer leads to it, the publication fails.
 
-**The first fix** let a folder pass that had left its place unchanged, so that a link could be turned. An independent test then emptied only the old release's subfolders, and all their files were left out. Times could tell that only by the clock of the disk's server. The same test published `.` from a working folder that had been removed, to which `.` still leads. An empty root with no links now fails too.
+**The first fix** let a folder pass that had left its place unchanged, so that a link could be turned. An independent test then emptied only the old release's subfolders, and all their files were left out. Times could tell that only by the clock of the disk's server. The same test published `.` from a working folder that had been removed, to which `.` still leads. An empty root with no links now fails too. On overlayfs, a removed folder of the lower layer keeps one link, and still passes.
 
 **Cost.** A publication now fails if a link to its folder is turned, even if the old release stays whole. Python's errors name a file within the tree, not by its whole path.
 

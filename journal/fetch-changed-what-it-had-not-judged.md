@@ -17,7 +17,7 @@ The property test then showed that a failed fetch returned while its other jobs 
 
 **Also checked.** `--delete` removed by path, and so could follow a link that had replaced a folder meanwhile. It now goes through open folders. `get -o` already spares pipes, but let the umask change the mode of a file that it replaced, and now keeps it. Python fetches only into a new folder.
 
-**Limit.** Linux has no rename or unlink that is conditional on content, so an edit in the instant after the last look was not seen. See [below](#the-instant-after-the-last-look).
+**Limit.** Linux has no rename or unlink that is conditional on content, so an edit in the instant after the last look is not seen. See [below](#the-instant-after-the-last-look).
 
 **Cost.** A file that is replaced or removed is read twice. A link that becomes a file or a folder needs `--delete` once the version that had it is retired.
 
@@ -26,14 +26,10 @@ The property test then showed that a failed fetch returned while its other jobs 
 
 ## The instant after the last look
 
-A later independent test saved one of 40 files at a random moment of their fetch. The save was destroyed, with exit 0, in 8 of 721 fetches. So that instant was neither negligible nor a limit of Linux.
+A later independent test saved one of 40 files at a random moment of their fetch. The save was destroyed, with exit 0, in 8 of 721 fetches. So that instant is not negligible.
 
-**Fix.** A draft is exchanged with the file that it replaces. If what comes out is not what was judged, they are exchanged again, and the fetch fails. A free name is taken with `RENAME_NOREPLACE`, and a leftover is renamed aside before it is compared and removed.
+**Tried, and undone.** In `8d533a612` a draft was exchanged with the file that it replaces, and exchanged back if what came out was not what had been judged. A leftover was renamed aside before its removal. That test's script then lost none of 215 saves.
 
-That test's script then lost none of 215 saves.
+But inotify reports an exchange as two moves, the last of them away from the file's name, and then the old file's removal. An independent test found that `lsyncd`'s direct mode thus deleted every updated file from its replica. On unionfs-fuse, leftovers stayed. A sure loss in plain use is worse than a rare one, so the plain rename is back.
 
-**Cost.** One more look and one removal for each file that is replaced.
-
-**What is left.** A write through a descriptor that was opened before the exchange, a second save or a crash between the two exchanges, and disks that know neither flag, such as NFS. Nothing can make those atomic.
-
-**Test.** `a_save_after_the_last_look_is_neither_replaced_nor_removed`.
+**Not tried.** One more event on the name after the exchange might satisfy such watchers. Making one rename at a time in a folder should shorten the instant, since threads probably wait in it for the folder's lock.

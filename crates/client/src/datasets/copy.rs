@@ -5,7 +5,6 @@ use super::off_thread;
 use super::scan::{Reader, Scan};
 use crate::Client;
 use anyhow::{Context, ensure};
-use rustix::fs::Stat;
 use selvedge_dataset::{Chunk, Entry, Error, Fabric, Kind, Node, Result, Sink};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash};
@@ -175,23 +174,22 @@ impl Copy {
     }
 
     /// Makes a `change` to `path`, which lies in `folder`, unless it now has something that it did
-    /// not have when the copy was read. Says whether it did. `change` is given what was there at
-    /// the last look, and may decline too.
+    /// not have when the copy was read. Says whether it did.
     pub fn change_if_as_found(
         &self,
         folder: &Folder,
         path: &[u8],
-        change: impl FnOnce(Option<&Stat>) -> io::Result<bool>,
+        change: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<bool> {
         let ((above, name), naming) = (split(path), self.naming.lock());
-        let Some(before) = folder.find(name)? else { return change(None) };
+        let Some(before) = folder.find(name)? else { return change().map(|()| true) };
         drop(naming);
         let _sharing = (before.st_nlink > 1).then(|| self.sharing.lock());
         let now = Scan::new(&self.path, &mut LastLook).entry(folder, above, name);
-        let stamp = |stat: &Stat| (stat.st_ino, stat.st_size, modified(stat));
+        let stamp = |stat: &rustix::fs::Stat| (stat.st_ino, stat.st_size, modified(stat));
         let is_as_found = now.is_ok_and(|it| self.has(path, &it.kind))
             && stamp(&folder.stat(name)?) == stamp(&before);
-        if is_as_found { change(Some(&before)) } else { Ok(false) }
+        if is_as_found { change().map(|()| true) } else { Ok(false) }
     }
 
     pub fn locate(&self, path: &[u8]) -> PathBuf {

@@ -198,8 +198,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             },
             Job::Date(above, Entry { name, modified, .. }) => {
                 let path = join(&above, &name);
-                self.change(path, move |folder, _| folder.set_time(&name, modified).map(|()| true))
-                    .await?
+                self.change(path, move |folder| folder.set_time(&name, modified)).await?
             }
         }
         Ok(Vec::new())
@@ -288,8 +287,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                 let (inner, name) = (join(&path, &entry.name), entry.name.clone());
                 check_depth(&inner)?;
                 if found.is_none() {
-                    self.change(inner, move |folder, _| folder.create_folder(&name).map(|()| true))
-                        .await?;
+                    self.change(inner, move |folder| folder.create_folder(&name)).await?;
                 }
             }
             placed.extend(self.place(&path, entry, found).await?);
@@ -399,8 +397,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             }
             (Kind::Folder(_), _) => unreachable!("a folder is entered"),
         }
-        self.change(join(above, &name), move |folder, judged| folder.replace(&draft, &name, judged))
-            .await
+        self.change(join(above, &name), move |folder| folder.rename(&draft, &name)).await
     }
 
     async fn write_file(
@@ -442,11 +439,10 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
     async fn change(
         &self,
         path: Vec<u8>,
-        change: impl FnOnce(&Folder, Option<&Stat>) -> std::io::Result<bool> + Send + 'static,
+        change: impl FnOnce(&Folder) -> std::io::Result<()> + Send + 'static,
     ) -> Result<()> {
         let (copy, inner) = (self.copy.clone(), path.clone());
-        let change =
-            move |it: &Folder| copy.change_if_as_found(it, &inner, |judged| change(it, judged));
+        let change = move |it: &Folder| copy.change_if_as_found(it, &inner, || change(it));
         let is_made = self.in_folder(split(&path).0, change).await?;
         ensure!(is_made, "{} {CHANGED}", self.copy.locate(&path).display());
         Ok(())

@@ -1,7 +1,7 @@
 //! An open folder. Nothing that is done through it follows a link, so nothing reaches outside it.
 
 use rustix::fs::{self, AtFlags, FileType, FlockOperation, Mode, OFlags, Stat, StatxFlags};
-use rustix::fs::{RenameFlags, Timespec, Timestamps};
+use rustix::fs::{Timespec, Timestamps};
 use rustix::io::Errno;
 use selvedge_dataset::{Entry, Modified};
 use selvedge_types::Hash;
@@ -137,38 +137,8 @@ impl Folder {
         Ok(fs::mkdirat(&self.0, name, 0o777.into())?)
     }
 
-    /// Gives `draft` the name `name`, unless that has come to have something else than was `judged`
-    /// there. Says whether it did.
-    pub fn replace(&self, draft: &[u8], name: &[u8], judged: Option<&Stat>) -> Result<bool> {
-        let flags = if judged.is_some() { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE };
-        let rename = |flags| fs::renameat_with(&self.0, draft, &self.0, name, flags);
-        match (rename(flags), judged) {
-            (Ok(()), None) => {}
-            (Ok(()), Some(judged)) if self.is_still(draft, judged) => self.remove(draft)?,
-            (Ok(()), Some(_)) => return Ok(rename(flags).map(|()| false)?),
-            (Err(Errno::EXIST), _) => return Ok(false),
-            // Many network and FUSE disks know neither flag.
-            (Err(_), _) => fs::renameat(&self.0, draft, &self.0, name)?,
-        }
-        Ok(true)
-    }
-
-    /// Removes the file or link `name`, if it is still what was `judged`. Says whether it did.
-    pub fn remove_if_still(&self, name: &[u8], judged: &Stat) -> Result<bool> {
-        let aside = unfinished_name(name);
-        match fs::renameat(&self.0, name, &self.0, &aside[..]) {
-            Ok(()) if self.is_still(&aside, judged) => self.remove(&aside)?,
-            Ok(()) => return self.replace(&aside, name, None).map(|_| false),
-            // A full disk may have no room for another name.
-            Err(_) => self.remove(name)?,
-        }
-        Ok(true)
-    }
-
-    /// A rename moves the `ctime`, and on some disks the inode's number.
-    fn is_still(&self, name: &[u8], judged: &Stat) -> bool {
-        let marks = |it: &Stat| (FileType::from_raw_mode(it.st_mode), it.st_size, modified(it));
-        self.stat(name).is_ok_and(|it| marks(&it) == marks(judged))
+    pub fn rename(&self, old: &[u8], new: &[u8]) -> Result<()> {
+        Ok(fs::renameat(&self.0, old, &self.0, new)?)
     }
 
     /// Takes the folder's lock until it is closed, unless another has it.
@@ -220,24 +190,4 @@ impl Folder {
         }
         self.remove(key)
     }
-}
-
-#[test]
-fn a_save_after_the_last_look_is_neither_replaced_nor_removed() {
-    let place = tempfile::tempdir().unwrap();
-    let folder = Folder::open(place.path()).unwrap();
-    let write = |name, text| std::fs::write(place.path().join(name), text).unwrap();
-    let read = || std::fs::read_to_string(place.path().join("a")).unwrap();
-    write("a", "old");
-    write("draft", "theirs");
-    let judged = folder.stat(b"a").unwrap();
-    write("a", "my edit");
-    assert!(!folder.replace(b"draft", b"a", Some(&judged)).unwrap());
-    assert!(!folder.replace(b"draft", b"a", None).unwrap());
-    assert!(!folder.remove_if_still(b"a", &judged).unwrap());
-    assert_eq!(read(), "my edit");
-    assert!(folder.replace(b"draft", b"a", folder.stat(b"a").ok().as_ref()).unwrap());
-    assert_eq!(read(), "theirs");
-    assert!(folder.remove_if_still(b"a", &folder.stat(b"a").unwrap()).unwrap());
-    assert!(folder.keys().unwrap().is_empty());
 }

@@ -129,9 +129,7 @@ fn remove_judged(copy: &Copy, path: &[u8]) -> std::io::Result<bool> {
     let (above, name) = split(name_in(path));
     let folder = copy.root.at(above)?;
     if !path.ends_with(b"/") {
-        let remove =
-            |judged: Option<&_>| judged.map_or(Ok(true), |it| folder.remove_if_still(name, it));
-        return copy.change_if_as_found(&folder, path, remove);
+        return copy.change_if_as_found(&folder, path, || folder.remove(name));
     }
     let inner = folder.at(name)?;
     inner.keys()?.iter().filter(|key| is_unfinished(key)).try_for_each(|key| inner.remove(key))?;
