@@ -6,6 +6,8 @@
 
 **Fix.** A chunk that is taken down is passed over. At a dropped pin the command takes a new view, and judges all remaining chunks by that. Those that have no live pin left come last, within [their half of the room](recovery-filled-the-fabric.md). A drop of `recovered` itself still ends the run.
 
+The first fix left out the last step, which gives the catalogs' pins to what other runs have stored. Another independent test found that, and it now passes over a dropped pin too.
+
 **Not chosen.** Skipping only the failed write would have counted a retired version as live, and could have filled the fabric.
 
 **Test.** `a_recovery_goes_on_past_what_is_deleted_while_it_runs`. It failed with that message before the fix.

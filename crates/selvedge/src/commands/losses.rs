@@ -153,8 +153,10 @@ async fn recover(session: &Session, folder: &Path) -> Result<(usize, usize)> {
     let mut pinning =
         stream::iter(unpinned).map(|(hash, pin)| client.keep(pin, hash)).buffered(AT_ONCE);
     while let Some(ended) = pinning.next().await {
-        walked = walked
-            .and(ended.map(drop).or_else(|it| if it.is_takedown() { Ok(()) } else { Err(it) }));
+        // A catalog drops its pin only once all that it keeps has a later one.
+        if !matches!(ended, Err(Error::Fabric(Failure::Gone(_)))) {
+            walked = walked.and(ended.map(drop));
+        }
     }
     let is_done = left.is_empty() && !has_unnamed;
     ensure!(

@@ -165,32 +165,53 @@ fn dropped_chunks_are_recovered_last_and_leave_room_for_new_ones() {
     put(&fabric, "newest", 2);
 }
 
-#[test]
-fn a_recovery_goes_on_past_what_is_deleted_while_it_runs() {
-    let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
-    let (_, live, banned) =
-        (put(&fabric, "dropped", 1), put(&fabric, "live", 2), put(&fabric, "other", 3));
-    await_three_copies(&fabric, 6);
-    fabric.end();
-    copy_to_kept(&fabric);
-    lose_all(&mut fabric);
-    // Opening a pipe waits for its other end, which holds the command once it has its view.
-    let mkfifo =
-        Command::new("mkfifo").args(["a.seg", "b.seg"]).current_dir(fabric.path("kept")).status();
-    assert!(mkfifo.unwrap().success());
+/// Runs a recovery that must succeed, and `change` once it has its view. Opening one of the two
+/// pipes in `kept` holds the command until the other end is opened.
+fn recover_beside(fabric: &Fabric, change: impl FnOnce()) {
     let files = fs::read_dir(fabric.path("kept")).unwrap().map(|it| it.unwrap().path());
     let pipes = Vec::from_iter(files.filter(|it| !it.is_file()));
     let mut command = fabric.command(&["lost-chunks", "--recover-from", "kept"]);
     let recovery = command.stderr(Stdio::piped()).spawn().unwrap();
     let open = |pipe| fs::File::options().write(true).open(pipe).unwrap();
     let _first = open(&pipes[0]);
-    fabric.json(&["pin", "drop", "dropped"]);
-    fabric.json(&["takedown", "--chunk", "--for-good", &banned]);
+    change();
     let _second = open(&pipes[1]);
     let ended = recovery.wait_with_output().unwrap();
     assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
+}
+
+#[test]
+fn a_recovery_goes_on_past_what_is_deleted_while_it_runs() {
+    let mut fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
+    let (_, live, banned) =
+        (put(&fabric, "dropped", 1), put(&fabric, "live", 2), put(&fabric, "other", 3));
+    fs::create_dir(fabric.path("tree")).unwrap();
+    for bytes in [100_000, 200_000] {
+        fs::write(fabric.path("tree/file"), noise(bytes)).unwrap();
+        fabric.json(&["dataset", "publish", "obs", "tree"]);
+    }
+    await_three_copies(&fabric, 6);
+    fabric.end();
+    copy_to_kept(&fabric);
+    lose_all(&mut fabric);
+    let pipes = ["a.seg", "b.seg"].map(|it| fabric.path("kept").join(it));
+    assert!(Command::new("mkfifo").args(pipes).status().unwrap().success());
+
+    recover_beside(&fabric, || {
+        fabric.json(&["pin", "drop", "dropped"]);
+        fabric.json(&["takedown", "--chunk", "--for-good", &banned]);
+    });
     assert!(fabric.run(&["get", &live]).stdout == noise(2 << 20));
     assert!(!fabric.run(&["get", &banned]).status.success());
+
+    recover_beside(&fabric, || {
+        fabric.json(&["dataset", "retire", "obs@1"]);
+        eventually("a later pin", || {
+            !fabric.json(&["pin", "list"]).to_string().contains("datasets-1")
+        });
+    });
+    fabric.json(&["dataset", "fetch", "obs@2", "out"]);
+    assert!(fs::read(fabric.path("out/file")).unwrap() == noise(200_000));
 }
 
 /// Has `recover` bring back a dataset whose catalog has left the pin that the folder `kept` knows.
