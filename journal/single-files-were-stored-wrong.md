@@ -23,3 +23,9 @@ Test: `test_get_outlasts_a_power_cut_and_gives_away_no_rights`.
 
 Python sorts nested mappings if the caller gives a key. A call with none went unsorted, so its repetition with the key of its `UnknownOutcomeError` had other bytes, and was refused though it had run.
 Such a key now leaves the order alone too, at no cost. Sorting always would change what roles get from programs that never give a key. Test: `test_a_doubtful_calls_key_holds_for_the_same_arguments`.
+
+## What a second test found
+
+On an rclone mount, `get -o` left an empty file or none in a quarter of the runs, as the last release did. It renamed its draft with two descriptors open, and such a mount takes the bytes at a close. It now has one, and closes it first. Test: `test_get_closes_its_file_before_it_shows_it`.
+It also sets the group apart from the owner, which only root may change. Python no longer asks a spooled file for its descriptor, which had moved it to the disk. Neither has a test.
+`put` refuses a file whose times are still settling on a caching mount. That stays: it can't be told from a write, and a second run passes.

@@ -1,9 +1,11 @@
 """Storing and fetching one file, beside failures and other programs."""
 
+import ctypes
 import io
 import os
 import shutil
 import socket
+import struct
 import subprocess
 import time
 from contextlib import suppress
@@ -80,3 +82,16 @@ def test_get_outlasts_a_power_cut_and_gives_away_no_rights(fabric: Fabric, tmp_p
         found = (place / "file").stat()
         assert (place / "file").read_bytes() == b"new"
         assert (found.st_uid, found.st_gid, found.st_mode & 0o7777) == (1234, 5678, 0o755)
+
+
+def test_get_closes_its_file_before_it_shows_it(fabric: Fabric, tmp_path: Path) -> None:
+    """Some mounts, such as rclone's, lose the bytes of a file that is renamed while it is open."""
+    name, libc = Client.local(fabric.folder).put(b"new"), ctypes.CDLL(None)
+    (folder := tmp_path / "watched").mkdir()
+    closed, renamed = 0x08, 0x80
+    with open(libc.inotify_init(), "rb", buffering=0) as watch:
+        assert libc.inotify_add_watch(watch.fileno(), bytes(folder), closed | renamed) >= 0
+        run(PROGRAM, "get", name, "-o", folder / "file", "--dir", fabric.folder)
+        events = watch.read(4096)
+    # A name this short is padded to 16 bytes.
+    assert [kind for (kind,) in struct.iter_unpack("4xI24x", events)] == [closed, renamed]

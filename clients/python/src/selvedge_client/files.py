@@ -1,11 +1,11 @@
 """Files in both directions, checked against their names."""
 
+import io
 import os
 import stat
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
 from http import HTTPStatus
 from typing import IO
 
@@ -28,10 +28,6 @@ class Upload:
 
     def __init__(self, file: IO[bytes]) -> None:
         self._file, self._start = file, file.tell()
-        self._descriptor = None
-        with suppress(OSError, AttributeError):
-            if stat.S_ISREG(os.fstat(file.fileno()).st_mode):
-                self._descriptor = file.fileno()
         # This also writes out what the caller has left in the file's buffer.
         self._size = file.seek(0, os.SEEK_END) - self._start
         # Known once the last attempt has sent all of it.
@@ -51,10 +47,11 @@ class Upload:
         self._file.seek(self._start)
 
     def _stamp(self) -> tuple[int, int] | None:
-        if self._descriptor is None:
+        """The size of a regular file on a disk, and the time of its last write."""
+        if not isinstance(raw := getattr(self._file, "raw", self._file), io.FileIO):
             return None
-        found = os.fstat(self._descriptor)
-        return found.st_size, found.st_mtime_ns
+        found = os.fstat(raw.fileno())
+        return (found.st_size, found.st_mtime_ns) if stat.S_ISREG(found.st_mode) else None
 
     def _blocks(self) -> Iterator[bytes]:
         self.name, before = None, self._stamp()

@@ -87,9 +87,14 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
     let mut hangup = Some(SignalKind::hangup()).filter(heeds).map(signal).transpose()?;
     let draft =
         tempfile::Builder::new().permissions(mode).tempfile_in(folder).with_context(cannot)?;
-    let mut file = tokio::fs::File::from_std(draft.reopen()?);
+    let (file, draft) = draft.into_parts();
     // The umask applies only to a new file.
-    kept.map_or(Ok(()), |it| draft.as_file().set_permissions(it)).with_context(cannot)?;
+    kept.map_or(Ok(()), |it| file.set_permissions(it)).with_context(cannot)?;
+    if let Some(old) = existing {
+        // Only root may give a file away, but a group's member may keep it in the group.
+        _ = (fchown(&file, None, Some(old.gid())), fchown(&file, Some(old.uid()), None));
+    }
+    let mut file = tokio::fs::File::from_std(file);
     tokio::select! {
         fetched = fetch(client, list, &mut file) => fetched?,
         _ = interrupt.recv() => return Err(Session::failed("interrupted")),
@@ -97,12 +102,13 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
         Some(()) = async { hangup.as_mut()?.recv().await } => return Err(Session::failed("hung up")),
     }
     file.sync_all().await.with_context(cannot)?;
-    // Only root may give a file away.
-    existing.inspect(|old| _ = fchown(draft.as_file(), Some(old.uid()), Some(old.gid())));
-    let saved = draft.persist(&path).with_context(cannot)?;
+    // Some mounts take a file's bytes only when it is closed.
+    drop(file.into_std().await);
+    draft.persist(&path).with_context(cannot)?;
     // A folder that its user may not read can be synced only with its whole disk.
     let synced = File::open(folder).and_then(|folder| folder.sync_all());
-    synced.or_else(|_| rustix::fs::syncfs(saved)).with_context(cannot)
+    let sync_disk = |_| Ok(rustix::fs::syncfs(File::open(&path)?)?);
+    synced.or_else::<std::io::Error, _>(sync_disk).with_context(cannot)
 }
 
 /// If `path` leads to one of this process's descriptors, as `/dev/stdout` does, opens that. Whoever
