@@ -25,6 +25,16 @@ In CI it took up to 48 s of the 120 s that tests wait. Some 500 threads of model
 
 Two tests waited for a peer's end by locking its folder, and one then closed the handle and started the peer. A child that another test is starting has a copy of the handle, and so of the lock. Both now unlock it, as a stop did already. This was found by reading, and never seen.
 
+## The order in which seven hosts stopped
+
+**Found by** CI. In `status_names_the_order_that_ends_the_wait_for_a_late_host_without_an_archive`, the advice to declare a host lost never came.
+
+**Cause.** The test signals its hosts in turn, the two late ones first. On a slow machine, views then list those two as stopped while the others run. Their slots' survivors can [stand for them](../crates/core/repair/src/anti_entropy/survivor.rs), so the restored fabric gets healthy with no order. CI kept no status, but with up to 0.3 s between the signals, a script of the same steps missed the advice in 15 of 24 runs. All 30 lists were whole each time.
+
+**Fix.** The two stop only once the other five have ended, when no view can be decided. With the same gaps, 80 runs of 80 passed.
+
+**Wrong guesses.** The new check for later backups: the code before it did the same. Pauses of up to 7 s at each step, and late starts in any order, showed nothing in 139 runs.
+
 ## What is left
 
 For a minute the load was doubled again. Six commands or calls then ran out of their 10 s, on peers that had lost their majority, were catching up or were overloaded. No test allows for that, and none was changed to.

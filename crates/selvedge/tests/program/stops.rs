@@ -308,11 +308,14 @@ fn status_names_the_order_that_ends_the_wait_for_a_late_host_without_an_archive(
     let ask = |line: &str| shell(dir, &format!("{client}; {line}"));
     let status = || ask("selvedge status || true");
     let is_healthy = || status().contains("everything has three durable copies");
-    let peers = Vec::from_iter((0..7).map(start));
+    let mut peers = Vec::from_iter((0..7).map(start));
     eventually("health", is_healthy);
     ask("for n in $(seq 30); do selvedge call list/x$n append '{\"value\":1}'; done");
-    peers.iter().for_each(|peer| support::signal(peer.0.id().into(), "TERM"));
-    drop(peers);
+    // A holder that ran on in a view without h0 could vouch for its data, and there would be no
+    // wait. So the two late hosts stop last, when they can decide no view.
+    for group in [peers.split_off(2), peers] {
+        group.iter().for_each(|peer| support::signal(peer.0.id().into(), "TERM"));
+    }
 
     shell(dir, "rm -r f/hosts/h0/data; selvedge restore --dir f/hosts");
     let _early = Vec::from_iter((2..7).map(start));
