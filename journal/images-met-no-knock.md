@@ -35,6 +35,8 @@ On live peers, `the_folders_that_a_whole_fabric_has_left_behind_exit_though_thei
 **A regression.** An independent test restarted two of three twice, 0.7 s apart, and views then waited for the third. A process that ends before it is admitted leaves no boot record, and the wait had widened that gap to a second.
 A stop now sits the wait out, for 2 s at most (`a_stop_during_the_wait_for_a_knock_leaves_a_boot_record`). That first counted from the peer's own start, and a later test stopped two that had started over a second apart. It now counts from the stop, so a peer that waits alone takes 2 s longer to stop. A kill in that second [no longer costs the record](an-unadmitted-start-spent-the-boot-record.md) either.
 
+**Earlier releases' folders did not wait.** An independent test upgraded and moved a fabric in one step, and the old folders acknowledged a call before the first knock. The upgrade renews the label, whose age was taken for the folder's. That age is now read first (`an_earlier_releases_folder_does_not_pass_for_a_new_one`). The first start after an upgrade so takes its 1 s too. Live, 4 of 4 then acknowledged nothing. One that was founded, upgraded and moved within 5 s still passed for new.
+
 ## Movers that forgot
 
 **Who found it.** An independent test on real processes.

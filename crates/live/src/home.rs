@@ -38,10 +38,10 @@ impl Copied {
     }
 }
 
-/// Whether no peer has run on the folder, and it was made just now. A copy of any other may have gone on.
+/// Whether no peer has run on the folder, and it has no label or was made just now. A copy of any other may have gone on.
 pub fn is_new(folder: &Path) -> bool {
     let made = fs::metadata(folder.join(LABEL)).and_then(|it| it.modified());
-    made.is_ok_and(|at| at.elapsed().is_ok_and(|age| age < NEW_FOR))
+    made.ok().is_none_or(|at| at.elapsed().is_ok_and(|age| age < NEW_FOR))
         && NOTE.read(folder).is_ok_and(|noted| noted.is_empty())
 }
 

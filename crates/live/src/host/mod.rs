@@ -9,7 +9,7 @@ use crate::belonging::Belonging;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
-use crate::home::{self, Copied};
+use crate::home::Copied;
 use crate::restored::{Mark, last_restore};
 use crate::watchdog;
 use anyhow::{Context, Result, ensure};
@@ -143,7 +143,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
-    let is_new = home::is_new(folder.path());
+    let is_new = folder.was_new;
     let copied = Copied::find(folder.path()).context("can't list the data folder")?;
     let belonging = Belonging::find(folder.path()).context("can't list the data folder")?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
