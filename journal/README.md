@@ -152,6 +152,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The promises, checked on `d23e178c`](promises-checked-on-d23e178c.md)
 - [What the fixes up to `936fb5a9` cost](cost-of-the-fixes-to-936fb5a9.md)
 - [The tests that changed from `f2522a34` to `8b840311`](tests-that-changed-up-to-8b840311.md)
+- [Tests that changed, up to ca0804b5](tests-that-changed-up-to-ca0804b5.md)
 - [Unnamed losses refused every publication](unnamed-losses-refused-publications.md)
 - [The main job on `f2522a34`](ordinary-internet-on-f2522a34.md)
 - [What the fixes up to `aed7510a` cost](cost-of-the-fixes-to-aed7510a.md)
