@@ -173,7 +173,7 @@ def main() -> None:
     parser.add_argument("--patience", type=float, default=600, help="seconds for the whole run")
     parser.add_argument("--hogs", type=int, default=0, help="busy processes beside the load")
     # Kept a 4 s pause to 4.00 s on a busy machine, where it had taken 4.63. Off, since it needs
-    # root. Turn it on with --hogs. See journal/one-machine.md.
+    # root. Turn it on with --hogs. See journal/measurements/one-machine.md.
     punctual = "let the runner go first, so that it ends pauses on time (needs root; no restarts)"
     parser.add_argument("--punctual", action="store_true", help=punctual)
     # Shows where the CPU goes. Off, since sampling takes some of it. Turn it on to explain a slow

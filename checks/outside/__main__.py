@@ -29,7 +29,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--binary", type=Path, default=Path("target/release/selvedge"), help="the program")
     # Also checks messages, timers and effects. Off, since the stock program lacks those roles. Turn
     # it on whenever the program is `couriers`. The gain is not measured. See
-    # journal/checking-from-outside.md.
+    # journal/decisions/tools/checking-from-outside.md.
     add("--couriers", action="store_true", help="the program is `couriers`: check its role too")
     add("--peers", type=int, default=5, help="3 to 64")
     add("--seed", type=int, default=1, help="draws the faults and the load")
@@ -45,7 +45,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--no-namespaces", action="store_true", help="use loopback: no root, cuts or disk faults")
     # Brings QUIC and resends into the check. Off, since large transfers then take long. Turn it on
     # after a change to links. The gain is not measured. See
-    # journal/promises-checked-from-outside.md.
+    # journal/reviews/promises-checked-from-outside.md.
     add("--wan", action="store_true", help="delay packets between sites, and lose 1 in 200")
     # Lets you judge a run again. Off, since the disks are large. Turn it on to work on the checker.
     # The gain is not measured, and has no journal entry.

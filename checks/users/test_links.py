@@ -1,6 +1,7 @@
 """Every relative link in the Markdown files leads somewhere."""
 
 import re
+import runpy
 import subprocess
 from pathlib import Path
 
@@ -32,3 +33,8 @@ def test_links_and_anchors_exist() -> None:
     ]
     assert links
     assert [(page, link) for page, link in links if not leads_somewhere(ROOT / page, link)] == []
+
+
+def test_the_journals_index_lists_every_entry() -> None:
+    index = runpy.run_path(str(ROOT / "journal/index.py"))["index"]()
+    assert (ROOT / "journal/README.md").read_text() == index, "run journal/index.py"

@@ -52,7 +52,7 @@ pub struct Options {
     // Spares the first request to each site its handshake. Off, since it costs links and pings that
     // a short-lived client never uses, and cold links already gave a simulated p99 of at most 142
     // ms at 1,000 peers. Turn it on in a long-lived client whose first requests must be quick. The
-    // gain itself is not measured. See journal/earlier-simulations.md, "Cold links".
+    // gain itself is not measured. See journal/measurements/earlier-simulations.md, "Cold links".
     pub keep_links: Option<Duration>,
     /// How long [`Client::connect`] waits for a view, or for more of one.
     pub connect_timeout: Duration,
@@ -60,7 +60,7 @@ pub struct Options {
     pub views: Arc<dyn Views>,
     /// The faults that a test run makes on the client's links.
     // Gives a test's clients the same cuts and delays as its peers. Off, since it harms real
-    // requests. Turn it on only in a test run. The gain is not measured. See journal/links.md.
+    // requests. Turn it on only in a test run. The gain is not measured. See journal/decisions/network/links.md.
     pub faults: Option<Arc<Faults>>,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A peer wakes with cold caches, and mimalloc then waits for memory three times for each block: for
 //! its page, for the link in the block, and for the map of pages. A rack is one line of memory, and
-//! does not touch its blocks. See journal/cold-rounds.md.
+//! does not touch its blocks. See journal/measurements/cold-rounds.md.
 #![expect(unsafe_code, reason = "an allocator's interface is unsafe")]
 
 use mimalloc::MiMalloc;

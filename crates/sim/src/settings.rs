@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 // Every switch here is off by default, so that a scenario has only the faults, roles and checks that
 // it names, and older files keep their meaning. Sweeps draw most of them. Each says what it gains
-// and when to turn it on. No gain is measured unless a figure is given. See journal/simulator.md,
-// and journal/simulator-bugs.md for what sweeps with them found.
+// and when to turn it on. No gain is measured unless a figure is given. See journal/decisions/tools/simulator.md,
+// and journal/reviews/simulator-bugs.md for what sweeps with them found.
 
 /// The keys of a scenario's `[sim]` table. A live run ignores them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub struct Settings {
     pub reordered_writes: bool,
     /// One read in four fails, but only once at each place of a file.
     // Tests retries of reads: 22 of the first 542 such seeds failed, on bugs that others had missed
-    // (journal/chunk-store.md). Turn it on after a change to the store.
+    // (journal/decisions/disks/chunk-store.md). Turn it on after a change to the store.
     pub flaky_reads: bool,
     /// Whether a cut resets links and refuses dials, as some firewalls do, or drops packets.
     // Tests that a refusal is not taken for a death. Turn it on beside partitions.
@@ -103,7 +103,7 @@ pub struct Settings {
 // The costs and limits here are off by default, since they belong to one kind of hardware. They gain
 // runs that overload as real machines do: fitted to a live storm p99 of 406 ms, the model gave 317
 // to 367 ms. Turn them on to study an overload, or to predict a given machine. No single one's gain
-// is measured. See journal/host-model.md.
+// is measured. See journal/decisions/tools/host-model.md.
 
 /// The keys of a scenario's `[sim.host]` table. By default each peer has a fast machine to itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Authenticated datagrams between a member and another process. `journal/direct-datagrams.md` has the arguments.
+//! Authenticated datagrams between a member and another process. `journal/decisions/views/direct-datagrams.md` has the arguments.
 //!
 //! | Bytes | In the clear, and authenticated |
 //! |---|---|

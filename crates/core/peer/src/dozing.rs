@@ -1,7 +1,7 @@
 //! Leaves the data plane alone while nothing has happened to it.
 //!
 //! A peer wakes with cold caches, so asking each machine whether it has work costs more than a beat
-//! or a cached read does. See journal/cheaper-rounds.md.
+//! or a cached read does. See journal/measurements/cheaper-rounds.md.
 
 use crate::data_plane::DataPlane;
 use core::ops::{Deref, DerefMut};

@@ -8,22 +8,22 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub struct Probe {
     /// Report coverage marks and accepted effects as events.
     // Lets checkers see inside a peer. Off, since nothing reads the events on a live one. The
-    // simulator turns it on. The gain is not measured. See journal/simulator.md.
+    // simulator turns it on. The gain is not measured. See journal/decisions/tools/simulator.md.
     pub marks: bool,
     /// Picks which rare but legal branches are taken on purpose.
     // Reaches branches that chance seldom does. Off, since they waste work. A scenario turns it on
-    // with `rare`. The gain is not measured. See journal/simulator.md.
+    // with `rare`. The gain is not measured. See journal/decisions/tools/simulator.md.
     pub rare: Option<u64>,
     /// The planted bug to switch on. Only builds with the `planted` feature have any.
     // Tests the checkers. Off, since it breaks the protocol. `sweep --bug` turns it on. The seeds
-    // that such bugs took to catch are in journal/simulator.md.
+    // that such bugs took to catch are in journal/decisions/tools/simulator.md.
     pub bug: Option<&'static str>,
     /// The sizes at which the fabric counts as large.
     pub scale: Scale,
     /// Whether a body may be a [stand-in](crate::stand_in).
     // Lets a simulation store more than its machine's memory. Off, since the bodies are not real,
     // and the core judges some things by their length. The simulator turns it on for large runs.
-    // The gain is not measured. See journal/modelling-the-internet.md.
+    // The gain is not measured. See journal/decisions/tools/modelling-the-internet.md.
     pub stand_ins: bool,
 }
 

@@ -37,7 +37,7 @@ pub struct Network {
     /// as often.
     // Keeps handshakes out of a run's first seconds. Off, since ordinary clients start cold. Turn
     // it on to measure a fabric whose clients have long been running. The gain is not measured. See
-    // journal/many-machines.md.
+    // journal/measurements/many-machines.md.
     #[serde_as(as = "Option<Text>")]
     pub keep_links: Option<Duration>,
     /// Round trips between regions, over which the sites are spread in order.
@@ -98,12 +98,12 @@ pub struct SiteNetwork {
     pub client_line: Option<Rate>,
     /// Whether they can dial other sites, but can't be dialled from them.
     // Tests relays. Off, since a scenario has only the obstacles that it names. Turn it on to model
-    // homes and offices. The gain is not measured. See journal/modelling-the-internet.md.
+    // homes and offices. The gain is not measured. See journal/decisions/tools/modelling-the-internet.md.
     pub nat: Option<bool>,
     /// Whether UDP passes between them and other sites.
     pub udp: Option<bool>,
     /// Whether somebody else's endless download shares their line.
     // Tests that repair yields. Off for the same reason as `nat`. Turn it on to model a shared
-    // line: a refill that took 52 s alone took 387 s beside one. See journal/flow-control.md.
+    // line: a refill that took 52 s alone took 387 s beside one. See journal/decisions/network/flow-control.md.
     pub download: Option<bool>,
 }

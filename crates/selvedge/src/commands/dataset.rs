@@ -70,7 +70,7 @@ enum Action {
         to: PathBuf,
         /// Remove all that the version lacks, and not only what another kept version has
         // Makes an exact mirror. Off, since a slip in the folder's name would destroy files that
-        // nothing else has. Turn it on for a folder that only fetches write. See journal/datasets.md.
+        // nothing else has. Turn it on for a folder that only fetches write. See journal/decisions/disks/datasets.md.
         #[arg(long)]
         delete: bool,
         #[command(flatten)]
@@ -91,7 +91,7 @@ enum Action {
         address: Address,
         /// Confirm that this can't be undone
         // Lets the takedown go ahead. Off, so that nobody bans a file by a slip. Turn it on once you
-        // have checked the path. The gain is not measured. See journal/datasets.md.
+        // have checked the path. The gain is not measured. See journal/decisions/disks/datasets.md.
         #[arg(long, required = true)]
         for_good: bool,
         #[command(flatten)]
@@ -118,7 +118,7 @@ enum Action {
 struct Changes {
     /// Let anyone read all its versions over HTTP and S3, from now on
     // Serves readers that have no token. Off, so that nothing is shown by a slip. Turn it on for
-    // open data. The gain is not measured. See journal/datasets.md.
+    // open data. The gain is not measured. See journal/decisions/disks/datasets.md.
     #[arg(long, conflicts_with = "private")]
     public: bool,
     /// Undo --public

@@ -34,7 +34,7 @@ pub struct Args {
     raw: bool,
     /// Read from the holders, past the site's cache, to check that it is stored
     // Proves that the holders have it. Off, since the cache took a simulated read's p50 from 33 to
-    // 0.4 ms. Turn it on for audits. See journal/site-cache.md.
+    // 0.4 ms. Turn it on for audits. See journal/decisions/disks/site-cache.md.
     #[arg(long)]
     no_cache: bool,
     #[command(flatten)]

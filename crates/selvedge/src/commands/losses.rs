@@ -228,7 +228,7 @@ pub(super) mod accept_loss {
         hash: Option<Hash>,
         /// Forget all that `lost-chunks` lists now
         // Ends a large loss in one order. Off, so that nobody forgets a loss by a slip. Turn it on
-        // once all that can be stored again has been. See journal/lost-chunks.md.
+        // once all that can be stored again has been. See journal/decisions/placement/lost-chunks.md.
         #[arg(long)]
         all: bool,
         #[command(flatten)]

@@ -173,7 +173,7 @@ pub(super) mod declare_lost {
         /// Confirm that acknowledged writes may be lost
         // Ends the fabric's wait for the peer. Off, so that nobody gives data up by a slip. Turn it
         // on only if its disk is gone for good. The gain is not measured. See
-        // journal/declaring-losses.md.
+        // journal/decisions/views/declaring-losses.md.
         #[arg(long, required = true)]
         accept_data_loss: bool,
         #[command(flatten)]

@@ -15,7 +15,7 @@ pub struct Args {
     dir: PathBuf,
     /// Ends a rotation, once every peer and every client has its new credentials.
     // Shuts the old credentials out. Off, since that includes whoever still uses them. Turn it on
-    // once nobody does. The gain is not measured. See journal/rotating-credentials.md.
+    // once nobody does. The gain is not measured. See journal/decisions/views/rotating-credentials.md.
     #[arg(long)]
     finish: bool,
 }

@@ -32,7 +32,7 @@ pub struct Args {
     trace: Option<PathBuf>,
     /// Give the trace a line for every step. It is then large.
     // Shows the very step at which two runs part. Off, since the full run's trace would take about
-    // a gigabyte, against 0.7 MB. Turn it on to compare short runs. See journal/simulator.md.
+    // a gigabyte, against 0.7 MB. Turn it on to compare short runs. See journal/decisions/tools/simulator.md.
     #[arg(long, requires = "trace")]
     steps: bool,
     /// Print the report as JSON.
@@ -46,7 +46,7 @@ pub struct Args {
     /// Run it in a second process too, and name the first step that differs.
     // Finds roles that read a clock or chance of their own. Off, since it runs everything twice.
     // Turn it on for new role code, or if a replay departs from its trace. The gain is not
-    // measured. See journal/gaps-in-replay.md.
+    // measured. See journal/bugs/checks/gaps-in-replay.md.
     #[arg(long, conflicts_with_all = ["trace", "shrink", "print"])]
     check_determinism: bool,
     /// If it fails, write a smaller scenario that fails too to this file.

@@ -40,7 +40,7 @@ pub struct Args {
     /// Try each planted bug, and list how many seeds it takes to catch. Fails if one is missed.
     // Tests the checkers. Off, since it needs a build with the `planted` feature, and tests nothing
     // else. Turn it on after a change to them or to the draws. The seeds that such bugs took to
-    // catch are in journal/simulator.md.
+    // catch are in journal/decisions/tools/simulator.md.
     #[arg(long, conflicts_with_all = ["bug", "shrink", "coverage"])]
     planted: bool,
 }

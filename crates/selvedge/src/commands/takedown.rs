@@ -15,7 +15,7 @@ pub struct Args {
     hash: Hash,
     /// Ban the file and record its parts, which stay for the other files that have them
     // None of the three modes is a default, since only the operator knows whether the bytes or
-    // other files matter more. The gain is not measured. See journal/takedown-spares-shared-parts.md.
+    // other files matter more. The gain is not measured. See journal/decisions/disks/takedown-spares-shared-parts.md.
     #[arg(long, group = "mode")]
     name_only: bool,
     /// Erase and ban the file's parts, also after --name-only. It breaks every file that shares one
@@ -26,7 +26,7 @@ pub struct Args {
     chunk: bool,
     /// Confirm that this can't be undone
     // Lets the takedown go ahead. Off, so that nobody erases data by a slip. Turn it on once you
-    // have checked the hash. The gain is not measured. See journal/deletion.md.
+    // have checked the hash. The gain is not measured. See journal/decisions/disks/deletion.md.
     #[arg(long, required = true)]
     for_good: bool,
     #[command(flatten)]

@@ -1,4 +1,4 @@
-//! Which bodies may pass their trunk by. `journal/direct-bodies.md` has the arguments.
+//! Which bodies may pass their trunk by. `journal/decisions/network/direct-bodies.md` has the arguments.
 //!
 //! Direct bodies have no controller of their own. Each trunk's end reports its controller's window
 //! and pace to the site's keeper, who tells those that send bodies. A larger body takes the trunk,

@@ -1,4 +1,4 @@
-//! One budget for each uplink. `journal/homes.md` has the arguments.
+//! One budget for each uplink. `journal/decisions/network/homes.md` has the arguments.
 //!
 //! Each link's controller sees only its own packets, so fifty links overfill a home's line at their
 //! least windows. A site therefore measures its line, views list it if it is thin, and its processes

@@ -58,12 +58,12 @@ pub struct Args {
     record: Option<PathBuf>,
     /// Makes the faults in this file, which is read again on SIGUSR1. They destroy data.
     // Gains cuts and delays on one machine, without root. Off, since its faults destroy data. Turn
-    // it on only in a fabric made for a test. The gain is not measured. See journal/links.md.
+    // it on only in a fabric made for a test. The gain is not measured. See journal/decisions/network/links.md.
     #[arg(long, value_name = "FILE", help_heading = "Testing")]
     fault_switch: Option<PathBuf>,
     /// Makes the disk as slow as a spinning one: 8 ms a seek, 150 MB/s, and no cache.
     // Gains figures for spinning disks on a machine that has none. Off, since it only slows the
-    // peer. Turn it on in a benchmark. See journal/large-stores.md.
+    // peer. Turn it on in a benchmark. See journal/decisions/disks/large-stores.md.
     #[arg(long, help_heading = "Testing")]
     spinning_disk: bool,
 }

@@ -49,7 +49,7 @@ pub struct Options {
     pub http: Option<String>,
     /// Also serves public datasets through S3 here, to anyone.
     // Gains readers that speak only S3. Off, since it takes a second port. Turn it on wherever public
-    // datasets are read. See journal/datasets-over-s3.md.
+    // datasets are read. See journal/decisions/disks/datasets-over-s3.md.
     #[arg(long, env = "SELVEDGE_PEER_S3", value_name = "HOST:PORT")]
     pub s3: Option<String>,
     /// Serves HTTPS instead, with this certificate chain in PEM.
@@ -82,19 +82,19 @@ pub struct Options {
     /// The speed of the site's line, such as 100Mbit/s. Repair then takes at most half of it.
     // Gains what `site_repair` does, from a figure that operators know. Off, since a peer can't
     // know its line. Turn it on when you would that one. The gain is not measured. See
-    // journal/flow-control.md.
+    // journal/decisions/network/flow-control.md.
     #[arg(long, env = "SELVEDGE_PEER_SITE_LINE", value_name = "SPEED")]
     pub site_line: Option<Rate>,
     /// The most that all the site's peers use of its line for repair, each way [default: what is spare]
     // Keeps the line free from repair's first second. Off, since a cap prolongs the time with too
     // few copies, and repair yields by itself: a download kept 79 to 94% of four lines, but 41% of
     // a fifth, where repair took 20 s to notice it. Turn it on if the line is metered, or its other
-    // users can't wait that long. The cap's own gain is not measured. See journal/flow-control.md.
+    // users can't wait that long. The cap's own gain is not measured. See journal/decisions/network/flow-control.md.
     #[arg(long, env = "SELVEDGE_PEER_SITE_REPAIR", value_name = "SPEED")]
     pub site_repair: Option<Rate>,
     /// The most that this peer sends, its HTTP answers included, such as 20Mbit/s [default: no limit]
     // Leaves the rest of a line to its other users. Off, since a thin line is measured and kept to
-    // without it. Turn it on if the line is metered or shared. See journal/homes.md.
+    // without it. Turn it on if the line is metered or shared. See journal/decisions/network/homes.md.
     #[arg(
         long,
         env = "SELVEDGE_PEER_MAX_UPLOAD",
