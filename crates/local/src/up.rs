@@ -8,6 +8,7 @@ use selvedge_live::{Happened, Record};
 use selvedge_scenario::{Capacity, Fabric, Scenario, peer_name, site_name};
 use selvedge_types::net::Access;
 use selvedge_types::{Duration, SmolStr};
+use selvedge_view::DEFAULT_SLOTS;
 use serde_json::json;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -34,6 +35,7 @@ pub struct UpOptions {
     pub peers: Option<usize>,
     pub sites: Option<usize>,
     pub roles: Option<u32>,
+    pub slots: Option<u32>,
     /// The sizes that the peers take in turn.
     pub sizes: Vec<Capacity>,
     /// The kinds of role that this program runs.
@@ -47,13 +49,16 @@ impl UpOptions {
             peers,
             sites: self.sites.unwrap_or(peers.min(DEFAULT_SITES)),
             roles: self.roles.unwrap_or(DEFAULT_ROLES),
+            slots: self.slots,
             sizes: self.sizes.clone(),
             ..Fabric::default()
         });
+        let slots = fabric.slots.unwrap_or(DEFAULT_SLOTS);
         for (flag, asked, is) in [
             ("peers", self.peers, fabric.peers),
             ("sites", self.sites, fabric.sites),
             ("roles", self.roles.map(|roles| roles as usize), fabric.roles as usize),
+            ("slots", self.slots.map(|slots| slots as usize), slots as usize),
         ] {
             ensure!(
                 asked.is_none_or(|asked| asked == is),

@@ -20,6 +20,9 @@ pub struct Args {
     /// Declare the roles list/0 up to list/R-1 [default: 16]
     #[arg(long, value_name = "R")]
     roles: Option<u32>,
+    /// The units of placement, which can't be changed later [default: 65536]
+    #[arg(long, value_name = "N")]
+    slots: Option<u32>,
     /// The peers take these sizes in turn, such as 1GB,5GB [default: no limit]
     #[arg(long, value_name = "SIZE", value_delimiter = ',')]
     sizes: Vec<Capacity>,
@@ -29,12 +32,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args, program: &Program) -> anyhow::Result<ExitCode> {
-    let Args { peers, sites, roles, sizes, dir } = args;
+    let Args { peers, sites, roles, slots, sizes, dir } = args;
     selvedge_local::up(&UpOptions {
         dir,
         peers,
         sites,
         roles,
+        slots,
         sizes,
         kinds: program.registry().kinds(),
     })?;

@@ -60,6 +60,7 @@ fn up_brings_back_the_same_fabric_and_leaves_no_orphan() {
     kill_process(Pid::from_child(&first.0), Signal::TERM).unwrap();
     assert!(first.0.wait().unwrap().success());
     assert_refused(&mut selvedge(folder, "up --dir . --peers 4"), "founded with --peers 3");
+    assert_refused(&mut selvedge(folder, "up --dir . --slots 64"), "founded with --slots 65536");
 
     let second = Up::start(folder, "--roles 16");
     assert_eq!(
