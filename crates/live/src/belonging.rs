@@ -23,8 +23,7 @@ impl Belonging {
     pub fn find(folder: &Path) -> io::Result<Belonging> {
         let names = names_in(folder)?;
         let noted = NOTE.read(folder)?;
-        let parse = |text: &String| u64::from_str_radix(text, 16).ok().map(History::from_bits);
-        let history = noted.first().map_or(Some(History::default()), parse);
+        let history = noted.first().map_or(Some(History::default()), |it| History::from_text(it));
         let mut found = Belonging { folder: folder.into(), history };
         if !names.iter().any(|name| DATA.iter().any(|prefix| name.starts_with(prefix))) {
             found.follow(None);
@@ -46,7 +45,7 @@ impl Belonging {
     }
 
     fn write(&self) -> io::Result<()> {
-        let text = self.history.map_or(NONE.into(), |it| format!("{:x}", it.to_bits()));
+        let text = self.history.map_or(NONE.into(), History::to_text);
         NOTE.write(&self.folder, (self.history != Some(History::default())).then_some(&text))
     }
 }

@@ -1,84 +1,196 @@
-//! Tells apart the histories that restores give one fabric.
+//! Tells apart the histories that an operator's orders give one fabric.
 
-use crate::ViewVersion;
+use crate::{Hash, ViewVersion};
+use alloc::{format, string::String};
 use core::fmt;
 use serde::{Deserialize, Serialize};
 
 /// No skip goes so far.
-const PENDING: u32 = u32::MAX;
-/// Names every restore by a release that stored no name. Each skipped further, and no fabric counts so far.
-const UNNAMED: u32 = 1 << 24;
+const PENDING: u64 = u64::MAX;
 
-/// One chain of views. Each restore begins another, which is named by the version that it skips to.
-/// The default is the one that began with the founding.
+/// The order that began a history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Origin {
+    /// The founding.
+    #[default]
+    Founding,
+    /// The restore of the backup with this id.
+    Backup(u64),
+    /// The take-over with this id.
+    TakeOver(u64),
+    /// The restore of folders that name no backup. It waits for a take-over.
+    Archive,
+}
+
+/// One chain of views. It is stored, and nothing about a view implies it.
+///
+/// After a restore or a take-over it is *pending*, until a view skips the versions that its parent may
+/// have used. That view names it. The default is the founding of a release that drew no id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
-    /// The name of the one in which its backup was taken.
-    parent: u32,
-    name: u32,
+    origin: Origin,
+    /// The id of the one whose folders it began with.
+    parent: u64,
+    id: u64,
+    skipped_to: u64,
 }
 
 impl History {
-    /// Its form as one number.
-    pub fn to_bits(self) -> u64 {
-        u64::from(self.parent) << 32 | u64::from(self.name)
+    /// That of a founding which has drawn `id`.
+    pub fn founded(id: u64) -> History {
+        History { id, ..History::default() }
     }
 
-    /// Reads that form.
-    pub fn from_bits(bits: u64) -> History {
-        History { parent: (bits >> 32) as u32, name: bits as u32 }
+    /// Reads what the last release with 32-bit names stored: the versions of the last two skips.
+    pub fn of_skips(parent: u32, name: u32) -> History {
+        // That release gave this name to any folder with so high a view, restored or not.
+        let named = |name| if name == 1 << 24 { 0 } else { u64::from(name) };
+        let (origin, parent) = (Origin::Archive, named(parent));
+        match named(name) {
+            0 => History::default(),
+            _ if name == u32::MAX => History { origin, parent, id: 0, skipped_to: PENDING },
+            name => History { origin, parent, id: name, skipped_to: name },
+        }
     }
 
-    /// That of a folder which has stored this one, and the view `version`.
-    pub fn as_stored(self, version: ViewVersion) -> History {
-        let is_unnamed = self == History::default() && version.0 >= UNNAMED.into();
-        if is_unnamed { History { parent: 0, name: UNNAMED } } else { self.at(version) }
+    /// Its form in a file's name.
+    pub fn to_text(self) -> String {
+        let (kind, order) = match self.origin {
+            Origin::Founding => (0, 0),
+            Origin::Backup(id) => (1, id),
+            Origin::TakeOver(id) => (2, id),
+            Origin::Archive => (3, 0),
+        };
+        format!("{kind}-{order:x}-{:x}-{:x}-{:x}", self.parent, self.id, self.skipped_to)
     }
 
-    /// What a backup from this one belongs to, from its restore until the skip.
-    pub fn restoring(self) -> History {
-        if self.is_restoring() { self } else { History { parent: self.name, name: PENDING } }
+    /// Reads that form, or the one number that [`History::of_skips`] was written as.
+    pub fn from_text(text: &str) -> Option<History> {
+        let fields = text.split('-').map(|field| u64::from_str_radix(field, 16).ok());
+        match fields.collect::<Option<alloc::vec::Vec<_>>>()?[..] {
+            [skips] => Some(History::of_skips((skips >> 32) as u32, skips as u32)),
+            [kind, order, parent, id, skipped_to] => {
+                let origins = [
+                    Origin::Founding,
+                    Origin::Backup(order),
+                    Origin::TakeOver(order),
+                    Origin::Archive,
+                ];
+                Some(History { origin: *origins.get(kind as usize)?, parent, id, skipped_to })
+            }
+            _ => None,
+        }
+    }
+
+    /// The order that began it.
+    pub fn origin(self) -> Origin {
+        self.origin
+    }
+
+    /// The id of the last named history that its folders have belonged to.
+    pub fn last_id(self) -> u64 {
+        if self.is_pending() { self.parent } else { self.id }
+    }
+
+    /// What a folder of this one belongs to, from that order until its skip.
+    pub fn pending(self, origin: Origin) -> History {
+        History { origin, parent: self.last_id(), id: 0, skipped_to: PENDING }
     }
 
     /// Whether it has yet to skip.
-    pub fn is_restoring(self) -> bool {
-        self.name == PENDING
+    pub fn is_pending(self) -> bool {
+        self.skipped_to == PENDING
     }
 
-    /// What it becomes by a skip to `version`. Only the first one names it.
-    pub fn skipped_to(self, version: ViewVersion) -> History {
-        let name = version.0.min(u64::from(PENDING - 1)) as u32;
-        if self.is_restoring() { History { name, ..self } } else { self }
+    /// What it becomes by a skip. Only the first one names it. The digest of its view covers the
+    /// numbers that the order's processes have drawn, so no other history gets that id.
+    pub fn skipped_to(self, version: ViewVersion, digest: Hash) -> History {
+        let id = digest.0.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
+        if self.is_pending() { History { id, skipped_to: version.0, ..self } } else { self }
     }
 
-    /// The version that its restore has skipped to.
+    /// The version that it has skipped to, unless it began with the founding.
     pub fn restored_in(self) -> Option<ViewVersion> {
-        (1..PENDING).contains(&self.name).then_some(ViewVersion(self.name.into()))
+        (1..PENDING).contains(&self.skipped_to).then_some(ViewVersion(self.skipped_to))
     }
 
     /// What it was in its view `version`.
     pub fn at(self, version: ViewVersion) -> History {
-        if version.0 < self.name.into() { History { name: PENDING, ..self } } else { self }
+        let is_before = version.0 < self.skipped_to;
+        if is_before { History { id: 0, skipped_to: PENDING, ..self } } else { self }
     }
 
     /// Whether a skip can turn it into `other`.
     pub fn may_become(self, other: History) -> bool {
-        self.is_restoring() && other.restored_in().is_some() && self.parent == other.parent
+        self.is_pending()
+            && other.restored_in().is_some()
+            && self.origin != Origin::Archive
+            && (self.origin, self.parent) == (other.origin, other.parent)
     }
 
     /// Whether it began after `other`, as far as the clocks that sized their skips tell.
     pub fn is_later_than(self, other: History) -> bool {
-        self.name > other.name && !self.may_become(other)
+        self.skipped_to > other.skipped_to && !self.may_become(other)
+    }
+
+    /// Stands for it in a frame. The default's is 0.
+    pub fn tag(self) -> u32 {
+        let order = match self.origin {
+            Origin::Founding => 0,
+            Origin::Backup(id) | Origin::TakeOver(id) => id,
+            Origin::Archive => 1,
+        };
+        let fields = [order, self.parent, self.id, self.skipped_to];
+        let mix = |sum: u64, field: u64| {
+            (sum.rotate_left(29) ^ field).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        };
+        (fields.into_iter().fold(0, mix) >> 32) as u32
     }
 }
 
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self.name {
-            0 => write!(f, "the fabric as it was founded"),
-            PENDING => write!(f, "a restore that is under way"),
-            UNNAMED => write!(f, "the fabric as an earlier release restored it"),
-            name => write!(f, "the fabric as it was restored in view {name}"),
+        let view = self.skipped_to;
+        match (self.origin, self.is_pending()) {
+            (Origin::Founding, _) if self.id == 0 => write!(f, "the fabric as it was founded"),
+            (Origin::Founding, _) => write!(f, "the fabric of founding {:016x}", self.id),
+            (Origin::Backup(id), true) => {
+                write!(f, "a restore of backup {id:016x} that is under way")
+            }
+            (Origin::Backup(id), false) => {
+                write!(f, "the fabric as it was restored in view {view} from backup {id:016x}")
+            }
+            (Origin::TakeOver(_), true) => write!(f, "a take-over that is under way"),
+            (Origin::TakeOver(_), false) => {
+                write!(f, "the fabric as it was taken over in view {view}")
+            }
+            (Origin::Archive, true) => write!(f, "an archive that waits for `selvedge take-over`"),
+            (Origin::Archive, false) => write!(f, "the fabric as it was restored in view {view}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_past_32_bits_is_kept_and_read_back() {
+        let (version, pending) =
+            (ViewVersion(1 << 40), History::founded(7).pending(Origin::Backup(9)));
+        let [one, other] = [b"one", b"two"].map(|it| pending.skipped_to(version, Hash::of(it)));
+        assert_eq!((one.restored_in(), one.at(ViewVersion(5))), (Some(version), pending));
+        assert!(one != other && one.tag() != other.tag() && pending.may_become(one));
+        assert!(!History::founded(7).pending(Origin::Backup(8)).may_become(one));
+        for history in [History::default(), pending, one, one.pending(Origin::TakeOver(3))] {
+            assert_eq!(History::from_text(&history.to_text()), Some(history));
+        }
+    }
+
+    #[test]
+    fn the_name_that_was_guessed_from_a_views_number_is_the_foundings() {
+        assert_eq!(History::from_text("1000000"), Some(History::default()));
+        assert_eq!(History::of_skips(1 << 24, 130_000_000), History::of_skips(0, 130_000_000));
+        assert_eq!(History::default().tag(), 0);
     }
 }

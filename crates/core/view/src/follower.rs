@@ -225,7 +225,7 @@ impl Follower {
             Err(why) => return self.notices.push_back(Followed::Diverged(why)),
         };
         if view.version() != next {
-            self.lineage = self.lineage.skipped_to(view.version());
+            self.lineage = self.lineage.skipped_to(view.version(), view.digest());
             self.start_from(view.clone());
             return self.announce(cx, view, None);
         }

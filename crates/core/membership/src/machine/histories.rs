@@ -9,7 +9,7 @@ use crate::presence::Ending;
 use crate::wire::MembershipMessage as Message;
 use alloc::{format, string::String};
 use selvedge_types::net::{Endpoint, Envelope, Protocol, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, Duration, History, RateLimit, Time};
+use selvedge_types::{Bytes, Cx, Duration, History, Origin, RateLimit, Time};
 use selvedge_view::View;
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
@@ -44,7 +44,7 @@ impl Membership {
     /// begins one history, however many starts are given it.
     pub fn restore(&mut self, mark: u64) {
         assert!(!self.view_log.is_open(), "a mark is judged as the folder opens");
-        self.view_log.lineage.offer(mark);
+        self.view_log.lineage.offer(mark, Origin::Backup(0));
     }
 
     /// Takes word, right after the boot, of the history that the folder's data belongs to.
@@ -102,7 +102,7 @@ impl Membership {
     /// Warns if `view`, which another host's backup has, lists a process that this folder never had.
     pub(super) fn check_backup(&mut self, cx: &mut Cx, view: &View) {
         let listed = self.presence.member(view).and_then(|member| member.incarnation);
-        if self.history().is_restoring()
+        if self.history().is_pending()
             && self.view_log.lineage.backed_up.0 > 0
             && listed.is_some_and(|process| !self.view_log.was_used_by(process))
             && !core::mem::replace(&mut self.strangers.is_of_other_backup, true)
@@ -199,7 +199,7 @@ impl Membership {
             self.halt(cx, format!("{}. {advice}", found()));
         } else if cx.now >= self.strangers.warn_at {
             self.strangers.warn_at = cx.now + WARN_EVERY;
-            let advice = match own.is_restoring() {
+            let advice = match own.is_pending() {
                 true => {
                     ". Unless the whole fabric is being restored, start this peer on an empty folder"
                 }

@@ -65,7 +65,7 @@ impl Membership {
     /// restore replaces are of another history.
     pub(super) fn note_origins(&mut self, cx: &Cx, view: &View) {
         self.twins.first_view = view.version();
-        let member = self.presence.member(view).filter(|_| !self.history().is_restoring());
+        let member = self.presence.member(view).filter(|_| !self.history().is_pending());
         let Some(member) = member else { return };
         if self.twins.is_suspect {
             self.twins.listens_until = cx.now + self.tuning.repeat;

@@ -1,7 +1,7 @@
 //! Which history a folder's views belong to.
 
 use super::record::Record;
-use selvedge_types::{Bytes, History, ViewVersion};
+use selvedge_types::{Bytes, History, Origin, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 
@@ -10,15 +10,15 @@ pub(crate) struct Lineage {
     pub history: History,
     /// The last mark of a restore that the folder has taken up, or 0.
     mark: u64,
-    /// The view that it had then.
+    /// The view that it had when its history became pending.
     pub backed_up: ViewVersion,
     /// The first view of a folder that had none. Until its peer is admitted after that, it has no data.
     pub borrowed: Option<ViewVersion>,
     /// Whether it has given that history up, with all the views and votes before this record.
     pub is_given_up: bool,
-    /// The one that this start was given, or 0.
+    /// The mark that this start was given, and the backup that it names.
     #[serde(skip)]
-    offered: u64,
+    offered: Option<(u64, Origin)>,
     /// That of the folder's data, if it has any.
     #[serde(skip)]
     pub of_data: Option<History>,
@@ -27,9 +27,26 @@ pub(crate) struct Lineage {
     pub shunned: Option<History>,
 }
 
+/// The same as rules 5 stored it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct OldLineage {
+    skips: (u32, u32),
+    mark: u64,
+    backed_up: ViewVersion,
+    borrowed: Option<ViewVersion>,
+    is_given_up: bool,
+}
+
+impl From<OldLineage> for Lineage {
+    fn from(OldLineage { skips, mark, backed_up, borrowed, is_given_up }: OldLineage) -> Lineage {
+        let history = History::of_skips(skips.0, skips.1);
+        Lineage { history, mark, backed_up, borrowed, is_given_up, ..Lineage::default() }
+    }
+}
+
 impl Lineage {
-    pub fn offer(&mut self, mark: u64) {
-        self.offered = mark;
+    pub fn offer(&mut self, mark: u64, origin: Origin) {
+        self.offered = Some((mark, origin));
     }
 
     pub(super) fn replay(&mut self, stored: Lineage) {
@@ -38,21 +55,23 @@ impl Lineage {
 
     /// Takes the view that the folder has turned out to hold. Says whether a history begins.
     pub(super) fn begin(&mut self, view: Option<&View>) -> bool {
-        let is_new = ![0, self.mark].contains(&self.offered);
         self.shunned = core::mem::take(&mut self.is_given_up).then_some(self.history);
         self.of_data = self.of_data.filter(|_| self.shunned.is_none());
         // A crash may have cut off the snapshot that followed the record.
-        self.history = view.map_or(self.of_data.unwrap_or_default(), |view| {
-            self.history.as_stored(view.version())
-        });
-        if is_new {
-            (self.history, self.mark) = (self.history.restoring(), self.offered);
+        self.history =
+            view.map_or(self.of_data.unwrap_or_default(), |view| self.history.at(view.version()));
+        if self.history == History::default() && view.is_some_and(|it| it.version().0 > 1 << 24) {
+            self.history = History::of_skips(0, (1 << 24) + 1);
+        }
+        let new = self.offered.filter(|&(mark, _)| ![0, self.mark].contains(&mark));
+        if let Some((mark, origin)) = new {
+            (self.history, self.mark) = (self.history.pending(origin), mark);
             self.backed_up = view.map_or(ViewVersion(0), View::version);
         }
-        is_new
+        new.is_some()
     }
 
-    /// A founder's folder that no restore concerns has none.
+    /// A folder of an earlier release's founding has none, until a restore concerns it.
     pub(super) fn record(&self) -> Option<Bytes> {
         let is_needed =
             self.history != History::default() || self.mark != 0 || self.borrowed.is_some();

@@ -169,6 +169,7 @@ impl ViewLog {
             Record::Started(start) if self.starts.contains(&start) => {}
             Record::Started(start) => self.starts.push(start),
             Record::Changed => self.announced = Some(record),
+            Record::OldLineage(_) => unreachable!("it is converted as it is decoded"),
             Record::Voted(version, ref mut acceptor) => match acceptor.value_mut() {
                 Some(_) => self.announced = Some(record),
                 None => recovered.vote = Some((version, acceptor.clone())),

@@ -1,6 +1,6 @@
 //! The format of the journal of views.
 
-use super::lineage::Lineage;
+use super::lineage::{Lineage, OldLineage};
 use crate::paxos::Acceptor;
 use crate::wire::encode;
 use alloc::{format, string::String, vec, vec::Vec};
@@ -33,8 +33,9 @@ pub(super) enum Record {
     Voted(ViewVersion, Acceptor),
     Closed(Incarnation, Token),
     Clocks(Clocks),
-    Lineage(Lineage),
+    OldLineage(OldLineage),
     Partings(Partings),
+    Lineage(Lineage),
 }
 
 /// Where and when a folder may have parted from its images. Times are the wall clock's, in ms.
@@ -54,7 +55,10 @@ impl Record {
     pub fn decode(bytes: &[u8]) -> Result<Option<Record>, String> {
         match bytes.strip_prefix(MAGIC) {
             Some([FORMAT, record @ ..]) => postcard::from_bytes(record)
-                .map(Some)
+                .map(|record| match record {
+                    Record::OldLineage(old) => Some(Record::Lineage(old.into())),
+                    record => Some(record),
+                })
                 .map_err(|error| format!("the data folder has an unreadable record: {error}")),
             Some(_) => Err("the data folder was written by a later release".into()),
             None => Ok(None),

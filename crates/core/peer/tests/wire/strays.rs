@@ -278,7 +278,7 @@ fn a_stray_of_an_earlier_restore_captures_no_host_that_was_away_then() {
         fabric.wait(10);
         restore(&mut fabric, &backup, [0]);
         fabric.wait(20);
-        assert!(fabric.peers[0].as_ref().unwrap().history().is_restoring());
+        assert!(fabric.peers[0].as_ref().unwrap().history().is_pending());
         restore(&mut fabric, &backup, 1..3);
         assert_refused_until_wiped(&mut fabric, 3);
     }
@@ -405,10 +405,10 @@ fn a_new_disk_joins_its_fabric_though_it_has_first_met_a_folder_that_was_marked_
     fabric.disks[1] = Disk::new(0);
     fabric.start(1);
     fabric.wait(10);
-    assert!(fabric.peers[1].as_ref().unwrap().history().is_restoring());
+    assert!(fabric.peers[1].as_ref().unwrap().history().is_pending());
     fabric.net.heal();
     let_start_over(&mut fabric);
-    assert!(!fabric.peers[1].as_ref().unwrap().history().is_restoring());
+    assert!(!fabric.peers[1].as_ref().unwrap().history().is_pending());
     assert_eq!(fabric.peers[JOINER].as_ref().unwrap().view().unwrap().up_count(), PEERS - 1);
 }
 
