@@ -331,7 +331,7 @@ fn restore_unnamed(fabric: &mut Fabric, nodes: std::ops::Range<usize>, version: 
 }
 
 #[test]
-fn a_restore_by_an_earlier_release_keeps_a_stray_out_and_takes_its_own_late_host() {
+fn a_restore_by_an_earlier_release_keeps_strays_and_marked_folders_out() {
     for is_marked in [false, true] {
         let (mut fabric, backup) = backed_up();
         take_down_and_end(&mut fabric);
@@ -339,7 +339,7 @@ fn a_restore_by_an_earlier_release_keeps_a_stray_out_and_takes_its_own_late_host
         if is_marked {
             restore(&mut fabric, &backup, [3]);
             fabric.wait(40);
-            assert_whole(&mut fabric);
+            assert!(!fabric.peers[3].as_ref().unwrap().is_listed());
         } else {
             assert_refused_until_wiped(&mut fabric, 3);
         }
@@ -359,8 +359,7 @@ fn known_issue_two_restores_by_earlier_releases_pass_for_one() {
 }
 
 #[test]
-#[should_panic(expected = "the later backup is admitted")]
-fn known_issue_a_later_backup_is_admitted_to_an_earlier_releases_restore() {
+fn no_later_backup_is_admitted_to_an_earlier_releases_restore() {
     let (mut fabric, _) = backed_up();
     take_down_and_end(&mut fabric);
     let later = fabric.disks.clone();
