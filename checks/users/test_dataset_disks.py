@@ -1,14 +1,13 @@
 """What publishing and fetching must know of the client's own disk."""
 
 import io
-import itertools
 import mmap
 import os
 import shutil
 import subprocess
 import tarfile
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from itertools import pairwise
 from pathlib import Path
@@ -142,18 +141,6 @@ def test_python_goes_on_sending_while_it_reads_a_file_again(
     assert contents(tmp_path / "out") == files
 
 
-def test_python_takes_only_a_listing_that_the_next_agrees_with() -> None:
-    def listed(looks: Iterable[tuple[str, int]]) -> str:
-        sets = ((set(names), stamp) for names, stamp in looks)
-        return "".join(sorted(archive._settled("tree", lambda: next(sets))))
-
-    assert listed([("a", 1), ("ab", 2), ("ab", 2)]) == "ab"
-    assert listed(("abcdefghijk"[:it], it) for it in itertools.count(1)) == "abcdefghi"
-    for names in [["a"], ["a", "ab"]]:
-        with pytest.raises(OSError, match="changed while it was read"):
-            listed(zip(itertools.cycle(names), itertools.count()))
-
-
 def archived(place: Path, early: str, late: str = ":") -> dict[str, int]:
     """The sizes of the files that Python sends of `current`. Scripts run amid `a` and `z`."""
     setup = """mkdir -p old/b new/b; truncate -s 9M old/a new/a old/z new/z
@@ -187,23 +174,6 @@ def test_python_sends_no_working_folder_that_was_removed(
     (tmp_path / "out").rmdir()
     with pytest.raises(archive.UnreadableError):
         b"".join(iter(archive.Archive(".")))
-
-
-class LeftOutError(Exception):
-    """A tree lacks a file that was back before all of it was read."""
-
-
-@pytest.mark.xfail(strict=True, raises=LeftOutError)
-def test_known_issue_a_file_that_is_away_while_its_folder_is_listed_is_left_out(
-    tmp_path: Path,
-) -> None:
-    (tmp_path / "a").write_bytes(bytes(9 << 20))
-    blocks = iter(archive.Archive(tmp_path))
-    first = next(blocks)
-    (tmp_path / "saved").touch()
-    with tarfile.open(fileobj=io.BytesIO(first + b"".join(blocks))) as tar:
-        if tar.getnames() == ["a"]:
-            raise LeftOutError
 
 
 def test_get_keeps_the_mode_of_the_file_that_it_replaces(fabric: Fabric, tmp_path: Path) -> None:

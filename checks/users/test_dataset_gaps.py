@@ -1,15 +1,13 @@
 """Known gaps in what publishing takes and fetching keeps."""
 
 import io
-import subprocess
-import sys
 import tarfile
 from pathlib import Path
 
 import pytest
 from selvedge_client import Client
 
-from .conftest import LIMIT_S, PROGRAM, Fabric
+from .conftest import Fabric
 from .test_python_datasets import post
 from .test_s3 import selvedge
 
@@ -52,24 +50,3 @@ def test_known_issue_some_sound_archives_are_refused(
     if answer.status == 400 and cause in answer.data:
         raise GapError
     assert answer.status == 201, answer.data
-
-
-# The signal that asks for the lease ends it.
-HOLDER = """import fcntl, sys
-fcntl.fcntl(file := open(sys.argv[1], "w"), fcntl.F_SETLEASE, fcntl.F_WRLCK)
-print(flush=True)
-sys.stdin.read()"""
-
-
-@gap
-def test_known_issue_a_file_with_a_lease_is_not_published(fabric: Fabric, tmp_path: Path) -> None:
-    (tree := tmp_path / "tree").mkdir()
-    hold = [sys.executable, "-c", HOLDER, str(tree / "leased")]
-    with subprocess.Popen(hold, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        if not (holder.stdout and holder.stdout.readline()):
-            pytest.skip("this file system gives no leases")
-        words = [PROGRAM, "dataset", "publish", "obs", str(tree), f"--dir={fabric.folder}"]
-        ended = subprocess.run(words, capture_output=True, timeout=LIMIT_S, check=False)
-    if b"temporarily unavailable" in ended.stderr:
-        raise GapError
-    ended.check_returncode()

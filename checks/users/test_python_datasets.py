@@ -5,12 +5,13 @@ import os
 import random
 import subprocess
 import tarfile
+import threading
 from pathlib import Path
 
 import pytest
 import urllib3
 from blake3 import blake3
-from selvedge_client import Client, RefusedError, RequestError
+from selvedge_client import Client, RefusedError, RequestError, answers
 
 from .conftest import LIMIT_S, PROGRAM, Fabric
 
@@ -119,3 +120,25 @@ def test_a_catalog_that_is_away_hides_only_its_own_datasets(fabric: Fabric) -> N
     assert listed.returncode == 1 and "tides" in listed.stdout and catalog in listed.stderr
     client.call(catalog, "$resume")
     assert [it["name"] for it in late] == ["obs"]
+
+
+def test_a_fetch_that_fails_waits_for_no_other_file(
+    fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    datasets, has_ended, tried = Client.local(fabric.folder).datasets, threading.Event(), []
+    datasets.publish("obs", {f"{it:02}": bytes([it]) for it in range(40)})
+    (place := tmp_path / "place").mkdir()
+
+    def hang(response: urllib3.BaseHTTPResponse, name: str) -> bytes:
+        if response.data == b"\0":
+            raise KeyboardInterrupt
+        tried.append(name)
+        assert has_ended.wait(LIMIT_S)
+        return response.data
+
+    monkeypatch.setattr(answers, "chunk", hang)
+    with pytest.raises(KeyboardInterrupt):
+        datasets.fetch("obs", place / "copy")
+    assert len(tried) <= 4
+    has_ended.set()
+    assert list(place.iterdir()) == []

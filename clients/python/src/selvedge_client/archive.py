@@ -1,23 +1,39 @@
 """A tree as a tar archive, from which a gateway builds a version."""
 
+import io
 import os
 import stat
 import tarfile
 import time
-from collections.abc import Callable, Iterator, Mapping
-from functools import cache, partial
+from collections.abc import Generator, Iterator, Mapping
+from functools import cache
 
 from blake3 import blake3
 
+from .looks import MAX_DEPTH, Look, entered, names, stamp
 from .transport import BLOCK_BYTES
 
 Tree = str | os.PathLike[str] | Mapping[str, bytes]
+# An archive's bytes. `None` comes between two entries, while there is nothing to send.
+Pieces = Iterator[bytes | None]
+# How a name's bytes are given as text, whatever the locale.
+TEXT = ("utf-8", "surrogateescape")
 # A gateway that is short of memory ends a body that has been silent for twice as long.
 LONGEST_SILENCE_S = 1.0
 
-# How often a folder that keeps changing is listed, and how often one that only grows.
-LISTINGS = 32
-GROWING = 8
+# By default, Linux breaks a lease 45 s after another has asked for its file.
+LEASE_WAIT_S = 60
+LEASE_PAUSE_S = 0.01
+
+
+class ChangedError(OSError):
+    """The tree has changed while it was read, so another reading may succeed."""
+
+    def __init__(self, path: bytes) -> None:
+        super().__init__(
+            f"{_shown(path)} changed while it was read;"
+            " the tree never stood still, so pause its writers or publish a snapshot"
+        )
 
 
 class UnreadableError(Exception):
@@ -41,21 +57,23 @@ class Archive:
 
     def __iter__(self) -> Iterator[bytes]:
         self.files = self.size = 0
-        tree, block = self._tree, bytearray()
+        tree, block, sent = self._tree, bytearray(), time.monotonic()
         try:
-            for piece in (
-                self._given(tree) if isinstance(tree, Mapping) else self._folder(None, tree, "")
-            ):
-                block += piece
+            for piece in self._given(tree) if isinstance(tree, Mapping) else self._root(tree):
+                if piece is not None:
+                    block += piece
+                elif time.monotonic() - sent >= LONGEST_SILENCE_S:
+                    block += _filler()
                 if len(block) >= BLOCK_BYTES:
                     yield bytes(block)
                     block.clear()
+                    sent = time.monotonic()
         except OSError as error:
             raise UnreadableError(error) from error
         yield bytes(block) + bytes(2 * tarfile.BLOCKSIZE)
 
     def _given(self, files: Mapping[str, bytes]) -> Iterator[bytes]:
-        for path in sorted(files, key=os.fsencode):
+        for path in sorted(files, key=lambda it: it.encode(*TEXT)):
             if "\0" in path:
                 raise ValueError(f"no file system allows the name {path!r}")
             info, data = tarfile.TarInfo(path), bytes(memoryview(files[path]))
@@ -64,39 +82,50 @@ class Archive:
             yield from (data[at : at + BLOCK_BYTES] for at in range(0, len(data), BLOCK_BYTES))
             yield self._end_file(info.size)
 
-    def _folder(self, at: int | None, name: str | os.PathLike[str], above: str) -> Iterator[bytes]:
-        """Reads through the open folder, since its path may come to lead to another."""
-        flags = os.O_RDONLY | os.O_DIRECTORY | (0 if at is None else os.O_NOFOLLOW)
-        folder, path = os.open(name, flags, dir_fd=at), above or os.fspath(name)
-        try:
-            names = _settled(path, lambda: (set(os.listdir(folder)), _stamp(os.fstat(folder))))
-            for inner in sorted(names, key=os.fsencode):
-                yield from self._entry(folder, inner, above + inner)
-            # Whoever has replaced it may have been emptying it, at any depth.
-            own = os.fstat(folder)
-            # `.` still leads to a removed folder. Some disks count no links of any folder.
-            is_removed = at is None and not own.st_nlink and not names
-            if is_removed or not os.path.samestat(own, os.stat(name, dir_fd=at)):
-                raise _changed(path)
-        finally:
-            os.close(folder)
+    def _root(self, path: str | os.PathLike[str]) -> Pieces:
+        """The archive gets its end only if the looks before and after the reading agree."""
+        given = os.fsencode(path)
+        absolute = given if os.path.isabs(given) else os.path.join(os.getcwdb(), given)
+        with entered(None, given) as root:
+            first, last, failure = Look(), Look(), None
+            yield from first.take(root)
+            yield from first.let_the_clock_tick()
+            try:
+                yield from self._folder(root, b"")
+            except OSError as error:
+                failure = error
+            # A failure may have come inside an entry, where no filler belongs.
+            yield from (step for step in last.take(root) if not failure)
+            _check_in_place(root, absolute, given)
+        if not last.agrees_with(first):
+            raise ChangedError(os.path.join(given, last.newest)) from failure
+        if failure:
+            raise failure
 
-    def _entry(self, folder: int, name: str, path: str) -> Iterator[bytes]:
-        info, found = tarfile.TarInfo(path), os.lstat(name, dir_fd=folder)
-        yield _time(found.st_mtime_ns)
-        if stat.S_ISDIR(found.st_mode):
-            info.type = tarfile.DIRTYPE
-            yield _header(info)
-            yield from self._folder(folder, name, f"{path}/")
-        elif stat.S_ISLNK(found.st_mode):
-            info.type, info.linkname = tarfile.SYMTYPE, os.readlink(name, dir_fd=folder)
-            yield _header(info)
-        elif stat.S_ISREG(found.st_mode):
-            info.mode, info.size = found.st_mode, found.st_size
-            yield _header(info)
-            yield from _read(folder, path, found, self._end_file(info.size))
-        else:
-            raise OSError(f"{path!r} is not a file, a folder or a symbolic link")
+    def _folder(self, folder: int, above: bytes) -> Pieces:
+        """Reads through the open folder, since its path may come to lead to another."""
+        if above.count(b"/") > MAX_DEPTH:
+            start = _shown(above[:MAX_DEPTH])
+            raise OSError(f"folders nest more than {MAX_DEPTH} deep under {start}")
+        for name in names(folder):
+            path, found = above + name, os.lstat(name, dir_fd=folder)
+            info = tarfile.TarInfo(path.decode(*TEXT))
+            if stat.S_ISDIR(found.st_mode):
+                info.type = tarfile.DIRTYPE
+                yield _time(found.st_mtime_ns) + _header(info)
+                with entered(folder, name) as inner:
+                    yield from self._folder(inner, path + b"/")
+            elif stat.S_ISLNK(found.st_mode):
+                info.type = tarfile.SYMTYPE
+                info.linkname = os.readlink(name, dir_fd=folder).decode(*TEXT)
+                yield _time(found.st_mtime_ns) + _header(info)
+            elif stat.S_ISREG(found.st_mode):
+                info.mode, info.size = found.st_mode, found.st_size
+                with open((yield from _open(folder, name)), "rb", buffering=0) as file:
+                    yield _time(found.st_mtime_ns) + _header(info)
+                    yield from _read(file, path, found, self._end_file(info.size))
+            else:
+                raise OSError(f"{_shown(path)} is not a file, a folder or a symbolic link")
 
     def _end_file(self, size: int) -> bytes:
         self.files += 1
@@ -105,8 +134,8 @@ class Archive:
 
 
 def _header(info: tarfile.TarInfo) -> bytes:
-    """GNU's format, since a gateway can't read a line break in a pax record."""
-    return info.tobuf(tarfile.GNU_FORMAT, "utf-8", "surrogateescape")
+    """GNU's format, which takes any bytes for a name."""
+    return info.tobuf(tarfile.GNU_FORMAT, *TEXT)
 
 
 def _time(nanos: int) -> bytes:
@@ -131,47 +160,48 @@ def _filler() -> bytes:
     return _header(info) * (BLOCK_BYTES // tarfile.BLOCKSIZE)
 
 
-def _stamp(found: os.stat_result) -> tuple[int, ...]:
-    return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
+def _shown(path: bytes) -> str:
+    return repr(os.fsdecode(path))
 
 
-def _changed(path: str) -> OSError:
-    return OSError(f"{path!r} changed while it was read")
+def _check_in_place(root: int, absolute: bytes, given: bytes) -> None:
+    """Whoever has removed or replaced the root may have emptied it, and `.` still leads to it."""
+    own = os.fstat(root)
+    try:
+        found = os.stat(absolute)
+    except PermissionError:
+        # A user may work under a folder that is closed to them.
+        found = os.stat(given)
+    # Links in /proc lead to removed folders too. Some disks count no links of any folder.
+    if not os.path.samestat(own, found) or not (own.st_nlink or names(root)):
+        raise OSError(f"{_shown(given)} changed while it was read")
 
 
-def _settled(path: str, look: Callable[[], tuple[set[str], object]]) -> set[str]:
-    """A folder's names, once two looks agree on them and on its stamp, or several only add some.
-
-    A listing can miss a name that is replaced meanwhile.
-    """
-    last = look()
-    since, least = 0, len(last[0])
-    for count in range(1, LISTINGS):
-        before, last = last, look()
-        if not before[0] <= last[0]:
-            since, least = count, len(last[0])
-        elif before == last or (count - since >= GROWING and len(last[0]) > least):
-            return last[0]
-    raise _changed(path)
+def _open(folder: int, name: bytes) -> Generator[None, None, int]:
+    """It waits for the holder of a lease, but not if a pipe has taken the file's place."""
+    deadline = time.monotonic() + LEASE_WAIT_S
+    while True:
+        try:
+            return os.open(name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK, dir_fd=folder)
+        except BlockingIOError:
+            if time.monotonic() >= deadline:
+                raise
+        time.sleep(LEASE_PAUSE_S)
+        yield
 
 
-def _read(folder: int, path: str, found: os.stat_result, padding: bytes) -> Iterator[bytes]:
+def _read(file: io.FileIO, path: bytes, found: os.stat_result, padding: bytes) -> Pieces:
     """Reads it twice, since writes through a memory map move no time."""
-    opener = partial(os.open, dir_fd=folder)
-    with open(os.path.basename(path), "rb", buffering=0, opener=opener) as file:
-        left, first, second = found.st_size, blake3(), blake3()
-        while left and (block := file.read(min(left, BLOCK_BYTES))):
-            left -= len(block)
-            first.update(block)
-            yield block
-        yield padding
-        file.seek(0)
-        sent = time.monotonic()
-        while file.tell() <= found.st_size and (block := file.read(BLOCK_BYTES)):
-            second.update(block)
-            if time.monotonic() - sent >= LONGEST_SILENCE_S:
-                yield _filler()
-                sent = time.monotonic()
-        is_steady = first.digest() == second.digest()
-        if left or not is_steady or _stamp(os.fstat(file.fileno())) != _stamp(found):
-            raise _changed(path)
+    left, first, second = found.st_size, blake3(), blake3()
+    while left and (block := file.read(min(left, BLOCK_BYTES))):
+        left -= len(block)
+        first.update(block)
+        yield block
+    yield padding
+    file.seek(0)
+    while file.tell() <= found.st_size and (block := file.read(BLOCK_BYTES)):
+        second.update(block)
+        yield None
+    is_steady = first.digest() == second.digest()
+    if left or not is_steady or stamp(os.fstat(file.fileno())) != stamp(found):
+        raise OSError(f"{_shown(path)} changed while it was read")

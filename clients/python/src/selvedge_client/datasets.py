@@ -3,21 +3,23 @@
 import json
 import os
 import tempfile
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass, replace
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, BinaryIO, Self, TypeVar
 from urllib.parse import unquote_to_bytes, urlencode
 
 from urllib3 import BaseHTTPResponse
 
 from . import answers, ranges
-from .archive import Archive, Tree, UnreadableError
+from .archive import TEXT, Archive, ChangedError, Tree, UnreadableError
 from .errors import RefusedError, RequestError, WrongAnswerError
 from .files import Fetch
 from .transport import Transport, segment
@@ -25,6 +27,9 @@ from .transport import Transport, segment
 # How much of a file one request reads, and how many requests or files are under way.
 RANGE_BYTES = 4 << 20
 WINDOW = 4
+
+# How often a folder that keeps changing is sent.
+READINGS = 3
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -49,6 +54,26 @@ class _Address:
         return "/d/" + "/".join(map(segment, names))
 
 
+class _Writes:
+    """A fetch's files. Once this is closed no more are made, so a failure need wait for none."""
+
+    def __init__(self) -> None:
+        self._lock, self._is_closed = threading.Lock(), False
+
+    def create(self, path: bytes, mode: int) -> BinaryIO:
+        with self._lock:
+            self.check()
+            return open(path, "xb", opener=lambda it, flags: os.open(it, flags, mode))
+
+    def check(self) -> None:
+        if self._is_closed:
+            raise CancelledError
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+
+
 class Datasets:
     """A fabric's datasets. An address is `NAME[@VERSION][/PATH]`."""
 
@@ -65,16 +90,7 @@ class Datasets:
         quota: int | None = None,
     ) -> int:
         """Makes a folder, or a mapping of paths to bytes, the next version. Gives its number."""
-        archive = Archive(tree)
-        try:
-            draft = self._transport.request(
-                "POST",
-                _changing(name, "/draft", keep=keep, public=public, quota=quota),
-                lambda it: answers.fields(it, "commit", files=archive.files, bytes=archive.size),
-                archive,
-            )
-        except UnreadableError as local:
-            raise local.error from None
+        draft = self._draft(_changing(name, "/draft", keep=keep, public=public, quota=quota), tree)
         answer = self._change(
             name,
             lambda revision: self._transport.request(
@@ -87,6 +103,21 @@ class Datasets:
             ),
         )
         return int(answer["version"])
+
+    def _draft(self, path: str, tree: Tree) -> dict[str, Any]:
+        """Stores the tree as it was at one moment."""
+        archive, left = Archive(tree), READINGS
+
+        def read(response: BaseHTTPResponse) -> dict[str, Any]:
+            return answers.fields(response, "commit", files=archive.files, bytes=archive.size)
+
+        while True:
+            try:
+                return self._transport.request("POST", path, read, archive)
+            except UnreadableError as local:
+                left -= 1
+                if not (left and isinstance(local.error, ChangedError)):
+                    raise local.error from None
 
     def retire(self, name: str, version: int) -> None:
         """Ends a version for good, which frees what no other has."""
@@ -145,15 +176,18 @@ class Datasets:
         if os.path.lexists(folder):
             raise FileExistsError(f"{os.fspath(folder)!r} exists already")
         source = self._fixed(address)
-        with tempfile.TemporaryDirectory(dir=Path(folder).parent) as scratch:
-            draft, times = Path(scratch, "draft"), deque[tuple[Path, int]]()
-            deque(_ahead(lambda it: self._write(*it), self._unfold(source, draft, times), 16), 0)
+        above = os.fsencode(Path(folder).parent)
+        with tempfile.TemporaryDirectory(dir=above, ignore_cleanup_errors=True) as scratch:
+            draft, times = scratch + b"/draft", deque[tuple[bytes, int]]()
+            with closing(_Writes()) as writes:
+                files = self._unfold(source, draft, times)
+                deque(_ahead(lambda it: self._write(writes, *it), files, 16), 0)
             for path, nanos in times:
                 os.utime(path, ns=(nanos, nanos), follow_symlinks=False)
-            written = [draft, *(path for path, _ in times if not path.is_symlink())]
+            written = [draft, *(path for path, _ in times if not os.path.islink(path))]
             deque(_ahead(_sync, written, 16), 0)
-            draft.rename(folder)
-        _sync(Path(folder).parent)
+            os.rename(draft, os.fsencode(folder))
+        _sync(above)
         return int(source.version)
 
     def _fixed(self, address: str) -> _Address:
@@ -197,15 +231,16 @@ class Datasets:
         )
 
     def _unfold(
-        self, source: _Address, folder: Path, times: deque[tuple[Path, int]]
-    ) -> Iterator[tuple[_Address, Path, dict[str, Any]]]:
+        self, source: _Address, folder: bytes, times: deque[tuple[bytes, int]]
+    ) -> Iterator[tuple[_Address, bytes, dict[str, Any]]]:
         """Makes the folders and links, and yields the files that are to be written."""
-        folder.mkdir()
+        os.mkdir(folder)
         for entry in self._rows(source.url() + "/", "entries"):
-            name = os.fsdecode(unquote_to_bytes(entry["href"])).removesuffix("/")
+            raw = unquote_to_bytes(entry["href"]).removesuffix(b"/")
+            name = raw.decode(*TEXT)
             if name in ("", ".", "..") or "/" in name:
                 raise WrongAnswerError(f"no folder has the name {name!r}")
-            inner, path = replace(source, path=f"{source.path}/{name}"), folder / name
+            inner, path = replace(source, path=f"{source.path}/{name}"), folder + b"/" + raw
             times.append((path, entry["modified"] * 10**9 + entry["nanos"]))
             if entry["type"] == "folder":
                 yield from self._unfold(inner, path, times)
@@ -214,17 +249,18 @@ class Datasets:
             else:
                 yield inner, path, entry
 
-    def _write(self, source: _Address, path: Path, entry: dict[str, Any]) -> None:
-        flags, mode = os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o777 if entry["executable"] else 0o666
-        with open(os.open(path, flags, mode), "wb") as file:
+    def _write(self, writes: _Writes, source: _Address, path: bytes, entry: dict[str, Any]) -> None:
+        with writes.create(path, 0o777 if entry["executable"] else 0o666) as file:
             if entry["bytes"] > RANGE_BYTES:
-                file.writelines(self._read(source, 0, entry["bytes"]))
+                for part in self._read(source, 0, entry["bytes"]):
+                    writes.check()
+                    file.write(part)
             else:
                 read = partial(answers.chunk, name=entry["hash"])
                 file.write(self._transport.request("GET", source.url(), read))
 
 
-def _sync(path: Path) -> None:
+def _sync(path: bytes) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
@@ -235,13 +271,16 @@ def _sync(path: Path) -> None:
 def _ahead(work: Callable[[T], R], items: Iterable[T], most: int) -> Iterator[R]:
     """Maps in order, with a few items under way."""
     ahead: deque[Future[R]] = deque()
-    with ThreadPoolExecutor(WINDOW) as pool:
+    pool = ThreadPoolExecutor(WINDOW)
+    try:
         for item in items:
             ahead.append(pool.submit(work, item))
             if len(ahead) >= most:
                 yield ahead.popleft().result()
         while ahead:
             yield ahead.popleft().result()
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
 
 
 def _changing(name: str, step: str = "", /, **options: int | None) -> str:

@@ -86,7 +86,7 @@ impl Sink for Survey<'_> {
 }
 
 impl Reader for Survey<'_> {
-    fn note(&mut self, path: &[u8], entry: &mut Entry) {
+    fn note(&mut self, _: &Folder, path: &[u8], _: &rustix::fs::Stat, entry: &mut Entry) {
         self.1.facts.push(content_fact(path, &entry.kind));
         // No page above a file that may be taken down is skipped.
         if let Kind::File(file) = &entry.kind

@@ -6,12 +6,17 @@ use rustix::io::Errno;
 use selvedge_dataset::{Entry, Modified};
 use selvedge_types::Hash;
 use std::fs::File;
-use std::io::Result;
+use std::io::{ErrorKind, Result};
 use std::os::fd::OwnedFd;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 /// Begins the name of whatever is not yet whole. Sixteen hex digits follow.
 const UNFINISHED: &str = ".selvedge-part-";
+
+/// By default, Linux breaks a lease 45 s after another has asked for its file.
+const LEASE_WAIT: Duration = Duration::from_secs(60);
+const LEASE_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Folder(OwnedFd);
 
@@ -89,11 +94,6 @@ impl Folder {
         Ok(fs::fstat(&self.0)?)
     }
 
-    /// Its keys, and then its stamp.
-    pub fn look(&self) -> Result<(Vec<Vec<u8>>, impl PartialEq + use<>)> {
-        Ok((self.keys()?, stamp(&self.own_stat()?)))
-    }
-
     /// The keys of what was to become `name`.
     pub fn drafts_of(&self, name: &[u8]) -> Result<Vec<Vec<u8>>> {
         let (stem, mut keys) = (unfinished_stem(name), self.keys()?);
@@ -119,9 +119,17 @@ impl Folder {
         Ok(fs::readlinkat(&self.0, name, Vec::new())?.into_bytes())
     }
 
-    /// It does not wait if a pipe has taken the file's place.
+    /// It waits for the holder of a lease, but not if a pipe has taken the file's place.
     pub fn read(&self, name: &[u8]) -> Result<File> {
-        Ok(self.open_name(name, OFlags::RDONLY | OFlags::NONBLOCK, 0)?.into())
+        let began = Instant::now();
+        loop {
+            match self.open_name(name, OFlags::RDONLY | OFlags::NONBLOCK, 0) {
+                Err(it) if it.kind() == ErrorKind::WouldBlock && began.elapsed() < LEASE_WAIT => {
+                    std::thread::sleep(LEASE_PAUSE)
+                }
+                opened => return Ok(opened?.into()),
+            }
+        }
     }
 
     pub fn create(&self, name: &[u8], is_executable: bool) -> Result<File> {

@@ -4,6 +4,7 @@ mod copy;
 mod fetch;
 mod folder;
 mod leftovers;
+mod looks;
 mod scan;
 mod source;
 

@@ -9,44 +9,33 @@ use selvedge_types::Bytes;
 use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{Read, Seek};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 const READ_BYTES: usize = 1 << 20;
 
-const CHANGED: &str = "it changed while it was read";
+pub const CHANGED: &str = "it changed while it was read";
 
-/// How often a folder that keeps changing is listed, and how often one that only grows.
-const LISTINGS: usize = 32;
-const GROWING: usize = 8;
-
-/// The sorted names of a folder, once two looks agree on them and on its stamp, or several in a row
-/// have only added some. A listing can miss a name that is replaced meanwhile.
-fn settled<Name: Ord, Stamp: PartialEq>(
-    mut look: impl FnMut() -> io::Result<(Vec<Name>, Stamp)>,
-) -> io::Result<Vec<Name>> {
-    let mut last = look()?;
-    let (mut since, mut least) = (0, last.0.len());
-    for round in 1..LISTINGS {
-        let before = std::mem::replace(&mut last, look()?);
-        if before.0.iter().any(|it| last.0.binary_search(it).is_err()) {
-            (since, least) = (round, last.0.len());
-        } else if before == last || round - since >= GROWING && last.0.len() > least {
-            return Ok(last.0);
-        }
-    }
-    Err(io::Error::other(CHANGED))
+/// Why `path` under `root` was not read.
+pub fn fault(root: &Path, path: &[u8], why: impl Display) -> Error {
+    let path = root.join(OsStr::from_bytes(path));
+    Error::Invalid(format!("can't read {}: {why}", path.display()))
 }
 
 /// A sink that also follows the reading.
 pub trait Reader: Sink {
-    /// Whether each file and folder is read again and compared. Writes through a memory map move no
-    /// time, so nothing else shows that the bytes are all from one moment.
+    /// Whether each file is read again and compared. Writes through a memory map move no time, so
+    /// nothing else shows that the bytes are all from one moment.
     const READS_TWICE: bool = false;
 
-    /// Hears of each entry that has been read, before it goes into its page.
-    fn note(&mut self, _path: &[u8], _entry: &mut Entry) {}
+    /// What `path` is known to have, which is then not read.
+    fn recall(&mut self, _path: &[u8], _stat: &Stat) -> Option<Kind> {
+        None
+    }
+
+    /// Hears of each entry of `folder` that has been read, before it goes into its page.
+    fn note(&mut self, _folder: &Folder, _path: &[u8], _stat: &Stat, _entry: &mut Entry) {}
 
     /// Hears that so many more bytes of files are done.
     fn advance(&mut self, _bytes: u64) -> Result {
@@ -72,17 +61,12 @@ impl<'a, R: Reader> Scan<'a, R> {
     }
 
     fn fault(&self, path: &[u8], why: impl Display) -> Error {
-        let path = self.root.join(OsStr::from_bytes(path));
-        Error::Invalid(format!("can't read {}: {why}", path.display()))
+        fault(self.root, path, why)
     }
 
     pub fn folder(&mut self, folder: &Folder, path: &[u8]) -> Result<Node> {
         let mut builder = FolderBuilder::new(Cuts::STANDARD, path)?;
-        let keys = match R::READS_TWICE {
-            true => settled(|| folder.look()),
-            false => folder.keys(),
-        };
-        for key in keys.map_err(|why| self.fault(path, why))? {
+        for key in folder.keys().map_err(|why| self.fault(path, why))? {
             let mut entry = self.entry(folder, path, name_in(&key))?;
             if entry.key() != key {
                 entry.kind = self.stand_in(path, &key)?;
@@ -90,17 +74,6 @@ impl<'a, R: Reader> Scan<'a, R> {
             builder.push(entry, self.reader)?;
         }
         builder.finish(self.reader)
-    }
-
-    /// Fails if a folder has left its place, which has `now`. Whoever has replaced it may have been
-    /// emptying it, at any depth.
-    pub fn check_stayed(&self, folder: &Folder, path: &[u8], now: Option<Stat>) -> Result {
-        let own = folder.own_stat().map_err(|why| self.fault(path, why))?;
-        let is_there = now.is_some_and(|it| (it.st_dev, it.st_ino) == (own.st_dev, own.st_ino));
-        // `.` still leads to a removed folder. Some disks count no links of any folder.
-        let is_removed =
-            path.is_empty() && own.st_nlink == 0 && folder.keys().is_ok_and(|it| it.is_empty());
-        if is_there && !is_removed { Ok(()) } else { Err(self.fault(path, CHANGED)) }
     }
 
     /// What takes the place of `key` in its page. With a gap, that could pass for a version's.
@@ -119,23 +92,22 @@ impl<'a, R: Reader> Scan<'a, R> {
         let path = join(above, name);
         let stat = folder.stat(name).map_err(|why| self.fault(&path, why));
         let time = stat.as_ref().map(modified).unwrap_or_default();
-        let kind = stat.and_then(|stat| self.kind(folder, name, &path, &stat));
+        let kind = stat.clone().and_then(|stat| self.kind(folder, name, &path, &stat));
         let kind = kind.or_else(|error| self.reader.unreadable(error))?;
         let mut entry = Entry { name: Bytes::copy_from_slice(name), modified: time, kind };
-        self.reader.note(&path, &mut entry);
+        stat.iter().for_each(|stat| self.reader.note(folder, &path, stat, &mut entry));
         Ok(entry)
     }
 
     fn kind(&mut self, folder: &Folder, name: &[u8], path: &[u8], stat: &Stat) -> Result<Kind> {
+        if let Some(kind) = self.reader.recall(path, stat) {
+            return self.reader.advance(kind.totals().bytes).map(|()| kind);
+        }
         match FileType::from_raw_mode(stat.st_mode) {
             FileType::RegularFile => self.file(folder, name, path, stat),
             FileType::Directory => {
                 let inner = folder.at(name).map_err(|why| self.fault(path, why))?;
-                let node = self.folder(&inner, path)?;
-                if R::READS_TWICE {
-                    self.check_stayed(&inner, path, folder.stat(name).ok())?;
-                }
-                Ok(Kind::Folder(node))
+                self.folder(&inner, path).map(Kind::Folder)
             }
             FileType::Symlink => {
                 Ok(Kind::Link(folder.target(name).map_err(|why| self.fault(path, why))?.into()))
@@ -176,46 +148,22 @@ impl<'a, R: Reader> Scan<'a, R> {
     ) -> Result {
         file.rewind().map_err(|why| self.fault(path, why))?;
         let mut size = 0;
-        while size <= stat.st_size as u64 {
+        loop {
             let bytes = file.read(&mut self.buffer).map_err(|why| self.fault(path, why))?;
+            size += bytes as u64;
+            let is_whole = size == stat.st_size as u64;
+            // A large file that grows is given up at once.
+            if bytes == 0 || !is_whole {
+                let now = fstat(&*file).map_err(|why| self.fault(path, why))?;
+                let is_misfit = size > stat.st_size as u64 || bytes == 0 && !is_whole;
+                if is_misfit || stamp(&now) != stamp(stat) {
+                    return Err(self.fault(path, CHANGED));
+                }
+            }
             if bytes == 0 {
-                break;
+                return Ok(());
             }
             take(&self.buffer[..bytes], self.reader)?;
-            size += bytes as u64;
         }
-        let after = fstat(&*file).map_err(|why| self.fault(path, why))?;
-        if size != stat.st_size as u64 || stamp(&after) != stamp(stat) {
-            return Err(self.fault(path, CHANGED));
-        }
-        Ok(())
     }
-}
-
-#[test]
-fn a_listing_counts_only_if_its_folder_stood_still() {
-    let place = tempfile::tempdir().unwrap();
-    let (folder, mut looks) = (Folder::open(place.path()).unwrap(), 0);
-    let saved_late = settled(|| {
-        let seen = folder.look();
-        std::fs::write(place.path().join("saved"), "")?;
-        seen
-    });
-    assert_eq!(saved_late.unwrap(), [b"saved"]);
-    let restless = settled(|| {
-        looks += 1;
-        let modified = selvedge_dataset::Modified { seconds: looks, nanos: 0 };
-        folder.set_time(b".", modified).and_then(|()| folder.look())
-    });
-    assert_eq!(restless.err().unwrap().to_string(), CHANGED);
-}
-
-#[test]
-fn a_folder_that_only_grows_is_listed_though_it_never_rests() {
-    let listed = |names: fn(u32) -> Vec<u32>| {
-        let mut looks = 1..;
-        settled(|| Ok(looks.next().map(|it| (names(it), it)).unwrap())).ok()
-    };
-    assert_eq!(listed(|it| Vec::from_iter(0..it)), Some(Vec::from_iter(0..9)));
-    assert_eq!(listed(|it| Vec::from_iter(it % 2..2 * it)), None);
 }
