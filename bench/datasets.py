@@ -166,8 +166,8 @@ def names() -> None:
     with fabric() as [peer, *_]:
         publish("publish")
         for label, url in [
-            ("HTTP", f"{peer['http']}/d/obs/latest/?from="),
-            ("S3", f"{peer['s3']}/obs?list-type=2&prefix=latest/&start-after=latest/"),
+            ("HTTP", f"{peer['http']}/d/obs/1/?from="),
+            ("S3", f"{peer['s3']}/obs?list-type=2&prefix=1/&start-after=1/"),
         ]:
             times = []
             for first in rng.sample(range(count - 1000), 100):

@@ -1,21 +1,24 @@
 """The manual's commands for mirrors, as written: each gives one whole version, or fails."""
 
+import email
 import io
 import os
 import re
 import shlex
 import socket
 import subprocess
+import sys
 import tarfile
 import time
+import zipfile
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from importlib import import_module
 from pathlib import Path
 
 import pytest
 import urllib3
-from selvedge_client import Client
+from selvedge_client import Client, RequestError
 
 from .conftest import LIMIT_S, ROOT, Fabric
 from .test_python_datasets import post
@@ -60,7 +63,6 @@ def test_wget_copies_all_under_a_link_to_a_folder_and_ends(fabric: Fabric, cache
     selvedge(fabric, "publish", "obs", "tree", "--public")
     for number, start in enumerate(["now/", "now", "now/inner/", "now/inner"]):
         url = f"http://{cache}/d/obs/1/links/{start}"
-        # A cache must not keep another reader's redirect for wget.
         assert urllib3.request("GET", url, timeout=LIMIT_S).status == 200
         run("wget", "-qr", "-linf", "-np", "--content-disposition", "-nH", f"-P{number}", url)
         copy = {it: data for it, data in contents(Path(str(number))).items() if "data" in it}
@@ -72,30 +74,81 @@ def test_rclone_copies_all_of_a_wide_folder_over_http(fabric: Fabric) -> None:
     url = f"{fabric.url(0)}/d/obs/{publish(fabric, files)}/"
     run("rclone", "sync", "--http-url", url, ":http:", "copy")
     assert contents(Path("copy")) == files
-    whole = urllib3.request("GET", url, timeout=LIMIT_S)
-    assert int(whole.headers["Content-Length"]) == len(whole.data)
-    for query, accepted in [("", "text/html,*/*"), ("?from=", "*/*")]:
-        page = urllib3.request("GET", url + query, headers={"Accept": accepted}, timeout=LIMIT_S)
-        assert len(re.findall(rb'href="\d+\.csv"', page.data)) == 1000 and b"?from=" in page.data
+    for accepted in ["*/*", "text/html,*/*", "text/html, application/json;q=0.5"]:
+        whole = urllib3.request("GET", url, headers={"Accept": accepted}, timeout=LIMIT_S)
+        assert len(re.findall(rb'href="\d+\.csv"', whole.data)) == 1100 and whole.chunked
+    # HTTP/1.0 has no chunks, so only a length can show that a list was cut.
+    head, body = subprocess.check_output(["curl", "-si", "--http1.0", url]).split(b"\r\n\r\n")
+    assert body == whole.data and b"content-length: %d\r" % len(body) in head
+    page = urllib3.request("GET", url + "?from=", timeout=LIMIT_S)
+    assert len(re.findall(rb'href="\d+\.csv"', page.data)) == 1000 and b"?from=" in page.data
 
 
-def test_wget_follows_a_browsers_pages(fabric: Fabric) -> None:
+def wheel(version: str) -> tuple[str, bytes]:
+    """An empty package called `nightly`."""
+    with zipfile.ZipFile(data := io.BytesIO(), "w") as archive:
+        info = f"nightly-{version}.dist-info"
+        text = f"Metadata-Version: 2.1\nName: nightly\nVersion: {version}\n"
+        archive.writestr(f"{info}/METADATA", text)
+        archive.writestr(f"{info}/WHEEL", "Wheel-Version: 1.0\nTag: py3-none-any\n")
+        archive.writestr(f"{info}/RECORD", "")
+    return f"nightly-{version}-py3-none-any.whl", data.getvalue()
+
+
+def pip_takes(*source: str) -> list[str]:
+    pip = [sys.executable, "-m", "pip", "--isolated", "--disable-pip-version-check", "download"]
+    run(*pip, "--no-cache-dir", "--dest=taken", *source, "nightly")
+    return [it.split("-")[1] for it in os.listdir("taken")]
+
+
+def test_pip_takes_the_newest_release_of_a_wide_folder(fabric: Fabric) -> None:
+    publish(fabric, dict(wheel(f"1.{1001 + it}") for it in range(1200)))
+    assert pip_takes("--no-index", f"--find-links={fabric.url(0)}/d/obs/1/") == ["1.2200"]
+
+
+@pytest.mark.parametrize("accepted", ["*/*", "text/html"])
+def test_pip_reads_an_index_that_hides_no_file_from_wget(fabric: Fabric, accepted: str) -> None:
+    (name, data), (withdrawn, other) = wheel("1.0"), wheel("2.0")
+    index = f'<a href="{name}">{name}</a>'.encode()
+    files = {"nightly/index.html": index, f"nightly/{name}": data, f"nightly/{withdrawn}": other}
+    publish(fabric, files)
+    assert pip_takes(f"--index-url={fabric.url(0)}/d/obs/1/") == ["1.0"]
+    gateway = fabric.peers[0]["http"]
+    run(*manual("wget", gateway, 1), "-q", f"--header=Accept: {accepted}")
+    assert contents(Path(gateway, "d/obs/1")).items() >= files.items()
+
+
+def test_wget_gets_all_names_though_it_asks_as_a_browser_does(fabric: Fabric) -> None:
     publish(fabric, {f"{it}.csv": b"" for it in range(5100)})
     url = f"{fabric.url(0)}/d/obs/1/"
     run("wget", "-qr", "-np", "-nd", "-Pflat", "--header=Accept: text/html", url, "-A*9.csv")
     assert len(list(Path("flat").glob("[0-9]*.csv"))) == 510
 
 
-def test_wget_copies_what_links_lead_to(fabric: Fabric) -> None:
-    Path("tree/real").mkdir(parents=True)
-    Path("tree/real/data").write_text("data")
-    Path("tree/z").write_text("z")
-    for link, target in {"a": "z", "current": "real", "real/up": ".."}.items():
+@pytest.mark.parametrize("tool", ["wget", "rclone", "lftp", "aws", "rclone-s3"])
+def test_mirrors_follow_links_as_find_does(fabric: Fabric, tool: str) -> None:
+    for name in ["real/data", "other/more", "z", "current.txt"]:
+        Path("tree", name).parent.mkdir(parents=True, exist_ok=True)
+        Path("tree", name).write_text(name)
+    links = {"a": "z", "current": "real", "real/up": "..", "real/b": "../other", "gone": "none"}
+    for link, target in (links | {"other/c": "../real", "only/links": "../z"}).items():
+        Path("tree", link).parent.mkdir(exist_ok=True)
         Path("tree", link).symlink_to(target)
     selvedge(fabric, "publish", "obs", "tree", "--public")
-    run(*manual("wget", gateway := fabric.peers[0]["http"], 1), "-q")
-    wanted = {"a": b"z", "z": b"z", "real/data": b"data"}
-    assert contents(Path(gateway, "d/obs/1")).items() >= wanted.items()
+    url = f"{fabric.url(0)}/d/obs/1/"
+    commands = {
+        "wget": [*manual("wget", fabric.peers[0]["http"], 1), "-qnH", "--cut-dirs=3", "-Pcopy"],
+        "rclone": ["rclone", "sync", "--http-url", url, ":http:", "copy"],
+        "lftp": ["lftp", "-c", f"open {url}; mirror . copy"],
+        "aws": manual("aws", fabric.peers[0]["s3"], 1),
+        "rclone-s3": rclone(fabric, 1),
+    }
+    run(*commands[tool])
+    find = ["find", "-L", "tree", "-type", "f", "-printf", "%P\n"]
+    found = subprocess.run(find, capture_output=True, text=True, check=False).stdout.split()
+    copy = {name: data for name, data in contents(Path("copy")).items() if "index" not in name}
+    assert "current/b/more" in found
+    assert copy == {name: Path("tree", name).read_bytes() for name in found}
 
 
 def test_wget_saves_no_listing_over_a_published_index(fabric: Fabric) -> None:
@@ -112,8 +165,8 @@ def test_a_retired_version_does_not_list_as_empty(fabric: Fabric) -> None:
     publish(fabric, files, keep=1)
     assert subprocess.run(rclone(fabric, 1), check=False, timeout=LIMIT_S).returncode
     assert contents(Path("copy")) == files
-    for prefix in ["", "1/"]:
-        with refused("InvalidArgument"):
+    for prefix in ["", "1", "1/"]:
+        with refused("Gone"):
             s3.list_objects(Bucket="obs", Prefix=prefix, Marker="1/a")
 
     publish(fabric, files)
@@ -244,94 +297,138 @@ def test_s3_names_no_old_version_behind_a_cache(fabric: Fabric, cache: str) -> N
         assert urllib3.request("GET", f"http://{cache}/obs/{number}/a").data == text
 
 
-def resume(fabric: Fabric, address: str, then: bytes, *options: str) -> tuple[int, bytes]:
+def resume(
+    fabric: Fabric, address: str, then: dict[str, bytes], keep: int, *options: str
+) -> tuple[int, bytes]:
     """Cuts a download, publishes `then`, and gives wget's status and file after its retry."""
-    publish(fabric, {"a": b"old" * 100}, keep=2)
+    number = publish(fabric, {"a": b"old" * 100})
     host, port = address.rsplit(":", 1)
     with socket.create_server(("127.0.0.1", 0)) as relay:
-        relay.settimeout(LIMIT_S)
+        relay.settimeout(0.1)
         url = f"http://127.0.0.1:{relay.getsockname()[1]}/d/obs/latest/a"
         command = ["wget", "-q", "--tries=2", "--no-http-keep-alive", *options, url]
         with subprocess.Popen(command) as wget:
-            for end in [-100, None]:
-                with relay.accept()[0] as near, socket.create_connection((host, int(port))) as far:
+            while wget.poll() is None:
+                with (
+                    suppress(TimeoutError),
+                    relay.accept()[0] as near,
+                    socket.create_connection((host, int(port))) as far,
+                ):
                     far.sendall(near.recv(4096))
-                    near.sendall(b"".join(iter(lambda: far.recv(4096), b""))[:end])
-                    publish(fabric, {"a": then})
+                    answer = b"".join(iter(lambda: far.recv(4096), b""))
+                    if number == 1 and answer.endswith(b"old"):
+                        answer, number = answer[:-100], publish(fabric, then, keep)
+                    near.sendall(answer)
+    assert number == 2
     return wget.returncode, Path("a").read_bytes()
 
 
 @pytest.mark.parametrize("door", ["http"])
 @pytest.mark.parametrize("is_cached", [False, True])
 @pytest.mark.parametrize(
-    "then", [b"old" * 100, b"new" * 100, b"short"], ids=["same", "new", "short"]
+    "then",
+    [{"a": b"old" * 100, "b": b""}, {"a": b"new" * 100}, {"a": b"short"}, {"a/b": b""}],
+    ids=["same", "new", "short", "folder"],
 )
-def test_wget_resumes_latest_only_if_its_file_is_the_same(
-    fabric: Fabric, cache: str, is_cached: bool, then: bytes
+def test_wget_resumes_the_version_of_latest_that_it_began(
+    fabric: Fabric, cache: str, is_cached: bool, then: dict[str, bytes]
 ) -> None:
-    wanted = (0, then) if then.startswith(b"old") else (8, (b"old" * 100)[:-100])
-    assert resume(fabric, cache if is_cached else fabric.peers[0]["http"], then) == wanted
+    address = cache if is_cached else fabric.peers[0]["http"]
+    options = ["--no-cookies", "--user-agent=Mozilla/5.0"]
+    assert resume(fabric, address, then, 2, *options) == (0, b"old" * 100)
 
 
-class SplicedError(Exception):
-    """A download joined two versions, and exited with 0."""
+def test_wget_fails_if_the_version_that_it_began_is_retired(fabric: Fabric) -> None:
+    ended = resume(fabric, fabric.peers[0]["http"], {"a": b"new" * 100}, 1)
+    assert ended == (8, (b"old" * 100)[:-100])
 
 
-@pytest.mark.xfail(strict=True, raises=SplicedError)
-@pytest.mark.parametrize("option", ["--no-cookies", "--user-agent=Mozilla/5.0"])
-def test_known_issue_a_wget_that_gets_no_cookie_joins_two_versions(
-    fabric: Fabric, option: str
-) -> None:
-    status, data = resume(fabric, fabric.peers[0]["http"], b"new" * 100, option)
-    if (status, data) == (0, (b"old" * 100)[:-100] + (b"new" * 100)[-100:]):
-        raise SplicedError
-    assert status != 0 or data == b"new" * 100
-
-
-def with_saved_cookies(fabric: Fabric) -> str | None:
-    """What wget gives for a file of `latest`, or nothing if it gets 412."""
+def test_wgets_saved_cookies_fail_no_run_and_keep_no_old_version(fabric: Fabric) -> None:
     jar = ["--load-cookies=jar", "--save-cookies=jar", "--keep-session-cookies"]
-    command = ["wget", "-O-", *jar, f"{fabric.url(0)}/d/obs/latest/a"]
-    ended = subprocess.run(command, capture_output=True, text=True, timeout=LIMIT_S, check=False)
-    if (ended.returncode, ended.stdout) == (8, "") and "412 Precondition Failed" in ended.stderr:
-        return None
-    ended.check_returncode()
-    return ended.stdout
-
-
-class TakenForRetryError(Exception):
-    """A new download was refused as if it went on with an old one."""
-
-
-@pytest.mark.xfail(strict=True, raises=TakenForRetryError)
-def test_known_issue_wgets_saved_cookie_fails_a_new_run_soon_after_a_change(fabric: Fabric) -> None:
-    for text in ["1", "2"]:
-        publish(fabric, {"a": text.encode()})
-        if (got := with_saved_cookies(fabric)) is None:
-            raise TakenForRetryError
-        assert got == text
-
-
-def test_wgets_saved_cookies_keep_it_at_no_old_version(fabric: Fabric) -> None:
     for text in ["1", "2", "3"]:
         publish(fabric, {"a": text.encode()}, keep=2)
-        if text != "1":
-            # This is also how a retry arrives through a cache that hides its range.
-            assert with_saved_cookies(fabric) is None
-        assert with_saved_cookies(fabric) == text
-    # A small file's cookie is too old for a retry after 20 minutes.
-    for text in ["4", "5"]:
-        publish(fabric, {"a": text.encode()}, keep=2)
-        jar = Path("jar").read_text()
-        aged = re.sub(r"(?m)(?<=\.)\d{10}$", lambda end: str(int(end[0]) - 1260), jar)
-        Path("jar").write_text(aged)
-        assert with_saved_cookies(fabric) == text
+        assert run("wget", "-qO-", *jar, f"{fabric.url(0)}/d/obs/latest/a") == text
+
+
+def test_no_crawl_of_latest_can_span_a_publication(fabric: Fabric) -> None:
+    publish(fabric, {"a": b"1", "d/b": b"2"})
+    Path("copy").mkdir()
+    Path("copy/mine").write_bytes(b"mine")
+    for start in ["", "/", "/d", "/d/"]:
+        url = f"{fabric.url(0)}/d/obs/latest{start}"
+        for command in [
+            ["rclone", "sync", "--retries=1", "--http-url", url, ":http:", "copy"],
+            ["wget", "-qr", "-np", "-Pcopy", url],
+        ]:
+            assert subprocess.run(command, check=False, timeout=LIMIT_S).returncode
+        answer = urllib3.request("GET", url, headers={"Accept": "text/html"})
+        assert answer.status == 400 and b"/d/obs/1/" in answer.data
+    assert contents(Path("copy")) == {"mine": b"mine"}
+
+
+def test_the_pages_of_latest_show_one_version(fabric: Fabric) -> None:
+    publish(fabric, {f"{it}": b"" for it in range(1100)})
+    url, accept = f"{fabric.url(0)}/d/obs/latest/", {"Accept": "application/json"}
+    first = urllib3.request("GET", url, headers=accept).json()
+    publish(fabric, {"a": b""})
+    assert len(urllib3.request("GET", url + first["next"], headers=accept).json()["entries"]) == 100
+
+
+def test_only_what_never_was_there_is_absent(fabric: Fabric) -> None:
+    """Readers of arrays, such as Zarr, take 404 for a part that is all zeros."""
+
+    def expect(path: str, over_s3: int, to_stranger: int, with_token: int) -> None:
+        token = {"Authorization": f"Bearer {fabric.token}"}
+        for method, more in [("GET", {}), ("HEAD", {}), ("GET", {"Range": "bytes=0-"})]:
+            for url, headers, status in [
+                (f"http://{fabric.peers[0]['s3']}/{path}", more, over_s3),
+                (f"{fabric.url(0)}/d/{path}", more, to_stranger),
+                (f"{fabric.url(0)}/d/{path}", more | token, with_token),
+            ]:
+                assert urllib3.request(method, url, headers=headers).status == status, url
+
+    for text in [b"1", b"2"]:
+        publish(fabric, {"a": text}, keep=1)
+    for path in ["obs/1/a", "obs/1/b", "obs/1/", "obs/1"]:
+        expect(path, 410, 410, 410)
+    for path in ["obs/2/b", "obs/3/a"]:
+        expect(path, 404, 404, 404)
+    expect("none/1/a", 403, 401, 404)
+    selvedge(fabric, "set", "obs", "--private")
+    expect("obs/1/a", 403, 401, 410)
+    expect("obs/2/b", 403, 401, 404)
+    selvedge(fabric, "retire", "obs@2")
+    for path in ["obs/2/a", "obs/latest/a", "obs/"]:
+        expect(path, 403, 401, 410)
+    with pytest.raises(RequestError, match="410 retired"):
+        list(Client.local(fabric.folder).datasets.read("obs@2/a"))
+
+
+def test_ranges_by_date_and_several_at_once(fabric: Fabric) -> None:
+    publish(fabric, {"a.txt": (data := os.urandom(900_000))})
+    url = f"{fabric.url(0)}/d/obs/1/a.txt"
+    date = urllib3.request("HEAD", url).headers["Last-Modified"]
+    for known, wanted in [(date, data[7:]), ("Tue, 14 Nov 2023 22:13:20 GMT", data)]:
+        headers = {"Range": "bytes=7-", "If-Range": known}
+        assert urllib3.request("GET", url, headers=headers).data == wanted
+    assert urllib3.request("GET", url, headers={"Range": "bytes=-999999"}).data == data
+    answer = urllib3.request("GET", url, headers={"Range": "bytes=0-9,500000-700000,-1"})
+    head = f"Content-Type: {answer.headers['Content-Type']}\r\n\r\n".encode()
+    parts = list(email.message_from_bytes(head + answer.data).walk())[1:]
+    assert answer.status == 206 and [it["Content-Range"] for it in parts] == [
+        f"bytes {it}/900000" for it in ["0-9", "500000-700000", "899999-899999"]
+    ]
+    assert [it.get_payload(decode=True) for it in parts] == [
+        data[:10],
+        data[500000:700001],
+        data[-1:],
+    ]
 
 
 @pytest.mark.parametrize("door", ["http"])
 def test_latest_names_the_newest_version_behind_a_cache(fabric: Fabric, cache: str) -> None:
-    for _ in range(2):
-        number = publish(fabric, {"a": b"unchanged"})
+    for other in [b"1", b"2"]:
+        number = publish(fabric, {"a": b"unchanged", "b": other})
         answer = urllib3.request("GET", f"http://{cache}/d/obs/latest/a", timeout=LIMIT_S)
         assert answer.headers["Selvedge-Version"] == str(number)
 

@@ -1,5 +1,6 @@
 """Public datasets, read with the S3 tools that people have."""
 
+import os
 import random
 import subprocess
 import time
@@ -22,6 +23,7 @@ FILES = {
     "large.bin": random.Random(1).randbytes(20_000_000),
     "empty": b"",
     "a.csv": b"1,2\n",
+    "link": b"1,2\n",
     "a/naïve +%20&<b>?.txt": b"odd",
     **{f"many/{number}": str(number).encode() for number in range(1100)},
 }
@@ -46,7 +48,9 @@ def endpoint(fabric: Fabric, s3_user: None) -> str:
     for name, data in FILES.items():
         Path("tree", name).parent.mkdir(parents=True, exist_ok=True)
         Path("tree", name).write_bytes(data)
+    Path("tree/link").unlink()
     Path("tree/link").symlink_to("a.csv")
+    Path("tree/out").symlink_to("../elsewhere")
     selvedge(fabric, "publish", "obs", "tree", "--public")
     selvedge(fabric, "publish", "secret", "tree")
     return f"http://{fabric.peers[0]['s3']}"
@@ -69,6 +73,23 @@ def test_rclone_copies(endpoint: str, listing: int) -> None:
     run("rclone", "copy", "--retries=1", remote, "copy")
     assert contents(Path("copy")) == FILES
     run("rclone", "check", remote, "copy")
+
+
+def test_s3cmd_takes_no_tag_for_an_md5(fabric: Fabric, endpoint: str) -> None:
+    host = fabric.peers[0]["s3"]
+    s3cmd = ["s3cmd", "--no-ssl", f"--host={host}", f"--host-bucket={host}", "--no-progress"]
+    sync = [*s3cmd, "sync", "s3://obs/1/a/", "copy/"]
+    first, second = (subprocess.run(sync, capture_output=True, check=True) for _ in range(2))
+    assert [*contents(Path("copy")).values()] == [b"odd"]
+    assert b"MD5" not in first.stderr and b"download" not in second.stdout
+
+
+def test_a_sync_fails_on_a_name_that_is_not_utf_8(fabric: Fabric, endpoint: str) -> None:
+    Path("tree/a", os.fsdecode(b"caf\xe9")).touch()
+    selvedge(fabric, "publish", "obs", "tree/a")
+    sync = ["aws", "--endpoint-url", endpoint, "s3", "sync", "s3://obs/2", "copy"]
+    done = subprocess.run(sync, capture_output=True, timeout=LIMIT_S, check=False)
+    assert done.returncode and b"2/caf%E9 is not UTF-8" in done.stderr
 
 
 def test_s3fs_lists_and_seeks(endpoint: str) -> None:
@@ -109,25 +130,29 @@ def test_conditions_and_refusals(fabric: Fabric, s3: Any) -> None:
     head = s3.head_object(**file)
     assert (head["ContentLength"], head["ContentType"]) == (4, "text/csv")
     assert s3.get_object(**file, Range="bytes=-2", IfMatch=head["ETag"])["Body"].read() == b"2\n"
+    assert s3.head_object(**file, Range="bytes=1-")["ContentLength"] == 3
+    part = s3.get_object(**file, PartNumber=1)
+    assert (part["ContentRange"], part["PartsCount"]) == ("bytes 0-3/4", 1)
     for code, change in [
         ("304", {"IfNoneMatch": head["ETag"]}),
         ("304", {"IfModifiedSince": head["LastModified"]}),
         ("PreconditionFailed", {"IfMatch": '"other"'}),
         ("PreconditionFailed", {"IfUnmodifiedSince": head["LastModified"] - timedelta(1)}),
         ("InvalidRange", {"Range": "bytes=4-"}),
-        *[("NoSuchBucket", {"Bucket": name}) for name in ["secret", "none"]],
-        *[("NoSuchKey", {"Key": key}) for key in ["1/a", "1/a.csv/", "2/a.csv", "1/link", "x"]],
+        *[("AccessDenied", {"Bucket": name}) for name in ["secret", "none"]],
+        *[("NoSuchKey", {"Key": key}) for key in ["1/a", "1/a.csv/", "2/a.csv", "1/out", "x"]],
+        *[("NoSuchKey", {"Key": key}) for key in ["1//a.csv", "01/a.csv", "1/a/../a.csv"]],
     ]:
         with refused(code):
             s3.get_object(**file | change)
-    with refused("NoSuchBucket"):
+    with refused("AccessDenied"):
         s3.list_objects_v2(Bucket="secret")
     with refused("AccessDenied"):
         s3.put_object(**file, Body=b"new")
     with refused("AccessDenied"):
         s3.delete_object(**file)
     selvedge(fabric, "set", "obs", "--private")
-    with refused("NoSuchBucket"):
+    with refused("AccessDenied"):
         s3.get_object(**file)
 
 
@@ -160,9 +185,10 @@ def test_a_reader_chooses_headers_and_unknown_parameters_mean_nothing(
     assert s3.get_object(**file, ResponseContentDisposition=saved)["ContentDisposition"] == saved
     with refused("InvalidArgument"):
         s3.get_object(**file, ResponseContentType="a\r\nb: c")
-    for other in list[dict[str, object]]([{"PartNumber": 2}, {"VersionId": "7"}]):
-        with refused("NotImplemented"):
-            s3.get_object(**file, **other)
+    with refused("InvalidPartNumber"):
+        s3.get_object(**file, PartNumber=2)
+    with refused("NotImplemented"):
+        s3.get_object(**file, VersionId="7")
     with refused("NotImplemented"):
         s3.get_object_tagging(**file)
 
@@ -208,10 +234,13 @@ def test_no_copy_of_latest_can_span_a_publication(endpoint: str, s3: Any) -> Non
         assert contents(Path("tree")).items() >= FILES.items()
 
 
-def test_no_walk_of_s3fs_takes_a_refusal_for_an_empty_folder(endpoint: str) -> None:
+def test_no_walk_of_s3fs_takes_a_refusal_for_an_empty_folder(fabric: Fabric, endpoint: str) -> None:
     s3 = import_module("s3fs").S3FileSystem(anon=True, endpoint_url=endpoint)
     assert list(s3.walk("obs/1/a")) == [("obs/1/a", [], ["naïve +%20&<b>?.txt"])]
-    for path, why in [("latest", "s3://obs/1/"), ("latest/a", "s3://obs/1/"), ("2", "retired")]:
+    selvedge(fabric, "publish", "obs", "tree/a", "--keep=1")
+    s3.invalidate_cache()
+    newest = "s3://obs/2/"
+    for path, why in [("latest", newest), ("latest/a", newest), ("1", "retired"), ("3", "no such")]:
         with pytest.raises(ValueError, match=why):
             list(s3.walk(f"obs/{path}"))
         with pytest.raises(ValueError, match=why):
@@ -245,7 +274,7 @@ def test_a_prefix_that_names_no_version_is_not_an_empty_folder(s3: Any) -> None:
 def test_no_link_or_unreadable_file_passes_for_an_empty_folder(
     fabric: Fabric, endpoint: str, s3: Any
 ) -> None:
-    for prefix in ["1/link/", "1/link/a/b"]:
+    for prefix in ["1/out/", "1/out/a/b"]:
         with refused("InvalidArgument"):
             s3.list_objects_v2(Bucket="obs", Prefix=prefix)
     s3fs = import_module("s3fs").S3FileSystem(anon=True, endpoint_url=endpoint)

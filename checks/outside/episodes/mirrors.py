@@ -102,7 +102,7 @@ class _Mirror:
         is_right = body[:16] in marks and body == self._trees[body[:16]]["a"]
         self._on.expect(is_right, "S3's latest version was never published")
         self._on.expect(body[:16] not in stale, f"S3's latest version was from before {least}")
-        self._s3(rng, "/secret/1/a", 403, 404)
+        self._s3(rng, "/secret/1/a", 403)
 
     def work(
         self, step: Callable[[random.Random], None], seed: float, stop: threading.Event

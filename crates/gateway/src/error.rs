@@ -125,12 +125,13 @@ impl From<FileError> for Error {
 
 impl From<selvedge_dataset::Error> for Error {
     fn from(error: selvedge_dataset::Error) -> Error {
-        use selvedge_dataset::Error::{Broken, Fabric, Invalid, NotFound, Role};
+        use selvedge_dataset::Error::{Broken, Fabric, Invalid, NotFound, Retired, Role};
         match error {
             _ if error.is_outdated() => {
                 Error::new(StatusCode::PRECONDITION_FAILED, "precondition_failed", error)
             }
             NotFound(cause) => Error::not_found(cause),
+            Retired(cause) => Error::new(StatusCode::GONE, "retired", cause),
             Invalid(cause) => Error::invalid(cause),
             // A mirror would take 404 to mean that the version has no such file.
             Broken(cause) => Error::new(StatusCode::INTERNAL_SERVER_ERROR, "broken", cause),

@@ -3,9 +3,13 @@
 use crate::reply::{self, Reply};
 use hyper::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
-    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, CACHE_CONTROL, HeaderName, HeaderValue,
+    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, ALLOW, CACHE_CONTROL, HeaderName,
+    HeaderValue,
 };
 use hyper::{Method, StatusCode};
+
+/// All that a reader may send.
+pub const METHODS: &str = "GET, HEAD, OPTIONS";
 
 /// Whether a request for the path with these segments is such a read.
 pub fn covers(method: &Method, segments: &[&str]) -> bool {
@@ -19,7 +23,9 @@ pub fn preflight() -> Reply {
     *reply.status_mut() = StatusCode::NO_CONTENT;
     reply.headers_mut().clear();
     set(&mut reply, ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD");
-    set(&mut reply, ACCESS_CONTROL_ALLOW_HEADERS, "*");
+    set(&mut reply, ALLOW, METHODS);
+    // A star does not cover the header that S3's libraries sign with.
+    set(&mut reply, ACCESS_CONTROL_ALLOW_HEADERS, "*, Authorization");
     set(&mut reply, ACCESS_CONTROL_MAX_AGE, "86400");
     reply
 }

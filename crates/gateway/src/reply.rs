@@ -56,15 +56,17 @@ pub fn try_charged(
 ) -> Result<Reply, Error> {
     let stated = || reply.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
     let length = reply.body().size_hint().exact().or_else(stated);
-    let Some(length) = length.filter(|&length| length > SMALL_BYTES) else { return Ok(reply) };
+    if length.is_some_and(|length| length <= SMALL_BYTES) {
+        return Ok(reply);
+    }
     let most = reply.extensions().get().map_or(STREAM_BYTES, |&Holds(bytes)| bytes);
-    let charge = Arc::new(charge(length.min(most) as usize)?);
+    let charge = Arc::new(charge(length.unwrap_or(most).min(most) as usize)?);
     let mut reply = reply.map(|body| {
         let keep = move |bytes| Bytes::from_owner(Charged { bytes, _charge: charge.clone() });
         let body = body.map_frame(move |frame| frame.map_data(&keep));
         Either::Right(body.map_err(std::io::Error::other).boxed_unsync())
     });
-    reply.headers_mut().insert(CONTENT_LENGTH, length.into());
+    reply.headers_mut().extend(length.map(|length| (CONTENT_LENGTH, length.into())));
     Ok(reply)
 }
 

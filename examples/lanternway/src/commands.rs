@@ -141,7 +141,7 @@ async fn relay(session: &Session, site: String, folder: &Path) -> Result<()> {
         // The newest release stands in for one that was deleted while the transfer waited.
         let (datasets, dataset) = (client.datasets(), &work.dataset);
         let found = match datasets.resolve(dataset, Some(work.release.version)).await {
-            Err(dataset::Error::NotFound(_)) => datasets.resolve(dataset, None).await,
+            Err(dataset::Error::Retired(_)) => datasets.resolve(dataset, None).await,
             found => found,
         };
         let version = found?.version.number;

@@ -226,7 +226,8 @@ impl Audit {
                 Err(error) => self.put_off(step, error.to_string()),
             },
             Step::Recheck(_) => {
-                if let Ok(None::<Dataset>) = Call::decode_outcome(outcome) {
+                let found = Call::<Option<Dataset>>::decode_outcome(outcome);
+                if found.is_err_and(|error| crate::Error::from(error).is_not_kept()) {
                     // Later versions may share the pages that this leaves unfinished.
                     (self.work, self.opened) = Default::default();
                 }

@@ -1,6 +1,6 @@
 //! What the catalogs are asked.
 
-use crate::catalog::{Basis, CATALOGS, OUTDATED, PAGE};
+use crate::catalog::{Basis, CATALOGS, NUMBERS_PER_VIEW, OUTDATED, PAGE};
 use crate::{Catalog, Dataset, Error, Result, Settings, Store, Version, check_name};
 use alloc::{format, string::String, vec::Vec};
 use futures_util::future::{join_all, try_join_all};
@@ -22,13 +22,16 @@ impl<S: Store> Datasets<S> {
     /// A dataset at one version, or at its latest.
     pub async fn resolve(&self, name: &str, version: Option<u64>) -> Result<Dataset> {
         check_name(name)?;
-        let found = self.0.call(Catalog::of(name).resolve(name.into(), version)).await?;
-        found.ok_or_else(|| match version {
-            Some(number) => {
-                Error::NotFound(format!("{name}@{number} is retired, or was never published"))
+        let skipped = 1..=self.0.restored_in() * NUMBERS_PER_VIEW;
+        match (self.0.call(Catalog::of(name).resolve(name.into(), version)).await, version) {
+            (Ok(Some(found)), _) => Ok(found),
+            (Ok(None), None) => Err(no_dataset(name)),
+            (Ok(None), Some(number)) if !skipped.contains(&number) => {
+                Err(Error::NotFound(format!("{name}@{number} was never published")))
             }
-            None => no_dataset(name),
-        })
+            (Err(error), _) if !error.is_not_kept() => Err(error),
+            _ => Err(Error::retired(name, version)),
+        }
     }
 
     /// Every dataset at its latest version, by name.

@@ -1,10 +1,14 @@
 //! Why something could not be published or read.
 
+use alloc::format;
 use alloc::string::{String, ToString};
 use selvedge_role::CallError;
 use selvedge_types::file::FileError;
 use selvedge_types::operation::{Failure, RoleError};
 use selvedge_types::request::Refusal;
+
+/// How a catalog refuses to resolve a version that it may once have had.
+pub(crate) const NOT_KEPT: &str = "that version is no longer kept";
 
 /// The result of anything done to a dataset.
 pub type Result<T = (), E = Error> = core::result::Result<T, E>;
@@ -12,9 +16,12 @@ pub type Result<T = (), E = Error> = core::result::Result<T, E>;
 /// Why something could not be published or read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// There is no such dataset, version or path.
+    /// There never was such a dataset or version, or the version has no such path.
     #[error("{0}")]
     NotFound(String),
+    /// The version is no longer kept, or none of the dataset's is. It may have had any path.
+    #[error("{0}")]
+    Retired(String),
     /// A name, or what was to be published, won't do.
     #[error("{0}")]
     Invalid(String),
@@ -33,6 +40,18 @@ impl Error {
     /// Whether a change was refused because its [`Basis`](crate::Basis) has passed.
     pub fn is_outdated(&self) -> bool {
         matches!(self, Error::Role(RoleError::Rejected(cause)) if cause == crate::OUTDATED)
+    }
+
+    /// Whether this is a catalog's answer about a version that it no longer keeps.
+    pub(crate) fn is_not_kept(&self) -> bool {
+        matches!(self, Error::Role(RoleError::Rejected(cause)) if cause.ends_with(NOT_KEPT))
+    }
+
+    pub(crate) fn retired(name: &str, version: Option<u64>) -> Error {
+        Error::Retired(match version {
+            Some(number) => format!("{name}@{number} is retired, or a restore has passed it by"),
+            None => format!("all versions of {name} are retired"),
+        })
     }
 
     /// Whether a chunk was refused because it has been taken down.

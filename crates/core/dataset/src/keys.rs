@@ -1,7 +1,10 @@
 //! A dataset as an object store shows it: each file has the key `VERSION/PATH`, in one sorted list.
 
-use crate::{Datasets, Error, File, Kind, Modified, Result, Store, Version};
-use alloc::{format, string::String, vec::Vec};
+use crate::{Datasets, Error, File, Kind, Modified, Result, Store, Version, escape};
+use alloc::{format, string::String, vec, vec::Vec};
+
+/// How many names one page may pass through links. A few links can make countless paths.
+const MOST_LINKED: usize = 20_000;
 
 /// Which keys to list.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,34 +39,43 @@ impl KeyQuery<'_> {
         number_in(self.prefix)
     }
 
-    /// Adds what `text` comes to. If it is cut, gives the lowest key that does not begin so.
+    /// Adds what `key` comes to. If it is cut, gives the lowest key that does not begin so.
     fn offer(
         &self,
-        text: &str,
+        key: &[u8],
         file: Option<(File, Modified)>,
         to: &mut Vec<Key>,
-    ) -> Option<Vec<u8>> {
-        let found = text.strip_prefix(self.prefix)?.find(self.delimiter);
-        let end = found.map(|at| self.prefix.len() + at + self.delimiter.len());
-        let cut = end.filter(|_| !self.delimiter.is_empty()).map(|end| &text[..end]);
-        let key = match cut {
-            Some(cut) => Key { text: cut.into(), file: None },
-            None => Key { text: text.into(), file: Some(file?) },
-        };
-        if *key.text > *to.last().map_or(self.after, |last| &last.text) {
-            to.push(key);
+    ) -> Result<Option<Vec<u8>>> {
+        let Some(rest) = key.strip_prefix(self.prefix.as_bytes()) else { return Ok(None) };
+        let ends = self.delimiter.len()..=rest.len();
+        let end = (ends.filter(|_| !self.delimiter.is_empty()))
+            .find(|&end| rest[..end].ends_with(self.delimiter.as_bytes()));
+        let cut = end.map(|end| &key[..self.prefix.len() + end]);
+        let (given, file) = cut.map_or((key, file), |cut| (cut, None));
+        let last = to.last().map_or(self.after, |last| &last.text);
+        if (cut.is_some() || file.is_some()) && given > last.as_bytes() {
+            let text = str::from_utf8(given).map_err(|_| {
+                let name = escape(given);
+                Error::Invalid(format!("{name} is not UTF-8, as S3 needs; read it under /d/"))
+            })?;
+            to.push(Key { text: text.into(), file });
         }
-        let mut next = Vec::from(cut?);
-        *next.last_mut()? += 1;
-        Some(next)
+        Ok(cut.and_then(<[u8]>::split_last).map(|(last, start)| [start, &[last + 1]].concat()))
     }
+}
+
+/// The first name of what `from` has after `folder`, with its `/` if it has one.
+fn name_in<'a>(folder: &[u8], from: &'a [u8]) -> Option<&'a [u8]> {
+    let mut names = from.strip_prefix(folder)?.split_inclusive(|&byte| byte == b'/');
+    Some(names.next().unwrap_or_default())
 }
 
 impl<S: Store> Datasets<S> {
     /// The keys of the kept versions up to `newest`. For a query of one [version](KeyQuery::version),
-    /// `newest` may be that. Links have no keys, nor have names that are not UTF-8.
+    /// `newest` may be that. It follows [links](crate::Links).
     ///
-    /// A listing in a version that is not kept is an error. Were it empty, it would pass for whole.
+    /// A version that is not kept is an error, as is a key that is not UTF-8. Without them, the
+    /// listing would pass for whole.
     pub async fn keys(&self, name: &str, newest: Version, query: KeyQuery<'_>) -> Result<Vec<Key>> {
         let mut numbered = match query.version() {
             Some(number) if number == newest.number => [newest].into(),
@@ -77,7 +89,7 @@ impl<S: Store> Datasets<S> {
         if let Some(number) = query.version().or(number_in(query.after).filter(|_| is_resumed))
             && numbered.iter().all(|it| it.number != number)
         {
-            return Err(Error::NotFound(format!("{name}@{number} is not kept")));
+            return Err(Error::retired(name, Some(number)));
         }
         let mut tops =
             Vec::from_iter(numbered.into_iter().map(|it| (format!("{}/", it.number), it)));
@@ -86,7 +98,9 @@ impl<S: Store> Datasets<S> {
         for (top, version) in tops {
             let is_wanted = top.starts_with(query.prefix) || query.prefix.starts_with(&top);
             if is_wanted && keys.len() < query.most {
-                from = from.max(query.offer(&top, None, &mut keys).unwrap_or(top.clone().into()));
+                from = from.max(
+                    query.offer(top.as_bytes(), None, &mut keys)?.unwrap_or(top.clone().into()),
+                );
                 self.keys_under(&top, version, query, &mut from, &mut keys).await?;
             }
         }
@@ -101,27 +115,51 @@ impl<S: Store> Datasets<S> {
         from: &mut Vec<u8>,
         keys: &mut Vec<Key>,
     ) -> Result {
-        let mut walk = self.walk(version.root);
-        while let Some(path) = from.strip_prefix(top.as_bytes()) {
-            walk.seek(path);
-            *from = loop {
-                let next = if keys.len() < query.most { walk.next().await? } else { None };
-                let Some((path, entry)) = next else { return Ok(()) };
-                let (end, file) = match entry.kind {
-                    Kind::File(file) => ("", Some((file, version.date_of(entry.modified)))),
-                    Kind::Folder(node) if node.totals.files > 0 => ("/", None),
-                    _ => continue,
-                };
-                let key = [top.as_bytes(), &path, end.as_bytes()].concat();
-                if !key.starts_with(query.prefix.as_bytes()) {
-                    return Ok(());
-                }
-                if let Some(next) =
-                    str::from_utf8(&key).ok().and_then(|it| query.offer(it, file, keys))
-                {
-                    break next;
-                }
+        let (mut links, prefix) = (self.links(version), query.prefix.as_bytes());
+        let Some(first) = name_in(top.as_bytes(), from) else { return Ok(()) };
+        let (mut open, mut linked) =
+            (vec![(Vec::from(top), links.list(links.root(), first).await?)], 0);
+        while keys.len() < query.most
+            && let Some((folder, list)) = open.last_mut()
+        {
+            let Some(found) = links.next(list).await? else {
+                open.pop();
+                continue;
             };
+            let key = [&folder[..], &found.entry.key()].concat();
+            let is_asked_for = found.is_folder() && prefix.starts_with(&key);
+            if !is_asked_for && !key.starts_with(prefix) {
+                break;
+            }
+            linked += usize::from(found.is_linked);
+            if linked > MOST_LINKED {
+                return Err(Error::Invalid(format!(
+                    "links lead to over {MOST_LINKED} names for one page, up to {}",
+                    escape(&key)
+                )));
+            }
+            let next = match &found.entry.kind {
+                Kind::File(file) => {
+                    let date = version.date_of(found.entry.modified);
+                    query.offer(&key, Some((file.clone(), date)), keys)?
+                }
+                _ if found.is_loop() && !is_asked_for => continue,
+                // Otherwise only a look inside tells whether any key begins so.
+                kind if kind.totals().files > 0 && !found.is_linked => {
+                    query.offer(&key, None, keys)?
+                }
+                _ => None,
+            };
+            if let Some(next) = next {
+                *from = next;
+                open.retain(|(folder, _)| from.starts_with(folder));
+                if let Some((folder, list)) = open.last_mut() {
+                    links.seek(list, name_in(folder, from).unwrap_or_default()).await?;
+                }
+            } else if found.is_folder() {
+                let list = links.list(found, name_in(&key, from).unwrap_or_default()).await?;
+                open.push((key, list));
+            }
         }
         Ok(())
     }

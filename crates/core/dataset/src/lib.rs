@@ -9,6 +9,7 @@
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
 //! | `publish`, `survey` | Storing what a version adds, and counting it |
 //! | `read` | Looking up, listing and reading |
+//! | `links` | The same with links followed, for HTTP and S3 |
 //! | `dates` | The dates that mirrors go by |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
@@ -31,6 +32,7 @@ mod error;
 mod files;
 mod kept;
 mod keys;
+mod links;
 mod page;
 mod publish;
 mod read;
@@ -50,6 +52,7 @@ pub use error::{Error, Result};
 pub use files::Files;
 pub use kept::Pages;
 pub use keys::{Key, KeyQuery};
+pub use links::{Links, Reached, Unlisted};
 pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, Totals, join};
 pub use publish::{Built, Options, Source, Unsent};
 pub use read::{Listing, Walk};

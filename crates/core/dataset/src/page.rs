@@ -14,7 +14,7 @@ const MAGIC: &[u8] = b"selvedge tree 1\n";
 const MAX_PAGE_BYTES: usize = 256 << 10;
 
 /// Linux's limits on a name, and on a link's target.
-const MAX_NAME_BYTES: usize = 255;
+pub(crate) const MAX_NAME_BYTES: usize = 255;
 const MAX_TARGET_BYTES: usize = 4095;
 
 /// How deep folders may nest.

@@ -14,21 +14,32 @@ use selvedge_types::{Bytes, Hash};
 /// The most pages that a listing reads at once. It begins with one, and doubles.
 const READ_AHEAD: usize = 32;
 
-/// As many symbolic links as Linux follows for one path.
-const MOST_LINKS: usize = 40;
+/// How many pages a series of lookups remembers.
+const RECENT_PAGES: usize = 16;
+
+/// The pages that lookups have just read.
+#[derive(Default)]
+pub(crate) struct Recent(VecDeque<(Hash, Page)>);
 
 impl<S: Store> Datasets<S> {
-    /// A dataset at a version, or at its latest if that one is not kept. Its settings are those of
-    /// the moment at which this was so.
-    pub async fn resolve_or_latest(&self, name: &str, version: Option<u64>) -> Result<Dataset> {
-        let latest = match self.resolve(name, version).await {
-            Err(Error::NotFound(_)) if version.is_some() => self.resolve(name, None).await?,
-            found => return found,
-        };
-        // It may have been published in between.
+    /// As [`resolve`](Self::resolve), for a reader with no token. It gives `None` alike for a
+    /// private dataset and for none, and says why a version is not kept only of a public one.
+    pub async fn resolve_public(
+        &self,
+        name: &str,
+        version: Option<u64>,
+    ) -> Result<Option<Dataset>> {
+        let if_public = |it: Dataset| it.is_public.then_some(it);
         match self.resolve(name, version).await {
-            Err(Error::NotFound(_)) => Ok(latest),
-            found => found,
+            Err(Error::NotFound(_) | Error::Retired(_)) if version.is_none() => return Ok(None),
+            Err(Error::NotFound(_) | Error::Retired(_)) => {}
+            found => return found.map(if_public),
+        }
+        match self.resolve(name, None).await {
+            // It may have been published in between.
+            Ok(it) if it.is_public => self.resolve(name, version).await.map(if_public),
+            Ok(_) | Err(Error::NotFound(_) | Error::Retired(_)) => Ok(None),
+            Err(error) => Err(error),
         }
     }
 
@@ -53,47 +64,39 @@ impl<S: Store> Datasets<S> {
         Ok(Some(entry))
     }
 
-    /// Where `path` leads, as a path without links, and the entry there. Links that go round, or
-    /// out of the version, lead nowhere.
-    pub async fn follow(&self, version: &Version, path: &[u8]) -> Result<Option<(Vec<u8>, Entry)>> {
-        let mut ahead = Vec::from_iter(names(path).rev().map(Vec::from));
-        let (mut trail, mut here, mut links) = (Vec::<Entry>::new(), version.entry(), 0);
-        while let Some(name) = ahead.pop() {
-            let Kind::Folder(folder) = here.kind else { return Ok(None) };
-            if name == b"." {
-                continue;
-            }
-            if name == b".." {
-                let Some(above) = trail.pop() else { return Ok(None) };
-                here = above;
-                continue;
-            }
-            match self.child(folder, &name).await? {
-                None => return Ok(None),
-                Some(Entry { kind: Kind::Link(target), .. }) => {
-                    links += 1;
-                    if links > MOST_LINKS || target.starts_with(b"/") {
-                        return Ok(None);
-                    }
-                    ahead.extend(names(&target).rev().map(Vec::from));
-                }
-                Some(entry) => trail.push(core::mem::replace(&mut here, entry)),
-            }
-        }
-        let path = trail.iter().chain([&here]).fold(Vec::new(), |path, it| join(&path, &it.name));
-        Ok(Some((path, here)))
-    }
-
     /// The entry called `name` in a folder.
     pub async fn child(&self, folder: Node, name: &[u8]) -> Result<Option<Entry>> {
-        let mut listing = self.entries(folder);
-        for is_folder in [false, true] {
-            listing.seek(&Entry::key_of(name, is_folder));
-            listing.fill(&mut |_| false).await?;
-            match listing.ready.front() {
-                Some(entry) if entry.name == name => return Ok(listing.ready.pop_front()),
-                Some(entry) if entry.name.starts_with(name) => {}
-                _ => break,
+        self.child_among(&mut Recent::default(), folder, name).await
+    }
+
+    pub(crate) async fn child_among(
+        &self,
+        recent: &mut Recent,
+        folder: Node,
+        name: &[u8],
+    ) -> Result<Option<Entry>> {
+        for key in [false, true].map(|is_folder| Entry::key_of(name, is_folder)) {
+            let mut next = Some((folder.hash, None));
+            while let Some((hash, branch)) = next.take() {
+                let page = match recent.0.iter().position(|it| it.0 == hash) {
+                    Some(at) => recent.0.remove(at).expect("it was just found").1,
+                    None => self.page(hash, branch).await?,
+                };
+                recent.0.truncate(RECENT_PAGES - 1);
+                recent.0.push_front((hash, page));
+                match &recent.0[0].1 {
+                    Page::Entries(all) => {
+                        let found = all.get(all.partition_point(|it| it.key() < key));
+                        if let Some(entry) = found.filter(|it| it.name == name) {
+                            return Ok(Some(entry.clone()));
+                        }
+                    }
+                    Page::Branches { depth, branches: all } => {
+                        let found = all.get(all.partition_point(|it| it.last < key));
+                        next = (found.filter(|it| it.first <= key))
+                            .map(|it| (it.node.hash, Some(((*depth).into(), it.clone()))));
+                    }
+                }
             }
         }
         Ok(None)
@@ -209,11 +212,6 @@ impl<S: Store> Listing<S> {
     pub fn seek(&mut self, key: &[u8]) {
         self.from = key.into();
         self.ready.drain(..self.ready.partition_point(|entry| entry.key() < self.from));
-    }
-
-    /// The rising keys at which the stretches that it has yet to read begin.
-    pub fn landmarks(&self) -> impl Iterator<Item = &[u8]> {
-        self.unread.iter().rev().map(|(_, branch)| &branch.first[..])
     }
 
     /// The next entry. After an error, some may have been left out.

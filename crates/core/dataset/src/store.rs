@@ -22,6 +22,10 @@ pub trait Store: Clone {
     fn knows_ban(&self, _hash: &Hash) -> bool {
         false
     }
+    /// The view that the fabric's last restore skipped to, or 0 if none is known.
+    fn restored_in(&self) -> u64 {
+        0
+    }
     /// Runs a role's method once.
     fn call<T: Stored>(&self, call: Call<T>) -> impl Future<Output = Result<T>>;
     /// What a change to the dataset `name` is to rest on, unless its sender never gives up.
@@ -52,6 +56,11 @@ pub trait Fabric: Clone + Send + Sync {
     /// Whether its view lists a takedown of `hash`. With `None` the holders are asked.
     fn lists_takedown(&self, _hash: &Hash) -> Option<bool> {
         None
+    }
+
+    /// The view that the fabric's last restore skipped to, or 0 if it knows of none.
+    fn last_restore(&self) -> u64 {
+        0
     }
 
     /// Waits for a turn to ask the holders about a takedown, which lasts until it is dropped.
@@ -93,6 +102,10 @@ impl<F: Fabric> Store for F {
 
     fn knows_ban(&self, hash: &Hash) -> bool {
         self.lists_takedown(hash) == Some(true)
+    }
+
+    fn restored_in(&self) -> u64 {
+        self.last_restore()
     }
 
     async fn call<T: Stored>(&self, call: Call<T>) -> Result<T> {

@@ -57,7 +57,7 @@ pub fn fetch(
 }
 
 /// The bytes that a read of `hash` ends with.
-pub async fn found(hash: Hash, read: impl Future<Output = Outcome>) -> Result<Bytes, Error> {
+async fn found(hash: Hash, read: impl Future<Output = Outcome>) -> Result<Bytes, Error> {
     let chunk = read.await?.into_chunk()?;
     chunk.ok_or_else(|| Error::not_found(format!("the chunk {hash} is not in the fabric")))
 }

@@ -7,19 +7,19 @@ use headers::{ETag, HeaderMapExt, IfMatch, IfModifiedSince, IfNoneMatch, IfUnmod
 use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
-use selvedge_types::{Bytes, Hash};
-use std::time::SystemTime;
+use selvedge_types::Bytes;
+use std::{fmt::Display, time::SystemTime};
 
-pub fn etag(hash: Hash) -> String {
-    format!("\"{hash}\"")
+pub fn etag(name: impl Display) -> String {
+    format!("\"{name}\"")
 }
 
 /// Judges a read of something that has been found to exist. Gives the answer to a caller that has
 /// its bytes already.
-pub fn unchanged(head: &Parts, hash: Hash) -> Result<Option<Reply>, Error> {
-    let tag = || etag(hash).parse::<ETag>().expect("a quoted hash is a tag");
+pub fn unchanged(head: &Parts, name: impl Display) -> Result<Option<Reply>, Error> {
+    let tag = || etag(&name).parse::<ETag>().expect("a quoted hash is a tag");
     // S3's clients may leave the quotes out.
-    let is_bare = head.headers.get(IF_MATCH).is_some_and(|it| *it == hash.to_string());
+    let is_bare = head.headers.get(IF_MATCH).is_some_and(|it| *it == name.to_string());
     if !is_bare
         && head.headers.typed_get().is_some_and(|it: IfMatch| !it.precondition_passes(&tag()))
     {

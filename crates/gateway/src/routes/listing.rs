@@ -6,6 +6,8 @@ use hyper::{StatusCode, http::request::Parts};
 use selvedge_dataset::{Dataset, Described, Entry, Version, escape};
 use serde_json::{Value, json};
 
+pub const HTML: &str = "text/html; charset=utf-8";
+
 /// What comes before and after the lines of a list in HTML.
 pub const TOP: &str = "<!doctype html>\n<title>Datasets</title>\n<pre>\n";
 pub const BOTTOM: &str = "</pre>\n";
@@ -28,46 +30,54 @@ impl Row {
     }
 }
 
-/// The rows after those of one answer, in stretches.
-pub struct Rest {
-    /// The first key of each.
-    pub starts: Vec<Vec<u8>>,
-    /// The key that the last one ends before.
-    pub end: Option<Vec<u8>>,
-}
-
-fn query(from: &[u8], to: Option<&Vec<u8>>, and: &str) -> String {
-    let to = to.map(|to| format!("{and}to={}", escape(to))).unwrap_or_default();
-    format!("?from={}{to}", escape(from))
-}
-
 /// `location` is relative, so that it holds behind any proxy.
-pub fn redirect(status: StatusCode, location: String) -> Reply {
-    let mut reply = reply::bytes("text/plain", "");
-    *reply.status_mut() = status;
+pub fn redirect(location: String, body: String) -> Reply {
+    let mut reply = reply::bytes("text/plain", body);
+    *reply.status_mut() = StatusCode::FOUND;
     reply.headers_mut().insert(LOCATION, reply::header(location));
     reply
 }
 
-/// Whether the reader asks for this type by name.
-pub fn accepts(head: &Parts, kind: &str) -> bool {
-    head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).is_some_and(|it| it.contains(kind))
+/// Sends the reader of a folder on, if the address lacks its last `/`.
+pub fn add_slash(head: &Parts) -> Option<Reply> {
+    let last = head.uri.path().rsplit('/').next().filter(|last| !last.is_empty())?;
+    let last = escape(&Vec::from_iter(percent_encoding::percent_decode_str(last)));
+    let query = head.uri.query().map(|it| format!("?{it}")).unwrap_or_default();
+    Some(redirect(format!("./{last}/{query}"), String::new()))
 }
 
+/// How much the reader wants a type that it asks for by name, from 0 to 1.
+fn weight(head: &Parts, kind: &str) -> f32 {
+    let values = head.headers.get_all(ACCEPT).into_iter().flat_map(HeaderValue::to_str);
+    let weigh = |item: &str| {
+        let mut parts = item.split(';').map(str::trim);
+        parts.next().filter(|it| it.eq_ignore_ascii_case(kind))?;
+        Some(parts.find_map(|it| it.strip_prefix("q=")?.parse().ok()).unwrap_or(1.0))
+    };
+    values.flat_map(|it| it.split(',')).find_map(weigh).unwrap_or(0.0)
+}
+
+/// Whether the reader asks for HTML by name.
+pub fn wants_html(head: &Parts) -> bool {
+    weight(head, "text/html") > 0.0
+}
+
+/// Whether a list is to be JSON, which alone can say that it is only a part.
+pub fn is_json(head: &Parts) -> bool {
+    let json = weight(head, reply::JSON);
+    json > 0.0 && json >= weight(head, "text/html")
+}
+
+/// `next` is the query for the rows that follow.
 pub fn reply(
     head: &Parts,
     what: &str,
     rows: impl Iterator<Item = Row>,
-    rest: Option<Rest>,
+    next: Option<String>,
 ) -> Reply {
-    if let Some(last) = head.uri.path().rsplit('/').next().filter(|last| !last.is_empty()) {
-        let last = escape(&Vec::from_iter(percent_encoding::percent_decode_str(last)));
-        return redirect(StatusCode::FOUND, format!("./{last}/"));
-    }
-    let next = rest.as_ref().map(|it| query(&it.starts[0], it.end.as_ref(), "&"));
-    let mut reply = match accepts(head, reply::JSON) {
+    let mut reply = match is_json(head) {
         true => reply::json(&json!({ what: Vec::from_iter(rows.map(|row| row.1)), "next": next })),
-        false => reply::bytes("text/html; charset=utf-8", html(rows, rest)),
+        false => reply::bytes(HTML, html(rows, next)),
     };
     reply.headers_mut().insert(VARY, HeaderValue::from_static("Accept"));
     // Otherwise wget saves it over the folder's own `index.html`.
@@ -82,15 +92,9 @@ pub fn line(entry: &Entry) -> String {
     format!("{} {bytes:>15}  <a href=\"{}\">{name}</a>\n", entry.modified, escape(&key))
 }
 
-fn html(rows: impl Iterator<Item = Row>, rest: Option<Rest>) -> String {
+fn html(rows: impl Iterator<Item = Row>, next: Option<String>) -> String {
     let mut page = String::from(TOP);
     page.extend(rows.map(|row| line(&row.0)));
-    // A link to each stretch, since a crawler follows only a few links in a row.
-    if let Some(Rest { starts, end }) = rest {
-        for (index, start) in starts.iter().enumerate() {
-            let query = query(start, starts.get(index + 1).or(end.as_ref()), "&amp;");
-            page += &format!("<a href=\"{query}\">more, from {}</a>\n", escape(start));
-        }
-    }
+    page.extend(next.map(|it| format!("<a href=\"{}\">more</a>\n", it.replace('&', "&amp;"))));
     page + BOTTOM
 }

@@ -14,6 +14,7 @@ mod losses;
 mod page;
 mod placement;
 mod publishing;
+mod ranges;
 mod roles;
 pub mod s3;
 

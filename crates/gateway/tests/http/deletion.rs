@@ -130,7 +130,7 @@ async fn a_download_that_begins_at_a_part_that_is_gone_says_so() {
         200
     );
     let token = fabric.bearer(Access::Read);
-    for (range, status) in [("0-3", 206), ("4-", 410), ("9-", 404)] {
+    for (range, status) in [("0-3", 206), ("4-", 410), ("9-", 410)] {
         let answer = fabric.send(&get, &[&token, &format!("range: bytes={range}")], "").await;
         assert_eq!(answer.status, status, "{range}");
     }

@@ -295,7 +295,7 @@ async fn a_datasets_change_rests_on_its_revision_and_a_retry_is_the_same_change(
         fabric.send("POST /v1/datasets/obs?public=true", &keyed, EMPTY_TAR).await.status,
         422
     );
-    assert_eq!(fabric.ask("GET /d/obs/latest/", "").await.status, 404);
+    assert_eq!(fabric.ask("GET /d/obs/latest/a", "").await.status, 410);
 }
 
 #[tokio::test]

@@ -149,6 +149,13 @@ async fn every_described_read_is_served_with_its_fields() {
 
 /// A connection to a new gateway that serves HTTPS.
 async fn over_https(fabric: &mut Fabric) -> tokio_rustls::client::TlsStream<tokio::net::TcpStream> {
+    over_https_with(fabric, rustls::DEFAULT_VERSIONS).await
+}
+
+async fn over_https_with(
+    fabric: &mut Fabric,
+    versions: &[&'static rustls::SupportedProtocolVersion],
+) -> tokio_rustls::client::TlsStream<tokio::net::TcpStream> {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let [certificate, key] = ["cert.pem", "key.pem"].map(|name| fabric.dir.path().join(name));
     std::fs::write(&certificate, made.cert.pem()).unwrap();
@@ -159,13 +166,20 @@ async fn over_https(fabric: &mut Fabric) -> tokio_rustls::client::TlsStream<toki
     roots.add(made.cert.der().clone()).unwrap();
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let config = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
+        .with_protocol_versions(versions)
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
     let socket = tokio::net::TcpStream::connect(address).await.unwrap();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     connector.connect("localhost".try_into().unwrap(), socket).await.unwrap()
+}
+
+#[tokio::test]
+async fn https_serves_a_proxy_that_has_only_tls_1_2() {
+    let mut fabric = Fabric::start().await;
+    let stream = over_https_with(&mut fabric, &[&rustls::version::TLS12]).await;
+    assert_eq!(exchange(stream, "GET /healthz", &[], Bytes::new()).await.status, 200);
 }
 
 #[tokio::test]

@@ -158,7 +158,9 @@ fn is_mistake(error: &anyhow::Error) -> bool {
         Some(CallError::Fabric(failure)) => (Some(failure), None),
         Some(CallError::Role(role_error)) => (None, Some(role_error)),
         None => match error.downcast_ref() {
-            Some(DatasetError::NotFound(_) | DatasetError::Broken(_)) => return false,
+            Some(
+                DatasetError::NotFound(_) | DatasetError::Retired(_) | DatasetError::Broken(_),
+            ) => return false,
             Some(DatasetError::Fabric(failure)) => (Some(failure), None),
             Some(DatasetError::Role(role_error)) => (None, Some(role_error)),
             Some(DatasetError::Invalid(_)) | None => (error.downcast_ref(), error.downcast_ref()),

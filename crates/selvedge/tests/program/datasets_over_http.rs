@@ -63,11 +63,15 @@ fn strangers_read_a_dataset_only_while_it_is_public() {
         &format!("etag: \"{hash}\""),
     ];
     assert!(get("/d/obs/1/large.csv", &lines) == large);
-    let lines = ["206 partial", "public, no-cache", "selvedge-version: 2"];
-    assert!(expect("/d/obs/latest/large.csv", "Range: bytes=700000-", &lines) == large[700_000..]);
-    expect("/d/obs/latest/large.csv", &format!("If-None-Match: \"{hash}\""), &["304 not"]);
+    let newest = json("/d/")["datasets"][0]["version"].take();
+    let numbered = &format!("/d/obs/{newest}/large.csv?latest");
+    let to = format!("location: ../{newest}/large.csv?latest");
+    get("/d/obs/latest/large.csv", &["302 found", "public, no-cache", &to]);
+    let lines = ["206 partial", "public, no-cache", &format!("selvedge-version: {newest}")];
+    assert!(expect(numbered, "Range: bytes=700000-", &lines) == large[700_000..]);
+    expect(numbered, &format!("If-None-Match: \"{hash}\""), &["304 not"]);
     get("/d/obs/1/%3Cb%3E%25.html", &["text/html", "content-security-policy: sandbox"]);
-    let page = String::from_utf8(get("/d/obs/latest/", &["text/html"])).unwrap();
+    let page = String::from_utf8(get("/d/obs/1/", &["text/html"])).unwrap();
     assert!(page.contains(r#"<a href="%3Cb%3E%25.html">&lt;b>%.html</a>"#), "{page}");
     get("/d/obs/1/many", &["location: ./many/"]);
     get("/d/obs/1/near", &[&format!("etag: \"{}\"", Hash::of(b""))]);
@@ -154,9 +158,9 @@ fn links_lead_where_they_do_on_a_disk() {
         assert_eq!(ask(&fabric, &format!("/d/obs/1/{path}"), "Accept: */*").1, file.as_bytes());
     }
     for (path, line) in [
-        ("2026%2Ftop", "location: ./"),
-        ("current", "location: ./2026/june/"),
-        ("2026/top", "location: ./../"),
+        ("2026%2Ftop", "location: ./2026/top/"),
+        ("current", "location: ./current/"),
+        ("2026/top", "location: ./top/"),
         ("out", "http/1.0 404 not found"),
         ("round", "http/1.0 404 not found"),
     ] {
@@ -172,18 +176,18 @@ fn a_long_download_ends_at_a_takedown_or_when_its_dataset_turns_private() {
     fs::create_dir(fabric.path("tree")).unwrap();
     fs::write(fabric.path("tree/large"), noise(size)).unwrap();
     let name = fabric.json(&["put", "tree/large"])["hash"].take();
-    let (name, latest) = (name.as_str().unwrap(), "/d/obs/latest/large");
+    let (name, file) = (name.as_str().unwrap(), "/d/obs/1/large");
     for (path, change) in [
-        (latest, ["dataset", "set", "obs", "--private"]),
-        (latest, ["dataset", "takedown", "obs/large", "--for-good"]),
+        (file, ["dataset", "set", "obs", "--private"]),
+        (file, ["dataset", "takedown", "obs/large", "--for-good"]),
         (&format!("/v1/files/{name}"), ["takedown", name, "--name-only", "--for-good"]),
     ] {
-        if path == latest {
+        if path == file {
             fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
         }
         let mut socket =
             std::net::TcpStream::connect(fabric.peer(0)["http"].as_str().unwrap()).unwrap();
-        let header = if path == latest { "Accept: */*".into() } else { token(&fabric) };
+        let header = if path == file { "Accept: */*".into() } else { token(&fabric) };
         write!(socket, "GET {path} HTTP/1.0\r\n{header}\r\n\r\n").unwrap();
         let mut status = [0; 12];
         socket.read_exact(&mut status).unwrap();

@@ -19,7 +19,7 @@ pub(super) fn invent(user: &User) -> Result<Files, Error> {
 /// The root of a release, unless that has been retired.
 pub(super) async fn root(user: &User, dataset: &str, version: u64) -> Result<Option<Node>, Error> {
     match user.datasets().resolve(dataset, Some(version)).await {
-        Err(Error::NotFound(_)) => Ok(None),
+        Err(Error::Retired(_) | Error::NotFound(_)) => Ok(None),
         found => Ok(Some(found?.version.root)),
     }
 }

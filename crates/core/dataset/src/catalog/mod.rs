@@ -17,7 +17,9 @@ pub use basis::{Basis, OUTDATED};
 pub(crate) use committing::TRY_AGAIN;
 pub use receipts::Receipt;
 pub use records::{Base, Commit, Dataset, Draft, Settings, Version};
+pub(crate) use versions::NUMBERS_PER_VIEW;
 
+use crate::error::NOT_KEPT;
 use alloc::{format, string::String, vec::Vec};
 use former::Batch;
 use records::{CUT_SHORT, DATASETS, DRAFTS, PROVEN, VERSIONS};
@@ -237,7 +239,7 @@ impl Catalog {
         receipts::find(cx, &name, &key)
     }
 
-    /// A dataset at one version, or at its latest.
+    /// A dataset at one version, or at its latest. One that is no longer kept is an error.
     pub fn resolve(
         &self,
         cx: &Context,
@@ -248,7 +250,11 @@ impl Catalog {
             Some(number) => VERSIONS.get(cx, &(name.clone(), number))?,
             None => versions::latest(cx, &name)?,
         };
-        Ok(DATASETS.get(cx, &name)?.zip(held).map(|(record, held)| record.at(name, held.version)))
+        let record = DATASETS.get(cx, &name)?;
+        let was_given =
+            record.as_ref().is_some_and(|it| (1..=it.last).contains(&version.unwrap_or(1)));
+        ensure!(held.is_some() || !was_given, "{NOT_KEPT}");
+        Ok(record.zip(held).map(|(record, held)| record.at(name, held.version)))
     }
 
     /// The first `most` datasets after a name, and no more than 1,000.

@@ -8,7 +8,7 @@ use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
 
 /// A restore skips so many of a dataset's numbers and revisions with each view, and so thousands for each second.
-pub(super) const NUMBERS_PER_VIEW: u64 = 1000;
+pub(crate) const NUMBERS_PER_VIEW: u64 = 1000;
 
 /// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
 const MOST_RETIRED: u64 = 4096;

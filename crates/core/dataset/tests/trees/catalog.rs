@@ -25,7 +25,7 @@ fn retire_the_base_before_the_commit(seconds: u64) -> (Memory, Contents, Result<
 fn a_commit_is_refused_once_the_chunks_that_it_left_out_are_freed() {
     let (fabric, tree, published) = retire_the_base_before_the_commit(2 * LEASE.as_secs());
     assert!(published.unwrap_err().to_string().contains("publish it again"));
-    assert!(matches!(fabric.read("obs"), Err(Error::NotFound(_))));
+    assert!(matches!(fabric.read("obs"), Err(Error::Retired(_))));
     assert_eq!(fabric.stored(), [].into());
     assert_eq!(fabric.publish("obs", &tree, None).unwrap().number, 2);
     assert_eq!(fabric.read("obs").unwrap(), tree);

@@ -98,3 +98,19 @@ fn a_malformed_page_is_an_error_for_readers_and_does_not_stop_freeing() {
         assert_eq!(fabric.stored().len(), 1);
     }
 }
+
+#[test]
+fn only_what_never_was_there_is_not_found() {
+    let fabric = Memory::default();
+    for seed in 1..=2 {
+        fabric.publish("obs", &Contents::from([(b"a".into(), noise(seed, 9))]), Some(1)).unwrap();
+    }
+    let read = |address: &str| now(fabric.datasets().read_all(&address.parse().unwrap()));
+    for address in ["obs@2/b", "obs@3/a", "obs@0/a", "none/a", "none@1/a"] {
+        assert!(matches!(read(address), Err(Error::NotFound(_))), "{address}");
+    }
+    now(fabric.datasets().retire("obs", 2)).unwrap();
+    for address in ["obs@1/a", "obs@1/b", "obs@2/a", "obs/a"] {
+        assert!(matches!(read(address), Err(Error::Retired(_))), "{address}");
+    }
+}

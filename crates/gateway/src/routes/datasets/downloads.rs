@@ -72,7 +72,9 @@ pub fn while_allowed(datasets: &Datasets<Peer>, name: &str, parts: Parts) -> Par
         let (datasets, name) = (datasets.clone(), name.clone());
         async move {
             match timeout(CATALOG_WAIT, has_access(&datasets, &name)).await {
-                Ok(Ok(false)) => Err(Error::not_found(format!("{name} is no longer public"))),
+                Ok(Ok(false)) => {
+                    Err(Failure::Forbidden(format!("{name} is no longer public")).into())
+                }
                 _ => Ok(()),
             }
         }
@@ -81,11 +83,5 @@ pub fn while_allowed(datasets: &Datasets<Peer>, name: &str, parts: Parts) -> Par
 
 /// Whether the reader has a token, or the dataset is still public.
 pub async fn has_access(datasets: &Datasets<Peer>, name: &str) -> selvedge_dataset::Result<bool> {
-    if !datasets.0.is_for_stranger {
-        return Ok(true);
-    }
-    match datasets.resolve(name, None).await {
-        Err(selvedge_dataset::Error::NotFound(_)) => Ok(false),
-        found => Ok(found?.is_public),
-    }
+    Ok(!datasets.0.is_for_stranger || datasets.resolve_public(name, None).await?.is_some())
 }

@@ -1,13 +1,12 @@
-//! Lists all of a large folder in one answer, for tools that would take a page for the whole.
+//! Lists all of a large folder in one answer. HTML can't say that it is only a part.
 
-use super::{PAGE, Peer, downloads};
+use super::{PAGE, Peer, downloads, folder};
 use crate::connections::lock;
 use crate::error::Error;
-use crate::reply;
 use crate::routes::{Answer, files, listing};
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use hyper::{header::CONTENT_LENGTH, http::request::Parts};
-use selvedge_dataset::{Datasets, Listing, Node};
+use selvedge_dataset::{Dataset, Datasets, Links, Reached};
 use selvedge_types::{Bytes, Duration, Hash};
 use std::{num::NonZeroUsize, sync::Mutex};
 use tokio::{sync::Semaphore, time::timeout};
@@ -17,7 +16,7 @@ const AT_ONCE: usize = 2;
 const TURN_WAIT: Duration = Duration::from_secs(10);
 const REMEMBERED: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
-/// The lengths of folders' lists, by the hashes of their top pages.
+/// The lengths of folders' lists, by a hash of their versions and paths.
 pub struct Lengths {
     known: Mutex<lru::LruCache<Hash, u64>>,
     turns: Semaphore,
@@ -53,42 +52,44 @@ impl Lengths {
     }
 }
 
-/// Whether the reader is neither a browser, whose user sees the links to the rest, nor one of JSON.
-pub fn is_needed(head: &Parts) -> bool {
-    let knows_pages = listing::accepts(head, reply::JSON) || listing::accepts(head, "text/html");
-    !knows_pages && head.uri.path().ends_with('/')
-}
-
-/// It reads the folder twice. Without a stated length, a reader or proxy that speaks HTTP/1.0 would
-/// take a list that was cut short for a whole one.
+/// A list that fails halfway must not look whole. In HTTP/1.1 it lacks its last chunk, which even
+/// readers that ignore a stated length notice. HTTP/1.0 has only the length, which takes a first reading.
 pub async fn reply(
     lengths: &Lengths,
     datasets: &Datasets<Peer>,
     head: &Parts,
-    name: &str,
-    node: Node,
+    dataset: &Dataset,
+    path: &[u8],
+    folder: Reached,
 ) -> Answer {
-    let add = |sum, part: Bytes| std::future::ready(Ok(sum + part.len() as u64));
-    let length = lengths.of(node.hash, html(datasets.entries(node)).try_fold(0, add)).await?;
-    let mut reply = listing::reply(head, "entries", std::iter::empty(), None);
-    reply.headers_mut().insert(CONTENT_LENGTH, length.into());
-    let parts = downloads::while_allowed(datasets, name, html(datasets.entries(node)));
-    files::stream(head, node.hash, reply, parts).await
+    let (version, mut reply) =
+        (dataset.version, listing::reply(head, "", std::iter::empty(), None));
+    let name = [&version.root.hash.0[..], &version.date().seconds.to_le_bytes(), path].concat();
+    if head.version < hyper::Version::HTTP_11 {
+        let add = |sum, part: Bytes| std::future::ready(Ok(sum + part.len() as u64));
+        let measure = html(datasets.links(version), folder.clone()).await?.try_fold(0, add);
+        let length = lengths.of(Hash::of(&name), measure).await?;
+        reply.headers_mut().insert(CONTENT_LENGTH, length.into());
+    }
+    let parts = html(datasets.links(version), folder).await?;
+    let parts = downloads::while_allowed(datasets, &dataset.name, parts);
+    files::stream(head, version.root.hash, reply, parts).await
 }
 
-fn html(unread: Listing<Peer>) -> BoxStream<'static, Result<Bytes, Error>> {
-    let lines = stream::try_unfold(unread, |mut unread| async move {
+async fn html(
+    mut links: Links<Peer>,
+    folder: Reached,
+) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+    let list = links.list(folder, b"").await?;
+    let lines = stream::try_unfold((links, list), |(mut links, mut list)| async move {
         // Pages that another reader has just read come with no wait.
         tokio::task::yield_now().await;
-        let mut lines = String::new();
-        for _ in 0..PAGE {
-            let Some(entry) = unread.next().await? else { break };
-            lines += &listing::line(&entry);
-        }
-        Ok((!lines.is_empty()).then(|| (lines.into(), unread)))
+        let entries = folder::followed(&mut links, &mut list, PAGE).await?;
+        let lines = String::from_iter(entries.iter().map(listing::line));
+        Ok((!lines.is_empty()).then(|| (lines.into(), (links, list))))
     });
     let [top, bottom] = [listing::TOP, listing::BOTTOM].map(|it| stream::iter([Ok(it.into())]));
-    top.chain(lines).chain(bottom).boxed()
+    Ok(top.chain(lines).chain(bottom).boxed())
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
 //! The list of buckets, and both listings of a bucket's keys.
 
-use super::{Peer, failed, open, use_number};
-use crate::routes::datasets::{PAGE, date};
+use super::{Peer, denied, failed, number_of, open, use_number};
+use crate::routes::datasets::{PAGE, file::date};
+use crate::routes::ranges::Rules;
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use s3s::dto::{
     Bucket, CommonPrefix, ETag, EncodingType, GetBucketLocationInput, GetBucketLocationOutput,
@@ -11,7 +12,7 @@ use s3s::dto::{
 };
 use s3s::validation::NameValidation;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use selvedge_dataset::{Datasets, Key, KeyQuery, Kind, Node, check_name, escape};
+use selvedge_dataset::{Datasets, Key, KeyQuery, Version, check_name, escape};
 
 /// With whether the client is rclone.
 pub struct Buckets(pub Datasets<Peer>, pub bool);
@@ -72,23 +73,26 @@ impl Buckets {
             [&asked.prefix, &asked.delimiter, &after].map(|it| it.as_deref().unwrap_or_default());
         let query = KeyQuery { prefix, delimiter, after, most: most + 1 };
         // Not 404, which some clients take for an empty folder.
-        let retired =
-            || s3_error!(InvalidArgument, "the version is retired, or was never published");
+        let unknown = || s3_error!(InvalidArgument, "no such version was ever published");
+        if let Some(number) = number_of(prefix) {
+            // With no `/`, a retired version would list as empty.
+            open(&self.0, &asked.bucket, Some(number)).await?;
+        }
         let dataset = open(&self.0, &asked.bucket, query.version().or(listed)).await?;
-        let dataset = dataset.ok_or_else(retired)?;
+        let dataset = dataset.ok_or_else(unknown)?;
         if prefix.starts_with("latest") {
             return Err(use_number(&dataset));
         }
         let latest = dataset.version;
         if prefix.split_once('/').is_some_and(|(top, _)| top != latest.number.to_string()) {
-            return Err(retired());
+            return Err(unknown());
         }
         let mut keys = match self.0.keys(&asked.bucket, latest, query).await {
-            Err(selvedge_dataset::Error::NotFound(_)) => return Err(retired()),
+            Err(selvedge_dataset::Error::NotFound(_)) => return Err(denied()),
             keys => keys.map_err(failed)?,
         };
         if keys.is_empty() {
-            self.check_folder(latest.root, prefix).await?;
+            self.check_folder(latest, prefix).await?;
         }
         let has_more = keys.len() > most;
         keys.truncate(most);
@@ -105,7 +109,7 @@ impl Buckets {
                 Some((file, modified)) => objects.push(Object {
                     key: Some(encode(text)),
                     size: file.bytes().try_into().ok(),
-                    e_tag: Some(ETag::Strong(file.hash().to_string())),
+                    e_tag: Some(ETag::Strong(Rules::S3.tag(file.hash()))),
                     last_modified: Some(date(modified).into()),
                     storage_class: Some(ObjectStorageClass::from_static(
                         ObjectStorageClass::STANDARD,
@@ -132,20 +136,19 @@ impl Buckets {
         Ok((listing, next))
     }
 
-    /// Refuses to list a link as an empty folder, which would empty a mirror. Nor a file for rclone,
-    /// which lists one after any error in reading it. s3fs needs that empty list to find a file.
-    async fn check_folder(&self, mut folder: Node, prefix: &str) -> S3Result<()> {
-        let names = prefix.rsplit_once('/').unwrap_or_default().0.split('/');
-        for name in names.skip(1) {
-            match self.0.child(folder, name.as_bytes()).await.map_err(failed)?.map(|it| it.kind) {
-                Some(Kind::Folder(inner)) => folder = inner,
-                Some(Kind::Link(_)) => {
-                    Err(s3_error!(InvalidArgument, "{name:?} is a link, which S3 does not follow"))?
-                }
-                Some(Kind::File(_)) if self.1 => {
-                    Err(s3_error!(InvalidArgument, "{name:?} is a file, which may be unreadable"))?
-                }
-                _ => break,
+    /// Refuses to list a link that leads nowhere as an empty folder, which would empty a mirror. Nor a
+    /// file for rclone, which lists one after any error in reading it. s3fs needs that empty list to find a file.
+    async fn check_folder(&self, version: Version, prefix: &str) -> S3Result<()> {
+        let mut links = self.0.links(version);
+        let mut here = links.root();
+        for name in prefix.rsplit_once('/').unwrap_or_default().0.split('/').skip(1) {
+            let Some(entry) = links.stored(&here, name.as_bytes()).await.map_err(failed)? else {
+                break;
+            };
+            let nowhere = || s3_error!(InvalidArgument, "{name:?} is a link that leads nowhere");
+            here = links.enter(&here, entry).await.map_err(failed)?.ok_or_else(nowhere)?;
+            if self.1 && !here.is_folder() {
+                Err(s3_error!(InvalidArgument, "{name:?} is a file, which may be unreadable"))?
             }
         }
         Ok(())

@@ -5,7 +5,8 @@
 
 mod buckets;
 
-use super::datasets::{self, Peer};
+use super::datasets::{self, Peer, file};
+use super::ranges::{self, Rules};
 use crate::connections::{Asked, Connection};
 use crate::error::Error;
 use crate::patron::is_from;
@@ -20,7 +21,7 @@ use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use s3s::service::S3ServiceBuilder;
 use s3s::{Body, HttpResponse, S3Error, S3ErrorCode, S3Result, s3_error};
-use selvedge_dataset::{Address, Dataset, Datasets, Kind};
+use selvedge_dataset::{Dataset, Datasets, Kind};
 use std::sync::Arc;
 use tracing::instrument::WithSubscriber;
 
@@ -29,20 +30,11 @@ const IGNORED: [&str; 6] =
     ["x-amz-", "x-id", "awsaccesskeyid", "signature", "expires", "response-"];
 
 /// These ask for something else than an object's bytes. As at Amazon, other names mean nothing.
-const ASPECTS: [&str; 9] = [
-    "acl",
-    "attributes",
-    "legal-hold",
-    "partNumber",
-    "retention",
-    "tagging",
-    "torrent",
-    "uploadId",
-    "versionId",
-];
+const ASPECTS: [&str; 8] =
+    ["acl", "attributes", "legal-hold", "retention", "tagging", "torrent", "uploadId", "versionId"];
 
-/// These ask for all of an object that has one part and no versions, as each here has.
-const WHOLE: [&str; 2] = ["partnumber=1", "versionid=null"];
+/// This asks for an object that has no versions, as none here has.
+const ONLY_VERSION: &str = "versionid=null";
 
 /// The headers that a reader may choose, by `response-NAME`. It can't choose how long caches keep.
 const CHOSEN: [&str; 4] =
@@ -75,7 +67,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
         let pair = pair.to_ascii_lowercase();
         !pair.is_empty()
             && !IGNORED.iter().any(|start| pair.starts_with(start))
-            && !WHOLE.contains(&&*pair)
+            && pair != ONLY_VERSION
     };
     let query = Vec::from_iter(head.uri.query().unwrap_or_default().split('&').filter(matters));
     let mut parts = head.uri.path().splitn(3, '/').skip(1);
@@ -103,7 +95,8 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
     let answer = service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?);
     let answer = answer.with_subscriber(tracing::Dispatch::none()).await;
     let answer = answer.map_err(|_| s3_error!(InternalError))?;
-    let is_hushed = answer.status() == StatusCode::BAD_REQUEST && may_be_walk(head, &query);
+    let is_hushed = [StatusCode::BAD_REQUEST, StatusCode::GONE].contains(&answer.status())
+        && may_be_walk(head, &query);
     Ok(whole(if is_hushed { unreadable_listing(answer) } else { answer }))
 }
 
@@ -137,21 +130,33 @@ async fn object(
     key: &[u8],
 ) -> S3Result<Reply> {
     let absent = || s3_error!(NoSuchKey, "there is no such file; a key is NUMBER/PATH");
-    let address = Address::parse(&[bucket.as_bytes(), b"@", key].concat()).ok().filter(|it| {
-        let version = it.version.map_or("latest".into(), |number| number.to_string());
-        [version.as_bytes(), &it.path].join(&b'/') == key
-    });
-    let dataset = open(datasets, bucket, address.as_ref().and_then(|it| it.version)).await?;
-    let (address, dataset) = address.zip(dataset).ok_or_else(absent)?;
-    if address.version.is_none() {
+    let (top, path) = key.split_at(key.iter().take_while(|&&byte| byte != b'/').count());
+    let number = str::from_utf8(top).ok().and_then(number_of);
+    let dataset = open(datasets, bucket, number).await?.ok_or_else(absent)?;
+    if top == b"latest" {
         return Err(use_number(&dataset));
     }
-    let entry = datasets.find(&dataset.version, &address.path).await.map_err(failed)?;
-    let entry = entry.ok_or_else(absent)?;
+    let is_key =
+        number.is_some() && !path.ends_with(b"/") && !path.windows(2).any(|it| it == b"//");
+    let mut links = datasets.links(dataset.version);
+    let found = if is_key { links.reach(&links.root(), path).await.map_err(failed)? } else { None };
+    let entry = found.ok_or_else(absent)?.entry;
     let Kind::File(file) = &entry.kind else { return Err(absent()) };
-    let mut reply =
-        datasets::file(datasets, head, &address, &dataset, &entry, file).await.map_err(failed)?;
-    datasets::label(&mut reply, &address, &dataset);
+    let part = datasets::parameter(head, "partNumber=");
+    if part.as_ref().is_some_and(|it| it != b"1") {
+        let mut error = S3Error::with_message(
+            S3ErrorCode::Custom("InvalidPartNumber".into()),
+            "each object has one part",
+        );
+        error.set_status_code(StatusCode::RANGE_NOT_SATISFIABLE);
+        return Err(error);
+    }
+    let reply = file::reply(datasets, head, &dataset, &entry, file, Rules::S3).await;
+    let mut reply = reply.map_err(failed)?;
+    if part.is_some() {
+        as_only_part(&mut reply, file.bytes());
+    }
+    datasets::label(&mut reply, &dataset, false);
     for name in CHOSEN {
         if let Some(value) = datasets::parameter(head, &format!("response-{name}=")) {
             let invalid = |_| s3_error!(InvalidArgument, "response-{name} is no header's value");
@@ -161,6 +166,19 @@ async fn object(
     Ok(reply)
 }
 
+/// Amazon's own transfer library learns an object's size from the range of its first part.
+fn as_only_part(reply: &mut Reply, bytes: u64) {
+    if reply.status() == StatusCode::OK && bytes > 0 {
+        ranges::mark(reply, &(0..bytes), bytes);
+    }
+    reply.headers_mut().insert("x-amz-mp-parts-count", 1.into());
+}
+
+/// The number that a key's first name is, if it is written as keys have it.
+fn number_of(name: &str) -> Option<u64> {
+    name.parse().ok().filter(|number: &u64| number.to_string() == name)
+}
+
 /// No key's bytes ever change, since S3's tools put a copy together from many requests. Not even a
 /// redirect is safe: a tool asks again to resume, and a cache may hide its range.
 fn use_number(latest: &Dataset) -> S3Error {
@@ -168,20 +186,23 @@ fn use_number(latest: &Dataset) -> S3Error {
     s3_error!(InvalidArgument, "latest/ can change between requests, so read s3://{name}/{number}/")
 }
 
-/// A public dataset at a version, unless that is not kept. A private one can't be told from none.
+/// A public dataset at a version, unless that was never published. A private one can't be told
+/// from none. Neither gets 404, which readers of arrays take for a part that was never written.
 async fn open(
     datasets: &Datasets<Peer>,
     bucket: &str,
     version: Option<u64>,
 ) -> S3Result<Option<Dataset>> {
     use selvedge_dataset::Error::{Invalid, NotFound};
-    match datasets.resolve_or_latest(bucket, version).await {
-        Ok(it) if it.is_public => Ok(datasets::at(it, version)),
-        Ok(_) | Err(NotFound(_) | Invalid(_)) => {
-            Err(s3_error!(NoSuchBucket, "there is no public dataset of that name"))
-        }
-        Err(error) => Err(failed(error)),
+    match datasets.resolve_public(bucket, version).await {
+        Ok(None) | Err(Invalid(_)) => Err(denied()),
+        Err(NotFound(_)) => Ok(None),
+        found => found.map_err(failed),
     }
+}
+
+fn denied() -> S3Error {
+    s3_error!(AccessDenied, "there is no public dataset of that name")
 }
 
 /// A parser of XML reads a bare carriage return in a key as a line feed.
@@ -201,7 +222,7 @@ fn failed(error: impl Into<Error>) -> S3Error {
         StatusCode::PRECONDITION_FAILED => S3ErrorCode::PreconditionFailed,
         StatusCode::RANGE_NOT_SATISFIABLE => S3ErrorCode::InvalidRange,
         StatusCode::SERVICE_UNAVAILABLE => S3ErrorCode::SlowDown,
-        StatusCode::NOT_FOUND => S3ErrorCode::NoSuchBucket,
+        StatusCode::FORBIDDEN => S3ErrorCode::AccessDenied,
         status if status.is_client_error() => S3ErrorCode::InvalidRequest,
         _ => S3ErrorCode::InternalError,
     };

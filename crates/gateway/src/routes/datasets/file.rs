@@ -1,0 +1,145 @@
+//! One file of a dataset, over HTTP and S3 alike.
+
+use super::{Peer, downloads, latest};
+use crate::error::Error;
+use crate::reply::{self, Reply};
+use crate::routes::conditions::{etag, unchanged, unchanged_since};
+use crate::routes::ranges::{self, Rules};
+use crate::routes::{Answer, files};
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use headers::HeaderMapExt;
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, StatusCode, http::request::Parts};
+use selvedge_dataset::{Content, Dataset, Datasets, Entry, File, Modified};
+use selvedge_types::{Bytes, Duration};
+use std::ops::Range;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// How many of a file's pieces are under way at once.
+const WINDOW: usize = 24;
+
+/// The same once readers would take an eighth of the replies' budget, so that a crowd fits in the rest.
+const CROWDED_WINDOW: usize = 2;
+const CROWDED_BYTES: u64 = 384 << 10;
+
+/// The end of the year 9999, which no HTTP date passes.
+const LAST_SECOND: i64 = 253_402_300_799;
+
+/// The nearest time that HTTP can state.
+pub fn date(modified: Modified) -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(modified.seconds.clamp(0, LAST_SECOND) as u64)
+}
+
+pub async fn reply(
+    datasets: &Datasets<Peer>,
+    head: &Parts,
+    dataset: &Dataset,
+    entry: &Entry,
+    file: &File,
+    rules: Rules,
+) -> Answer {
+    datasets.check_not_banned(file).await?;
+    let (tag, date) = (rules.tag(file.hash()), date(dataset.version.date_of(entry.modified)));
+    let mut stated = hyper::HeaderMap::new();
+    stated.typed_insert(headers::LastModified::from(date));
+    stated.insert(header::ETAG, reply::header(etag(&tag)));
+    let goes_by_date = !latest::has_led_here(head);
+    let by_date = unchanged_since(head, date)?.filter(|_| goes_by_date);
+    let mut reply = match unchanged(head, &tag)?.or(by_date) {
+        Some(reply) => reply,
+        None => {
+            let names = stated.iter().filter(|it| goes_by_date || it.0 == header::ETAG);
+            let names = Vec::from_iter(names.flat_map(|it| it.1.to_str().map(String::from)));
+            let wanted = ranges::wanted(head, &names, file.bytes(), rules)?;
+            send(datasets, head, dataset, entry, file, wanted).await?
+        }
+    };
+    reply.headers_mut().extend(stated);
+    Ok(reply)
+}
+
+async fn send(
+    datasets: &Datasets<Peer>,
+    head: &Parts,
+    dataset: &Dataset,
+    entry: &Entry,
+    file: &File,
+    wanted: Vec<Range<u64>>,
+) -> Answer {
+    let kind =
+        mime_guess::from_path(&*String::from_utf8_lossy(&entry.name)).first_or_octet_stream();
+    let (mut reply, parts) = if wanted.len() > 1 {
+        ranges::begin_several(wanted, file.bytes(), kind.as_ref(), file.hash())
+    } else {
+        let (mut reply, range) = ranges::begin(wanted.first().cloned(), file.bytes());
+        reply.headers_mut().typed_insert(headers::ContentType::from(kind));
+        (reply, vec![(String::new(), range)])
+    };
+    let mut pieces = read(datasets, dataset, file, parts, &mut reply).fuse();
+    let is_whole = head.method == Method::GET && reply.status() == StatusCode::OK;
+    let first = if is_whole { pieces.try_next().await? } else { None };
+    if first.as_deref().is_some_and(shows_utf8) {
+        reply.extensions_mut().insert(Utf8);
+    }
+    files::stream(head, file.hash(), reply, stream::iter(first.map(Ok)).chain(pieces).boxed()).await
+}
+
+/// Ranges of a file, each after its text, as the body of `reply`.
+pub fn read(
+    datasets: &Datasets<Peer>,
+    dataset: &Dataset,
+    file: &File,
+    parts: Vec<(String, Range<u64>)>,
+    reply: &mut Reply,
+) -> BoxStream<'static, Result<Bytes, Error>> {
+    let mut window = WINDOW;
+    if datasets.0.is_crowded {
+        window = CROWDED_WINDOW;
+        reply.extensions_mut().insert(reply::Holds(CROWDED_BYTES));
+    }
+    let source = (datasets.clone(), file.clone());
+    let open = move |(text, range): (String, _)| {
+        let (datasets, file) = source.clone();
+        let text = stream::iter((!text.is_empty()).then(|| Ok(text.into())));
+        async move { datasets.read(&file, range, window).await.map(|pieces| text.chain(pieces)) }
+    };
+    downloads::of_dataset(
+        datasets,
+        &dataset.name,
+        file,
+        stream::iter(parts).then(open).try_flatten(),
+    )
+}
+
+/// Marks the whole of a file whose first piece shows it to be UTF-8. ASCII shows nothing.
+#[derive(Clone, Copy)]
+struct Utf8;
+
+fn shows_utf8(piece: &[u8]) -> bool {
+    // A piece may end amid a character.
+    match str::from_utf8(piece) {
+        Ok(text) => !text.is_ascii(),
+        Err(cut) => cut.error_len().is_none() && !piece[..cut.valid_up_to()].is_ascii(),
+    }
+}
+
+/// Browsers take text for Latin-1 unless they are told. HTML and XML say it themselves.
+pub fn name_charset(reply: &mut Reply) {
+    if reply.extensions().get::<Utf8>().is_some()
+        && let Some(value) = reply.headers_mut().get_mut(header::CONTENT_TYPE)
+        && let Some(kind) = value.to_str().ok().and_then(|it| it.strip_prefix("text/"))
+        && !kind.starts_with("html")
+        && kind != "xml"
+    {
+        *value = reply::header(format!("text/{kind}; charset=utf-8"));
+    }
+}
+
+/// What a reader needs to check a range. A file with no chunk list is one part.
+pub fn parts_of(file: &File) -> Reply {
+    let list = if let Content::Listed { list, .. } = file.content { Some(list.hash) } else { None };
+    let parts = serde_json::json!({ "hash": file.hash(), "bytes": file.bytes(), "list": list });
+    let mut reply = reply::json(&parts);
+    reply.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    reply
+}

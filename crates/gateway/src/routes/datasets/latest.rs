@@ -1,0 +1,53 @@
+//! `latest` has no bytes of its own, since a copy is put together from many requests.
+
+use super::parameter;
+use crate::error::Error;
+use crate::reply::{self, Reply};
+use crate::routes::listing;
+use hyper::header::{CACHE_CONTROL, HeaderValue};
+use hyper::http::request::Parts;
+use selvedge_dataset::{Address, Dataset, escape};
+
+/// The query of a numbered file that `latest` has led to. No cache or date stands in for its bytes,
+/// since the reader's copy may be from any version.
+const QUERY: &str = "latest";
+
+pub fn has_led_here(head: &Parts) -> bool {
+    head.uri.query() == Some(QUERY)
+}
+
+/// The version that the earlier pages of a list were from.
+pub fn number_in_query(head: &Parts) -> Result<Option<u64>, Error> {
+    let parse = |text: Vec<u8>| String::from_utf8_lossy(&text).parse();
+    let number = parameter(head, "version=").map(parse).transpose();
+    number.map_err(|_| Error::invalid("version is not a number"))
+}
+
+/// Leads from `path`, as the request has it, to the same place in the numbered version.
+fn numbered(address: &Address, dataset: &Dataset, path: &str) -> String {
+    let up = "../".repeat(path.matches('/').count() + 1);
+    format!("{up}{}/{}", dataset.version.number, escape(&address.path))
+}
+
+/// A tool that resumes the download then asks for the number.
+pub fn redirect(address: &Address, dataset: &Dataset, path: &str) -> Reply {
+    let to = numbered(address, dataset, path);
+    let hint = format!("This is not the file. Follow the redirect to {to}, as `curl -L` does.\n");
+    listing::redirect(format!("{to}?{QUERY}"), hint)
+}
+
+/// A redirect won't do, since crawlers look for a list's names under the address that they asked for.
+pub fn refuse_list(head: &Parts, address: &Address, dataset: &Dataset, path: &str) -> Reply {
+    let (name, number) = (&dataset.name, dataset.version.number);
+    let cause = format!("latest/ can change between requests, so read /d/{name}/{number}/");
+    let mut reply = Error::invalid(&cause).into_reply();
+    if listing::wants_html(head) {
+        let to = numbered(address, dataset, path);
+        let page = format!("{}<a href=\"{to}\">{cause}</a>\n{}", listing::TOP, listing::BOTTOM);
+        let status = reply.status();
+        reply = reply::bytes(listing::HTML, page);
+        *reply.status_mut() = status;
+    }
+    reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    reply
+}
