@@ -1,5 +1,6 @@
 //! New TCP sockets, for both dialling and listening.
 
+use anyhow::Context;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, getsockopt, recvmsg, setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use selvedge_types::MAX_CHUNK_BYTES;
@@ -93,6 +94,14 @@ pub fn read(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<(usize, Opti
 /// Has the kernel stamp what `socket` receives.
 pub fn stamp(socket: &impl AsFd) -> io::Result<()> {
     Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
+}
+
+/// Says so if no link could work here, since each would otherwise just look like a dead peer.
+pub fn check_system() -> anyhow::Result<()> {
+    stamp(&TcpSocket::new_v4()?).context(
+        "this system lacks the socket option SO_TIMESTAMPNS, as emulators such as qemu-user do. \
+         Run a build for this machine's own architecture",
+    )
 }
 
 /// A socket for `address` whose first receive window has room for any chunk.

@@ -203,6 +203,7 @@ pub struct Links {
 
 /// Binds a port that can be bound again as soon as its process dies.
 pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    crate::socket::check_system()?;
     let bind = || {
         let socket = crate::socket::open(address)?;
         socket.set_reuseaddr(true)?;
@@ -249,6 +250,7 @@ impl Links {
         site: Option<SmolStr>,
         limits: Limits,
     ) -> anyhow::Result<Links> {
+        crate::socket::check_system()?;
         let who = Who::Client { token: credentials.token.clone() };
         let dial = tls::client(credentials)?;
         Ok(Links::new(who, site, dial.clone(), None, Quic::new(dial)?, limits))
