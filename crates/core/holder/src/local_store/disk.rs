@@ -68,10 +68,12 @@ impl LocalStore {
         self.chunks.store().size(hash).is_ok_and(|size| size.is_some())
     }
 
-    /// Since when the disk has kept this peer from running roles.
+    /// Since when the disk has kept this peer from running roles or storing chunks.
     pub fn stalled_since(&self) -> Option<Time> {
         let journal = self.replicas.journal.stalled_since();
-        let others = [self.gauge.exhausted_since, self.chunks.store().unreadable_since()];
+        let chunks = self.chunks.store();
+        let others =
+            [self.gauge.exhausted_since, chunks.unreadable_since(), chunks.stalled_since()];
         others.into_iter().chain([journal, self.pulse.silent_since()]).flatten().min()
     }
 

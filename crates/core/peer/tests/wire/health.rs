@@ -254,6 +254,19 @@ fn a_peer_whose_disk_has_stalled_is_not_ready() {
 }
 
 #[test]
+fn a_disk_that_only_keeps_chunks_waiting_is_stalled_too() {
+    let mut fabric = healthy_fabric();
+    let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
+    fabric.stalled = Some((node, Area::Chunks));
+    fabric.submit(Operation::Put { bytes: BODY, fence: None });
+    fabric.wait(10);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    assert!(view.member(PeerId(node as u32)).unwrap().stalled, "writers go on waiting for it");
+    fabric.stalled = None;
+    mend(&mut fabric);
+}
+
+#[test]
 fn an_idle_peer_finds_within_five_seconds_that_its_disk_is_dead_or_hung() {
     for (has_chunk, is_hung, idle) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, 20 + it / 4)) {
         let mut fabric = healthy_fabric();
