@@ -12,7 +12,7 @@ At first that memory held 262,144 names and ended with the process, so the chunk
 
 ## What no protocol can fix
 
-If nobody else heard of the write, every disk and process is exactly as it would be had the write never been sent. In that run 404 is right, so any rule gives 404 in both. Only a third acknowledgement would help, and writes would then stop whenever one holder is down. `known_issue_two_unseen_rollbacks_hide_a_chunk_that_nobody_else_has_heard_of` shows it.
+If nobody else heard of the write, every disk and process is exactly as it would be had the write never been sent. In that run 404 is right, so any rule gives 404 in both. Only a third acknowledgement would help, and writes would then stop whenever one holder is down. `beyond_the_assumptions_two_unseen_rollbacks_hide_a_chunk_that_nobody_else_has_heard_of` shows it.
 
 Asking all three holders before a 404 would add nothing. A rollback is unseen only across a reboot, and two holders that have rebooted deny no chunk until they have taken the names of the third, if that is up. In the test all three are up for 20 s before the read, and none has the name. A witness outside the slot would only move the case to one more rollback, and a fabric of three has none.
 

@@ -93,7 +93,7 @@ fn what_the_third_holder_has_heard_outlasts_its_reboot() {
 /// No disk or process has anything left that the write changed.
 #[test]
 #[should_panic(expected = "it reads as absent")]
-fn known_issue_two_unseen_rollbacks_hide_a_chunk_that_nobody_else_has_heard_of() {
+fn beyond_the_assumptions_two_unseen_rollbacks_hide_a_chunk_that_nobody_else_has_heard_of() {
     let read = read(&mut after_two_unseen_rollbacks(false, false));
     assert_ne!(read, Ok(Done::Absent), "it reads as absent");
 }
