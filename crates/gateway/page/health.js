@@ -5,7 +5,7 @@ import { link, missing } from "./fabric.js";
 
 const MOST_LINES = 50;
 const MOST_NAMES = 5;
-const CLASSES = { healthy: "up", degraded: "unsettled", unavailable: "down", unknown: "unsettled" };
+const CLASSES = { healthy: "up", blocked: "down", degraded: "unsettled", unavailable: "down", unknown: "unsettled" };
 
 function showHeadline(className, text) {
   $("#health").className = className;
@@ -55,7 +55,7 @@ export function showHealth(health, status, fabric) {
   const atRisk = Math.max(exposure.site?.slots_lost ?? 0, exposure.host?.slots_lost ?? 0);
   update(
     $("#copies"),
-    figure("Slots with three copies", whole, health.condition === "healthy" ? "" : "unsettled"),
+    figure("Slots with three copies", whole, ["healthy", "blocked"].includes(health.condition) ? "" : "unsettled"),
     figure("Slots that can't serve", status.majority ? number(unavailable) : "unknown", unavailable ? "down" : ""),
     figure("Lost chunks", status.majority || lost ? `${hasMoreLost ? "over " : ""}${number(lost)}` : "unknown", lost || hasMoreLost ? "down" : ""),
     figure("Slots in one site or host", number(atRisk), atRisk ? "unsettled" : ""),
@@ -66,8 +66,8 @@ export function showHealth(health, status, fabric) {
   const silent = absent.filter((peer) => !isDown.has(peer)).map((peer) => ({ peer, text: `${peer} does not answer this peer` }));
   const lists = [silent, health.troubles, health.drains];
   const lines = lists.flatMap((list) => list.slice(0, MOST_LINES));
-  const more = lists.flat().length + health.unlisted + health.unlisted_effects - lines.length;
-  const others = [...health.refused_effects, exposure.site, exposure.host].filter(Boolean).map(({ text }) => element("li", {}, text));
+  const more = lists.flat().length + health.unlisted + health.unlisted_effects + health.unlisted_roles - lines.length;
+  const others = [...health.blocked_roles, ...health.refused_effects, exposure.site, exposure.host].filter(Boolean).map(({ text }) => element("li", {}, text));
   update($("#troubles"), ...lines.map(line), ...others, more ? element("li", {}, `and ${number(more)} more`) : "");
   $("#troubles").parentElement.hidden = !lines.length && !others.length;
 }

@@ -164,12 +164,18 @@ fn last_byte_apart<E>(
 fn add_health(registry: &mut Registry, health: &Verdict) {
     let is_healthy = health.condition == Condition::Healthy;
     let refused = health.refused_effects.len() as u64 + u64::from(health.unlisted_effects);
+    let blocked = health.blocked_roles.len() as u64 + u64::from(health.unlisted_roles);
     let at_risk = health.exposure.worst().map_or(0, |risk| risk.slots_lost);
     for (name, help, value) in [
-        ("healthy", "Whether everything is known to have three durable copies", is_healthy.into()),
+        (
+            "healthy",
+            "Whether all is known to have three copies, with no role blocked",
+            is_healthy.into(),
+        ),
         ("slots_short", "Slots short of three durable copies", health.slots_short.into()),
         ("slots_unavailable", "Slots that can't serve", health.slots_unavailable.into()),
         ("refused_effects", "Effects that their resources go on refusing", refused),
+        ("blocked_roles", "Roles that refuse calls, or have parked some", blocked),
         ("slots_at_risk", "The most slots that one site or host has every copy of", at_risk.into()),
         (
             "lost_chunks",

@@ -88,7 +88,8 @@ impl DataPlane {
     pub fn tick_health(&mut self, cx: &mut Cx, delays: &Delays) {
         let DataPlane { health, store, pulls, anti_entropy, handover, owners, upcalls, .. } = self;
         let repairs = (&*anti_entropy, &*handover);
-        health.tick(cx, store, (pulls, delays), repairs, || owners.refused_effects(), upcalls);
+        let of_roles = |store: &LocalStore| (owners.refused_effects(), owners.blocked_roles(store));
+        health.tick(cx, store, (pulls, delays), repairs, of_roles, upcalls);
         for chunk in self.health.receipts.take_complete() {
             self.anti_entropy.on_receipts(&self.store, chunk);
         }

@@ -38,6 +38,7 @@ pub fn copies<'a>(
     let copy = |role: &RoleId| {
         let log = &store.replicas.get(role)?.log;
         let (last, lifecycle) = (log.last(), Lifecycle::of(&log.state()));
+        let parked = selvedge_role::parked_calls(&log.state());
         let listed = Listed {
             role: role.clone(),
             generation: last.generation,
@@ -47,6 +48,8 @@ pub fn copies<'a>(
             waiting: selvedge_role::waiting_messages(&log.state()),
             undelivered: owners.undelivered(role),
             unmigrated: selvedge_role::failed_migration(&log.state()),
+            parked,
+            parked_because: owners.why_parked(role).filter(|_| parked > 0).map(Into::into),
         };
         let is_gone = last.index == 0 || is_gone(&log.state());
         Some(Copy { listed, index: last.index, is_gone })

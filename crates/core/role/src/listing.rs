@@ -36,6 +36,12 @@ pub struct Listed {
     /// Why its migration has failed, if it has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unmigrated: Option<String>,
+    /// How many of its async calls are parked.
+    #[serde(default)]
+    pub parked: usize,
+    /// Why the last of those was. Only its owner knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parked_because: Option<String>,
 }
 
 /// One holder's copy, as [`Topic::Replicas`] reports it.
@@ -129,7 +135,9 @@ async fn ask<F: Future<Output = Outcome>>(
 }
 
 fn merge(newest: &mut BTreeMap<RoleId, Copy>, copies: Vec<Copy>) {
-    let place = |copy: &Copy| (copy.listed.generation, copy.index, copy.listed.undelivered.len());
+    let place = |Copy { listed, index, .. }: &Copy| {
+        (listed.generation, *index, listed.undelivered.len(), listed.parked_because.is_some())
+    };
     for copy in copies {
         if newest.get(&copy.listed.role).is_none_or(|known| place(known) < place(&copy)) {
             newest.insert(copy.listed.role.clone(), copy);
@@ -165,6 +173,8 @@ mod tests {
                 waiting,
                 undelivered,
                 unmigrated: None,
+                parked: 0,
+                parked_because: None,
             };
             Copy { listed, index: 1, is_gone: true }
         };

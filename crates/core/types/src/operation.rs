@@ -377,3 +377,17 @@ impl RefusedEffect {
     /// The most that a report of health lists.
     pub const MOST_LISTED: usize = 4;
 }
+
+/// A role that refuses calls, or has parked some, until it gets room, another build or an operator's order.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockedRole {
+    /// Its address.
+    pub role: RoleId,
+    /// Why, in a sentence that names it.
+    pub text: String,
+}
+
+impl BlockedRole {
+    /// The most that a report of health lists.
+    pub const MOST_LISTED: usize = 8;
+}

@@ -133,8 +133,11 @@ fn stored_text(roles: &[Listed], limit: usize) -> String {
             .values()
             .chain(listed.undelivered.values())
             .chain(&listed.unmigrated)
+            .chain(&listed.parked_because)
             .cloned();
-        let notes: Vec<_> = suspended.into_iter().chain(set_aside).chain(waiting).collect();
+        let parked = (listed.parked > 0).then(|| format!("parked calls: {}", listed.parked));
+        let notes: Vec<_> =
+            suspended.into_iter().chain(set_aside).chain(parked).chain(waiting).collect();
         let size = output::bytes(listed.state_bytes);
         [listed.role.to_string(), listed.generation.to_string(), size, notes.join("; ")]
     });

@@ -178,7 +178,8 @@ pub(super) async fn ask_health(
 /// A verdict rests on the reports of the processes that its view lists. Another process has not
 /// reported, and may have an empty folder.
 fn unless_outdated<'a>(verdict: Verdict, mut statuses: impl Iterator<Item = &'a Value>) -> Verdict {
-    if verdict.condition != Condition::Healthy || statuses.all(|it| it["admitted"] == true) {
+    let has_copies = matches!(verdict.condition, Condition::Healthy | Condition::Blocked);
+    if !has_copies || statuses.all(|it| it["admitted"] == true) {
         return verdict;
     }
     let text = "some peers have started again, and have not reported".into();
@@ -279,6 +280,14 @@ impl Report {
             let troubles = health.troubles.iter().map(|trouble| &trouble.text);
             list(&mut rows, "Trouble", troubles, health.unlisted as usize);
             list(&mut rows, "Drain", health.drains.iter().map(|drain| &drain.text), 0);
+            let blocked = health.blocked_roles.iter().map(|role| &role.text);
+            list(&mut rows, "Blocked", blocked, 0);
+            if health.unlisted_roles > 0 {
+                rows.push((
+                    "",
+                    format!("and {} more; see `roles --stored`", health.unlisted_roles),
+                ));
+            }
             let effects = health.refused_effects.iter().map(|effect| &effect.text);
             list(&mut rows, "Effect", effects, 0);
             if health.unlisted_effects > 0 {
@@ -296,6 +305,7 @@ impl Report {
 fn headline(health: &Verdict) -> String {
     let word = match health.condition {
         Condition::Healthy => "healthy",
+        Condition::Blocked => "BLOCKED",
         Condition::Degraded => "DEGRADED",
         Condition::Unavailable => "UNAVAILABLE",
         Condition::Unknown => "unknown",

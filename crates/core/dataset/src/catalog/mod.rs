@@ -161,7 +161,7 @@ impl Catalog {
         if versions::made_from(cx, &draft)?.is_none() {
             DRAFTS.insert(cx, &(draft.name.clone(), draft.id), &draft.pin);
             let lapse = Catalog::at(cx.name()).abandon(draft.name, draft.id, 0);
-            cx.set_lease(&lease_of(draft.id), LEASE, lapse);
+            cx.set_timer(&lease_of(draft.id), LEASE, lapse);
         }
         Ok(())
     }

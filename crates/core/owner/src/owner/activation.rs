@@ -267,6 +267,8 @@ impl Activation {
                         self.start(cx, ocx, shared);
                     } else if self.hand_back(ocx) {
                         self.held_back = None;
+                    } else {
+                        shared.blocked.note_obstacle(role, self.held_back.as_deref());
                     }
                     self.serve_queued(cx, ocx, shared);
                 } else {

@@ -3,6 +3,7 @@
 mod activation;
 mod audits;
 mod batches;
+mod blocked;
 mod discards;
 mod gate;
 mod intake;
@@ -94,6 +95,7 @@ struct Shared {
     intake: Intake,
     pace: pace::Pace,
     turned_away: discards::TurnedAway,
+    blocked: blocked::Blocked,
 }
 
 /// The roles that this peer owns and has activated.
@@ -117,7 +119,7 @@ impl Owners {
     /// With no role active.
     pub fn new(registry: Registry) -> Owners {
         let (unsent, syncing, unproven, round_trips, effects, runaways) = Default::default();
-        let (intake, pace, turned_away) = Default::default();
+        let (intake, pace, turned_away, blocked) = Default::default();
         let shared = Shared {
             registry,
             unsent,
@@ -129,6 +131,7 @@ impl Owners {
             intake,
             pace,
             turned_away,
+            blocked,
         };
         let (active, unborn, timers, wakeups, refusals) = Default::default();
         Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, refusals, shared }

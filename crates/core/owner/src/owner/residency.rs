@@ -48,6 +48,11 @@ impl Wakeups {
         !self.slots.is_empty() || !self.declared.is_empty()
     }
 
+    /// One declared role of each slot that has some without memory.
+    pub fn starved(&self) -> impl Iterator<Item = &RoleId> {
+        self.starved.values()
+    }
+
     pub fn deadline(&self) -> Time {
         let is_done = !self.has_declared() && self.roles.is_empty() && self.untold.is_empty();
         match is_done {

@@ -309,6 +309,8 @@ impl Activation {
         if let Some(warning) = turn.warning {
             cx.warn(format!("role {}: {warning}", self.role));
         }
+        turn.obstacle.inspect(|why| shared.blocked.note_obstacle(&self.role, why.as_deref()));
+        turn.parked.inspect(|why| shared.blocked.note_parked(&self.role, why));
         // An answer always gets a record, since its commit is what shows the answer to be current.
         let answers = |it: &Result<_, _>| it.as_ref().err().is_none_or(rests_on_state);
         let mut last = store.replicas.last_of(&self.role);

@@ -1,6 +1,7 @@
 //! Seeded fuzzing of running peers and clients, with frames of every protocol.
 
 mod batches;
+mod blocked;
 mod damage_in_turn;
 mod datasets;
 mod disks;

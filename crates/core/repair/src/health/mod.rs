@@ -42,7 +42,7 @@ use receipts::Receipts;
 use receipts::Write;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::{Lane, Manner, Mannered, Message, Protocol};
-use selvedge_types::operation::RefusedEffect;
+use selvedge_types::operation::{BlockedRole, RefusedEffect};
 use selvedge_types::{Cx, Duration, Hash, PeerId, RoleId, SlotId, Time};
 use selvedge_view::{Condition as DiskCondition, CopyReports};
 use serde::{Deserialize, Serialize};
@@ -155,7 +155,7 @@ impl Health {
         store: &mut LocalStore,
         (pulls, delays): (&Pulls, &Delays),
         (anti_entropy, handover): (&AntiEntropy, &Handover),
-        refused_effects: impl FnOnce() -> (Vec<RefusedEffect>, u32),
+        of_roles: impl FnOnce(&LocalStore) -> ((Vec<RefusedEffect>, u32), (Vec<BlockedRole>, u32)),
         upcalls: &mut Upcalls,
     ) {
         if cx.now + LOOK_EARLY < self.look_at {
@@ -195,7 +195,7 @@ impl Health {
         let findings =
             own.chain(uncompared).chain(self.receipts.look(cx, store, delays, me, missed));
         let made = self.clock.read(cx.now);
-        let (effects, unlisted_effects) = refused_effects();
+        let ((effects, unlisted_effects), (roles, unlisted_roles)) = of_roles(store);
         let own = Summary {
             view: store.view.version(),
             made,
@@ -206,6 +206,8 @@ impl Health {
             space: Space::of(me, store.disk_health()),
             effects,
             unlisted_effects,
+            roles,
+            unlisted_roles,
             ..Summary::default()
         };
         self.own = own.trimmed();

@@ -3,7 +3,7 @@
 use super::clock::Reading;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::disk::DiskHealth;
-use selvedge_types::operation::RefusedEffect;
+use selvedge_types::operation::{BlockedRole, RefusedEffect};
 use selvedge_types::{PeerId, ViewVersion};
 use selvedge_view::{CopyReports, View};
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,9 @@ pub struct Summary {
     /// Effects that their resources go on refusing, and how many did not fit.
     pub effects: Vec<RefusedEffect>,
     pub unlisted_effects: u32,
+    /// Roles that can't do their work, and how many did not fit.
+    pub roles: Vec<BlockedRole>,
+    pub unlisted_roles: u32,
 }
 
 /// For each peer that shares a slot with one that has lately gone down, the view in which it did.
@@ -140,6 +143,8 @@ impl Summary {
         self.unlisted_slots = self.unlisted_slots.saturating_add(report.unlisted_slots);
         self.effects.extend_from_slice(&report.effects);
         self.unlisted_effects = self.unlisted_effects.saturating_add(report.unlisted_effects);
+        self.roles.extend_from_slice(&report.roles);
+        self.unlisted_roles = self.unlisted_roles.saturating_add(report.unlisted_roles);
         self.space = Space {
             free: self.space.free.saturating_add(report.space.free),
             total: self.space.total.saturating_add(report.space.total),
@@ -170,10 +175,14 @@ impl Summary {
             self.unlisted = self.unlisted.saturating_add(1);
             self.unlisted_slots = self.unlisted_slots.saturating_add(finding.slots);
         }
-        self.effects.sort_unstable();
-        let more = self.effects.len().saturating_sub(RefusedEffect::MOST_LISTED);
-        self.unlisted_effects = self.unlisted_effects.saturating_add(more as u32);
-        self.effects.truncate(RefusedEffect::MOST_LISTED);
+        keep_first(&mut self.effects, RefusedEffect::MOST_LISTED, &mut self.unlisted_effects);
+        keep_first(&mut self.roles, BlockedRole::MOST_LISTED, &mut self.unlisted_roles);
         self
     }
+}
+
+fn keep_first<T: Ord>(listed: &mut Vec<T>, most: usize, unlisted: &mut u32) {
+    listed.sort_unstable();
+    *unlisted = unlisted.saturating_add(listed.len().saturating_sub(most) as u32);
+    listed.truncate(most);
 }

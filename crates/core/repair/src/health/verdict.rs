@@ -4,8 +4,8 @@ use super::drains::{Drain, drains};
 use super::summary::{Cause, Finding, Losses, Space, Summary};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, string::String, vec::Vec};
-use selvedge_types::operation::RefusedEffect;
-use selvedge_types::{Duration, PeerId, SlotId, SmolStr, ViewVersion};
+use selvedge_types::operation::{BlockedRole, RefusedEffect};
+use selvedge_types::{Duration, PeerId, RoleId, SlotId, SmolStr, ViewVersion};
 use selvedge_view::{Exposure, View};
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
-    /// Every peer that is up has reported, and everything has three durable copies.
+    /// Every peer that is up has reported, everything has three durable copies, and no role is blocked.
     Healthy,
+    /// The copies are as for `Healthy`, but some roles refuse calls or have parked some.
+    Blocked,
     /// Something has fewer, is on a disk that can't take the next write, or is all in one site or
     /// on one host while another has room.
     Degraded,
@@ -70,6 +72,10 @@ pub struct Verdict {
     pub refused_effects: Vec<RefusedEffect>,
     /// How many more there are.
     pub unlisted_effects: u32,
+    /// The first few roles that refuse calls, or have parked some.
+    pub blocked_roles: Vec<BlockedRole>,
+    /// How many more there are.
+    pub unlisted_roles: u32,
     /// What the loss of one site or one host would cost.
     pub exposure: Exposure,
     /// The free bytes of the peers that reported. A disk that peers share is counted for each.
@@ -96,6 +102,10 @@ impl Verdict {
         };
         let news: Vec<_> = own.findings.iter().filter(is_news).collect();
         summary.findings.extend(news);
+        for (role, count) in of_unknown_kinds(view) {
+            summary.roles.push(role);
+            summary.unlisted_roles = summary.unlisted_roles.saturating_add(count - 1);
+        }
         let Summary {
             findings: reported,
             unlisted,
@@ -103,6 +113,8 @@ impl Verdict {
             space,
             effects,
             unlisted_effects,
+            roles,
+            unlisted_roles,
             ..
         } = summary.trimmed();
         let (mut findings, short) = from_view(view);
@@ -147,6 +159,8 @@ impl Verdict {
             drains: drains(view, &findings, &report.map(Summary::copies).unwrap_or_default()),
             refused_effects: effects,
             unlisted_effects,
+            blocked_roles: roles,
+            unlisted_roles,
             exposure: view.exposure().clone(),
             troubles,
             unlisted,
@@ -198,12 +212,30 @@ impl Verdict {
         } else if self.unlisted > 0 || self.troubles.iter().any(|it| it.cause >= Cause::Unreported)
         {
             (Condition::Unknown, "some peers have not reported".into())
+        } else if let [BlockedRole { role, .. }, others @ ..] = &self.blocked_roles[..] {
+            let roles = match others.len() as u64 + u64::from(self.unlisted_roles) {
+                0 => format!("{role}"),
+                more => format!("{role} and {more} more"),
+            };
+            let text = format!("calls to {roles} are refused or parked, though no copy is missing");
+            (Condition::Blocked, text)
         } else {
             let risk = self.exposure.worst().map(|risk| format!(", but {}", risk.text));
             let text = format!("everything has three durable copies{}", risk.unwrap_or_default());
             (Condition::Healthy, text)
         }
     }
+}
+
+/// The first role of each declared kind that no member runs, and how many it has.
+fn of_unknown_kinds(view: &View) -> impl Iterator<Item = (BlockedRole, u32)> {
+    let unknown =
+        view.declared().iter().filter(|(kind, count)| *count > 0 && !view.runs_kind(kind));
+    unknown.filter_map(|(kind, count)| {
+        let role = RoleId::new(kind, 0).ok()?;
+        let text = format!("{role} has no owner, since no peer's build has its kind");
+        Some((BlockedRole { role, text }, *count))
+    })
 }
 
 /// What the view alone shows, and the slots that it leaves short.

@@ -6,7 +6,7 @@
 use super::layout::{self, Ledger, Space};
 use super::overlay::Direction;
 use super::turn::Runner;
-use super::undo::BUSY;
+use super::undo::{BUSY, guarded};
 use crate::{Context, Error, Result, State};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::operation::{Invocation, Operation, Runaway};
@@ -194,6 +194,20 @@ impl Runner<'_> {
             self.turn.warning = self.cx.may_run(&runaway.method).err().map(|why| format!("{why}"));
             self.cx.save_lifecycle();
         }
+    }
+
+    /// Says why the role refuses its calls, or those of some methods, until an operator acts.
+    pub(crate) fn obstacle(&mut self) -> Result<(), String> {
+        let (role, kind) = (self.cx.env.role, self.kind);
+        let method = self.cx.lifecycle.set_aside.first().map_or("", |(method, _)| method);
+        self.cx.may_run(method).map_err(|why| format!("{why}"))?;
+        if self.cx.lifecycle.is_deleted() {
+            return Ok(());
+        }
+        kind.check_version(&self.cx)?;
+        let read = guarded(self.guard, role, "on_start", || (kind.check_value)(&self.cx));
+        self.cx.stop.take();
+        read.flatten().map_err(|why| format!("this build can't read {role}: {why}"))
     }
 
     pub(crate) fn retire(&mut self) {

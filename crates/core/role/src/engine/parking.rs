@@ -6,7 +6,7 @@ use super::layout::{self, Space};
 use super::overlay::{Direction, Span};
 use super::timers::{Action, Timer};
 use crate::api::flow::Waiter;
-use crate::{Context, Result};
+use crate::{Context, Result, State, StateKey};
 use alloc::vec::Vec;
 use selvedge_types::Bytes;
 
@@ -20,6 +20,13 @@ const WOKEN_BYTES: usize = 1 << 20;
 
 fn queue_of(flow: u64) -> Bytes {
     Space::Attempts.key(&[QUEUES, flow], &[])
+}
+
+/// How many async calls of a role with this state are parked.
+pub fn parked_calls(state: &State) -> usize {
+    let prefix = Space::Attempts.key(&[QUEUES], &[]);
+    let queues = state.range(StateKey::from_slice(&prefix)..);
+    queues.take_while(|(key, _)| key.starts_with(&prefix)).count()
 }
 
 impl Context<'_> {

@@ -1,6 +1,6 @@
-//! Ends an async call's wait once its time has passed, although the wall clock has gone back.
+//! Fires a timer, or ends an async call's wait, once its time has passed, although the wall clock has gone back.
 //!
-//! Timers are due by the wall clock, since only that runs while a role has no owner. A wait also
+//! Timers are due by the wall clock, since only that runs while a role has no owner. Each also
 //! has a limit on a clock that adds up what the owners' steady clocks measure. That clock can only
 //! miss time, so it ends no wait early. An older build ignores the limits, and leaves them behind.
 
@@ -49,8 +49,8 @@ impl Context<'_> {
 
     /// A new owner counts on from the last reading.
     pub(crate) fn take_over_waits(&mut self) {
-        if let Some(last) = self.reading().filter(|_| self.ledger.timers > 0) {
-            self.note_waited(last.ms);
+        if self.ledger.timers > 0 && self.reading().is_some() {
+            self.note_waited(self.waited_ms());
         }
     }
 
@@ -58,6 +58,12 @@ impl Context<'_> {
     pub(crate) fn next_limit(&self) -> Option<u64> {
         let left = self.first_limit()?.0.saturating_sub(self.waited_ms());
         Some(self.env.wall_ms.saturating_add(left))
+    }
+
+    /// When the timer `name` will fire, by the wall clock as it is now.
+    pub(crate) fn expected(&self, name: &[u8]) -> Option<u64> {
+        let left = self.limit_of(name).map_or(u64::MAX, |it| it.saturating_sub(self.waited_ms()));
+        Some(self.due(name)?.min(self.env.wall_ms.saturating_add(left)))
     }
 
     /// The name of a timer that has reached its limit.
@@ -84,7 +90,8 @@ impl Context<'_> {
     }
 
     fn waited_ms(&self) -> u64 {
-        self.reading().map_or(0, |last| match last.generation == self.env.generation {
+        let is_measured = |last: &Reading| last.generation == self.env.generation && !self.is_away;
+        self.reading().map_or(0, |last| match is_measured(&last) {
             true => last.ms.saturating_add(self.machine.steady_ms.saturating_sub(last.steady_ms)),
             false => last.ms,
         })

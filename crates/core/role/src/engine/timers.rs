@@ -33,7 +33,7 @@ impl Timer {
     }
 
     /// Doubles from 1 s to about 4 minutes, or to 8 s if all that is missing is room.
-    fn backoff(&self, stop: &Stop) -> Duration {
+    pub(crate) fn backoff(&self, stop: &Stop) -> Duration {
         let doublings = if matches!(stop, Stop::Full(_)) { 3 } else { 8 };
         Backoff::new(Duration::from_secs(1), doublings).wait(self.failures)
     }
@@ -72,14 +72,10 @@ impl Context<'_> {
         self.env.wall_ms.saturating_add(delay.as_millis().try_into().unwrap_or(u64::MAX))
     }
 
+    /// Sets a timer. It also fires once the steady clocks have counted its time.
     pub(crate) fn arm(&mut self, name: &[u8], due: u64, timer: &Timer) {
-        let is_wait = matches!(timer.action, Action::Resume(..))
-            && ![Chore::Expiry.name(), Chore::Reminders.name()].contains(&name);
-        self.arm_with(name, due, timer, is_wait);
-    }
-
-    /// With `has_limit`, it also fires once the steady clocks have counted its time.
-    pub(crate) fn arm_with(&mut self, name: &[u8], due: u64, timer: &Timer, has_limit: bool) {
+        // That chore has a clock of its own.
+        let has_limit = name != Chore::Expiry.name();
         self.disarm(name);
         self.ledger.timers += 1;
         let record = match has_limit {
@@ -175,7 +171,8 @@ impl Runner<'_> {
     /// Fires the earliest timer, if it is due.
     pub(crate) fn fire(&mut self) {
         let Some(key) = self.cx.first_due() else { return };
-        let timer = self.cx.decode::<Timer>(self.cx.store.get(&key).map_or(&[], |it| it));
+        let record = self.cx.store.get(&key).cloned().unwrap_or_default();
+        let timer = self.cx.decode::<Timer>(&record);
         let Some((due, name)) = Space::Timers.split(&key) else { return };
         self.cx.assert(self.cx.due(name) == Some(due), "a timer is found by its name");
         self.cx.disarm(name);
@@ -189,20 +186,7 @@ impl Runner<'_> {
             Action::Resume(waiter, result) => {
                 self.resume_flow(*waiter, result.clone(), timer.failures);
             }
-            Action::Every(call, period) => {
-                // Armed first, so that the method can cancel or replace it.
-                let next = self.cx.after(*period);
-                self.cx.arm(name, next, &Timer::new(Action::Every(call.clone(), *period)));
-                // The method's own failure is this period's outcome. No other cause skips one.
-                if let Err(stop) = self.ring(name, call)
-                    && !matches!(stop, Stop::Failed(_))
-                {
-                    self.mark_waiting(&stop);
-                    if self.cx.after(timer.backoff(&stop)) < next {
-                        self.cx.retry(name, timer, &stop);
-                    }
-                }
-            }
+            Action::Every(..) => self.tick(name, due, timer, &record),
             Action::Once(call) => {
                 let running = self.cx.ledger.flows_running;
                 self.cx.ringing = Some(key.slice_ref(name));
@@ -220,27 +204,38 @@ impl Runner<'_> {
     }
 
     /// Tells a simulation of a timer that waits for room or for another build.
-    fn mark_waiting(&mut self, stop: &Stop) {
+    pub(crate) fn mark_waiting(&mut self, stop: &Stop) {
         if !matches!(stop, Stop::Failed(_) | Stop::Busy) {
             self.turn.mark = Some("role-timer-waits");
         }
     }
 
     /// Makes a timer's call, and says why if it took no effect.
-    fn ring(&mut self, name: &[u8], call: &Invocation) -> Result<(), Stop> {
-        let result = if call.role == *self.cx.env.role {
-            self.invoke_for_role(&call.method, &call.args, Caller::Nobody).map(drop)
-        } else {
-            self.cx.atomically(|cx| Ok(cx.post_message(call.clone(), Subject::OneWay))).map(drop)
-        };
-        if let Some(error) = result.as_ref().err().and_then(Stop::error) {
-            self.warn(format_args!("the timer {:?} failed", String::from_utf8_lossy(name)), &error);
-        }
+    pub(crate) fn ring(&mut self, name: &[u8], call: &Invocation) -> Result<(), Stop> {
+        let result = self.as_timer(name, |it| match call.role == *it.cx.env.role {
+            true => it.invoke_for_role(&call.method, &call.args, Caller::Nobody).map(drop),
+            false => {
+                it.cx.atomically(|cx| Ok(cx.post_message(call.clone(), Subject::OneWay))).map(drop)
+            }
+        });
         // The steps of an async method stand though it fails, and must not be taken twice.
         if self.begun.is_some_and(|call| call.has_written || call.has_acted) {
             Ok(())
         } else {
             result
         }
+    }
+
+    /// Does a timer's work, and logs its failure.
+    pub(crate) fn as_timer<T>(
+        &mut self,
+        name: &[u8],
+        work: impl FnOnce(&mut Self) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        let result = work(self);
+        if let Some(error) = result.as_ref().err().and_then(Stop::error) {
+            self.warn(format_args!("the timer {:?} failed", String::from_utf8_lossy(name)), &error);
+        }
+        result
     }
 }

@@ -23,7 +23,7 @@ impl Press {
     }
 
     pub fn lend(&mut self, cx: &mut Context) {
-        cx.set_lease("lease", Duration::from_secs(40), Press::at("a").print(0));
+        cx.set_timer("lease", Duration::from_secs(40), Press::at("a").print(0));
     }
 
     pub fn runs(&self) -> u64 {

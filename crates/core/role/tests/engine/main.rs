@@ -26,6 +26,7 @@ mod outputs;
 mod panicking_arguments;
 mod read_back;
 mod released;
+mod repeating;
 mod replaced;
 mod rest;
 mod shuffled;

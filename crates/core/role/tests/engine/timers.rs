@@ -33,10 +33,6 @@ impl Clock {
         cx.set_timer(&name, Duration::from_secs(seconds), ring);
     }
 
-    pub async fn doze(cx: Flow<'_, Self>, seconds: u64) -> Result {
-        cx.sleep(Duration::from_secs(seconds)).await
-    }
-
     pub fn errand_later(&mut self, cx: &mut Context, first: u8) {
         cx.set_timer("errand", Duration::from_secs(1), Clock::at("a").errand(first));
     }
@@ -247,12 +243,24 @@ fn no_error_of_an_async_method_says_that_its_steps_were_undone() {
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
+/// It has no other timer, whose limit would be taken for the sleep's.
+#[stored]
+#[derive(Default)]
+struct Sleeper;
+
+#[role(kind = "clock", crate = selvedge_role)]
+impl Sleeper {
+    pub async fn doze(cx: Flow<'_, Self>, seconds: u64) -> Result {
+        cx.sleep(Duration::from_secs(seconds)).await
+    }
+}
+
 /// How many seconds a sleep of 600 s lasts. `each_second` may change the clock or the owner.
 fn slept(clock_error: i64, each_second: impl Fn(&mut World, u64)) -> u64 {
-    let mut world = world();
+    let mut world = World::new(Registry::default().with_role::<Sleeper>());
     world.clock_error = clock_error;
     let call = world.fresh_id();
-    world.send(&call, Clock::at("a").doze(600));
+    world.send(&call, Sleeper::at("a").doze(600));
     let seconds = (1..3600).find(|&second| {
         each_second(&mut world, second);
         // An owner looks at its timers now and then, in case its clock has jumped.
