@@ -155,7 +155,7 @@ class Fabric:
                 f"--dir={identity.data}",
                 f"--site=site{identity.site}",
                 f"--listen={'0.0.0.0' if host.enter else host.address}:{host.port}",
-                f"--advertise={host.address}:{host.port}",
+                f"--advertise={host.dns_name or host.address}:{host.port}",
                 f"--http={host.front}:{host.http}",
                 *self.waiver,
                 *filter(None, [self.options.get(peer)]),

@@ -5,6 +5,7 @@ import random
 import socket
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
@@ -13,6 +14,8 @@ from pathlib import Path
 from .processes import TIED, SetupError, command, unshare
 
 _CLONE_NEWNET = 0x40000000
+_CLONE_NEWNS = 0x20000
+_HOSTS = Path("/etc/hosts")
 
 # Round trips between four regions, in milliseconds. Sites are dealt to the regions in turn.
 _RTT_MS = [[10, 25, 80, 120], [25, 10, 70, 105], [80, 70, 10, 50], [120, 105, 50, 10]]
@@ -31,6 +34,8 @@ class Host:
     port: int = 7000
     http: int = 8000
     enter: list[str] = field(default_factory=list)
+    # It follows the address, so a peer keeps its vote when it restarts at a new one.
+    dns_name: str | None = None
 
 
 def loopback(count: int) -> list[Host]:
@@ -59,7 +64,20 @@ class Router:
         for devices in ("all", "default"):
             Path(f"/proc/sys/net/ipv4/conf/{devices}/rp_filter").write_text("0")
         self.hosts = [self._add_host(n, cleanup) for n in range(count)]
+        unshare(_CLONE_NEWNS, "mount")
+        command("mount", "--make-rprivate", "/")
+        self._other_names = _HOSTS.read_text()
+        with tempfile.NamedTemporaryFile() as names:
+            command("mount", "--bind", names.name, str(_HOSTS))
+        _HOSTS.chmod(0o644)
+        self._publish_names()
         self.cut([])
+
+    def _publish_names(self) -> None:
+        # The file keeps its length, so that no look-up finds it cut short.
+        lines = "".join(f"{host.address:15} {host.dns_name}\n" for host in self.hosts)
+        with _HOSTS.open("r+") as names:
+            names.write(lines + self._other_names)
 
     @staticmethod
     def _add_host(n: int, cleanup: ExitStack) -> Host:
@@ -70,7 +88,7 @@ class Router:
         if not keeper.stdout.readline():
             raise SetupError("`unshare --net` failed")
         enter = ["nsenter", f"--net=/proc/{keeper.pid}/ns/net"]
-        host = Host(f"198.18.{n}.3", f"198.18.{n}.2", enter=enter)
+        host = Host(f"198.18.{n}.3", f"198.18.{n}.2", enter=enter, dns_name=f"host{n}.test")
         here = f"""link add peer{n} type veth peer name eth0 netns {keeper.pid}
             addr add 198.18.{n}.1/24 dev peer{n}
             link set peer{n} up\n"""
@@ -111,6 +129,7 @@ class Router:
         host.address = f"198.18.{n}.{(int(old.rpartition('.')[2]) - 2) % 250 + 3}"
         lines = f"{_settling(n, host.address)}\naddr del {old}/32 dev eth0\n"
         command(*host.enter, "ip", "-batch", "-", stdin=lines)
+        self._publish_names()
 
     @contextmanager
     def narrowed(self, n: int, rate: str) -> Iterator[None]:

@@ -115,7 +115,7 @@ def _new_address(on: Stage) -> None:
 
 
 def _all_move(on: Stage) -> None:
-    """Every peer ends, and comes back at another address."""
+    """Every peer ends, and comes back under its DNS name at another address."""
     for peer in on.peers:
         on.end(peer)
         on.readdress(peer)

@@ -35,8 +35,6 @@ pub struct DataFolder {
     fabric: FabricId,
     name: String,
     lock: Mutex<File>,
-    /// Whether it [was new](crate::home::is_new) before this process renewed its label.
-    pub(crate) was_new: bool,
 }
 
 impl DataFolder {
@@ -48,8 +46,7 @@ impl DataFolder {
             DirBuilder::new().recursive(true).mode(PRIVATE).create(path)?;
             // The working folder may be replaced too, and a relative path would stay in the old one.
             let (absolute, lock) = (std::path::absolute(path)?, Mutex::new(lock(path)?));
-            let was_new = crate::home::is_new(path);
-            let folder = DataFolder { path: absolute, fabric, name: name.into(), lock, was_new };
+            let folder = DataFolder { path: absolute, fabric, name: name.into(), lock };
             let is_mounts = |entry: fs::DirEntry| entry.file_name() == "lost+found";
             if fs::read_dir(path).is_ok_and(|mut all| all.all(|it| it.is_ok_and(is_mounts))) {
                 // Some file systems have no modes, and a mount point may be another user's.
@@ -92,7 +89,6 @@ impl DataFolder {
         }
         if !is_locked || !is_labelled {
             claim(&self.path, self.fabric, &self.name)?;
-            crate::home::Copied::find(&self.path)?;
         }
         Ok(())
     }
@@ -216,17 +212,6 @@ mod tests {
         let error = DataFolder::open(folder.path(), fabric, "a").err().unwrap();
         assert!(format!("{error:#}").contains("a later release"));
         assert_eq!(fs::read_to_string(&label).unwrap(), later);
-    }
-
-    #[test]
-    fn an_earlier_releases_folder_does_not_pass_for_a_new_one() {
-        let folder = tempfile::tempdir().unwrap();
-        let was_new = || DataFolder::open(folder.path(), FabricId(1), "a").unwrap().was_new;
-        assert!(was_new());
-        let mut label = File::create(folder.path().join(LABEL)).unwrap();
-        label.write_all(sealed(&format!("selvedge-1 1 a{USED_UNDER}4")).as_bytes()).unwrap();
-        label.set_modified(std::time::UNIX_EPOCH).unwrap();
-        assert!(!was_new());
     }
 
     #[test]

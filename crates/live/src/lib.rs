@@ -10,7 +10,6 @@ mod build;
 mod disk;
 mod durable;
 mod folder;
-mod home;
 mod host;
 mod marks;
 mod memory;

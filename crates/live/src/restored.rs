@@ -25,7 +25,6 @@ pub fn mark_restored(root: &Path) -> Result<Vec<PathBuf>> {
 
 /// The first start does this if an earlier release has made the mark.
 fn draw_number(folder: &Path) -> io::Result<()> {
-    crate::home::forget(folder)?;
     write_mark(folder, LAST, format!("{:016x}\n", selvedge_links::random()).as_bytes())?;
     [&folder.join(LAST), folder].into_iter().try_for_each(|it| File::open(it)?.sync_all())?;
     write_synced(&folder.join(MARK), &[NUMBERED.into()])

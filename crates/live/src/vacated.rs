@@ -13,8 +13,7 @@ pub fn mark_vacated(root: &Path) -> Result<Vec<PathBuf>> {
     mark_all(root, |folder| {
         // Those don't know the mark.
         shut_out_earlier_releases(folder)?;
-        write_mark(folder, MARK, b"")?;
-        crate::home::void(folder)
+        write_mark(folder, MARK, b"")
     })
 }
 

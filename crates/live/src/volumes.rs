@@ -311,33 +311,6 @@ async fn known_issue_a_pool_that_keeps_a_folder_on_one_disk_is_full_at_that_disk
     assert!(free > 300 << 20 && lacks_files, "the known issue is fixed");
 }
 
-/// Whether a folder on the pool passes for a copy once that has been mounted again and `script` has run.
-fn is_copy_after_remount(script: &str) -> Option<bool> {
-    let machine = Machine::new()?;
-    // The pool numbers its files in the order in which they are looked up.
-    machine.sh("cd pool; seq 50 | xargs touch");
-    let folder = machine.path("pool/data");
-    let is_copy = || crate::home::Copied::find(&folder).unwrap().is_some();
-    drop(DataFolder::open(&folder, FabricId(1), "a").unwrap());
-    assert!(!is_copy());
-    // Times of change count in whole seconds.
-    machine.sh(&format!(
-        "sleep 1.1; umount -l pool; mergerfs -o minfreespace=1M $PWD/a pool; {script}"
-    ));
-    Some(is_copy())
-}
-
-#[test]
-fn a_pools_folder_is_no_copy_after_a_remount_and_its_copy_is() {
-    assert_ne!(is_copy_after_remount("true"), Some(true));
-    assert_ne!(is_copy_after_remount("mv a/data a/old; cp -a a/old a/data"), Some(false));
-}
-
-#[test]
-fn known_issue_a_pools_folder_passes_for_a_copy_after_a_remount_and_a_chown() {
-    assert_ne!(is_copy_after_remount("chown -R 0 a/data"), Some(false), "the known issue is fixed");
-}
-
 #[test]
 fn known_issue_no_folder_can_be_marked_on_a_volume_that_makes_no_files() {
     let Some(machine) = Machine::new() else { return };

@@ -44,6 +44,9 @@ pub struct Settings {
     /// Whether a cut resets links and refuses dials, as some firewalls do, or drops packets.
     // Tests that a refusal is not taken for a death. Turn it on beside partitions.
     pub cuts_refuse: bool,
+    /// Whether peers advertise DNS names, which follow them to new addresses. By default they do in a
+    /// scenario that gives any a new address.
+    pub dns_names: Option<bool>,
     /// How many courier roles test messages, timers and fenced writes.
     // Checks that each effect happens once. Turn it on after a change to the outbox.
     pub couriers: u32,
@@ -180,6 +183,7 @@ impl Default for Settings {
             jitter_percent: 4,
             drift_ppm: 100,
             cuts_refuse: false,
+            dns_names: None,
             reordered_writes: false,
             flaky_reads: false,
             couriers: 0,

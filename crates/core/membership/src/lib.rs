@@ -27,12 +27,12 @@ pub use requests::{Began, ChangeRequest, DatedRequest};
 pub use selvedge_view::MemberRequest;
 pub use tuning::Tuning;
 pub use view_log::{Bookmark, founding_files};
-pub use wire::{Hop, MembershipMessage, Topic, TwinMessage};
+pub use wire::{Hop, MembershipMessage, Topic};
 
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{FabricId, PeerId, SmolStr, TrustLevel};
-use selvedge_view::{Applicant, View};
+use selvedge_view::{Applicant, Member, View};
 
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] = &[
@@ -56,6 +56,9 @@ pub struct Identity {
     pub site: SmolStr,
     /// Where others reach it.
     pub address: SocketAddr,
+    /// The `HOST:PORT` that it advertises, if its machine has that address and no other does: the DNS
+    /// name if there is one, or else the number. Behind NAT or on loopback it has none.
+    pub anchor: Option<SmolStr>,
     /// Its share of the slots, relative to others.
     pub weight: u16,
     /// The kinds of role that it runs.
@@ -84,6 +87,16 @@ impl Identity {
     pub fn applicant(&self) -> Applicant {
         let Identity { name, site, address, weight, kinds, .. } = self.clone();
         Applicant { name, site, address, weight, kinds }
+    }
+
+    /// Whether it is where `member` is listed. Only one machine can be, so an anchor replaces the
+    /// address, which a clone may claim too, or which may be another machine's by now.
+    pub(crate) fn is_at(&self, member: &Member) -> bool {
+        match (&member.anchor, &self.anchor) {
+            (None, _) => member.address == self.address,
+            (Some(listed), Some(own)) => listed == own || listed.parse() == Ok(self.address),
+            (Some(_), None) => false,
+        }
     }
 }
 

@@ -31,8 +31,8 @@ pub(crate) struct Presence {
     /// Whether the view lists this very process.
     pub is_listed: bool,
     pub was_admitted: bool,
-    /// Whether its folder is a copy of one that may still run.
-    pub is_copy: bool,
+    /// Whether an operator's order begins a history with this folder, wherever it is.
+    pub is_warranted: bool,
     /// Whether a view has listed an earlier process of its peer.
     pub has_restarted: bool,
     /// Whether it has learnt that the fabric removed its peer.
@@ -56,7 +56,7 @@ impl Presence {
             id: None,
             is_listed: false,
             was_admitted: false,
-            is_copy: false,
+            is_warranted: false,
             has_restarted: false,
             was_removed: false,
             is_stalled: false,
@@ -79,11 +79,11 @@ impl Presence {
         self.id.zip(self.member(view)).filter(|(_, it)| it.is_listed() && !self.is_stray(view))
     }
 
-    /// Whether it runs on a copy, while the original may still vote where the view lists it.
+    /// Whether it has yet to be admitted, and another folder may vote where the view lists its peer.
     pub fn is_stray(&self, view: &View) -> bool {
-        self.is_copy
-            && !self.was_admitted
-            && self.member(view).is_some_and(|member| member.address != self.identity.address)
+        !self.was_admitted
+            && !self.is_warranted
+            && self.member(view).is_some_and(|member| !self.identity.is_at(member))
     }
 
     /// What to tell people, if this peer is the whole roster and may decide nothing by itself.
@@ -157,6 +157,7 @@ impl Presence {
                     predecessor: member.and_then(|member| member.incarnation),
                     trust_level: view_log.trust_level(cx, member),
                     rules: RULES,
+                    anchor: self.identity.anchor.clone(),
                     card: self.card.clone().map(Into::into),
                     versions: (self.identity.versions.iter())
                         .filter(|(_, version)| *version != selvedge_view::FIRST_VERSION)
@@ -170,6 +171,10 @@ impl Presence {
                     incarnation,
                     member_request: MemberRequest::Address(self.identity.address),
                 })
+            }
+            (Some((peer, member)), Ending::No) if member.anchor != self.identity.anchor => {
+                let member_request = MemberRequest::Anchor(self.identity.anchor.clone());
+                Some(ChangeRequest::Member { peer, incarnation, member_request })
             }
             (Some((peer, member)), Ending::No) if member.stalled != self.is_stalled => {
                 Some(ChangeRequest::Member {

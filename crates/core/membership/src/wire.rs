@@ -6,7 +6,7 @@ use crate::requests::DatedRequest;
 use alloc::{string::String, vec::Vec};
 use selvedge_types::dating::Stamp;
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
-use selvedge_types::{Bytes, Cx, Duration, FabricId, Incarnation, PeerId, SmolStr, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, FabricId, Incarnation, PeerId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// Names one call.
@@ -87,24 +87,10 @@ pub enum MembershipMessage {
     Outlived,
     /// From a voter that has heard a call: its disk may take so long for each vote on this version.
     Slow { version: ViewVersion, vote_time: Duration },
-    /// From a copy of this member's folder: does the fabric run without it?
+    /// From a start of this member at another address: does the fabric run without it?
     AskForMajority(PeerId),
     /// The sender has reached one since it was asked.
     HasMajority,
-    /// Between a peer at a new address and a process at its old one.
-    Twin(TwinMessage),
-}
-
-/// What two processes of one name say to each other.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub enum TwinMessage {
-    /// Asks whether a process of this name is there. A sender that has moved left a folder with this view.
-    Knock(SmolStr, Option<ViewVersion>),
-    /// This one is. It has served `apart` for at most so long, unless its folder has gone on before.
-    Here { incarnation: Incarnation, was_admitted: bool, apart: Option<Duration> },
-    /// It must exit, unless it has been admitted since it answered.
-    GiveWay { incarnation: Incarnation, was_admitted: bool },
 }
 
 /// The body of [`MembershipMessage::Taken`].

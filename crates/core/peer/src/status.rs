@@ -151,6 +151,8 @@ pub struct Status {
     pub detours: usize,
     /// The address that it gives others.
     pub address: Option<SocketAddr>,
+    /// Where its view lists it, if it has started elsewhere and so has no vote.
+    pub listed_at: Option<String>,
     /// The peers that it knows to be at a new address, which no view lists yet.
     pub peers_moved: Vec<SmolStr>,
     /// Whether other sites can't dial it.
@@ -161,8 +163,8 @@ pub struct Status {
     pub peers_behind_nat: usize,
     /// The peers whose votes a stuck view waits for.
     pub view_waits_for: Vec<SmolStr>,
-    /// The peers that have started on copies of their folders, and wait with no vote.
-    pub peers_copied: Vec<SmolStr>,
+    /// The peers that have started at other addresses than their listed ones, and wait with no vote.
+    pub peers_elsewhere: Vec<SmolStr>,
     /// Its slots.
     pub slots: SlotCounts,
     /// The first few of them that wait for other peers.
@@ -367,6 +369,7 @@ impl PeerState {
             majority: membership.has_majority(now),
             detours: self.paths.detours(now),
             address: Some(identity.address),
+            listed_at: membership.listed_at(),
             peers_moved: membership
                 .view()
                 .map(|view| names(view, membership.moved().map(|it| it.0).collect()))
@@ -387,7 +390,7 @@ impl PeerState {
         (status.peers, status.peers_up) = (view.roster_len(), view.up_count());
         status.redundant = view.is_redundant();
         status.view_waits_for = names(view, membership.waiting_for(now));
-        status.peers_copied = names(view, membership.waiting_copies(now));
+        status.peers_elsewhere = names(view, membership.waiting_strays(now));
         (status.roles_acting, status.roles_activating) = data_plane.owners.counts();
         (status.cache, status.counters.cache) =
             (data_plane.home.status(), data_plane.home.counters);
@@ -421,7 +424,7 @@ impl PeerState {
             full: cause == Some(Cause::DiskFull),
             failing: cause == Some(Cause::DiskFailing),
         };
-        status.not_ready_because = (membership.wait_as_copy())
+        status.not_ready_because = (membership.wait_as_stray())
             .map(|why| format!("the peer is not admitted, because {why}"))
             .or_else(|| why_not_ready(data_plane, &status));
         status.ready = status.not_ready_because.is_none();

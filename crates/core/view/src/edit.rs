@@ -101,8 +101,10 @@ pub enum Edit {
     Runs(PeerId),
     /// Most of the holders have the role logs of the missing ones that the move of this version brings.
     Hear { slot: SlotId, placed: ViewVersion },
-    /// The listed incarnation's word on where its old folders may be.
+    /// The listed incarnation's word on where its old folders may be. Only rules 5 take it.
     OldAddresses { peer: PeerId, incarnation: Incarnation, all: Vec<OldAddress> },
+    /// The anchor of the listed incarnation. It also follows the admission of one that has one.
+    Anchor { name: SmolStr, incarnation: Incarnation, anchor: Option<SmolStr> },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -178,8 +180,8 @@ pub enum MemberRequest {
     Runs,
     /// I have caught up in the move of this version, but for bodies, and its slot's roles wait.
     HasLogs { slot: SlotId, placed: ViewVersion },
-    /// These are the addresses that I have left together with most members.
-    OldAddresses(Vec<OldAddress>),
+    /// My anchor has changed to this.
+    Anchor(Option<SmolStr>),
 }
 
 /// Why a change makes no view.

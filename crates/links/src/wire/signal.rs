@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub const VERSION: u8 = 2;
 
 /// The view rules of this build. It has links only to builds with the same.
-pub const KNOWN_RULES: u16 = 5;
+pub const KNOWN_RULES: u16 = 6;
 
 /// A message on lane 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,6 @@ use crate::belonging::Belonging;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
-use crate::home::Copied;
 use crate::restored::{Mark, last_restore};
 use crate::watchdog;
 use anyhow::{Context, Result, ensure};
@@ -51,6 +50,8 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Where others reach it.
     pub advertise: SocketAddr,
+    /// See [`Identity::anchor`].
+    pub anchor: Option<SmolStr>,
     /// Whom to ask if its folder has no view.
     pub seeds: Vec<SocketAddr>,
     /// Its share of the slots, relative to others.
@@ -108,7 +109,6 @@ pub struct Host {
     boot_record: BootRecord,
     restored: Option<Mark>,
     belonging: Belonging,
-    copied: Option<Copied>,
     logbook: Logbook,
     listen: SocketAddr,
     address: SocketAddr,
@@ -143,8 +143,6 @@ pub fn start(settings: Settings) -> Result<Running> {
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
-    let is_new = folder.was_new;
-    let copied = Copied::find(folder.path()).context("can't list the data folder")?;
     let belonging = Belonging::find(folder.path()).context("can't list the data folder")?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
     if settings.spinning_disk {
@@ -167,6 +165,7 @@ pub fn start(settings: Settings) -> Result<Running> {
             name,
             site,
             address,
+            anchor: settings.anchor,
             weight,
             kinds,
             versions: registry.versions(),
@@ -200,7 +199,6 @@ pub fn start(settings: Settings) -> Result<Running> {
         boot_record,
         restored,
         belonging,
-        copied,
         logbook,
         listen: settings.listen,
         address,
@@ -211,12 +209,6 @@ pub fn start(settings: Settings) -> Result<Running> {
     }
     if let Some(history) = host.belonging.history() {
         host.handle(Input::HasDataOf(history));
-    }
-    if host.copied.is_some() {
-        host.handle(Input::IsCopy);
-    }
-    if !is_new {
-        host.handle(Input::MayBeCopied);
     }
     host.read_faults()?;
     for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {
@@ -258,6 +250,11 @@ impl Host {
             self.links.set_address(address);
             self.handle(Input::Moved(address));
         }
+    }
+
+    /// Replaces its [`Settings::anchor`].
+    pub fn set_anchor(&mut self, anchor: Option<SmolStr>) {
+        self.handle(Input::Anchor(anchor));
     }
 
     /// Replaces the seeds.

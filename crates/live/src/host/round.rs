@@ -211,7 +211,6 @@ impl EventLoop {
         self.host.restored.iter_mut().for_each(|mark| mark.follow(self.host.peer.restoring()));
         if self.host.peer.is_listed() {
             self.host.belonging.follow(Some(self.host.peer.history()));
-            self.host.copied.take().into_iter().for_each(|copy| copy.settle());
         }
         let Host { peer, out, links, disk, boot_record, logbook, is_leaving, is_parting, .. } =
             &mut self.host;

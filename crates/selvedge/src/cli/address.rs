@@ -1,6 +1,8 @@
 //! Addresses as people write them.
 
 use anyhow::{Context, Result, ensure};
+use nix::ifaddrs::getifaddrs;
+use selvedge_types::SmolStr;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 
 /// What Debian and Ubuntu give as the address of the machine's own name.
@@ -31,6 +33,26 @@ pub(crate) fn resolve_peer(address: &str) -> Result<Vec<SocketAddr>> {
     Ok(all)
 }
 
+/// What stands for this machine and no other, for a peer that was `given` an address and gives out
+/// `advertised`: the name, or else the number. One for loopback, as the machine's own name may be,
+/// stands for each of its clones too.
+pub(crate) fn own_anchor(given: &str, advertised: SocketAddr) -> Result<Option<SmolStr>> {
+    let own = getifaddrs().context("can't list this machine's addresses")?;
+    let own = Vec::from_iter(own.filter_map(|it| {
+        let address = it.address?;
+        let v6 = address.as_sockaddr_in6().map(|it| IpAddr::from(it.ip()));
+        address.as_sockaddr_in().map(|it| it.ip().into()).or(v6)
+    }));
+    let is_own = |it: &SocketAddr| !it.ip().is_loopback() && own.contains(&it.ip());
+    let anchor = match given.rsplit_once(':') {
+        Some((host, _)) if is_name(given) && look_up(given)?.iter().all(is_own) => {
+            format!("{}:{}", host.trim_end_matches('.').to_ascii_lowercase(), advertised.port())
+        }
+        _ => advertised.to_string(),
+    };
+    Ok(is_own(&advertised).then(|| anchor.into()))
+}
+
 /// Whether `address` has a name, and not a number, for its host.
 pub(crate) fn is_name(address: &str) -> bool {
     address.parse::<SocketAddr>().is_err()
@@ -56,7 +78,7 @@ pub(crate) fn resolve_seeds(seeds: &[String]) -> (Vec<SocketAddr>, Vec<anyhow::E
 }
 
 fn first_interface() -> Option<IpAddr> {
-    let interfaces = nix::ifaddrs::getifaddrs().ok()?;
+    let interfaces = getifaddrs().ok()?;
     let running =
         interfaces.filter(|it| it.flags.contains(nix::net::if_::InterfaceFlags::IFF_RUNNING));
     let mut addresses = running.filter_map(|it| Some(it.address?.as_sockaddr_in()?.ip()));

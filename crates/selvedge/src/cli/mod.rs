@@ -9,6 +9,6 @@ pub(crate) mod rotation;
 pub(crate) mod sites;
 pub(crate) mod wording;
 
-pub(crate) use address::{is_name, parse_seed, resolve, resolve_peer, resolve_seeds};
+pub(crate) use address::{is_name, own_anchor, parse_seed, resolve, resolve_peer, resolve_seeds};
 pub use fabric::{Fabric, Session};
 pub use output::Output;

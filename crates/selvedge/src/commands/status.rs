@@ -22,8 +22,9 @@ const AFTER_A_RESTORE: &str = "if the resource has a higher generation from befo
 /// Follows the count of the slots whose full holders refuse writes.
 const NO_ROOM: &str = "new chunks are refused, since holders that they need are full; drop a pin, or add peers on another host";
 
-const COPY_WAITS: &str =
-    "which has no vote at a new address. Its /readyz and its log say what to do";
+/// Follows the peers that have started elsewhere.
+const NO_VOTE: &str =
+    "so it has no vote. Start it where it is listed, or give `selvedge take-over`";
 
 /// How many problems the text shows.
 const SHOWN: usize = 20;
@@ -121,7 +122,7 @@ async fn survey(session: &Session, all: bool) -> Report {
         answers.iter().flat_map(|(peer, status)| troubles(&view, *peer, status.as_ref())),
     );
     if answers.iter().all(|(_, status)| status.is_none()) {
-        let hint = format!("a seed has a view, so its folder may be a copy, {COPY_WAITS}");
+        let hint = format!("a seed has a view, but may have started at a new address, {NO_VOTE}");
         problems.insert(0, hint);
     }
     Report {
@@ -220,8 +221,8 @@ fn troubles(view: &View, peer: PeerId, status: Option<&Value>) -> Vec<String> {
     if let Some(peers) = wording::listed(&status["peers_moved"]) {
         troubles.push(format!("{name}: no view lists the new address of {peers} yet"));
     }
-    if let Some(peers) = wording::listed(&status["peers_copied"]) {
-        troubles.push(format!("{name}: the folder of {peers} is a copy, {COPY_WAITS}"));
+    if let Some(peers) = wording::listed(&status["peers_elsewhere"]) {
+        troubles.push(format!("{name}: {peers} has started at a new address, {NO_VOTE}"));
     }
     if let Some(peers) = wording::listed(&status["view_waits_for"]) {
         troubles.push(format!("{name}: the next view waits for {peers}"));

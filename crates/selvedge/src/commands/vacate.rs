@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 /// Mark the data folders of stopped peers before you move them, so that only one copy can run.
 ///
+/// Use it if their addresses or DNS names move too, or if `take-over` is to follow.
 /// No peer starts on a folder that has the file VACATED. Delete that from the new copy alone.
 #[derive(clap::Args)]
 pub struct Args {

@@ -95,6 +95,17 @@ impl Lab {
         serde_json::from_slice(&output.stdout).ok().filter(|_| output.status.success())
     }
 
+    /// Waits until `status` names the order that goes on. No call is taken before that.
+    #[track_caller]
+    fn waits_at(&self, addresses: &[&str]) {
+        let seeds = addresses.join(",");
+        eventually("a status that names the order", || {
+            let status = self.ask("status", &seeds).unwrap_or_default();
+            status.to_string().contains("selvedge take-over")
+        });
+        assert_eq!(self.ask(r#"call list/0 append {"value":1}"#, &seeds), None);
+    }
+
     /// Waits until exactly these addresses are listed as up, in this order, and a role takes a call.
     #[track_caller]
     fn serves_at(&self, addresses: &[&str]) {
@@ -118,17 +129,69 @@ const FIRST: [&str; 3] = ["10.9.0.1:7000", "10.9.0.1:7001", "10.9.0.1:7002"];
 const SECOND: [&str; 3] = ["10.8.0.1:7000", "10.8.0.1:7001", "10.8.0.1:7002"];
 
 #[test]
-fn peers_come_back_at_new_addresses_and_then_at_each_others() {
-    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
-    let elsewhere = ["10.8.0.1:7100", "10.8.0.1:7101", "10.8.0.1:7102"];
-    let rotated = [elsewhere[1], elsewhere[2], elsewhere[0]];
-    for (addresses, end) in
-        [(FIRST, Signal::TERM), (elsewhere, Signal::KILL), (rotated, Signal::KILL)]
-    {
-        lab.start_all(&addresses);
+fn peers_come_back_at_new_addresses_by_their_names_and_then_at_each_others() {
+    let named = ["a.test:7000", "b.test:7001", "c.test:7002"];
+    let Some(mut lab) = Lab::enter("10.9.0.1 a.test b.test c.test", &named) else { return };
+    for (hosts, addresses, end) in [
+        ("10.9.0.1 a.test b.test c.test", FIRST, Signal::TERM),
+        ("10.8.0.1 a.test b.test\n10.9.0.1 c.test", [SECOND[0], SECOND[1], FIRST[2]], Signal::KILL),
+        ("10.9.0.1 a.test b.test\n10.8.0.1 c.test", [FIRST[0], FIRST[1], SECOND[2]], Signal::KILL),
+    ] {
+        lab.set_hosts(hosts);
+        lab.start_all(&named);
         lab.serves_at(&addresses);
         lab.stop_all(end);
     }
+}
+
+#[test]
+fn peers_wait_at_new_addresses_unless_their_listed_names_stand_for_this_machine_alone() {
+    let named = ["home.test:7000", "home.test:7001", "home.test:7002"];
+    let Some(mut lab) = Lab::enter("10.9.0.1 home.test", &named) else { return };
+    std::fs::write(lab.dir.join("host.conf"), "multi on\n").unwrap();
+    let path = lab.dir.join("host.conf");
+    shell(&format!("! test -e /etc/host.conf || mount --bind {} /etc/host.conf", path.display()));
+    lab.start_all(&named);
+    lab.serves_at(&FIRST);
+    lab.stop_all(Signal::TERM);
+    lab.set_hosts("10.8.0.1 home.test other.test\n10.9.0.99 home.test");
+    for advertised in [SECOND, ["other.test:7000", "other.test:7001", "other.test:7002"], named] {
+        lab.stop_all(Signal::KILL);
+        lab.start_all(&advertised);
+        lab.waits_at(&SECOND);
+    }
+    lab.set_hosts("10.8.0.1 home.test");
+    lab.serves_at(&SECOND);
+}
+
+#[test]
+fn a_machine_that_only_advertises_the_listed_address_has_no_vote() {
+    let Some(mut lab) = Lab::enter("", &FIRST[..1]) else { return };
+    lab.start_all(&FIRST[..1]);
+    lab.serves_at(&FIRST[..1]);
+    lab.stop_all(Signal::TERM);
+    shell("ip addr del 10.9.0.1/24 dev near");
+    lab.start_all(&FIRST[..1]);
+    lab.waits_at(&SECOND[..1]);
+    shell("ip addr add 10.9.0.1/24 dev near");
+    lab.serves_at(&FIRST[..1]);
+}
+
+#[test]
+fn peers_move_to_new_addresses_one_at_a_time_and_then_restart_there() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    let mut addresses = FIRST;
+    for n in 0..3 {
+        lab.serves_at(&addresses);
+        lab.stop(n, Signal::TERM);
+        addresses[n] = SECOND[n];
+        lab.start(n, 7000 + n as u16, addresses[n], &addresses.join(","));
+    }
+    lab.serves_at(&SECOND);
+    lab.stop_all(Signal::TERM);
+    lab.start_all(&SECOND);
+    lab.serves_at(&SECOND);
 }
 
 #[test]
@@ -252,11 +315,13 @@ fn a_peer_that_claims_anothers_address_is_told_so_and_disturbs_nobody() {
 
 #[test]
 fn a_peer_that_was_admitted_at_a_paused_peers_address_gives_it_back() {
-    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
-    lab.start_all(&FIRST);
-    lab.serves_at(&FIRST);
+    // Three others admit it, since it has no vote there.
+    let all = [FIRST[0], FIRST[1], FIRST[2], "10.9.0.1:7003", "10.9.0.1:7004"];
+    let Some(mut lab) = Lab::enter("", &all) else { return };
+    lab.start_all(&all);
+    lab.serves_at(&all);
     lab.stop(1, Signal::KILL);
-    lab.serves_at(&[FIRST[0], FIRST[2]]);
+    lab.serves_at(&[all[0], all[2], all[3], all[4]]);
     let paused = Pid::from_child(lab.peers[2].as_ref().unwrap());
     kill_process(paused, Signal::STOP).unwrap();
     lab.start(1, 7001, FIRST[2], &FIRST.join(","));
@@ -268,18 +333,18 @@ fn a_peer_that_was_admitted_at_a_paused_peers_address_gives_it_back() {
     lab.peers[1] = None;
     let log = std::fs::read_to_string(lab.dir.join("1.log")).unwrap();
     assert!(log.lines().last().unwrap().contains("p1-0 needs another address"), "{log}");
-    lab.serves_at(&[FIRST[0], FIRST[2]]);
+    lab.serves_at(&[all[0], all[2], all[3], all[4]]);
 }
 
 #[test]
-fn two_peers_that_advertise_each_others_addresses_both_serve() {
+fn two_peers_that_advertise_each_others_addresses_have_no_votes() {
     let Some(mut lab) = Lab::enter("", &FIRST) else { return };
     lab.start_all(&FIRST);
     lab.serves_at(&FIRST);
     lab.stop_all(Signal::KILL);
     let crossed = [FIRST[0], FIRST[2], FIRST[1]];
     (0..3).for_each(|n| lab.start(n, 7000 + n as u16, crossed[n], FIRST[0]));
-    lab.serves_at(&crossed);
+    lab.waits_at(&crossed);
 }
 
 #[test]
@@ -299,17 +364,19 @@ fn peers_that_cannot_be_dialled_are_shown_and_serve_a_new_client() {
 }
 
 #[test]
-fn two_of_three_are_restored_elsewhere_and_the_third_is_declared_lost() {
-    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
-    lab.start_all(&FIRST);
+fn two_of_three_reboot_elsewhere_with_their_names_and_the_third_is_declared_lost() {
+    let named = ["home.test:7000", "home.test:7001", "home.test:7002"];
+    let Some(mut lab) = Lab::enter("10.9.0.1 home.test", &named) else { return };
+    lab.start_all(&named);
     lab.serves_at(&FIRST);
     lab.stop_all(Signal::KILL);
-    // A restored folder has no boot record. With theirs, the two would go on by themselves.
+    // With their boot records, the two would go on by themselves.
     for n in 0..2 {
         selvedge_live::erase_boot_record(&lab.dir.join(format!("f/hosts/p{n}/data/p{n}-0")));
     }
-    let elsewhere = ["10.8.0.1:7100", "10.8.0.1:7101"];
-    lab.start_all(&elsewhere);
+    lab.set_hosts("10.8.0.1 home.test");
+    let elsewhere = [SECOND[0], SECOND[1]];
+    lab.start_all(&named[..2]);
     eventually("a status that names the moves", || {
         let status = lab.ask("status", elsewhere[0]).unwrap_or_default();
         status["problems"].to_string().contains("new address of p0-0, p1-0")

@@ -56,7 +56,7 @@ fn use_copies(fabric: &mut Fabric, is_copy: bool) {
 }
 
 #[test]
-fn unvacated_copies_of_a_whole_fabric_decide_and_acknowledge_nothing_until_an_operator_says_so() {
+fn copies_of_a_whole_fabric_decide_and_acknowledge_nothing_and_its_own_folders_go_on() {
     const APPEND: [&str; 4] = ["call", "list/0", "append", r#"{"value":1}"#];
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     fabric.json(&APPEND);
@@ -66,46 +66,16 @@ fn unvacated_copies_of_a_whole_fabric_decide_and_acknowledge_nothing_until_an_op
     let seed = fabric.peer(0)["address"].as_str().unwrap().to_owned();
     (0..3).for_each(|peer| fabric.restart_with_log(peer));
     assert!(!fabric.command(&APPEND).args(["--seed", &seed]).output().unwrap().status.success());
-    let says = |it: std::process::Output| String::from_utf8_lossy(&it.stdout).contains("a copy");
+    let says = |it: std::process::Output| String::from_utf8_lossy(&it.stdout).contains("take-over");
     eventually("its cause", || says(fabric.run(&["status", "--seed", &seed])));
     for peer in 0..3 {
         // Only a process that no view has admitted says so.
-        eventually("its advice", || fabric.log(peer).contains("delete the file HOME-*"));
+        eventually("its advice", || fabric.log(peer).contains("give `selvedge take-over`"));
     }
     (0..3).for_each(|peer| fabric.stop(peer));
-    (0..3).for_each(|peer| shell(&fabric, peer, "rm $1/HOME-*"));
-    start(&mut fabric, 0..3);
-    assert_eq!(fabric.json(&["call", "list/0", "read", "--seed", &seed])["result"]["length"], 1);
-}
-
-#[test]
-fn the_folders_that_a_whole_fabric_has_left_behind_exit_though_their_copies_could_not_tell() {
-    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
-    (0..3).for_each(|peer| fabric.stop(peer));
-    (0..3).for_each(|peer| shell(&fabric, peer, "cp -a $1 $1.new; rm $1.new/HOME-*"));
-    let old = [0, 1, 2].map(|peer| command_of(&fabric, peer));
-    use_copies(&mut fabric, true);
-    start(&mut fabric, 0..3);
-    for log in fabric.run_to_their_ends(old) {
-        // The fabric's own views may reach it before the first knock does.
-        assert!(log.contains("has moved away") || log.contains("is already running"), "{log}");
-    }
-    await_ready(&fabric, 0..3);
-}
-
-#[test]
-fn a_whole_fabric_moves_at_once_if_it_was_vacated_and_its_old_folders_never_start() {
-    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
-    (0..3).for_each(|peer| fabric.stop(peer));
-    let script = "$0 vacate --dir $1; cp -a $1 $1.was; cp -a $1 $1.new; rm $1.new/VACATED";
-    (0..3).for_each(|peer| shell(&fabric, peer, script));
-    use_copies(&mut fabric, true);
-    start(&mut fabric, 0..3);
     use_copies(&mut fabric, false);
-    for peer in 0..3 {
-        assert_refused(&mut command_of(&fabric, peer), "has moved away");
-        shell(&fabric, peer, "diff -r $1 $1.was");
-    }
+    start(&mut fabric, 0..3);
+    assert_eq!(fabric.json(&["call", "list/0", "read"])["result"]["length"], 1);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, SoleRights, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
-use selvedge_scenario::{Fabric, Internet, Workload, peer_name, site_name};
+use selvedge_scenario::{Fabric, FaultKind, Internet, Workload, peer_name, site_name};
 use selvedge_types::{Duration, FabricId, Probe, Rng, Scale, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
@@ -90,6 +90,10 @@ pub fn lay_out(
     World::new(sites, split.into_iter().map(Shards::new).collect(), shared, threads)
 }
 
+fn anchor(machine: NodeId) -> SmolStr {
+    format!("machine-{machine}:7000").into()
+}
+
 /// What every process of a run starts from.
 pub struct Fleet {
     pub founding: Arc<View>,
@@ -98,6 +102,7 @@ pub struct Fleet {
     first: Registry,
     /// Whether every second process after that runs it too.
     rolls_back: bool,
+    has_names: bool,
     views: Arc<dyn Views>,
     pub tuning: Tuning,
     fabric: Fabric,
@@ -132,6 +137,9 @@ impl Fleet {
             workload.scenario().founding(id, &first.kinds(), |peer| address(peer as NodeId));
         founding.declared.extend(declared);
         let founding = View::found_with_sizes(founding, |peer| fabric.size_of(peer))?;
+        let moves = workload.scenario().faults.iter().any(|it| it.kind == FaultKind::NewAddress);
+        let has_names = settings.dns_names.unwrap_or(moves);
+        let founding = founding.with_places(|peer| (has_names.then(|| anchor(peer.0)), None));
         let folder = |peer| founding_files(&founding, &peer_name(peer));
         for (peer, files) in (0..).zip(world.make_each(fabric.peers, folder)) {
             world.with(peer, |node, _, _| node.disk.files = files.into_iter().collect());
@@ -142,6 +150,7 @@ impl Fleet {
             registry,
             first,
             rolls_back,
+            has_names,
             views,
             tuning,
             fabric: fabric.clone(),
@@ -196,6 +205,7 @@ impl Fleet {
                     name: peer_name(name as usize),
                     site,
                     address: shared.net.address(id),
+                    anchor: self.has_names.then(|| anchor(id)),
                     weight,
                     kinds: registry.kinds(),
                     versions: registry.versions(),

@@ -147,12 +147,11 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::AddressChecked { address, found } => format!("{found:?} listens at {address}"),
         Input::AddressTaken(_) => "address taken".into(),
         Input::Moved(address) => format!("moved to {address}"),
+        Input::Anchor(anchor) => format!("anchored at {anchor:?}"),
         Input::Seeds(_) => "new seeds".into(),
         Input::FirstJoiner(name) => format!("credentials that let {name} join"),
         Input::Restored { .. } => "a restored folder".into(),
         Input::HasDataOf(history) => format!("a folder of {history}"),
-        Input::MayBeCopied => "a folder that may have been copied".into(),
-        Input::IsCopy => "a folder that is a copy".into(),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Any or all addresses may change.
+//! Any or all addresses may change. Peers have DNS names, unless a test says otherwise.
 
 use crate::support::{each_seed, passing_runs};
 use selvedge_role::Registry;
@@ -34,7 +34,26 @@ fn a_fabric_comes_back_with_some_or_all_peers_at_new_addresses() {
 }
 
 #[test]
-fn so_does_one_whose_votes_go_through_relays() {
+fn without_names_a_minority_comes_back_at_new_addresses_and_a_majority_waits() {
+    let scenario = |movers| {
+        format!(
+            "name = 'numbers'
+            duration = '20s'
+            fabric = {{ peers = 5, sites = 5, roles = 30, slots = 256 }}
+            load = {{ rate = 50, preload_chunks = 30 }}
+            sim = {{ dns_names = false }}
+            fault = [{}]",
+            restart("kill", movers)
+        )
+    };
+    passing_runs(&scenario("peers:2"));
+    let waiting = Scenario::parse(&scenario("peers:3")).unwrap();
+    let report = Simulator::new(Registry::stock()).run(&waiting, 1).unwrap().report;
+    assert!(!report.ok && report.views <= 3, "{report}");
+}
+
+#[test]
+fn a_fabric_whose_votes_go_through_relays_comes_back_at_new_addresses() {
     run("peers = 150, sites = 6", &restart("power_loss", "peers:100%"));
 }
 

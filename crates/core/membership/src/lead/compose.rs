@@ -133,6 +133,7 @@ pub(super) fn compose(
             edits.extend(pending.edit(view, &dated.request));
             edits.extend(dated.request.versions());
             edits.extend(dated.request.card());
+            edits.extend(dated.request.anchor());
             ousted.extend(ousting);
         }
     }

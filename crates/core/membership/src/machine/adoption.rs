@@ -26,7 +26,6 @@ impl Membership {
         self.follower.start_from(view.clone());
         self.follower.set_history(self.history());
         self.adopt(cx, view.clone(), true);
-        self.note_origins(cx, &view);
         self.adopted_at = None;
         self.view
             .iter()
@@ -84,11 +83,10 @@ impl Membership {
     fn adopt(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
         assert!(self.view.is_none() || view.version() > self.version(), "views only go forward");
         assert!(skipped || view.version() == self.next_version(), "a change makes the next view");
-        let was_admitted = self.presence.was_admitted;
+        self.presence.is_warranted = self.history().is_pending();
         if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
             return self.halt(cx, cause);
         }
-        self.follow_old_addresses(&view, !was_admitted);
         self.addresses.on_view(self.view.as_deref(), &view);
         let was_stuck = self.missing_voters(cx.now).next().is_some();
         self.pending.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view, was_stuck);

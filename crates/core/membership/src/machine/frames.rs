@@ -89,7 +89,6 @@ impl Membership {
         message: Message,
         body: Bytes,
     ) {
-        self.note_company(sender);
         match message {
             Message::Hello => self.welcome(cx, from),
             Message::Welcome { fabric, source } => {
@@ -163,10 +162,7 @@ impl Membership {
             Message::StillServing => self.on_still_serving(cx, sender.peer),
             Message::AskForMajority(peer) => self.on_ask_for_majority(cx, from, peer),
             Message::HasMajority => self.on_fabric_found(cx, from),
-            Message::Twin(message) if self.shares(sender.history) => {
-                self.on_twin(cx, from, message)
-            }
-            Message::Twin(_) | Message::Outlived => {}
+            Message::Outlived => {}
             Message::RemovalAck => self.end_removal(cx),
             Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),
@@ -261,9 +257,6 @@ impl Membership {
         }
         if self.presence.is_closing() {
             return;
-        }
-        if cx.now < self.abstains_until() {
-            return self.put_off(paxos_call);
         }
         let trust_level = match self.presence.is_listed {
             true => TrustLevel::Trusted,

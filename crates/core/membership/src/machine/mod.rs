@@ -1,7 +1,6 @@
 //! The machine that a peer holds, and its public face.
 
 mod adoption;
-mod copies;
 mod forgetting;
 mod frames;
 mod grace;
@@ -12,7 +11,7 @@ mod own_address;
 mod proposing;
 mod removal;
 mod stopping;
-mod twins;
+mod strays;
 mod waking;
 mod work;
 
@@ -29,7 +28,6 @@ use crate::view_log::{Bookmark, ViewLog};
 use crate::voter::{PaxosCall, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
-use copies::Search;
 use forgetting::Forgetting;
 use greeting::Greetings;
 use histories::Strangers;
@@ -43,7 +41,7 @@ use selvedge_types::{
     Cx, Duration, Event, Incarnation, PeerId, SmolStr, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
-use twins::Twins;
+use strays::Search;
 use waking::Waking;
 
 /// One peer's part in keeping the chain of views.
@@ -96,7 +94,6 @@ pub struct Membership {
     greetings: Greetings,
     strangers: Strangers,
     search: Search,
-    twins: Twins,
     forgetting: Forgetting,
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
@@ -158,7 +155,6 @@ impl Membership {
             greetings: Greetings::NOT_BEGUN,
             strangers: Strangers::default(),
             search: Search::default(),
-            twins: Twins::default(),
             forgetting: Forgetting::default(),
             nudged_at: Time(0),
             reported_at: Time(0),
@@ -201,8 +197,7 @@ impl Membership {
         }
         let listed = self.presence.member(self.view.as_ref()?)?.incarnation?;
         let is_heir = self.view_log.resumes(listed) && self.view_log.has_journaled_start();
-        (is_heir && !self.is_halted && !self.was_knocked())
-            .then(|| self.view_log.own_bookmark(Some(listed)))
+        (is_heir && !self.is_halted).then(|| self.view_log.own_bookmark(Some(listed)))
     }
 
     /// The peer's credentials have been replaced, and now name the fabric's second peer.

@@ -5,24 +5,35 @@ use crate::Sighting;
 use crate::requests::ChangeRequest;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_types::{Cx, Duration, PeerId, SmolStr, Time};
 use selvedge_view::MemberRequest;
 
 /// A member that has left an address is marked down well within this time.
 const TAKEN_FOR: Duration = Duration::from_secs(15);
 
 impl Membership {
-    /// This process is at `address` from now on. It stays the listed one, so nothing is doubted.
+    /// This process is at `address` from now on. One that is admitted stays the listed one, with its
+    /// vote, since it has left no folder behind.
     pub fn set_address(&mut self, cx: &mut Cx, address: SocketAddr) {
         let old = core::mem::replace(&mut self.presence.identity.address, address);
         cx.info(format!("this peer's address has changed from {old} to {address}"));
-        self.drop_own(|request| {
-            matches!(
-                request,
-                ChangeRequest::Member { member_request: MemberRequest::Address(_), .. }
-            )
-        });
         self.own_address = Default::default();
+        self.on_moved(cx);
+    }
+
+    /// Takes a change of its [`crate::Identity::anchor`].
+    pub fn set_anchor(&mut self, cx: &mut Cx, anchor: Option<SmolStr>) {
+        self.presence.identity.anchor = anchor;
+        self.on_moved(cx);
+    }
+
+    fn on_moved(&mut self, cx: &mut Cx) {
+        self.drop_own(|request| match request {
+            ChangeRequest::Member { member_request, .. } => {
+                matches!(member_request, MemberRequest::Address(_) | MemberRequest::Anchor(_))
+            }
+            request => matches!(request, ChangeRequest::Admit { .. }),
+        });
         self.proposer_client.forgive();
         self.ask_for_needs(cx);
         self.work_at = Time(0);

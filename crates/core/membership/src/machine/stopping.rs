@@ -13,10 +13,6 @@ const LARGE_STOP_FACTOR: u32 = 3;
 impl Membership {
     /// Begins an orderly stop. [`Notice::MayStop`] follows.
     pub fn stop(&mut self, cx: &mut Cx) {
-        if self.puts_off_stop(cx.now) {
-            self.work_at = Time(0);
-            return;
-        }
         self.end_removal(cx);
         if self.presence.ending == Ending::No {
             let members = self.view.as_ref().map_or(0, |view| view.roster_len());

@@ -22,7 +22,6 @@ impl Membership {
                 selvedge_detector::Notice::Proof => {
                     self.wind_clocks(cx);
                     self.answer_strays(cx);
-                    self.judge_twin(cx);
                     self.notices.push_back(Notice::Proof);
                 }
                 selvedge_detector::Notice::Undecided => {
@@ -76,16 +75,13 @@ impl Membership {
             self.detector.on_timer(cx.now, cx.now - self.timer);
         }
         let next = self.next_version();
-        let mut due = self.resume_stop(cx).min(self.greet(cx));
+        let mut due = self.greet(cx);
         if let Some(view) = self.view.clone() {
             if !self.presence.is_closing() {
                 self.view_log.mend(&view, &self.voter.acceptor);
             }
             if let Some(paxos_call) = self.early_call.take_if(|call| call.topic.version <= next) {
                 self.on_call(cx, paxos_call);
-            }
-            if self.early_call.is_some() && cx.now < self.abstains_until() {
-                due = due.min(self.abstains_until());
             }
             if self.voter.release(cx, self.view_log.journal.durable(), &self.own_start()) {
                 self.detector.on_vote(next);
@@ -105,7 +101,6 @@ impl Membership {
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             due = due.min(self.check_address(cx, &view)).min(self.seek_fabric(cx, &view));
-            due = due.min(self.knock(cx, &view));
             let id = self.presence.id.filter(|_| !self.presence.is_stray(&view));
             let timeout_slack = self.detector.timeout_slack();
             if let Some(id) = id {
@@ -178,11 +173,13 @@ impl Membership {
         if let Some(cause) = self.presence.wait_for_rights(view) {
             return cx.warn(cause);
         }
+        if let Some(cause) = self.wait_as_stray() {
+            return cx.warn(format!("this peer is not admitted yet, because {cause}"));
+        }
         let edit =
             self.presence.needs(cx, view, &self.view_log).and_then(|request| request.edit(view));
         let cause = match edit.map(|edit| view.check(&edit)) {
             None => "its start is not on its disk",
-            _ if self.presence.is_stray(view) => super::copies::WAIT,
             _ if self.doubts_address(view) => "another member may be at its address",
             Some(Err(cause)) => cause,
             Some(Ok(())) if view.roster_len() == 1 && self.presence.id.is_none() => {

@@ -352,6 +352,7 @@ mod tests {
             rules: RULES,
             versions: vec![],
             card: None,
+            anchor: None,
         }
     }
 

@@ -11,7 +11,7 @@ use crate::paxos::Acceptor;
 use crate::{Identity, Tuning};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use lineage::Lineage;
-use record::{PREFIX, Partings, Record};
+use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone, DiskError};
 use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, TrustLevel, ViewVersion};
@@ -49,7 +49,6 @@ pub(crate) struct Recovered {
 pub(crate) struct ViewLog {
     pub journal: Journal,
     pub lineage: Lineage,
-    pub partings: Partings,
     fabric: FabricId,
     name: SmolStr,
     incarnation: Incarnation,
@@ -88,7 +87,6 @@ impl ViewLog {
         ViewLog {
             journal: Journal::open(cx, Area::Views, PREFIX, tuning.journal.clone()),
             lineage: Lineage::default(),
-            partings: Partings::default(),
             fabric: me.fabric,
             name: me.name.clone(),
             incarnation,
@@ -181,7 +179,7 @@ impl ViewLog {
                 }
                 self.lineage.replay(stored);
             }
-            Record::Partings(partings) => self.partings = partings,
+            Record::Partings(..) => {}
             Record::Clocks(clocks) => (recovered.clocks, self.clocks) = (clocks, Some(bytes)),
         }
         Ok(())
@@ -267,10 +265,6 @@ impl ViewLog {
         }
         self.started_at = Some(self.journal.last());
         recovered
-    }
-
-    pub fn record_partings(&mut self) {
-        self.journal.append(Record::Partings(self.partings.clone()).encode());
     }
 
     /// Whether this process's start is on disk, so that it may ask to be admitted.
@@ -421,9 +415,6 @@ impl ViewLog {
         let rest = [lineage.clone(), view.map(View::snapshot), lineage, self.clocks.clone()];
         for record in about.chain(rest.into_iter().flatten()) {
             self.journal.append(record);
-        }
-        if self.partings != Partings::default() {
-            self.record_partings();
         }
         if let Some((version, acceptor)) = vote {
             self.append_vote(version, acceptor);

@@ -34,16 +34,9 @@ pub(super) enum Record {
     Closed(Incarnation, Token),
     Clocks(Clocks),
     OldLineage(OldLineage),
-    Partings(Partings),
+    /// Only the release with rules 5 wrote it, and nothing reads it.
+    Partings(Vec<OldAddress>, Vec<(Range<ViewVersion>, u64)>),
     Lineage(Lineage),
-}
-
-/// Where and when a folder may have parted from its images. Times are the wall clock's, in ms.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Partings {
-    pub left: Vec<OldAddress>,
-    /// The starts that met no running member, with the views that each had before its admission.
-    pub resumed: Vec<(Range<ViewVersion>, u64)>,
 }
 
 impl Record {

@@ -27,20 +27,20 @@ fn a_peer_with_a_paused_peers_address_exits_and_leaves_that_one_up() {
     }
 }
 
-/// All lose power, and `p5` and `p6` come back at the addresses of two that stay away.
+/// All lose power, and `p5` and `p6` come back with their names at the addresses of two that stay away.
 #[test]
 fn peers_that_restart_at_absent_peers_addresses_are_admitted() {
     for seed in 0..20 {
         let mut world = World::founded(seed, 7, 1);
         (0..7).for_each(|host| world.start(host));
         world.converge(ms(5000));
-        world.run(ms(3000));
+        world.name_all();
         (0..7).for_each(|host| world.cut_power(host));
         (0..3).for_each(|host| world.start(host));
         world.run(ms(1000));
         for (from, to) in [(5, 3), (6, 4)] {
             let disk = std::mem::replace(&mut world.hosts[from].bench.disk, Disk::new(0));
-            world.hosts[to].identity.name = format!("p{from}").into();
+            world.house(from, to);
             world.restart_from(to, disk);
         }
         world.converge(ms(30_000));

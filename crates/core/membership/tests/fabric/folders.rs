@@ -300,6 +300,9 @@ fn the_first_release_refuses_a_folder_whose_rules_have_risen() {
     world.until(ms(1000), |world| !world.chain.is_empty());
     let old = world.view(0);
     assert_eq!(old.rules(), 1);
+    let listed = old.members().map(|(_, member)| member.address).next().unwrap();
+    world.hosts[0].identity.address = listed;
+    world.with(0, |machine, cx| machine.set_address(cx, listed));
     world.until(ms(10_000), |world| world.view(0).rules() == RULES);
     let assert_safe = |world: &mut World| {
         world.run(ms(100));

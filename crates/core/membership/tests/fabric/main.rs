@@ -14,4 +14,5 @@ mod orders;
 mod pace;
 mod schedules;
 mod waits;
+mod wandering;
 mod world;

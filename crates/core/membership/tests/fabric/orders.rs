@@ -477,8 +477,8 @@ fn restarts_of_peers_that_share_no_slot_with_the_named_one_do_not_end_an_order()
     assert_eq!(dropped, 0);
 }
 
-/// All three die. Two come back at the hosts `to`, `gap` apart, and after `wait` one order is given.
-/// Those hosts are numbered as if the lost one were the third.
+/// All three die. Two come back with their names at the hosts `to`, `gap` apart, and after `wait` one
+/// order is given. Those hosts are numbered as if the lost one were the third.
 fn one_order_frees(
     lost: usize,
     to: [usize; 2],
@@ -487,6 +487,7 @@ fn one_order_frees(
     taker: usize,
 ) -> bool {
     let mut world = World::running(1, 3, 1);
+    world.name_all();
     for host in 0..3 {
         if refuses {
             world.kill(host)
@@ -500,9 +501,8 @@ fn one_order_frees(
     let disks =
         [0, 1].map(|nth| std::mem::replace(&mut world.hosts[host(nth)].bench.disk, Disk::new(0)));
     for ((nth, span), disk) in [(0, gap), (1, wait)].into_iter().zip(disks) {
-        let identity = &mut world.hosts[to[nth]].identity;
-        (identity.name, identity.seeds) =
-            (format!("p{}", host(nth)).into(), (0..6).map(address).collect());
+        world.house(host(nth), to[nth]);
+        world.hosts[to[nth]].identity.seeds = (0..6).map(address).collect();
         world.restart_from(to[nth], disk);
         world.run(ms(span));
     }
@@ -535,18 +535,18 @@ fn an_orders_view_admits_a_voter_at_the_lost_peers_address() {
     [[0, 2], [2, 1], [3, 2], [2, 3], [2, 0], [1, 2]].into_iter().for_each(assert_one_order_frees);
 }
 
-/// All lose power. Each but the `absent` comes back at the address of its neighbour.
+/// All lose power. Each but the `absent` comes back with its name at the address of its neighbour.
 fn restored_one_address_on(seed: u64, peers: usize, absent: &[usize]) -> World {
     let mut world = World::running(seed, peers, 1);
+    world.name_all();
     (0..peers).for_each(|host| world.cut_power(host));
     let disks =
         world.hosts.iter_mut().map(|it| std::mem::replace(&mut it.bench.disk, Disk::new(0)));
     let disks: Vec<_> = disks.enumerate().filter(|(from, _)| !absent.contains(from)).collect();
     for (from, disk) in disks {
         let to = (from + 1) % peers;
-        let identity = &mut world.hosts[to].identity;
-        (identity.name, identity.seeds) =
-            (format!("p{from}").into(), (0..peers).map(address).collect());
+        world.house(from, to);
+        world.hosts[to].identity.seeds = (0..peers).map(address).collect();
         world.restart_from(to, disk);
     }
     world

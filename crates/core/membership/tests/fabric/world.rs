@@ -6,7 +6,7 @@ use selvedge_testkit::{Input, Network, Nodes, Packet, address, ms, node_at};
 use selvedge_types::disk::DiskDone;
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol};
 use selvedge_types::{
-    Bytes, Cx, Duration, Event, FabricId, Hash, PeerId, Rng, Time, TrustLevel, ViewVersion,
+    Bytes, Cx, Duration, Event, FabricId, Hash, PeerId, Rng, SmolStr, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Founding, Grace, Unshared, View, Views};
 use std::collections::BTreeMap;
@@ -40,12 +40,8 @@ pub struct World {
     pub captured: Option<Vec<Frame>>,
     /// Every version that any process has adopted, with its digest.
     pub chain: BTreeMap<ViewVersion, Hash>,
-    /// Set by a test of what follows a fork.
-    pub may_fork: bool,
     /// Whether a cut answers as a closed port does, like a firewall that rejects.
     pub cuts_refuse: bool,
-    /// How far all wall clocks have been set forward.
-    pub wall_lead_ms: u64,
     /// The frames sent for joining, agreeing and fetching.
     pub frames: usize,
     sites: usize,
@@ -66,9 +62,7 @@ impl World {
             views: Arc::new(Unshared),
             captured: None,
             chain: BTreeMap::new(),
-            may_fork: false,
             cuts_refuse: false,
-            wall_lead_ms: 0,
             frames: 0,
             sites,
         };
@@ -104,6 +98,7 @@ impl World {
             name: format!("p{at}").into(),
             site: format!("s{site}").into(),
             address: address(at),
+            anchor: None,
             weight: 1,
             kinds: vec![],
             versions: vec![],
@@ -165,6 +160,53 @@ impl World {
         self.kill(at);
         self.hosts[at].bench.disk = disk;
         self.start(at);
+    }
+
+    /// A new host with a copy of the folder of `from`. No name leads to it, and its seeds are all hosts.
+    pub fn copy_host(&mut self, from: usize) -> usize {
+        let (to, identity) = (self.add_host(), self.hosts[from].identity.clone());
+        let seeds = (0..=to).map(address).collect();
+        self.hosts[to].identity =
+            Identity { address: address(to), anchor: None, seeds, ..identity };
+        self.hosts[to].bench.disk = self.hosts[from].bench.disk.clone();
+        to
+    }
+
+    /// Gives a running host another address, and so another number. Its name follows it.
+    pub fn readdress(&mut self, from: usize) -> usize {
+        let to = self.add_host();
+        self.hosts.swap(from, to);
+        self.net.kill(from);
+        self.net.start(to);
+        (self.hosts[to].identity.address, self.hosts[to].is_disk_busy) = (address(to), false);
+        self.with(to, |machine, cx| machine.set_address(cx, address(to)));
+        to
+    }
+
+    /// Has a name lead to this host, or none.
+    pub fn set_anchor(&mut self, at: usize, anchor: Option<SmolStr>) {
+        self.hosts[at].identity.anchor = anchor.clone();
+        if self.hosts[at].machine.is_some() {
+            self.with(at, |machine, cx| machine.set_anchor(cx, anchor));
+        }
+    }
+
+    /// Gives each peer a name, and waits for views to list those.
+    pub fn name_all(&mut self) {
+        (0..self.hosts.len()).for_each(|at| self.set_anchor(at, Some(format!("h{at}:1").into())));
+        self.run(ms(3000));
+        assert!(self.view(0).members().all(|(_, member)| member.anchor.is_some()));
+    }
+
+    /// Has the next start on the host `at` be this peer's, with the name from [`World::name_all`].
+    pub fn house(&mut self, peer: usize, at: usize) {
+        let identity = &mut self.hosts[at].identity;
+        (identity.name, identity.anchor) =
+            (format!("p{peer}").into(), Some(format!("h{peer}:1").into()));
+    }
+
+    pub fn serves(&self, at: usize) -> bool {
+        self.hosts[at].machine.as_ref().is_some_and(|it| it.has_majority(self.net.now()))
     }
 
     pub fn view(&self, at: usize) -> Arc<View> {
@@ -236,7 +278,6 @@ impl World {
         let machine = host.machine.as_mut().expect("the process runs");
         host.bench.now = self.net.now();
         let mut cx = host.bench.cx();
-        cx.wall_ms += self.wall_lead_ms;
         input(machine, &mut cx);
         machine.flush(&mut cx);
         let mut exits = false;
@@ -255,7 +296,7 @@ impl World {
             match event {
                 Event::ViewAdopted { version, digest } => {
                     let agreed = *self.chain.entry(version).or_insert(digest);
-                    assert!(agreed == digest || self.may_fork, "the chain forks at view {version}");
+                    assert!(agreed == digest, "the chain forks at view {version}");
                 }
                 Event::Fatal(cause) => (host.fatal, exits) = (Some(cause), true),
                 _ => {}
@@ -271,7 +312,9 @@ impl World {
             self.captured.iter_mut().for_each(|frames| frames.push(sent.frame.clone()));
             let Endpoint::Peer(to) = sent.to else { unreachable!("there are no clients") };
             self.frames += usize::from(sent.frame.open().unwrap().protocol != Protocol::Detector);
-            let to = node_at(to);
+            // A released sample lists an address that no host has.
+            let is_own = node_at(to) >= self.hosts.len() && to == self.hosts[at].identity.address;
+            let to = if is_own { at } else { node_at(to) };
             if to < self.hosts.len() && self.cuts_refuse && self.net.is_cut(at, to) {
                 self.net.schedule(ms(1), at, Input::Link(to, LinkEvent::Refused));
             } else if to < self.hosts.len() {

@@ -82,6 +82,7 @@ fn identity(node: usize, sites: usize) -> Identity {
         name: format!("p{node}").into(),
         site: format!("s{}", node % sites).into(),
         address: address(node),
+        anchor: None,
         weight: 1,
         kinds: vec!["list".into()],
         versions: Vec::new(),

@@ -206,14 +206,13 @@ fn holders_that_end_while_they_load_their_disks_need_no_order_beside_a_dead_one(
     }
 }
 
-/// Ends every process. These then start, and wait for a knock as live ones do.
-fn start_and_wait_for_a_knock(fabric: &mut Fabric, nodes: &[usize]) {
+/// Ends every process. These then start, and hear nothing of each other for a while.
+fn start_apart(fabric: &mut Fabric, nodes: &[usize]) {
     fabric.peers.fill_with(|| None);
-    for &node in nodes {
-        fabric.start(node);
-        fabric.give(node, Input::MayBeCopied);
-    }
+    nodes.iter().for_each(|&node| fabric.start(node));
+    fabric.net.loses = Box::new(|_| true);
     (0..25).for_each(|_| fabric.step(&mut |_, _| {}));
+    fabric.net.loses = Box::new(|_| false);
     assert!(fabric.peers.iter().flatten().all(|peer| !peer.is_listed()));
 }
 
@@ -238,14 +237,14 @@ fn read_list(fabric: &mut Fabric) -> Option<Bytes> {
 }
 
 #[test]
-fn holders_that_are_killed_while_they_wait_for_a_knock_need_no_order_beside_a_dead_one() {
+fn holders_that_are_killed_before_their_admission_need_no_order_beside_a_dead_one() {
     let (mut fabric, [.., dead]) = with_a_value();
     let before = read_list(&mut fabric);
     let others = Vec::from_iter((0..4).filter(|&node| node != dead));
     for _ in 0..3 {
         // These end before they have read anything.
         others.iter().for_each(|&node| fabric.start(node));
-        start_and_wait_for_a_knock(&mut fabric, &others);
+        start_apart(&mut fabric, &others);
     }
     fabric.wait(15);
     assert!(before.is_some() && read_list(&mut fabric) == before, "{:?}", fabric.warnings);
@@ -255,9 +254,9 @@ fn holders_that_are_killed_while_they_wait_for_a_knock_need_no_order_beside_a_de
 /// A gateway finishes its requests before its peer stops.
 #[test]
 #[should_panic(expected = "the call still waits")]
-fn known_issue_a_call_waits_out_its_time_if_the_other_peers_stop_in_their_first_second() {
+fn known_issue_a_call_waits_out_its_time_if_the_other_peers_stop_before_they_are_admitted() {
     let (mut fabric, [first, others @ ..]) = with_a_value();
-    start_and_wait_for_a_knock(&mut fabric, &[0, 1, 2, 3]);
+    start_apart(&mut fabric, &[0, 1, 2, 3]);
     let (op, invocation) = (OpId(1 << 40), list("append", r#"{"value":8}"#));
     fabric.give(first, Input::Submit { op, operation: Operation::Call { invocation, key: None } });
     others.into_iter().for_each(|node| _ = fabric.give(node, Input::Stop));
@@ -280,14 +279,14 @@ fn a_record_that_was_passed_on_still_shows_a_rollback() {
         run(&mut fabric, Operation::Call { invocation, key: None }, 1).unwrap();
         let others = Vec::from_iter((0..4).filter(|&node| node != dead));
         if is_passed_on_first {
-            start_and_wait_for_a_knock(&mut fabric, &others);
+            start_apart(&mut fabric, &others);
         }
         fabric.disks[loser].remove_all("roles-");
         for (name, bytes) in earlier.files().filter(|(name, _)| name.starts_with("roles-")) {
             fabric.disks[loser].insert(name, &[Bytes::copy_from_slice(bytes)]);
         }
         fabric.net.loses = Box::new(|_| false);
-        (0..2).for_each(|_| start_and_wait_for_a_knock(&mut fabric, &others));
+        (0..2).for_each(|_| start_apart(&mut fabric, &others));
         fabric.wait(15);
         assert_eq!(read_list(&mut fabric), None);
         assert!(fabric.warnings.iter().any(|it| it.contains("not as the last process left it")));

@@ -141,6 +141,9 @@ impl<'a> Draft<'a> {
             Edit::OldAddresses { peer, incarnation, ref all } => {
                 self.list_old_addresses(peer, incarnation, all)
             }
+            Edit::Anchor { ref name, incarnation, ref anchor } => {
+                self.list_anchor(name, incarnation, anchor.clone())
+            }
             Edit::Recall(ref recall) => self.recall(recall),
             Edit::ForgetTakedowns(count) => self.forget_takedowns(count),
             Edit::Skip(version) => self.skip(version),

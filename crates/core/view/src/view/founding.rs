@@ -1,9 +1,10 @@
 //! The first view of a fabric.
 
+use super::snapshot::member_term;
 use super::{Body, Declared, Fields, Header, Row, View};
 use crate::{Applicant, MAX_SLOTS, Member, RULES, target};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
-use selvedge_types::{Duration, FabricId, Hash, PeerId, SiteId, SmolStr, ViewVersion};
+use selvedge_types::{Duration, FabricId, Hash, Incarnation, PeerId, SiteId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How long a peer may be down before others take its place.
@@ -63,6 +64,22 @@ impl View {
         size_of: impl Fn(usize) -> Option<u64>,
     ) -> Result<View, FoundingError> {
         found(founding, &size_of).map_err(FoundingError)
+    }
+
+    /// This first view, with the anchor and the first disk that `place_of` gives for each founder.
+    #[must_use]
+    pub fn with_places(
+        &self,
+        place_of: impl Fn(PeerId) -> (Option<SmolStr>, Option<Incarnation>),
+    ) -> View {
+        let (mut body, scratch) = (self.body.clone(), &mut Vec::new());
+        for id in 0..body.members.len() as u32 {
+            let member = body.members.get_mut(id);
+            body.sum = body.sum.wrapping_sub(member_term(id, member, scratch));
+            (member.anchor, member.first_disk) = place_of(PeerId(id));
+            body.sum = body.sum.wrapping_add(member_term(id, member, scratch));
+        }
+        body.seal(None)
     }
 
     /// This first view as a build with older rules would have founded it, for tests of an upgrade.

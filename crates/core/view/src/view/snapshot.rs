@@ -6,7 +6,7 @@ use crate::{Disk, MAX_SLOTS, Member, RULES, Ration, Uplink};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::net::Card;
-use selvedge_types::{Bytes, Hash, Holders, PeerId, SlotId, SmolStr, ViewVersion};
+use selvedge_types::{Bytes, Hash, Holders, Incarnation, PeerId, SlotId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of a snapshot.
@@ -57,6 +57,9 @@ type Debts = Vec<(PeerId, ViewVersion)>;
 /// Follows those. From rules 5 on, the partings and the accepted losses follow it.
 type Uplinks = Vec<(PeerId, Uplink)>;
 
+/// Follows those from rules 6 on: the anchors and the first disks.
+type Places = Vec<(PeerId, Option<SmolStr>, Option<Incarnation>)>;
+
 /// Follows those, unless it and the next are empty.
 type MayBeDead = Vec<PeerId>;
 
@@ -103,6 +106,12 @@ impl View {
             }
             if header.rules >= 5 {
                 bytes = encode(&(&self.body.partings, &self.body.lost_chunks.accepted), bytes);
+                if header.rules >= 6 {
+                    let all = (0..).map(PeerId).zip(members.iter());
+                    let all = all.map(|(peer, it)| (peer, it.anchor.clone(), it.first_disk));
+                    let places = all.filter(|it| it.1.is_some() || it.2.is_some());
+                    bytes = encode(&places.collect::<Places>(), bytes);
+                }
                 let all = (0..).map(PeerId).zip(members.iter());
                 let dead = all.filter_map(|(peer, it)| it.may_be_dead.then_some(peer));
                 let heard = self.unusual_slots().map(|slot| (slot, self.slot(slot).heard));
@@ -172,6 +181,17 @@ impl View {
         if header.rules >= 5 {
             ((partings, lost_chunks.accepted), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
+        }
+        if header.rules >= 6 {
+            let places: Places;
+            (places, rest) = take_addition(rest, &header).map_err(damaged)?;
+            for (peer, anchor, first_disk) in places {
+                if members.get(peer.0).is_none() {
+                    return Err(DecodeError::Damaged("it lists the place of no member".into()));
+                }
+                let member = members.get_mut(peer.0);
+                (member.anchor, member.first_disk) = (anchor, first_disk);
+            }
         }
         if header.rules >= 5 && !rest.is_empty() {
             let (dead, heard): (MayBeDead, Heard);
@@ -282,6 +302,8 @@ pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u1
         ^ member.versions.as_ref().map_or(0, |it| term(id, it, scratch))
         ^ member.card.as_ref().map_or(0, |it| term(id, &("card", it), scratch))
         ^ member.owes.map_or(0, |it| term(id, &("owes", it), scratch))
+        ^ member.anchor.as_ref().map_or(0, |it| term(id, &("dns", it), scratch))
+        ^ member.first_disk.map_or(0, |it| term(id, &("disk", it), scratch))
         ^ if member.may_be_dead { term(id, &"dead", scratch) } else { 0 }
 }
 

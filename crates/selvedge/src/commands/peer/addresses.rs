@@ -1,10 +1,10 @@
 //! A peer's own address and its seeds', which may change while it runs.
 
 use super::options::Options;
-use crate::cli::{is_name, parse_seed, resolve_peer, resolve_seeds};
+use crate::cli::{is_name, own_anchor, parse_seed, resolve_peer, resolve_seeds};
 use anyhow::Result;
 use selvedge_live::{Alarm, Host, PeerHandle};
-use selvedge_types::net::Endpoint;
+use selvedge_types::{SmolStr, net::Endpoint};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -36,6 +36,7 @@ impl Glances {
 pub struct Addresses {
     pub listen: SocketAddr,
     pub advertise: SocketAddr,
+    pub anchor: Option<SmolStr>,
     pub seeds: Vec<SocketAddr>,
     given: String,
     given_listen: String,
@@ -55,9 +56,18 @@ impl Addresses {
         let given_listen = listen.to_owned();
         let (listen, advertise) = (resolve_peer(listen)?[0], resolve_peer(&given)?[0]);
         let was_local = is_local(advertise);
-        let mut addresses =
-            Addresses { listen, advertise, seeds, given, given_listen, given_seeds, was_local };
+        let mut addresses = Addresses {
+            listen,
+            advertise,
+            anchor: None,
+            seeds,
+            given,
+            given_listen,
+            given_seeds,
+            was_local,
+        };
         addresses.advertise = addresses.own().unwrap_or(advertise);
+        addresses.anchor = own_anchor(&addresses.given, addresses.advertise)?;
         Ok(addresses)
     }
 
@@ -93,11 +103,16 @@ impl Addresses {
                 continue;
             }
             let (seeds, old_seeds) = (self.seeds.clone(), self.seeds.clone());
+            let old_anchor = self.anchor.clone();
             let is_short = seeds.len() < self.given_seeds.len();
             let is_lost = peer.visit(move |host| doubts_seeds(host, &seeds, is_short)).await?;
             self = tokio::task::spawn_blocking(move || self.renewed(is_lost)).await.ok()?;
             let (listen, address, seeds) = (self.listen, self.advertise, self.seeds.clone());
+            let anchor = self.anchor.clone();
             let update = move |host: &mut Host| {
+                if anchor != old_anchor {
+                    host.set_anchor(anchor);
+                }
                 if let Err(error) = host.listen_on(listen) {
                     tracing::warn!("{error:#}");
                 }
@@ -117,6 +132,7 @@ impl Addresses {
         found.sort_by_key(|it| (it.is_ipv4() != self.listen.is_ipv4(), *it != self.listen));
         self.listen = found.into_iter().find(|it| is_local(*it)).unwrap_or(self.listen);
         self.advertise = self.own().unwrap_or(self.advertise);
+        self.anchor = own_anchor(&self.given, self.advertise).unwrap_or(self.anchor);
         self
     }
 }

@@ -126,6 +126,7 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         site: options.site.as_ref().context("give the peer's site with --site")?.into(),
         listen: addresses.listen,
         advertise: addresses.advertise,
+        anchor: addresses.anchor.clone(),
         seeds: addresses.seeds.clone(),
         size: options.size.map(|size| size.0),
         weight: options.weight.unwrap_or(1),

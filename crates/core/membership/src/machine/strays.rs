@@ -1,20 +1,16 @@
-//! Keeps copies of folders from running as a second fabric.
+//! A start votes only at the address that its view lists.
 //!
-//! The folder that was copied can't know of it, and may start again with all its rights. So the copy
-//! is the one to hold back. At another address than its peer's it is a *stray*, and has the rights of a
+//! Nothing in a folder can show that it is no copy, and the one that was left at the listed address may
+//! start again with all its rights. So a start anywhere else is a *stray*, and has the rights of a
 //! newcomer: it neither votes nor proposes, and a fabric that runs without it may admit it.
 
 use super::Membership;
 use crate::requests::ChangeRequest;
 use crate::wire::MembershipMessage as Message;
-use alloc::{collections::BTreeMap, vec::Vec};
+use alloc::string::{String, ToString};
+use alloc::{collections::BTreeMap, format, vec::Vec};
 use selvedge_types::{Cx, Duration, PeerId, Time, net::SocketAddr};
 use selvedge_view::View;
-
-/// Why a stray is not admitted.
-pub(super) const WAIT: &str = "its folder is a copy from another address, and has no vote while the \
-    original could run. If the original will never start again, delete the file HOME-* from this \
-    folder, and start the peer again. For a backup, use `selvedge restore`";
 
 /// So many members are drawn for each question.
 const ASKED: usize = 3;
@@ -36,10 +32,15 @@ pub(super) struct Search {
 }
 
 impl Membership {
-    /// Takes word, right after the boot, that the folder is a copy of one that may still run.
-    pub fn start_as_copy(&mut self) {
-        assert!(!self.view_log.is_open(), "a copy is noted before it could vote");
-        self.presence.is_copy = true;
+    /// Whether this process has no vote, since its view lists its peer elsewhere.
+    pub fn is_stray(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| self.presence.is_stray(view))
+    }
+
+    /// Where that is, if so.
+    pub fn listed_at(&self) -> Option<String> {
+        let member = self.presence.member(self.view.as_ref()?).filter(|_| self.is_stray())?;
+        Some(member.anchor.as_ref().map_or(member.address.to_string(), ToString::to_string))
     }
 
     /// Whether this is a stray that may not ask for its place. A fabric that needs the originals' votes
@@ -48,13 +49,18 @@ impl Membership {
         self.presence.is_stray(view) && self.search.found.is_none()
     }
 
-    /// Why this process is not admitted, if it waits as a copy.
-    pub fn wait_as_copy(&self) -> Option<&'static str> {
-        self.view.as_ref().filter(|view| self.holds_back(view)).map(|_| WAIT)
+    /// Why this process is not admitted, if it is a stray that has found no fabric to admit it.
+    pub fn wait_as_stray(&self) -> Option<String> {
+        let listed = self.listed_at().filter(|_| self.search.found.is_none())?;
+        Some(format!(
+            "it has no vote on a machine that is not at {listed}, where its view lists it, and it has \
+             found no majority to admit it. Start enough peers where they are listed. If those will \
+             never run again, give `selvedge take-over`"
+        ))
     }
 
-    /// The members whose copies have lately asked for a majority, while this peer has none.
-    pub fn waiting_copies(&self, now: Time) -> Vec<PeerId> {
+    /// The members whose strays have lately asked for a majority, while this peer has none.
+    pub fn waiting_strays(&self, now: Time) -> Vec<PeerId> {
         let is_waiting = |at: Time| now - at < NAMED_FOR && !self.has_majority(now);
         self.search.strays.iter().filter(|it| is_waiting(*it.1)).map(|it| *it.0).collect()
     }
@@ -100,7 +106,7 @@ impl Membership {
     }
 
     pub(super) fn on_fabric_found(&mut self, cx: &mut Cx, at: SocketAddr) {
-        if self.presence.is_copy && self.search.found.replace((at, cx.now)).is_none() {
+        if self.is_stray() && self.search.found.replace((at, cx.now)).is_none() {
             self.ask_for_needs(cx);
         }
     }
