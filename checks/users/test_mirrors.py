@@ -113,6 +113,10 @@ def test_pip_reads_an_index_that_hides_no_file_from_wget(fabric: Fabric, accepte
     files = {"nightly/index.html": index, f"nightly/{name}": data, f"nightly/{withdrawn}": other}
     publish(fabric, files)
     assert pip_takes(f"--index-url={fabric.url(0)}/d/obs/1/") == ["1.0"]
+    poetry = {"Accept": "application/vnd.pypi.simple.v1+json, */*;q=0.1"}
+    page = urllib3.request("GET", f"{fabric.url(0)}/d/obs/1/nightly/", headers=poetry)
+    assert page.data.startswith(index) and withdrawn.encode() not in page.data
+    assert urllib3.request("GET", f"{fabric.url(0)}/robots.txt").status == 404
     gateway = fabric.peers[0]["http"]
     run(*manual("wget", gateway, 1), "-q", f"--header=Accept: {accepted}")
     assert contents(Path(gateway, "d/obs/1")).items() >= files.items()
@@ -166,7 +170,7 @@ def test_a_retired_version_does_not_list_as_empty(fabric: Fabric) -> None:
     assert subprocess.run(rclone(fabric, 1), check=False, timeout=LIMIT_S).returncode
     assert contents(Path("copy")) == files
     for prefix in ["", "1", "1/"]:
-        with refused("Gone"):
+        with refused("AccessDenied", 410):
             s3.list_objects(Bucket="obs", Prefix=prefix, Marker="1/a")
 
     publish(fabric, files)
@@ -348,6 +352,15 @@ def test_wgets_saved_cookies_fail_no_run_and_keep_no_old_version(fabric: Fabric)
     for text in ["1", "2", "3"]:
         publish(fabric, {"a": text.encode()}, keep=2)
         assert run("wget", "-qO-", *jar, f"{fabric.url(0)}/d/obs/latest/a") == text
+
+
+def test_a_file_of_latest_is_saved_under_its_own_name(fabric: Fabric) -> None:
+    publish(fabric, {"d/a b;é.txt": b"1"})
+    url = f"{fabric.url(0)}/d/obs/latest/d/a%20b%3B%C3%A9.txt"
+    for number, options in enumerate([[], ["--content-disposition"]]):
+        run("wget", "-q", "--restrict-file-names=nocontrol", f"-P{number}", *options, url)
+        assert contents(Path(str(number))) == {"a b;é.txt": b"1"}
+    assert "curl -L" in run("curl", "-s", url)
 
 
 def test_no_crawl_of_latest_can_span_a_publication(fabric: Fabric) -> None:

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -75,10 +76,13 @@ def test_rclone_copies(endpoint: str, listing: int) -> None:
     run("rclone", "check", remote, "copy")
 
 
-def test_s3cmd_takes_no_tag_for_an_md5(fabric: Fabric, endpoint: str) -> None:
+def s3cmd(fabric: Fabric) -> list[str]:
     host = fabric.peers[0]["s3"]
-    s3cmd = ["s3cmd", "--no-ssl", f"--host={host}", f"--host-bucket={host}", "--no-progress"]
-    sync = [*s3cmd, "sync", "s3://obs/1/a/", "copy/"]
+    return ["s3cmd", "--no-ssl", f"--host={host}", f"--host-bucket={host}", "--no-progress"]
+
+
+def test_s3cmd_takes_no_tag_for_an_md5(fabric: Fabric, endpoint: str) -> None:
+    sync = [*s3cmd(fabric), "sync", "s3://obs/1/a/", "copy/"]
     first, second = (subprocess.run(sync, capture_output=True, check=True) for _ in range(2))
     assert [*contents(Path("copy")).values()] == [b"odd"]
     assert b"MD5" not in first.stderr and b"download" not in second.stdout
@@ -115,9 +119,11 @@ def test_duckdb_reads_a_glob_of_parquet_files(fabric: Fabric, endpoint: str) -> 
 
 
 @contextmanager
-def refused(code: str) -> Iterator[None]:
-    with pytest.raises(import_module("botocore.exceptions").ClientError, match=rf"\({code}\)"):
+def refused(code: str, status: int | None = None) -> Iterator[None]:
+    error = import_module("botocore.exceptions").ClientError
+    with pytest.raises(error, match=rf"\({code}\)") as raised:
         yield
+    assert status in (None, raised.value.response["ResponseMetadata"]["HTTPStatusCode"])
 
 
 @pytest.fixture
@@ -131,6 +137,8 @@ def test_conditions_and_refusals(fabric: Fabric, s3: Any) -> None:
     assert (head["ContentLength"], head["ContentType"]) == (4, "text/csv")
     assert s3.get_object(**file, Range="bytes=-2", IfMatch=head["ETag"])["Body"].read() == b"2\n"
     assert s3.head_object(**file, Range="bytes=1-")["ContentLength"] == 3
+    empty = s3.get_object(Bucket="obs", Key="1/empty", Range="bytes=0-99")
+    assert empty["ContentRange"].endswith("/0") and empty["Body"].read() == b""
     part = s3.get_object(**file, PartNumber=1)
     assert (part["ContentRange"], part["PartsCount"]) == ("bytes 0-3/4", 1)
     for code, change in [
@@ -189,8 +197,24 @@ def test_a_reader_chooses_headers_and_unknown_parameters_mean_nothing(
         s3.get_object(**file, PartNumber=2)
     with refused("NotImplemented"):
         s3.get_object(**file, VersionId="7")
-    with refused("NotImplemented"):
-        s3.get_object_tagging(**file)
+
+
+def test_settings_are_those_of_a_plain_public_bucket(fabric: Fabric, s3: Any) -> None:
+    file = {"Bucket": "obs", "Key": "1/a.csv"}
+    assert s3.get_object_tagging(**file)["TagSet"] == []
+    assert s3.get_object_acl(**file)["Grants"][0]["Permission"] == "READ"
+    assert s3.get_object_attributes(**file, ObjectAttributes=["ObjectSize"])["ObjectSize"] == 4
+    assert s3.head_bucket(Bucket="obs")["BucketRegion"] == "us-east-1"
+    pages = s3.get_paginator("list_object_versions").paginate(Bucket="obs")
+    keys = [it["Key"] for page in pages for it in page["Versions"]]
+    assert keys == sorted(f"1/{name}" for name in FILES)
+    assert "File size: 4" in run(*s3cmd(fabric), "info", "s3://obs/1/a.csv")
+    with refused("NoSuchKey"):
+        s3.get_object_tagging(Bucket="obs", Key="1/none")
+    with refused("AccessDenied"):
+        s3.get_object_acl(Bucket="secret", Key="1/a.csv")
+    with refused("AccessDenied"):
+        s3.get_bucket_policy(Bucket="secret")
 
 
 def test_latest_names_the_newest_number_and_has_no_bytes(fabric: Fabric, endpoint: str) -> None:
@@ -223,7 +247,7 @@ def test_a_file_is_never_denied_while_its_dataset_opens(fabric: Fabric, endpoint
 def test_no_copy_of_latest_can_span_a_publication(endpoint: str, s3: Any) -> None:
     for prefix in ["latest", "latest/", "latest/a.csv"]:
         for listing in [s3.list_objects, s3.list_objects_v2]:
-            with refused("InvalidArgument"):
+            with refused("AccessDenied", 400):
                 listing(Bucket="obs", Prefix=prefix)
     for command in [
         ["aws", "--endpoint-url", endpoint, "s3", "sync", "--delete", "s3://obs/latest"],
@@ -247,27 +271,36 @@ def test_no_walk_of_s3fs_takes_a_refusal_for_an_empty_folder(fabric: Fabric, end
             s3.find(f"obs/{path}", maxdepth=2)
 
 
-class AwayError(Exception):
-    """The list was refused for a catalog that is away."""
+def test_a_catalog_that_is_away_hides_only_its_own_buckets(fabric: Fabric, endpoint: str) -> None:
+    def pages(query: str) -> Iterator[str]:
+        while True:
+            answer = urllib3.request("GET", f"{endpoint}/?{query}", retries=False, timeout=LIMIT_S)
+            yield from re.findall("<Name>(.*?)</Name>", text := answer.data.decode())
+            if answer.status != 200:
+                yield str(answer.status)
+            if not (token := re.findall("<ContinuationToken>(.*?)<", text)):
+                return
+            query = f"max-buckets=2&continuation-token={quote(token[0])}"
 
-
-@pytest.mark.xfail(strict=True, raises=AwayError)
-def test_known_issue_a_catalog_that_is_away_hides_all_buckets(
-    fabric: Fabric, endpoint: str
-) -> None:
-    client = Client([fabric.url(0)], fabric.token)
-    other = (import_module("blake3").blake3(b"obs").digest()[0] + 1) % 16
-    client.call(f"dataset-catalog/{other}", "$suspend")
-    url = f"{endpoint}/?max-buckets=1"
-    answer = urllib3.request("GET", url, retries=False, timeout=LIMIT_S)
-    if answer.status == 503 and b"suspended" in answer.data:
-        raise AwayError(answer.data)
-    assert b"<Name>obs</Name>" in answer.data
+    client, names = Client.local(fabric.folder), [*"abcdef", "obs"]
+    homes = {it: import_module("blake3").blake3(it.encode()).digest()[0] % 16 for it in names}
+    for name in names[:-1]:
+        client.datasets.publish(name, {"file": b"1"}, public=True)
+    assert list(pages("max-buckets=2")) == names
+    client.suspend(catalog := f"dataset-catalog/{homes['b']}")
+    present = [it for it in names if homes[it] != homes["b"]]
+    assert list(pages("max-buckets=2")) == [*present, "503"]
+    # This reader may not know of pages, and would take one for all.
+    assert list(pages("")) == ["503"]
+    begun = pages("max-buckets=2")
+    first = next(begun)
+    client.resume(catalog)
+    assert sorted([first, *begun]) == names
 
 
 def test_a_prefix_that_names_no_version_is_not_an_empty_folder(s3: Any) -> None:
     for prefix in ["01/", "+1/a/", "v1/", "/"]:
-        with refused("InvalidArgument"):
+        with refused("AccessDenied", 400):
             s3.list_objects_v2(Bucket="obs", Prefix=prefix)
 
 
@@ -275,7 +308,7 @@ def test_no_link_or_unreadable_file_passes_for_an_empty_folder(
     fabric: Fabric, endpoint: str, s3: Any
 ) -> None:
     for prefix in ["1/out/", "1/out/a/b"]:
-        with refused("InvalidArgument"):
+        with refused("AccessDenied", 400):
             s3.list_objects_v2(Bucket="obs", Prefix=prefix)
     s3fs = import_module("s3fs").S3FileSystem(anon=True, endpoint_url=endpoint)
     assert s3fs.ls("obs/1/a.csv") == ["obs/1/a.csv"]

@@ -57,9 +57,9 @@ fn weight(head: &Parts, kind: &str) -> f32 {
     values.flat_map(|it| it.split(',')).find_map(weigh).unwrap_or(0.0)
 }
 
-/// Whether the reader asks for HTML by name.
-pub fn wants_html(head: &Parts) -> bool {
-    weight(head, "text/html") > 0.0
+/// Whether the reader asks for a page by name: HTML, or that of a Python package index.
+pub fn wants_page(head: &Parts) -> bool {
+    ["text/html", "application/vnd.pypi.simple.v1+json"].iter().any(|it| weight(head, it) > 0.0)
 }
 
 /// Whether a list is to be JSON, which alone can say that it is only a part.

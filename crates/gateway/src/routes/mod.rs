@@ -115,6 +115,8 @@ async fn route(
     match *segments {
         [""] => return is("page", "GET").and(page::file("index.html")),
         ["page", name] => return is("page", "GET").and(page::file(name)),
+        // A crawler that is asked for a token here fails, or keeps out.
+        ["robots.txt"] => return Err(Error::not_found("there are no rules for crawlers")),
         ["healthz"] => return is("health", "GET").and(health::alive(gateway).await),
         ["readyz"] => return is("health", "GET").and(health::ready(gateway).await),
         ["v1", "openapi.json"] => {

@@ -10,7 +10,7 @@ use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use headers::HeaderMapExt;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
-use selvedge_dataset::{Content, Dataset, Datasets, Entry, File, Modified};
+use selvedge_dataset::{Content, Dataset, Datasets, Entry, File, Modified, escape};
 use selvedge_types::{Bytes, Duration};
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -55,6 +55,11 @@ pub async fn reply(
         }
     };
     reply.headers_mut().extend(stated);
+    if latest::has_led_here(head) {
+        // Otherwise `wget --content-disposition` puts the query in the file's name.
+        let name = format!("inline; filename*=UTF-8''{}", escape(&entry.name));
+        reply.headers_mut().insert(header::CONTENT_DISPOSITION, reply::header(name));
+    }
     Ok(reply)
 }
 

@@ -33,7 +33,7 @@ pub async fn reply(
     let is_whole = from.is_none() && to.is_none() && !listing::is_json(head);
     let (from, mut links) = (from.unwrap_or_default(), datasets.links(dataset.version));
     if is_whole
-        && listing::wants_html(head)
+        && listing::wants_page(head)
         && head.uri.query() != Some(LIST)
         && let Some(found) = links.reach(&folder, b"index.html").await?
         && let Kind::File(file) = &found.entry.kind

@@ -41,7 +41,7 @@ pub fn refuse_list(head: &Parts, address: &Address, dataset: &Dataset, path: &st
     let (name, number) = (&dataset.name, dataset.version.number);
     let cause = format!("latest/ can change between requests, so read /d/{name}/{number}/");
     let mut reply = Error::invalid(&cause).into_reply();
-    if listing::wants_html(head) {
+    if listing::wants_page(head) {
         let to = numbered(address, dataset, path);
         let page = format!("{}<a href=\"{to}\">{cause}</a>\n{}", listing::TOP, listing::BOTTOM);
         let status = reply.status();

@@ -4,24 +4,25 @@
 //! file under `/d/`, so both have the same ranges, conditions and budgets.
 
 mod buckets;
+mod keys;
+mod objects;
+mod service;
 
-use super::datasets::{self, Peer, file};
-use super::ranges::{self, Rules};
+use super::datasets::{self, Peer};
 use crate::connections::{Asked, Connection};
 use crate::error::Error;
 use crate::patron::is_from;
 use crate::reply::{self, Reply};
 use crate::{Gateway, public};
-use buckets::Buckets;
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
-use hyper::header::HeaderValue;
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use s3s::service::S3ServiceBuilder;
 use s3s::{Body, HttpResponse, S3Error, S3ErrorCode, S3Result, s3_error};
-use selvedge_dataset::{Dataset, Datasets, Kind};
+use selvedge_dataset::{Dataset, Datasets};
+use service::Service;
 use std::sync::Arc;
 use tracing::instrument::WithSubscriber;
 
@@ -35,10 +36,6 @@ const ASPECTS: [&str; 8] =
 
 /// This asks for an object that has no versions, as none here has.
 const ONLY_VERSION: &str = "versionid=null";
-
-/// The headers that a reader may choose, by `response-NAME`. It can't choose how long caches keep.
-const CHOSEN: [&str; 4] =
-    ["content-disposition", "content-encoding", "content-language", "content-type"];
 
 /// Answers one request.
 pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<Incoming>) -> Reply {
@@ -74,7 +71,8 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
     let [bucket, key] = [(); 2].map(|()| parts.next().unwrap_or_default());
     let is_aspect = |pair: &&str| ASPECTS.contains(&pair.split('=').next().unwrap_or_default());
     if !key.is_empty() && !query.iter().any(is_aspect) {
-        return object(&datasets, head, bucket, &Vec::from_iter(percent_decode_str(key))).await;
+        return objects::get(&datasets, head, bucket, &Vec::from_iter(percent_decode_str(key)))
+            .await;
     }
     // A list of buckets would pass for an empty list of keys.
     if bucket.is_empty() && !query.iter().all(|pair| is_about_buckets(pair)) {
@@ -83,13 +81,15 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
             "the path names no bucket; use path-style addresses"
         ));
     }
-    // It gets no header, and so no signature: all that is served here is public.
+    // It gets none of the reader's headers, and so no signature: all that is served here is public.
     let unsigned = Request::builder()
         .method(&head.method)
         .uri(format!("{}?{}", head.uri.path(), query.join("&")))
+        .header("x-amz-object-attributes", "ETag")
         .body(Body::empty());
-    let mut service = S3ServiceBuilder::new(Buckets(datasets, is_from(head, "rclone/")));
-    service.set_validation(buckets::Names);
+    let mut service =
+        S3ServiceBuilder::new(Service { datasets, is_for_rclone: is_from(head, "rclone/") });
+    service.set_validation(service::Names);
     let service = service.build();
     // It would log each of a stranger's mistakes as an error.
     let answer = service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?);
@@ -121,57 +121,6 @@ fn is_about_buckets(pair: &str) -> bool {
         ("prefix", start) => percent_decode_str(start).all(|byte| byte != b'/'),
         (name, _) => matches!(name, "bucket-region" | "continuation-token" | "max-buckets"),
     }
-}
-
-async fn object(
-    datasets: &Datasets<Peer>,
-    head: &Parts,
-    bucket: &str,
-    key: &[u8],
-) -> S3Result<Reply> {
-    let absent = || s3_error!(NoSuchKey, "there is no such file; a key is NUMBER/PATH");
-    let (top, path) = key.split_at(key.iter().take_while(|&&byte| byte != b'/').count());
-    let number = str::from_utf8(top).ok().and_then(number_of);
-    let dataset = open(datasets, bucket, number).await?.ok_or_else(absent)?;
-    if top == b"latest" {
-        return Err(use_number(&dataset));
-    }
-    let is_key =
-        number.is_some() && !path.ends_with(b"/") && !path.windows(2).any(|it| it == b"//");
-    let mut links = datasets.links(dataset.version);
-    let found = if is_key { links.reach(&links.root(), path).await.map_err(failed)? } else { None };
-    let entry = found.ok_or_else(absent)?.entry;
-    let Kind::File(file) = &entry.kind else { return Err(absent()) };
-    let part = datasets::parameter(head, "partNumber=");
-    if part.as_ref().is_some_and(|it| it != b"1") {
-        let mut error = S3Error::with_message(
-            S3ErrorCode::Custom("InvalidPartNumber".into()),
-            "each object has one part",
-        );
-        error.set_status_code(StatusCode::RANGE_NOT_SATISFIABLE);
-        return Err(error);
-    }
-    let reply = file::reply(datasets, head, &dataset, &entry, file, Rules::S3).await;
-    let mut reply = reply.map_err(failed)?;
-    if part.is_some() {
-        as_only_part(&mut reply, file.bytes());
-    }
-    datasets::label(&mut reply, &dataset, false);
-    for name in CHOSEN {
-        if let Some(value) = datasets::parameter(head, &format!("response-{name}=")) {
-            let invalid = |_| s3_error!(InvalidArgument, "response-{name} is no header's value");
-            reply.headers_mut().insert(name, HeaderValue::try_from(value).map_err(invalid)?);
-        }
-    }
-    Ok(reply)
-}
-
-/// Amazon's own transfer library learns an object's size from the range of its first part.
-fn as_only_part(reply: &mut Reply, bytes: u64) {
-    if reply.status() == StatusCode::OK && bytes > 0 {
-        ranges::mark(reply, &(0..bytes), bytes);
-    }
-    reply.headers_mut().insert("x-amz-mp-parts-count", 1.into());
 }
 
 /// The number that a key's first name is, if it is written as keys have it.
