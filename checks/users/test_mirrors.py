@@ -166,7 +166,7 @@ def test_a_retired_version_does_not_list_as_empty(fabric: Fabric) -> None:
     endpoint, files = f"http://{fabric.peers[0]['s3']}", {"a": b"1", "b": b"2"}
     s3 = import_module("botocore.session").Session().create_client("s3", endpoint_url=endpoint)
     run(*rclone(fabric, publish(fabric, files)))
-    publish(fabric, files, keep=1)
+    publish(fabric, files | {"a": b"3"}, keep=1)
     assert subprocess.run(rclone(fabric, 1), check=False, timeout=LIMIT_S).returncode
     assert contents(Path("copy")) == files
     for prefix in ["", "1", "1/"]:

@@ -58,10 +58,15 @@ def test_every_way_of_publishing_makes_the_same_tree(fabric: Fabric, tree: Path)
     assert datasets.publish("obs", tree, public=True) == 1
     subprocess.run([PROGRAM, "dataset", "publish", "obs", tree, "--dir", fabric.folder], check=True)
     assert post(fabric, subprocess.check_output(["tar", "-cHpax", "."], cwd=tree)).status == 201
-    assert [it["added_bytes"] > 0 for it in datasets.versions("obs")] == [True, False, False]
-    assert datasets.fetch("obs", tree.with_name("copy")) == 3
+    assert datasets.fetch("obs", tree.with_name("copy")) == 1
     assert describe(tree.with_name("copy")) == describe(tree)
-    assert len(list(datasets.ls("obs@1/many"))) == 1100
+    subprocess.run([PROGRAM, "dataset", "publish", "cli", tree, "--dir", fabric.folder], check=True)
+    datasets.retire("obs", 1)
+    assert post(fabric, subprocess.check_output(["tar", "-cHpax", "."], cwd=tree)).status == 201
+    for name in ["cli", "obs"]:
+        datasets.fetch(name, tree.with_name(name))
+        assert describe(tree.with_name(name)) == describe(tree)
+    assert len(list(datasets.ls("obs@2/many"))) == 1100
     for start, stop in [(0, None), (5, 5), (7, 8_500_000), (8_999_999, 10**9), (10**9, None)]:
         assert b"".join(datasets.read("obs/a/large", start, stop)) == LARGE[start:stop]
 
@@ -108,7 +113,7 @@ def test_a_bad_tree_publishes_nothing(fabric: Fabric, tree: Path) -> None:
 def test_a_catalog_that_is_away_hides_only_its_own_datasets(fabric: Fabric) -> None:
     client = Client([fabric.url(0)], fabric.token, patience=1)
     for name in ["obs", "tides"]:
-        Client.local(fabric.folder).datasets.publish(name, {})
+        Client.local(fabric.folder).datasets.publish(name, {"a": b""})
     catalog = f"dataset-catalog/{blake3(b'obs').digest()[0] % 16}"
     client.call(catalog, "$suspend")
     early, late = client.datasets.list(), client.datasets.list()
@@ -142,3 +147,33 @@ def test_a_fetch_that_fails_waits_for_no_other_file(
     assert len(tried) <= 4
     has_ended.set()
     assert list(place.iterdir()) == []
+
+
+def test_no_way_of_publishing_takes_an_empty_tree_unasked(fabric: Fabric, tmp_path: Path) -> None:
+    datasets, mount = Client.local(fabric.folder).datasets, tmp_path / "mount"
+    (mount / "lost+found").mkdir(parents=True)
+    datasets.publish("obs", {"a": b"1"})
+    command: list[str | Path] = [PROGRAM, "dataset", "publish", "obs", mount, "--keep=1"]
+    command += ["--dir", fabric.folder]
+    refused = subprocess.run(command, capture_output=True, check=False)
+    assert refused.returncode and b"--allow-empty" in refused.stderr
+    assert post(fabric, archive()).status == 409
+    with pytest.raises(RequestError, match="no files"):
+        datasets.publish("obs", {}, keep=1)
+    assert [it["files"] for it in datasets.versions("obs")] == [1]
+    assert datasets.publish("obs", {}, allow_empty=True) == 2
+    assert subprocess.check_output([*command, "--allow-empty"]) == b"obs@3\n"
+
+
+def test_a_timer_makes_no_version_of_the_same_bytes_with_new_times(
+    fabric: Fabric, tree: Path
+) -> None:
+    datasets = Client.local(fabric.folder).datasets
+    datasets.publish("obs", {"a": b"Monday"})
+    for time_s in [1_700_000_000, 1_800_000_000]:
+        for path in tree.rglob("*"):
+            os.utime(path, (time_s, time_s), follow_symlinks=False)
+        assert datasets.publish("obs", tree, keep=2) == 2
+    assert b"".join(datasets.read("obs@1/a")) == b"Monday"
+    (tree / "a.csv").chmod(0o755)
+    assert datasets.publish("obs", tree, keep=2) == 3

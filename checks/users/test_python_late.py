@@ -135,7 +135,7 @@ def test_a_change_that_is_always_overtaken_ends_with_its_patience(fabric: Fabric
 
     def overtake(_path: str, _: Send) -> bool:
         if next(tries, None) is not None:
-            Client.local(fabric.folder).datasets.publish("obs", {})
+            Client.local(fabric.folder).datasets.publish("obs", {"a": b"2"})
         return False
 
     with proxy(fabric, overtake) as address, pytest.raises(RefusedError, match="changed"):

@@ -18,7 +18,7 @@ mod event_loop;
 mod files;
 mod recency;
 
-pub use datasets::{Fetched, Leftovers};
+pub use datasets::{Fetched, Leftovers, OnDisk};
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
 pub use selvedge_role::Control;
 pub use selvedge_role::listing::{Listed, Selection};

@@ -88,9 +88,15 @@ class Datasets:
         keep: int | None = None,
         public: bool | None = None,
         quota: int | None = None,
+        allow_empty: bool = False,
     ) -> int:
-        """Makes a folder, or a mapping of paths to bytes, the next version. Gives its number."""
-        draft = self._draft(_changing(name, "/draft", keep=keep, public=public, quota=quota), tree)
+        """Makes a folder, or a mapping of paths to bytes, the next version. Gives its number.
+
+        If only times have changed, it gives the latest version's. A tree with no file is refused
+        without `allow_empty`, since that is also what a bare mount point has.
+        """
+        terms = {"keep": keep, "public": public, "quota": quota, "allow_empty": allow_empty or None}
+        draft = self._draft(_changing(name, "/draft", **terms), tree)
         answer = self._change(
             name,
             lambda revision: self._transport.request(

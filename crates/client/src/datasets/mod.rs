@@ -10,6 +10,7 @@ mod source;
 
 pub use fetch::Fetched;
 pub use leftovers::Leftovers;
+pub use source::OnDisk;
 
 use crate::Client;
 use selvedge_dataset::{Datasets, Fabric};

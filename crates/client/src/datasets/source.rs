@@ -32,13 +32,12 @@ impl Client {
         options: Options,
         progress: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<Version> {
-        let unreadable = |why| Error::Invalid(format!("can't read {}: {why}", path.display()));
-        let source = OnDisk::open(path, Box::new(progress)).map_err(unreadable)?;
-        self.datasets().publish(name, source, options).await
+        self.datasets().publish(name, OnDisk::open(path, progress)?, options).await
     }
 }
 
-struct OnDisk {
+/// A folder on disk, as a [`Source`].
+pub struct OnDisk {
     path: PathBuf,
     absolute: PathBuf,
     root: Folder,
@@ -46,9 +45,12 @@ struct OnDisk {
 }
 
 impl OnDisk {
-    fn open(path: &Path, progress: Progress) -> std::io::Result<OnDisk> {
-        let (root, absolute) = (Folder::open(path)?, std::path::absolute(path)?);
-        Ok(OnDisk { path: path.into(), absolute, root, progress })
+    /// The folder at `path`. `progress` is told how many bytes of files are done.
+    pub fn open(path: &Path, progress: impl Fn(u64) + Send + Sync + 'static) -> Result<OnDisk> {
+        let unreadable = |why| Error::Invalid(format!("can't read {}: {why}", path.display()));
+        let root = Folder::open(path).map_err(unreadable)?;
+        let absolute = std::path::absolute(path).map_err(unreadable)?;
+        Ok(OnDisk { path: path.into(), absolute, root, progress: Box::new(progress) })
     }
 
     /// Reads the tree between two looks that agree.
@@ -155,7 +157,7 @@ async fn a_folder_that_is_replaced_and_emptied_is_not_published() {
             assert!(command.args(["-ec", line]).current_dir(&place).status().unwrap().success());
         };
         shell("mkdir -p old/b new; touch old/a old/b/c; ln -s old current");
-        let source = OnDisk::open(&place.path().join("current"), Box::new(drop)).unwrap();
+        let source = OnDisk::open(&place.path().join("current"), drop).unwrap();
         shell(meanwhile);
         let built = source.build();
         assert_eq!(built.try_collect::<Vec<_>>().await.is_ok(), is_published, "{meanwhile}");
@@ -170,7 +172,7 @@ async fn a_removed_folder_is_not_published_though_a_path_leads_to_it() {
     let held = std::fs::File::open(&place).unwrap();
     place.close().unwrap();
     let path = PathBuf::from(format!("/proc/self/fd/{}", held.as_raw_fd()));
-    let built = OnDisk::open(&path, Box::new(drop)).unwrap().build();
+    let built = OnDisk::open(&path, drop).unwrap().build();
     assert!(built.try_collect::<Vec<_>>().await.is_err());
 }
 
@@ -198,7 +200,7 @@ mod changes {
             }
         };
         let (listener, built) = mpsc::channel(1 << 16);
-        (OnDisk::open(place, Box::new(progress)).unwrap().read(&listener), built.len())
+        (OnDisk::open(place, progress).unwrap().read(&listener), built.len())
     }
 
     #[test]

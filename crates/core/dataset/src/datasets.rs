@@ -24,7 +24,9 @@ impl<S: Store> Datasets<S> {
         check_name(name)?;
         let skipped = 1..=self.0.restored_in() * NUMBERS_PER_VIEW;
         match (self.0.call(Catalog::of(name).resolve(name.into(), version)).await, version) {
-            (Ok(Some(found)), _) => Ok(found),
+            (Ok(Some(found)), _) => {
+                Ok(Dataset { version: self.0.dated(found.version).await, ..found })
+            }
             (Ok(None), None) => Err(no_dataset(name)),
             (Ok(None), Some(number)) if !skipped.contains(&number) => {
                 Err(Error::NotFound(format!("{name}@{number} was never published")))
@@ -97,7 +99,7 @@ impl<S: Store> Datasets<S> {
             let after = all.last().map_or(0, |it| it.number);
             let page = self.0.call(Catalog::of(name).versions(name.into(), after)).await?;
             let is_last = page.len() < PAGE;
-            all.extend(page);
+            all.extend(join_all(page.into_iter().map(|it| self.0.dated(it))).await);
             if is_last {
                 return if all.is_empty() { Err(no_dataset(name)) } else { Ok(all) };
             }

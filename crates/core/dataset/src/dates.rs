@@ -1,13 +1,18 @@
 //! The dates that HTTP and S3 state. Mirrors go by them, so **a path's date rises when its bytes
 //! change**, whatever times the publisher gave.
+//!
+//! A catalog can't tell whether its last clock was ahead or its present one is behind. So it lowers
+//! no dates. A version has a few sets of them, each of which rises from version to version, and a
+//! reader's own clock picks the highest that is not in its future.
 
-use crate::{Datasets, Kind, Modified, Node, Result, Store, Version};
+use crate::{Modified, Version};
 use alloc::vec::Vec;
-use futures_util::future::try_join_all;
+use core::cmp::Reverse;
 use selvedge_role::stored;
+use selvedge_types::Duration;
 
-/// How many folders are compared at once.
-const AT_ONCE: usize = 16;
+/// How many seconds the dates that a catalog goes on from may be ahead of its clock. A reader allows twice that.
+const SKEW: i64 = 60;
 
 /// The bounds on the dates of a version's files, in seconds since 1970.
 #[stored(closed, crate = selvedge_role)]
@@ -17,24 +22,67 @@ pub struct Dates {
     pub floor: i64,
     /// No date is later. It is above every date of an earlier version.
     pub ceiling: i64,
+    /// How far versions that came quicker than seconds have pushed the ceiling past any clock's time.
+    #[serde(default)]
+    pub counted: i64,
+}
+
+/// Lower dates, from the highest, for a reader to whom the first lie in the future.
+pub type Fallbacks = [Option<Dates>; 3];
+
+/// What a publisher has found of its files' times, in seconds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Times {
+    /// The earliest of a file that differs from the last version's.
+    pub oldest_change: Option<i64>,
+    pub newest: Option<i64>,
 }
 
 impl Dates {
-    /// Those of version `number`, after the `last`. The floor stays if each change since that has
-    /// a later time of its own, since raising it has mirrors fetch every file again.
+    /// The latest time that a clock has put into them.
+    fn clocked(self) -> i64 {
+        self.ceiling - self.counted
+    }
+
+    /// The floor stays if each change has a later time of its own, since raising it has mirrors
+    /// fetch every file again.
+    fn after(self, times: Times, now: i64) -> Dates {
+        let stays = times.oldest_change > Some(self.ceiling);
+        let time = times.newest.filter(|_| stays).map_or(now, |it| it.min(now));
+        let ceiling = time.max(self.ceiling + 1);
+        let floor = if stays { self.floor } else { ceiling };
+        Dates { floor, ceiling, counted: ceiling - time.max(self.clocked()) }
+    }
+
+    /// Those of version `number`, after the `last`.
     pub(crate) fn next(
-        last: Option<Dates>,
+        last: (Option<Dates>, Fallbacks),
         number: u64,
-        oldest_change: Option<i64>,
-        now: Modified,
-    ) -> Dates {
-        let ceiling = last.map_or(now.seconds, |it| now.seconds.max(it.ceiling + 1));
-        let floor = match last {
-            None if number == 1 => 0,
-            Some(last) if oldest_change > Some(last.ceiling) => last.floor,
-            _ => ceiling,
-        };
-        Dates { floor, ceiling }
+        mut times: Times,
+        now: i64,
+    ) -> (Option<Dates>, Fallbacks) {
+        let mut last = Vec::from_iter([last.0].into_iter().chain(last.1).flatten());
+        if number == 1 && last.is_empty() {
+            // No mirror has anything yet.
+            last.push(Dates { floor: 0, ceiling: -1, counted: 0 });
+            times.oldest_change = Some(0);
+        }
+        let mut all = Vec::from([match last.iter().find(|it| it.clocked() <= now + SKEW) {
+            Some(in_use) => in_use.after(times, now),
+            // A reader may have been told any date up to now.
+            None => Dates { floor: now + 1, ceiling: now + 1, counted: 0 },
+        }]);
+        // Each also rises by the least step, which no wrong clock touches.
+        for other in last.iter().map(|it| it.after(times, i64::MIN)) {
+            let covers = |it: &Dates| {
+                it.ceiling >= other.ceiling && it.clocked() <= other.clocked() + SKEW / 2
+            };
+            if all.len() < 4 && !all.iter().any(covers) {
+                all.push(other);
+            }
+        }
+        all.sort_by_key(|it| Reverse(it.ceiling));
+        (Some(all[0]), [1, 2, 3].map(|at| all.get(at).copied()))
     }
 }
 
@@ -50,49 +98,23 @@ impl Version {
         let published = Modified::from_ms(self.published_ms).seconds;
         Modified { seconds: self.dates.map_or(published, |it| it.ceiling), nanos: 0 }
     }
-}
 
-/// A folder, and the one that an earlier tree has at its path.
-type Pair = (Node, Option<Node>);
-
-impl<S: Store> Datasets<S> {
-    /// The earliest time of a file under `new` that is not just so under `old`.
-    pub(crate) async fn oldest_change(&self, new: Node, old: Node) -> Result<i64> {
-        let (mut oldest, mut pairs) = (i64::MAX, Vec::from([(new, Some(old))]));
-        while !pairs.is_empty() {
-            let batch = pairs.split_off(pairs.len().saturating_sub(AT_ONCE));
-            for (time, inner) in try_join_all(batch.into_iter().map(|it| self.compare(it))).await? {
-                oldest = oldest.min(time);
-                pairs.extend(inner);
-            }
+    /// It with no date after `now_ms`, and how long to wait before stating any. Dates that must be
+    /// lowered get the next second, since the version before may have been stated with this one.
+    pub fn as_of(mut self, now_ms: u64, may_wait: bool) -> (Version, Duration) {
+        let (mut now, mut wait) = (Modified::from_ms(now_ms).seconds, Duration::ZERO);
+        let only = Dates { floor: self.date().seconds, ceiling: self.date().seconds, counted: 0 };
+        let all =
+            || [self.dates.unwrap_or(only)].into_iter().chain(self.fallbacks.into_iter().flatten());
+        // An earlier release's one set may be years ahead, and each request would wait until then.
+        let found = all().find(|it| it.clocked() <= now + 2 * SKEW).or(all().skip(1).last());
+        if may_wait && found.is_some_and(|it| it.ceiling > now) {
+            (now, wait) = (now + 1, Duration::from_millis(1000 - now_ms % 1000));
         }
-        Ok(oldest)
-    }
-
-    /// The same for one folder's own files, with the folders in it that differ.
-    async fn compare(&self, (new, old): Pair) -> Result<(i64, Vec<Pair>)> {
-        let (mut entries, mut former) = (self.entries(new), old.map(|it| self.entries(it)));
-        let (mut oldest, mut inner, mut next) = (i64::MAX, Vec::new(), None::<crate::Entry>);
-        while let Some(entry) = entries.next().await? {
-            let key = entry.key();
-            if let Some(former) = &mut former
-                && next.as_ref().is_none_or(|it| it.key() < key)
-            {
-                former.seek(&key);
-                next = former.next().await?;
-            }
-            let before = next.take_if(|it| it.key() == key);
-            match (&entry.kind, before.as_ref().map(|it| &it.kind)) {
-                (Kind::Folder(new), Some(Kind::Folder(old))) => {
-                    inner.extend((new != old).then_some((*new, Some(*old))))
-                }
-                (Kind::Folder(new), _) => inner.push((*new, None)),
-                (Kind::File(_), _) if before.as_ref() != Some(&entry) => {
-                    oldest = oldest.min(entry.modified.seconds)
-                }
-                _ => {}
-            }
-        }
-        Ok((oldest, inner))
+        let Dates { floor, ceiling, .. } = found.or(self.dates).unwrap_or(only);
+        self.dates = Some(Dates { floor: floor.min(now), ceiling: ceiling.min(now), counted: 0 });
+        self.fallbacks = Fallbacks::default();
+        self.published_ms = self.published_ms.min(now_ms + wait.as_millis() as u64);
+        (self, wait)
     }
 }

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `page` | The stored format of a tree |
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
-//! | `publish`, `survey` | Storing what a version adds, and counting it |
+//! | `publish`, `survey`, `compare` | Storing what a version adds, counting it, and finding what has changed |
 //! | `read` | Looking up, listing and reading |
 //! | `links` | The same with links followed, for HTTP and S3 |
 //! | `dates` | The dates that mirrors go by |
@@ -23,6 +23,7 @@ mod address;
 mod audit;
 mod build;
 pub mod catalog;
+mod compare;
 mod cut;
 mod datasets;
 mod dates;
@@ -46,7 +47,7 @@ pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
 pub use catalog::{Basis, Catalog, Dataset, OUTDATED, Settings, Version};
 pub use cut::Cuts;
 pub use datasets::Datasets;
-pub use dates::Dates;
+pub use dates::{Dates, Fallbacks};
 pub use described::{Described, escape};
 pub use error::{Error, Result};
 pub use files::Files;
@@ -54,7 +55,7 @@ pub use kept::Pages;
 pub use keys::{Key, KeyQuery};
 pub use links::{Links, Reached, Unlisted};
 pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, Totals, join};
-pub use publish::{Built, Options, Source, Unsent};
+pub use publish::{AllowEmpty, Built, Options, Source, Unsent};
 pub use read::{Listing, Walk};
 pub use store::{Fabric, Store};
 pub use tree::TreeBuilder;

@@ -6,7 +6,7 @@
 use crate::catalog::{Commit, Draft, LEASE, TRY_AGAIN};
 use crate::page::{Page, join};
 use crate::survey::Survey;
-use crate::{Catalog, Chunk, Datasets, Error, Node, Result, Settings, Store, Version};
+use crate::{Catalog, Chunk, Datasets, Error, Kind, Node, Result, Settings, Store, Version};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
 use core::future::ready;
 use core::pin::pin;
@@ -38,6 +38,39 @@ pub trait Source {
 
     /// Gives each of the tree's chunks, and then its root.
     fn build(self) -> impl Stream<Item = Result<Built>>;
+
+    /// Whether it is meant to be published even if it has no file.
+    fn allows_empty(&self) -> bool {
+        false
+    }
+
+    /// Says so. It is off by default, since a bare mount point and a failed `tar` give such a tree,
+    /// and `keep` would retire the real versions for it. Turn it on where a dataset may rightly
+    /// have nothing. See journal/bugs/datasets/an-empty-tree-retired-everything.md.
+    fn allow_empty(self, is_allowed: bool) -> AllowEmpty<Self>
+    where
+        Self: Sized,
+    {
+        AllowEmpty(self, is_allowed)
+    }
+}
+
+/// What [`Source::allow_empty`] gives.
+#[derive(Clone, Debug)]
+pub struct AllowEmpty<T>(T, bool);
+
+impl<T: Source> Source for AllowEmpty<T> {
+    const ASKED: usize = T::ASKED;
+    const SENT: usize = T::SENT;
+    const IS_DATED: bool = T::IS_DATED;
+
+    fn build(self) -> impl Stream<Item = Result<Built>> {
+        self.0.build()
+    }
+
+    fn allows_empty(&self) -> bool {
+        self.1
+    }
 }
 
 /// What a [`Source`] gives.
@@ -127,6 +160,9 @@ impl<S: Store> Datasets<S> {
 
     /// Makes `source` the next version of `name`. Readers see all of it or none, whatever fails.
     /// After a failure, another call sends only what is still missing.
+    ///
+    /// A tree that differs from the latest version's in nothing but times gives that version, and
+    /// `options` still apply. One with no file is refused unless it [allows](Source::allow_empty) that.
     pub async fn publish(
         &self,
         name: &str,
@@ -165,7 +201,7 @@ impl<S: Store> Datasets<S> {
     ) -> Result<Commit> {
         let Options { keep, settings } = options;
         draft.quota = settings.quota.unwrap_or(draft.quota);
-        let mut added = 0;
+        let (mut added, allows_empty) = (0, source.allows_empty());
         let stored = {
             let (upload, renewal) = (self.upload(&draft, source, &mut added), self.renew(&draft));
             match select(pin!(upload), pin!(renewal)).await {
@@ -173,16 +209,7 @@ impl<S: Store> Datasets<S> {
             }
         };
         match stored {
-            Ok((root, oldest_change)) => Ok(Commit {
-                draft,
-                root,
-                added,
-                keep,
-                settings,
-                basis: None,
-                oldest_change,
-                key: None,
-            }),
+            Ok(commit) => Ok(Commit { added, keep, settings, allows_empty, ..commit }),
             Err(error) => Err(self.give_up(&draft, added, error).await),
         }
     }
@@ -215,15 +242,11 @@ impl<S: Store> Datasets<S> {
         error
     }
 
-    /// Gives the root, and [`Commit::oldest_change`].
-    async fn upload<T: Source>(
-        &self,
-        draft: &Draft,
-        source: T,
-        added: &mut u64,
-    ) -> Result<(Node, Option<i64>)> {
+    /// Gives a commit with what it has found of the tree.
+    async fn upload<T: Source>(&self, draft: &Draft, source: T, added: &mut u64) -> Result<Commit> {
         let (mut root, mut recent) = (None, BTreeSet::new());
         let (mut survey, mut found) = (Survey::default(), 0);
+        let mut newest_time = None;
         let questions = source.build().try_filter_map(|built| {
             if recent.len() == RECENT {
                 recent.clear();
@@ -238,7 +261,8 @@ impl<S: Store> Datasets<S> {
                 }
             }))
         });
-        let writes = overlap(questions, T::ASKED).try_filter_map(|(chunk, is_kept)| {
+        let writes = overlap(questions, T::ASKED).try_filter_map(|(chunk, is_kept, time)| {
+            newest_time = newest_time.max(time);
             match is_kept {
                 false => return ready(Ok(Some(self.send(draft, chunk)))),
                 true if draft.base.is_some() => {
@@ -259,13 +283,22 @@ impl<S: Store> Datasets<S> {
             None => found,
         };
         let root = root.ok_or_else(no_root)?;
-        let Some(base) = draft.base.filter(|_| T::IS_DATED) else { return Ok((root, None)) };
-        // The base may have been freed or lost, which must not stop a publication.
-        Ok((root, self.oldest_change(root, Node { hash: base.root, ..root }).await.ok()))
+        let mut commit = Commit { newest_time, ..Commit::of(draft.clone(), root) };
+        if let Some(base) = draft.base
+            && (T::IS_DATED || base.bytes == Some(root.totals.bytes))
+            // The base may have been freed or lost, which must not stop a publication.
+            && let Ok(difference) = self.compare(root, Node { hash: base.root, ..root }, T::IS_DATED).await
+        {
+            commit.oldest_change = Some(difference.oldest).filter(|_| T::IS_DATED);
+            commit.same_as = Some(base.root).filter(|_| difference.is_only_times);
+        }
+        Ok(commit)
     }
 
-    /// Says whether the holders have put a chunk under the draft's pin with no need of its bytes.
-    async fn ask(&self, draft: &Draft, chunk: Unsent) -> Result<(Unsent, bool)> {
+    /// Says whether the holders have put a chunk under the draft's pin with no need of its bytes,
+    /// and gives the latest time of a file in it.
+    async fn ask(&self, draft: &Draft, chunk: Unsent) -> Result<(Unsent, bool, Option<i64>)> {
+        let mut newest_time = None;
         if !chunk.is_piece
             && let Some(page) = Page::decode(&chunk.bytes)
         {
@@ -274,10 +307,14 @@ impl<S: Store> Datasets<S> {
             };
             let checks = Vec::from_iter(page.files().map(check));
             try_join_all(checks).await?;
+            if let Page::Entries(entries) = &page {
+                let files = entries.iter().filter(|it| matches!(it.kind, Kind::File(_)));
+                newest_time = files.map(|it| it.modified.seconds).max();
+            }
         }
         let is_kept = (draft.base.is_some() || draft.is_resumed)
             && self.0.keep(draft.pin, chunk.hash).await.map_err(|it| chunk.blame(it))?;
-        Ok((chunk, is_kept))
+        Ok((chunk, is_kept, newest_time))
     }
 
     async fn send(&self, draft: &Draft, chunk: Unsent) -> Result<u64> {

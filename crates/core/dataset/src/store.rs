@@ -1,6 +1,6 @@
 //! What datasets need of a fabric.
 
-use crate::{Basis, Catalog, Result};
+use crate::{Basis, Catalog, Result, Version};
 use alloc::string::ToString;
 use selvedge_role::{Call, Flow, Kept, Role, Stored};
 use selvedge_types::file::{in_turn, persist};
@@ -32,6 +32,10 @@ pub trait Store: Clone {
     fn basis(&self, name: &str) -> impl Future<Output = Result<Option<Basis>>>;
     /// Lets time pass.
     fn wait(&self, span: Duration) -> impl Future<Output = Result>;
+    /// See [`Fabric::date`].
+    fn dated(&self, version: Version) -> impl Future<Output = Version> {
+        async move { version }
+    }
 }
 
 /// Whatever submits operations.
@@ -51,6 +55,11 @@ pub trait Fabric: Clone + Send + Sync {
     /// a later revision or time than that sender is known to have waited for.
     fn consent(&self, newest: Basis) -> Result<Basis> {
         Ok(newest)
+    }
+
+    /// Whoever states dates to mirrors gives each version [as of](Version::as_of) its own clock.
+    fn date(&self, version: Version) -> impl Future<Output = Version> + Send {
+        async move { version }
     }
 
     /// Whether its view lists a takedown of `hash`. With `None` the holders are asked.
@@ -124,6 +133,10 @@ impl<F: Fabric> Store for F {
     async fn wait(&self, span: Duration) -> Result {
         self.sleep(span).await;
         Ok(())
+    }
+
+    fn dated(&self, version: Version) -> impl Future<Output = Version> {
+        self.date(version)
     }
 }
 

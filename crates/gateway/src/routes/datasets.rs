@@ -24,7 +24,7 @@ use selvedge_live::PeerHandle;
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, Hash, PinId};
 use selvedge_view::View;
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime, time::UNIX_EPOCH};
 
 const VERSION: HeaderName = HeaderName::from_static("selvedge-version");
 
@@ -44,6 +44,8 @@ pub struct Peer {
     transfer: Transfer,
     /// Whether the reader has shown no token.
     pub is_for_stranger: bool,
+    /// Whether it may go by dates. Whoever asks for JSON has the hashes.
+    may_be_mirror: bool,
 }
 
 impl Fabric for Peer {
@@ -70,6 +72,15 @@ impl Fabric for Peer {
 
     fn last_restore(&self) -> u64 {
         self.last_restore
+    }
+
+    async fn date(&self, version: Version) -> Version {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (version, wait) = version.as_of(now.as_millis() as u64, self.may_be_mirror);
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        version
     }
 
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
@@ -99,6 +110,7 @@ pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
         is_crowded,
         transfer: gateway.transfers.begin(),
         is_for_stranger: false,
+        may_be_mirror: true,
     }))
 }
 
@@ -129,6 +141,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     };
     let mut datasets = of(gateway).await?;
     datasets.0.is_for_stranger = stranger.is_some();
+    datasets.0.may_be_mirror = head.headers.get(header::ACCEPT).is_none_or(|it| it != reply::JSON);
     if stranger.is_none() {
         datasets.0.read = chunks::read_for(head);
     }

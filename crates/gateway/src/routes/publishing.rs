@@ -28,20 +28,26 @@ const ONCE: &str = "a draft and its commit take no Idempotency-Key; a draft comm
 
 type Step = selvedge_dataset::Result<Built>;
 
-#[derive(Deserialize)]
+#[derive(Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Query {
     keep: Option<u64>,
     public: Option<bool>,
     quota: Option<u64>,
+    #[serde(default)]
+    allow_empty: bool,
+    /// What the change is to rest on.
     revision: Option<u64>,
 }
 
-/// With the revision that the change is to rest on.
-fn options(head: &Parts) -> Result<(Options, Option<u64>), Error> {
-    let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
-    let Query { keep, public, quota, revision } = query.map_err(Error::invalid)?;
-    Ok((Options { keep, settings: Settings { is_public: public, quota } }, revision))
+impl Query {
+    fn of(head: &Parts) -> Result<Query, Error> {
+        serde_urlencoded::from_str(head.uri.query().unwrap_or_default()).map_err(Error::invalid)
+    }
+
+    fn settings(&self) -> Settings {
+        Settings { is_public: self.public, quota: self.quota }
+    }
 }
 
 /// The body, as the thread that cuts it reads it.
@@ -89,7 +95,9 @@ pub async fn publish(
     mut body: Upload,
 ) -> Answer {
     granted.require(Access::Write)?;
-    let ((options, revision), key) = (options(head)?, roles::idempotency_key(head)?);
+    let (query, key) = (Query::of(head)?, roles::idempotency_key(head)?);
+    let (options, revision) =
+        (Options { keep: query.keep, settings: query.settings() }, query.revision);
     if is_draft {
         refuse_key(head, ONCE)?;
     }
@@ -129,7 +137,7 @@ pub async fn publish(
         std::future::pending().await
     };
     let publication = async {
-        let archive = Archive(chunks);
+        let archive = Archive(chunks).allow_empty(query.allow_empty);
         match key {
             _ if is_draft => datasets.prepare(name, archive, options).await.map(prepared),
             Some(key) => {
@@ -154,11 +162,10 @@ pub async fn commit(
     mut body: Upload,
 ) -> Answer {
     granted.require(Access::Write)?;
-    let (Options { keep: None, settings: Settings { is_public: None, quota: None } }, revision) =
-        options(head)?
-    else {
+    let query @ Query { revision, .. } = Query::of(head)?;
+    if query != (Query { revision, ..Query::default() }) {
         return Err(Error::invalid("a commit takes only a revision; give the rest to its draft"));
-    };
+    }
     refuse_key(head, ONCE)?;
     let prepared = serde_json::from_slice(&body.read("a commit", COMMIT_BYTES).await?);
     let prepared = prepared.ok().filter(|it: &Prepared| it.commit.draft.name == name);
@@ -182,7 +189,9 @@ fn refuse_key(head: &Parts, cause: &str) -> Result<(), Error> {
 
 fn prepared(mut commit: Commit) -> Reply {
     // JavaScript would round a larger number.
-    commit.oldest_change = commit.oldest_change.map(|it| it.clamp(-1 << 52, 1 << 52));
+    for time in [&mut commit.oldest_change, &mut commit.newest_time].into_iter().flatten() {
+        *time = (*time).clamp(-1 << 52, 1 << 52);
+    }
     let totals = commit.root.totals;
     reply::json(&Prepared { files: totals.files, bytes: totals.bytes, commit })
 }
@@ -214,9 +223,10 @@ pub async fn set(
     name: &str,
 ) -> Answer {
     granted.require(Access::Write)?;
-    let (Options { keep: None, settings }, revision) = options(head)? else {
-        return Err(Error::invalid("only a publication takes keep"));
+    let query @ Query { keep: None, allow_empty: false, revision, .. } = Query::of(head)? else {
+        return Err(Error::invalid("only a publication takes keep or allow_empty"));
     };
+    let settings = query.settings();
     if settings.is_public.is_none() && settings.quota.is_none() {
         return Err(Error::invalid("give public or quota in the query, such as ?public=false"));
     }
@@ -235,6 +245,6 @@ pub async fn retire(
 ) -> Answer {
     granted.require(Access::Write)?;
     let number: u64 = version.parse().map_err(|_| Error::invalid("give the version's number"))?;
-    consent::of(gateway, given, options(head)?.1).await?.retire(name, number).await?;
+    consent::of(gateway, given, Query::of(head)?.revision).await?.retire(name, number).await?;
     Ok(reply::json(&json!({ "name": name, "retired": number })))
 }

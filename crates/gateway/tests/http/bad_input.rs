@@ -173,6 +173,12 @@ async fn an_idempotency_key_is_understood_or_refused() {
 #[tokio::test]
 async fn settings_in_a_body_are_not_taken_for_a_change() {
     let fabric = Fabric::start().await;
-    assert_eq!(fabric.ask("POST /v1/datasets/obs?public=true", vec![0; 1024]).await.status, 201);
+    assert_eq!(
+        fabric
+            .ask("POST /v1/datasets/obs?public=true&allow_empty=true", vec![0; 1024])
+            .await
+            .status,
+        201
+    );
     fabric.ask("PATCH /v1/datasets/obs", r#"{"public":false}"#).await.assert_error(400, "query");
 }

@@ -9,7 +9,16 @@ use selvedge_types::{Bytes, Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::{net::TcpStream, time::sleep};
 
-const EMPTY_TAR: Bytes = Bytes::from_static(&[0; 1024]);
+const TAR_BYTES: usize = 2048;
+
+/// An archive of one file.
+pub fn tar_of(text: &str) -> Bytes {
+    let (mut archive, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+    header.set_size(text.len() as u64);
+    header.set_mode(0o644);
+    archive.append_data(&mut header, "day", text.as_bytes()).unwrap();
+    archive.into_inner().unwrap().into()
+}
 
 async fn stamp(fabric: &Fabric) -> String {
     let answer = fabric.ask("GET /v1/stamp", "").await.json();
@@ -21,7 +30,7 @@ async fn a_change_is_dated_from_its_arrival_or_its_stamp() {
     let fabric = Fabric::start().await;
     let (admin, hash) = (fabric.bearer(Access::Admin), fabric.put("a map").await);
     let pin = fabric.ask("PUT /v1/pins/maps", "").await.json()["id"].clone();
-    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", tar_of("Monday")).await.status, 201);
     let lines = [
         &format!("DELETE /v1/pins/{pin}"),
         &format!("PUT /v1/takedowns/chunks/{hash}"),
@@ -71,7 +80,7 @@ async fn status(from: &mut (impl AsyncReadExt + Unpin)) -> u16 {
 async fn later_bytes_do_not_make_a_change_young() {
     let fabric = Fabric::start().await;
     let (admin, line) = (fabric.bearer(Access::Admin), "PATCH /v1/datasets/obs?public=true");
-    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", tar_of("Monday")).await.status, 201);
     let mut link = TcpStream::connect(fabric.http).await.unwrap();
     send_head(&mut link, line, &[&admin], 0).await;
     assert_eq!(status(&mut link).await, 200);
@@ -89,7 +98,7 @@ async fn a_late_body_counts_only_while_its_sender_is_known_to_wait() {
     let fabric = Fabric::start().await;
     let (admin, stamp) = (fabric.bearer(Access::Admin), stamp(&fabric).await);
     let (plain, stamped, value) = (&[&*admin][..], &[&*admin, &stamp][..], &br#"{"value":1}"#[..]);
-    let tar = &[0; 1024][..];
+    let tar = &tar_of("Monday")[..];
     let mut idle = TcpStream::connect(fabric.http).await.unwrap();
     let cases = [
         ("POST /v1/roles/list/a/$delete", plain, &b"{}"[..], false, 503),
@@ -105,7 +114,7 @@ async fn a_late_body_counts_only_while_its_sender_is_known_to_wait() {
         let mut link = TcpStream::connect(fabric.http).await.unwrap();
         send_head(&mut link, line, headers, body.len()).await;
         sleep(Duration::from_secs(11)).await;
-        assert_eq!(fabric.ask("POST /v1/datasets/overtaken", EMPTY_TAR).await.status, 201);
+        assert_eq!(fabric.ask("POST /v1/datasets/overtaken", tar_of("Monday")).await.status, 201);
         link.write_all(body).await.unwrap();
         if leaves {
             link.shutdown().await.unwrap();
@@ -141,10 +150,11 @@ async fn known_issue_a_change_that_a_proxy_has_held_acts_unless_it_has_a_stamp()
 async fn known_issue_a_young_upload_is_published_though_its_sender_has_left() {
     let fabric = Fabric::start().await;
     // The catalog's first start might take so long that the upload is no longer young.
-    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", tar_of("Monday")).await.status, 201);
     let mut link = TcpStream::connect(fabric.http).await.unwrap();
-    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
-    link.write_all(&EMPTY_TAR).await.unwrap();
+    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], TAR_BYTES)
+        .await;
+    link.write_all(&tar_of("Monday")).await.unwrap();
     link.shutdown().await.unwrap();
     assert_ne!(status(&mut link).await, 201, "it was published");
 }
@@ -155,12 +165,13 @@ async fn a_goodbye_in_tls_alone_shows_that_a_sender_has_left() {
     let mut links = Vec::new();
     for leaves in [false, true] {
         let mut link = crate::over_https(&mut fabric).await;
-        send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
+        send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], TAR_BYTES)
+            .await;
         links.push((link, leaves));
     }
     sleep(Duration::from_secs(11)).await;
     for (mut link, leaves) in links {
-        link.write_all(&EMPTY_TAR).await.unwrap();
+        link.write_all(&tar_of("Monday")).await.unwrap();
         if leaves {
             link.get_mut().1.send_close_notify();
         }
@@ -173,9 +184,10 @@ async fn a_goodbye_in_tls_alone_shows_that_a_sender_has_left() {
 async fn a_sender_is_not_known_to_wait_while_its_goodbye_may_be_far_behind() {
     let mut fabric = Fabric::start().await;
     let mut link = crate::over_https(&mut fabric).await;
-    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], 1024).await;
+    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], TAR_BYTES)
+        .await;
     sleep(Duration::from_secs(11)).await;
-    link.write_all(&[&EMPTY_TAR[..], &[b'\n'; 60_000]].concat()).await.unwrap();
+    link.write_all(&[&tar_of("Monday")[..], &[b'\n'; 60_000]].concat()).await.unwrap();
     link.flush().await.unwrap();
     assert_eq!(status(&mut link).await, 503);
 }
@@ -268,31 +280,27 @@ async fn a_datasets_change_rests_on_its_revision_and_a_retry_is_the_same_change(
     let keyed = [&fabric.bearer(Access::Write), "idempotency-key: monday"];
     let publish = async |tar| fabric.send("POST /v1/datasets/obs?revision=0", &keyed, tar).await;
     for _ in 0..2 {
-        assert_eq!(publish(EMPTY_TAR).await.json()["version"], 1);
+        assert_eq!(publish(tar_of("Monday")).await.json()["version"], 1);
         assert_eq!(
             fabric.ask("PATCH /v1/datasets/obs?public=true&revision=1", "").await.status,
             200
         );
     }
-    let (mut other, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
-    header.set_size(0);
-    header.set_mode(0o644);
-    other.append_data(&mut header, "a", &[][..]).unwrap();
-    assert_eq!(publish(other.into_inner().unwrap().into()).await.status, 422);
+    assert_eq!(publish(tar_of("Tuesday")).await.status, 422);
 
     assert_eq!(fabric.ask("PATCH /v1/datasets/obs?public=false", "").await.status, 200);
     for (line, body) in [
         ("PATCH /v1/datasets/obs?public=true&revision=1", Bytes::new()),
         ("DELETE /v1/datasets/obs/1?revision=2", Bytes::new()),
-        ("POST /v1/datasets/obs?keep=1&revision=2", EMPTY_TAR),
+        ("POST /v1/datasets/obs?keep=1&revision=2", tar_of("Monday")),
     ] {
         fabric.ask(line, body).await.assert_error(412, "has changed since");
     }
     assert_eq!(fabric.send("GET /d/obs/1/", &[], "").await.status, 401);
     assert_eq!(fabric.ask("DELETE /v1/datasets/obs/1?revision=3", "").await.status, 200);
-    assert_eq!(publish(EMPTY_TAR).await.json()["version"], 1);
+    assert_eq!(publish(tar_of("Monday")).await.json()["version"], 1);
     assert_eq!(
-        fabric.send("POST /v1/datasets/obs?public=true", &keyed, EMPTY_TAR).await.status,
+        fabric.send("POST /v1/datasets/obs?public=true", &keyed, tar_of("Monday")).await.status,
         422
     );
     assert_eq!(fabric.ask("GET /d/obs/latest/a", "").await.status, 410);
@@ -303,10 +311,10 @@ async fn a_draft_takes_no_key_and_its_answer_has_only_exact_numbers() {
     let fabric = Fabric::start().await;
     let keyed = [&fabric.bearer(Access::Write), "idempotency-key: monday"];
     for line in ["POST /v1/datasets/obs/draft", "POST /v1/datasets/obs/commit"] {
-        fabric.send(line, &keyed, EMPTY_TAR).await.assert_error(400, "Idempotency-Key");
+        fabric.send(line, &keyed, tar_of("Monday")).await.assert_error(400, "Idempotency-Key");
     }
-    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
-    let draft = fabric.ask("POST /v1/datasets/obs/draft", EMPTY_TAR).await;
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", tar_of("Monday")).await.status, 201);
+    let draft = fabric.ask("POST /v1/datasets/obs/draft", tar_of("Monday")).await;
     assert!(draft.json()["commit"]["oldest_change"].as_i64().unwrap() < 1 << 53);
     assert_eq!(fabric.ask("POST /v1/datasets/obs/commit", draft.body).await.status, 201);
 }
@@ -314,7 +322,7 @@ async fn a_draft_takes_no_key_and_its_answer_has_only_exact_numbers() {
 #[tokio::test]
 async fn a_setting_takes_no_key_that_it_would_forget() {
     let fabric = Fabric::start().await;
-    assert_eq!(fabric.ask("POST /v1/datasets/obs", EMPTY_TAR).await.status, 201);
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", tar_of("Monday")).await.status, 201);
     let keyed = [&fabric.bearer(Access::Write), "idempotency-key: monday"];
     let answer = fabric.send("PATCH /v1/datasets/obs?public=true", &keyed, "").await;
     answer.assert_error(400, "Idempotency-Key");

@@ -130,7 +130,10 @@ async fn files_are_served_whole_and_by_range() {
 async fn every_described_read_is_served_with_its_fields() {
     let fabric = Fabric::start().await;
     let hash = fabric.put(ListBuilder::default().finish().1).await.to_string();
-    assert_eq!(fabric.ask("POST /v1/datasets/obs", vec![0; 1024]).await.status, 201);
+    assert_eq!(
+        fabric.ask("POST /v1/datasets/obs?allow_empty=true", vec![0; 1024]).await.status,
+        201
+    );
     let description = fabric.send("GET /v1/openapi.json", &[], "").await.json();
     for (path, item) in description["paths"].as_object().unwrap() {
         let Some(get) = item.get("get") else { continue };

@@ -5,8 +5,8 @@ use crate::cli::{Fabric, Session, output};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use selvedge_client::Leftovers;
-use selvedge_dataset::{Address, Described, Kind, Modified, Options, Settings, Version};
+use selvedge_client::{Leftovers, OnDisk};
+use selvedge_dataset::{Address, Described, Kind, Modified, Options, Settings, Source, Version};
 use serde_json::json;
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
@@ -27,7 +27,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make a folder the next version of a dataset, and print NAME@VERSION
+    /// Make a folder the next version of a dataset, unless only times have changed, and print NAME@VERSION
     Publish {
         /// Up to 63 letters, digits and -_.
         name: String,
@@ -36,6 +36,12 @@ enum Action {
         /// Retire all but the newest N versions, in the same step
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
         keep: Option<u64>,
+        /// Publish the folder even if there is no file in or under it
+        // Lets a dataset be empty. Off, since a bare mount point is empty too, and --keep would retire
+        // the real versions for it. Turn it on where a dataset may rightly have nothing. See
+        // journal/bugs/datasets/an-empty-tree-retired-everything.md.
+        #[arg(long)]
+        allow_empty: bool,
         #[command(flatten)]
         changes: Changes,
         #[command(flatten)]
@@ -141,9 +147,9 @@ fn address() -> impl TypedValueParser<Value = Address> {
 
 pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
     match action {
-        Action::Publish { name, folder, keep, changes, fabric } => {
+        Action::Publish { name, folder, keep, allow_empty, changes, fabric } => {
             let options = Options { keep, settings: changes.into() };
-            fabric.run(async |session| publish(session, &name, &folder, options).await)
+            fabric.run(async |session| publish(session, &name, &folder, options, allow_empty).await)
         }
         Action::List { fabric } => fabric.run(list),
         Action::Versions { name, fabric } => fabric.run(async |it| versions(it, &name).await),
@@ -175,11 +181,18 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
     }
 }
 
-async fn publish(session: &Session, name: &str, folder: &Path, options: Options) -> Result<()> {
+async fn publish(
+    session: &Session,
+    name: &str,
+    folder: &Path,
+    options: Options,
+    allow_empty: bool,
+) -> Result<()> {
     let bar = output::progress(None);
     let shown = bar.clone();
     let progress = move |bytes| shown.set_position(bytes);
-    let version = session.client.publish_folder(name, folder, options, progress).await;
+    let source = OnDisk::open(folder, progress)?.allow_empty(allow_empty);
+    let version = session.client.datasets().publish(name, source, options).await;
     bar.finish_and_clear();
     print_version(session, name, &version?)
 }

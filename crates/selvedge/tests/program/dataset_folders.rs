@@ -140,7 +140,7 @@ fn a_fetch_replaces_no_pipe_and_changes_no_other_name_of_a_file() {
     shell(&fabric, "mkdir tree; echo a > tree/a; touch -d 2020-01-01 tree/a; mkfifo pipe");
     dataset(&fabric, "publish obs tree");
     dataset(&fabric, "fetch obs copy");
-    shell(&fabric, "cp -al copy snapshot; touch tree/a");
+    shell(&fabric, "cp -al copy snapshot; touch tree/a tree/b");
     let before = describe(&fabric, "snapshot");
     dataset(&fabric, "publish obs tree");
     dataset(&fabric, "fetch obs copy");
@@ -250,7 +250,7 @@ fn a_fetch_hears_of_the_takedown_of_a_file_that_it_is_done_with() {
 fn a_folder_that_cannot_be_read_is_no_part_of_a_version() {
     let (fabric, deep) = (fabric(), "d/".repeat(selvedge::dataset::MAX_DEPTH));
     shell(&fabric, &format!("mkdir -p tree/{deep}"));
-    dataset(&fabric, "publish obs tree");
+    dataset(&fabric, "publish obs tree --allow-empty");
     dataset(&fabric, "fetch obs copy");
     shell(&fabric, &format!("mkdir copy/{deep}extra; touch -r tree/{deep} copy/{deep}"));
     dataset(&fabric, "fetch obs copy --delete");
@@ -261,7 +261,7 @@ fn a_folder_that_cannot_be_read_is_no_part_of_a_version() {
 fn a_listing_that_fails_midway_prints_only_its_error_as_json() {
     let fabric = fabric();
     shell(&fabric, "mkdir tree");
-    dataset(&fabric, "publish obs tree");
+    dataset(&fabric, "publish obs tree --allow-empty");
     let root = tokio::runtime::Runtime::new().unwrap().block_on(async {
         fabric.client().await.datasets().resolve("obs", None).await.unwrap().version.root
     });

@@ -89,7 +89,12 @@ fn a_fetch_follows_no_link_and_removes_the_users_files_only_if_told_to() {
 fn two_publishers_both_get_a_version_and_a_refused_one_gets_none() {
     let fabric = with_a_dataset();
     let publish = || fabric.command(&["dataset", "publish", "obs", "tree", "--keep", "2"]);
-    for mut publisher in [(); 2].map(|()| publish().spawn().unwrap()) {
+    let start = |folder: &str| {
+        fs::create_dir(fabric.path(folder)).unwrap();
+        fs::write(fabric.path(folder).join("name"), folder).unwrap();
+        fabric.command(&["dataset", "publish", "obs", folder, "--keep", "2"]).spawn().unwrap()
+    };
+    for mut publisher in ["one", "other"].map(start) {
         assert!(publisher.wait().unwrap().success());
     }
     let over = publish().args(["--quota", "1MB"]).output().unwrap();

@@ -54,6 +54,7 @@ fn strangers_read_a_dataset_only_while_it_is_public() {
     };
     assert_hidden();
 
+    fs::write(tree.join("many/0"), "changed").unwrap();
     fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
     let hash = Hash::of(&large);
     let lines = [

@@ -3,7 +3,7 @@
 use crate::support::Fabric;
 use selvedge::Rng;
 use selvedge::client::{Client, Leftovers};
-use selvedge::dataset::{Files, Options};
+use selvedge::dataset::{Files, Options, Source};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -82,7 +82,7 @@ async fn publish(client: &Client, name: &str, tree: &Tree) {
         }
         .unwrap();
     }
-    client.datasets().publish(name, files, Options::default()).await.unwrap();
+    client.datasets().publish(name, files.allow_empty(true), Options::default()).await.unwrap();
 }
 
 /// What a fetch without `--delete` must keep: all that no version has, and the folders above it.

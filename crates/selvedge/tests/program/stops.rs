@@ -205,7 +205,7 @@ fn a_late_confirmation_leaves_a_list_of_roles_only_the_rest_of_its_time() {
 #[test]
 fn a_publication_is_answered_when_its_peer_stops_after_the_others() {
     let fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
-    let mut socket = begin(&fabric, "POST /v1/datasets/obs/draft", 1024);
+    let mut socket = begin(&fabric, "POST /v1/datasets/obs/draft?allow_empty=true", 1024);
     socket.write_all(&[0; 1024]).unwrap();
     let draft = std::io::read_to_string(socket).unwrap();
     let draft = draft.split_once("\r\n\r\n").unwrap().1;

@@ -6,7 +6,7 @@
 use crate::{User, Verdict, Workload};
 use futures_util::future::try_join_all;
 use selvedge_dataset::{
-    Catalog, Chunk, Cuts, Datasets, Error, Fabric, Files, Kind, Options, Sink, Version,
+    Catalog, Chunk, Cuts, Datasets, Error, Fabric, Files, Kind, Options, Sink, Source, Version,
 };
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::{Duration, Hash, Rng};
@@ -150,7 +150,7 @@ impl Workload for Curators {
             let stalls = (user.random(5) == 0).then(|| Duration::from_millis(user.random(4000)));
             let datasets = Datasets(Curator { user: user.clone(), stalls });
             let options = Options { keep, ..Options::default() };
-            match datasets.publish(name, files(recipe), options).await {
+            match datasets.publish(name, files(recipe).allow_empty(true), options).await {
                 Ok(version) => {
                     record.published.push((name, version.number, recipe));
                     for old in
@@ -222,13 +222,13 @@ fn check_versions(name: &str, kept: &[Version], records: &[Record]) -> Verdict {
     if let Some((_, number, _)) = retired().find(|it| it.2 && find(it.1).is_some()) {
         return Err(format!("{name}@{number} was retired, and is kept"));
     }
-    let mut numbers = BTreeSet::new();
+    let mut numbers = BTreeMap::new();
     for &(_, number, recipe) in
         records.iter().flat_map(|it| &it.published).filter(|it| it.0 == name)
     {
         let is_superseded = name == NAMES[0] && kept.last().is_some_and(|it| it.number > number);
         let fault = match find(number) {
-            _ if !numbers.insert(number) => "was given to two publishers",
+            _ if *numbers.entry(number).or_insert(recipe) != recipe => "was given to two trees",
             Some(version) if chunks(recipe).pop() != Some(version.root.hash) => "has another tree",
             None if !is_superseded && retired().all(|it| it.1 != number) => "is gone unasked",
             _ => continue,

@@ -47,7 +47,9 @@ impl Mirror {
     pub async fn reverse(flow: Flow<'_, Self>) -> Result {
         let mut bytes = Datasets(flow).read_all(&"source/data".parse()?).await?;
         bytes.reverse();
-        Datasets(flow).publish("reversed", one_file(Cuts::TINY, bytes), Options::default()).await?;
+        let mut files = one_file(Cuts::TINY, bytes);
+        files.file("by", flow.name().as_bytes().to_vec())?;
+        Datasets(flow).publish("reversed", files, Options::default()).await?;
         Ok(())
     }
 }

@@ -44,7 +44,8 @@ fn a_published_folder_comes_back_identical_while_a_site_restarts() {
     assert_eq!(fabric.json(&["audit", "maps"])["damaged"], serde_json::json!([]));
 
     fs::remove_file(source.join("deep/er/large.bin")).unwrap();
-    for _ in 0..4 {
+    for release in 2..6 {
+        fs::write(source.join("release"), release.to_string()).unwrap();
         fabric.json(&["publish", "maps", "source"]);
     }
     eventually("the first release's space", || {

@@ -1,4 +1,8 @@
 //! Makes a version of a draft, once an audit has found its tree whole and within the quota.
+//!
+//! A tree that the latest version has already makes none, and it is that version which is audited.
+//! A walk may have passed a hole that the publisher has filled since, so that audit takes the
+//! catalog's newest pin.
 
 use super::basis::check_age;
 use super::counting::Used;
@@ -8,6 +12,7 @@ use super::{Catalog, Commit, Draft, Version, check_quota, lease_of, receipts, ve
 use crate::audit::{Count, Fault, Scope};
 use alloc::format;
 use selvedge_role::{Context, Error, Flow, Result, ensure, reject};
+use selvedge_types::Hash;
 
 /// How a refusal ends if another try may succeed, with the chunks that are stored already.
 pub(crate) const TRY_AGAIN: &str = ", so nothing was published; publish it again";
@@ -16,17 +21,24 @@ pub(crate) const TRY_AGAIN: &str = ", so nothing was published; publish it again
 const COUNTS: usize = 16;
 const UNPROVEN: &str = "the dataset is near its quota, and kept changing while it was counted";
 
-/// The version that an earlier try has made.
+const EMPTY: &str = "the tree has no files, as when a volume is not mounted or tar has failed, so nothing \
+    was published; if it is meant to be empty, give --allow-empty, or allow_empty from a program";
+
+/// The version that an earlier try was answered with.
 fn repeated(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
-    if let Some(key) = &commit.key
-        && let Some(receipt) = receipts::find(cx, &commit.draft.name, key)?
-    {
+    if let Some(receipt) = receipts::find(cx, &commit.draft.name, &receipts::key_of(commit))? {
         return receipt.answer(commit.root, commit.keep, commit.settings).map(Some);
     }
     let version = versions::made_from(cx, &commit.draft)?;
     let is_same = version.is_none_or(|it| it.root == commit.root);
     ensure!(is_same, "that publication has ended with another tree");
     Ok(version)
+}
+
+/// The latest version, if the commit would change nothing in it but times.
+fn unchanged(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
+    let latest = versions::latest(cx, &commit.draft.name)?.map(|it| it.version);
+    Ok(latest.filter(|it| it.root == commit.root || Some(it.root.hash) == commit.same_as))
 }
 
 pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Version> {
@@ -40,7 +52,7 @@ pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Ve
     })?;
     let made = match made {
         Some(version) => Ok(version),
-        None => audit_and_add(flow, &commit).await,
+        None => audit_and_add(flow, commit.clone()).await,
     };
     if made.is_err() {
         let _has_ended = flow.step("refused", |me, cx| me.renew(cx, commit.draft.clone()));
@@ -48,13 +60,17 @@ pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Ve
     made
 }
 
-async fn audit_and_add(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Version> {
+async fn audit_and_add(flow: Flow<'_, Catalog>, mut commit: Commit) -> Result<Version> {
     for left in (0..=COUNTS).rev() {
-        let added = flow.step("commit", |me, cx| me.add_proven(cx, commit));
+        let added = flow.step("commit", |me, cx| me.add_proven(cx, &commit));
         if !matches!(&added, Err(Error::Rejected(cause)) if cause == UNPROVEN) {
             return added;
         } else if left > 0 {
-            prove(flow, commit).await?;
+            match prove(flow, &commit).await? {
+                // The latest version has lost a page, which a tree with other times can't supply.
+                Err(Fault::Broken(_)) if commit.same_as.take().is_some() => {}
+                found => found.map_err(refusal)?,
+            }
         }
     }
     Err(reject(format!("{UNPROVEN}{TRY_AGAIN}")))
@@ -62,16 +78,20 @@ async fn audit_and_add(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Versi
 
 /// Audits the draft's tree, and keeps the count. If the commit is outdated by then, its sender's
 /// next one needs no audit.
-async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result {
+async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fault>> {
     let (Draft { name, id, pin, .. }, root) = (commit.draft.clone(), commit.root.hash);
-    let scope = flow.step("scope", |_, cx| {
+    let scope = flow.step("scope", |me, cx| {
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
+        if let Some(latest) = unchanged(cx, commit)? {
+            let (last, new) = (record.last, Some((latest.root.hash, me.pin)));
+            return Ok(Scope { name: name.clone(), after: last, last, carry: None, new });
+        }
         record.apply(commit.settings);
         let after = match record.quota {
             0 => record.last,
             _ => versions::last_retired(cx, &name, record.versions + 1, commit.keep)?,
         };
-        let new = Some((root, proof_of(cx, commit)?.is_none().then_some(pin)));
+        let new = Some((root, proof_of(cx, &commit.draft, root)?.is_none().then_some(pin)));
         Ok(Scope { name: name.clone(), after, last: record.last, carry: None, new })
     })?;
     let found = audit(flow, &scope).await?;
@@ -81,17 +101,19 @@ async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result {
                 me.hold_open(cx, &commit.draft)?;
                 PROVEN.insert(cx, &(name, id), &(scope, count.clone()));
             }
-            Err(Fault::Dropped(_)) => me.replace_pin(cx, pin),
+            Err(Fault::Dropped(_)) => {
+                me.replace_pin(cx, scope.new.and_then(|it| it.1).unwrap_or(pin))
+            }
             _ => {}
         }
         Ok(())
     })?;
-    found.map(drop).map_err(refusal)
+    Ok(found.map(drop))
 }
 
-fn proof_of(cx: &Context, Commit { draft, root, .. }: &Commit) -> Result<Option<(Scope, Count)>> {
+fn proof_of(cx: &Context, draft: &Draft, root: Hash) -> Result<Option<(Scope, Count)>> {
     let proof = PROVEN.get(cx, &(draft.name.clone(), draft.id))?;
-    Ok(proof.filter(|(scope, _)| scope.new.is_some_and(|(proven, _)| proven == root.hash)))
+    Ok(proof.filter(|(scope, _)| scope.new.is_some_and(|(proven, _)| proven == root)))
 }
 
 fn refusal(fault: Fault) -> Error {
@@ -116,12 +138,19 @@ impl Catalog {
             return Ok(version);
         }
         check_age(cx, commit.basis)?;
-        if cx.bug("commit-trusts-dropped-pin") {
-            return self.end_draft(cx, commit.clone());
+        ensure!(commit.root.totals.files > 0 || commit.allows_empty, "{EMPTY}");
+        if let Some(latest) = unchanged(cx, commit)? {
+            let proof = proof_of(cx, &commit.draft, latest.root.hash)?.and_then(|it| it.0.new);
+            ensure!(proof.is_some_and(|(_, pin)| pin == self.pin), "{UNPROVEN}");
+            return self.end_draft(cx, commit.clone(), Some(latest));
         }
-        let (scope, count) = &proof_of(cx, commit)?.ok_or(reject(UNPROVEN))?;
+        if cx.bug("commit-trusts-dropped-pin") {
+            return self.end_draft(cx, commit.clone(), None);
+        }
+        let proof = proof_of(cx, &commit.draft, commit.root.hash)?;
+        let (scope, count) = &proof.ok_or(reject(UNPROVEN))?;
         let added = commit.added.min(count.added);
-        let version = self.end_draft(cx, Commit { added, ..commit.clone() })?;
+        let version = self.end_draft(cx, Commit { added, ..commit.clone() }, None)?;
         let quota = DATASETS.get(cx, &scope.name)?.map_or(0, |it| it.quota);
         match self.take_count(cx, scope, count, Some(version.number))? {
             Used::Exactly(used) => check_quota(&scope.name, used, quota)?,

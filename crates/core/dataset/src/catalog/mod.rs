@@ -89,7 +89,11 @@ impl Catalog {
 
     fn open_draft(&mut self, cx: &mut Context, name: &String) -> Result<Draft> {
         let latest = versions::latest(cx, name)?.map(|it| it.version);
-        let base = latest.map(|it| Base { number: it.number, root: it.root.hash });
+        let base = latest.map(|Version { number, root, .. }| Base {
+            number,
+            root: root.hash,
+            bytes: Some(root.totals.bytes),
+        });
         let is_resumed = CUT_SHORT.contains(cx, name) || DRAFTS.under(cx, name).next().is_some();
         let quota = DATASETS.get(cx, name)?.map_or(0, |it| it.quota);
         let pin = self.pin.ok_or(reject("the catalog has no pin"))?;
@@ -107,12 +111,24 @@ impl Catalog {
         DRAFTS.remove(cx, &(name.into(), id))
     }
 
-    fn end_draft(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
+    /// Makes a version, unless the tree is that of the `latest`.
+    fn end_draft(
+        &mut self,
+        cx: &mut Context,
+        commit: Commit,
+        latest: Option<Version>,
+    ) -> Result<Version> {
         self.check_draft(cx, &commit.draft)?;
         self.close_draft(cx, &commit.draft.name, commit.draft.id);
         CUT_SHORT.remove(cx, &commit.draft.name);
-        let version = self.add_version(cx, commit.clone())?;
-        receipts::note(cx, commit, version).map(|()| version)
+        let version = match latest {
+            Some(latest) => self.keep_latest(cx, &commit, latest)?,
+            None => self.add_version(cx, &commit)?,
+        };
+        if latest.is_some() || commit.key.is_some() {
+            receipts::note(cx, &commit, version)?;
+        }
+        Ok(version)
     }
 
     fn check_draft(&self, cx: &Context, draft: &Draft) -> Result {
@@ -175,6 +191,7 @@ impl Catalog {
     }
 
     /// Makes a draft the next version, once the holders have each of its chunks under the draft's pin.
+    /// A tree that differs from the latest version's in nothing but times gives that version.
     /// A repeat gives the same version while that is kept or its key is remembered, and is refused after that.
     pub async fn commit(flow: Flow<'_, Self>, commit: Commit) -> Result<Version> {
         committing::commit(flow, commit).await
@@ -254,7 +271,8 @@ impl Catalog {
         let was_given =
             record.as_ref().is_some_and(|it| (1..=it.last).contains(&version.unwrap_or(1)));
         ensure!(held.is_some() || !was_given, "{NOT_KEPT}");
-        Ok(record.zip(held).map(|(record, held)| record.at(name, held.version)))
+        let version = held.map(|it| versions::not_ahead(cx, &name, it.version)).transpose()?;
+        Ok(record.zip(version).map(|(record, version)| record.at(name, version)))
     }
 
     /// The first `most` datasets after a name, and no more than 1,000.
@@ -271,8 +289,9 @@ impl Catalog {
 
     /// A dataset's first 1,000 versions after a number.
     pub fn versions(&self, cx: &Context, name: String, after: u64) -> Result<Vec<Version>> {
-        let range = (name.clone(), after.saturating_add(1))..=(name, u64::MAX);
-        VERSIONS.range(cx, range).take(PAGE).map(|entry| Ok(entry?.1.version)).collect()
+        let range = (name.clone(), after.saturating_add(1))..=(name.clone(), u64::MAX);
+        let page = VERSIONS.range(cx, range).take(PAGE);
+        page.map(|entry| versions::not_ahead(cx, &name, entry?.1.version)).collect()
     }
 
     /// Whether a walk is under way.

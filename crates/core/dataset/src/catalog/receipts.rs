@@ -1,9 +1,10 @@
-//! What publications with a key have made, so that a retry gets the first answer.
+//! What publications with a key, or with no new version, were told, so that a retry gets that answer.
 //!
 //! The role's own memory of keys won't do: each try has its own draft and basis, and a refusal is not final.
 
 use super::{Catalog, Commit, Settings, Version};
-use alloc::{string::String, vec::Vec};
+use crate::Node;
+use alloc::{format, string::String, vec::Vec};
 use selvedge_role::{Context, Error, Map, Result, stored};
 use selvedge_types::{Duration, Generation};
 
@@ -28,17 +29,21 @@ pub struct Receipt {
     keep: Option<u64>,
     settings: Settings,
     version: Version,
+    /// The tree that was sent. Earlier releases always made it the version's.
+    #[serde(default)]
+    root: Option<Node>,
 }
 
 impl Receipt {
     /// The answer to another publication with its key.
     pub(crate) fn answer(
         self,
-        root: crate::Node,
+        root: Node,
         keep: Option<u64>,
         settings: Settings,
     ) -> Result<Version> {
-        let is_same = (self.version.root, self.keep, self.settings) == (root, keep, settings);
+        let sent = self.root.unwrap_or(self.version.root);
+        let is_same = (sent, self.keep, self.settings) == (root, keep, settings);
         is_same.then_some(self.version).ok_or(Error::KeyReused)
     }
 }
@@ -47,12 +52,17 @@ pub(super) fn find(cx: &Context, name: &str, key: &str) -> Result<Option<Receipt
     RECEIPTS.get(cx, &(name.into(), key.into()))
 }
 
-/// Remembers what `commit` has made, if it has a key.
-pub(super) fn note(cx: &mut Context, commit: Commit, version: Version) -> Result {
-    let Commit { key: Some(key), draft, keep, settings, .. } = commit else { return Ok(()) };
-    let (key, age) = ((draft.name, key), (count(cx)?, read_clock(cx)?));
+/// A commit with no key goes by its draft. No sender's key has a control character.
+pub(super) fn key_of(commit: &Commit) -> String {
+    commit.key.clone().unwrap_or_else(|| format!("\t{}", commit.draft.id))
+}
+
+/// Remembers the answer to `commit`.
+pub(super) fn note(cx: &mut Context, commit: &Commit, version: Version) -> Result {
+    let Commit { keep, settings, root, .. } = *commit;
+    let (key, age) = ((commit.draft.name.clone(), key_of(commit)), (count(cx)?, read_clock(cx)?));
     BY_AGE.insert(cx, &age, &key);
-    RECEIPTS.insert(cx, &key, &Receipt { keep, settings, version });
+    RECEIPTS.insert(cx, &key, &Receipt { keep, settings, version, root: Some(root) });
     forget_old(cx)
 }
 

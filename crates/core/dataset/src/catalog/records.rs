@@ -2,7 +2,8 @@
 
 use super::Basis;
 use crate::audit::{Count, Scope};
-use crate::{Dates, Entry, Kind, Modified, Node};
+use crate::dates::Times;
+use crate::{Dates, Entry, Fallbacks, Kind, Modified, Node};
 use alloc::string::String;
 use selvedge_role::{Map, stored};
 use selvedge_types::{Bytes, Hash, PinId};
@@ -36,6 +37,9 @@ pub struct Version {
     /// See [`Version::date_of`]. Earlier releases recorded none.
     #[serde(default)]
     pub dates: Option<Dates>,
+    /// See [`Version::as_of`].
+    #[serde(default)]
+    pub fallbacks: Fallbacks,
 }
 
 impl Version {
@@ -100,6 +104,9 @@ pub struct Base {
     pub number: u64,
     /// Its root.
     pub root: Hash,
+    /// The size of its files.
+    #[serde(default)]
+    pub bytes: Option<u64>,
 }
 
 /// A tree whose chunks are all stored, to be the draft's version.
@@ -122,9 +129,37 @@ pub struct Commit {
     /// The earliest time of a file that differs from the base's, in seconds, if it is known.
     #[serde(default)]
     pub oldest_change: Option<i64>,
+    /// The latest time of any file, in the same way.
+    #[serde(default)]
+    pub newest_time: Option<i64>,
+    /// A root whose tree differs from this one in nothing but times.
+    #[serde(default)]
+    pub same_as: Option<Hash>,
+    /// Whether the tree may have no file.
+    #[serde(default)]
+    pub allows_empty: bool,
     /// A dataset's commits with the same key count as one.
     #[serde(default)]
     pub key: Option<String>,
+}
+
+impl Commit {
+    /// A commit that asks for nothing else.
+    pub fn of(draft: Draft, root: Node) -> Commit {
+        Commit {
+            draft,
+            root,
+            added: 0,
+            keep: None,
+            settings: Settings::default(),
+            basis: None,
+            oldest_change: None,
+            newest_time: None,
+            same_as: None,
+            allows_empty: false,
+            key: None,
+        }
+    }
 }
 
 #[stored(crate = selvedge_role)]
@@ -136,7 +171,7 @@ pub(super) struct Record {
     pub used: u64,
     pub quota: u64,
     pub is_public: bool,
-    /// The highest draft whose version has been retired.
+    /// The highest draft that has been committed, and has no kept version to show for it.
     #[serde(default)]
     pub spent: u64,
     /// See [`Basis::revision`].
@@ -145,9 +180,18 @@ pub(super) struct Record {
     /// Those of the version with the highest number.
     #[serde(default)]
     pub dates: Option<Dates>,
+    #[serde(default)]
+    pub fallbacks: Fallbacks,
 }
 
 impl Record {
+    /// Gives `version` dates above all that the dataset has had.
+    pub fn date(&mut self, version: &mut Version, times: Times, now_ms: u64) {
+        let now = Modified::from_ms(now_ms).seconds;
+        let next = Dates::next((self.dates, self.fallbacks), self.last, times, now);
+        [(self.dates, self.fallbacks), (version.dates, version.fallbacks)] = [next; 2];
+    }
+
     pub fn apply(&mut self, settings: Settings) {
         self.is_public = settings.is_public.unwrap_or(self.is_public);
         self.quota = settings.quota.unwrap_or(self.quota);

@@ -2,8 +2,8 @@
 
 use super::records::{BY_PIN, DATASETS, Held, Record, VERSIONS};
 use super::{Catalog, Commit, Draft, Version};
+use crate::dates::Times;
 use crate::distinct::MOST_BYTES;
-use crate::{Dates, Modified};
 use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
 
@@ -12,6 +12,9 @@ pub(crate) const NUMBERS_PER_VIEW: u64 = 1000;
 
 /// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
 const MOST_RETIRED: u64 = 4096;
+
+/// How many versions are asked when one was published, if it says a time in the future.
+const WITNESSES: usize = 8;
 
 fn newest_first<'c>(
     cx: &'c Context<'c>,
@@ -57,45 +60,92 @@ pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Version>> 
     Ok(None)
 }
 
-impl Catalog {
-    pub(super) fn add_version(&mut self, cx: &mut Context, commit: Commit) -> Result<Version> {
-        let Commit { draft, root, added, keep, settings, basis, oldest_change, .. } = commit;
-        ensure!(keep != Some(0), "keep at least 1 version");
-        let name = &draft.name;
-        let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
-        record.revise(cx, basis)?;
-        let leaves_some = record.versions.saturating_sub(MOST_RETIRED) >= keep.unwrap_or(u64::MAX);
+/// A version that a fast clock has dated was published no later than the next ones, or than now.
+/// Nothing is stored, since it may be this clock that is wrong.
+pub(super) fn not_ahead(cx: &Context, name: &str, mut version: Version) -> Result<Version> {
+    if version.published_ms > cx.now_ms() {
+        version.published_ms = cx.now_ms();
+        let later = (String::from(name), version.number)..=(String::from(name), u64::MAX);
+        for entry in VERSIONS.range(cx, later).take(WITNESSES) {
+            version.published_ms = version.published_ms.min(entry?.1.version.published_ms);
+        }
+    }
+    Ok(version)
+}
+
+impl Record {
+    /// Takes a commit's basis and settings. Its version is counted already.
+    fn take_terms(&mut self, cx: &mut Context, commit: &Commit) -> Result {
+        ensure!(commit.keep != Some(0), "keep at least 1 version");
+        self.revise(cx, commit.basis)?;
+        let leaves_some =
+            self.versions.saturating_sub(MOST_RETIRED) > commit.keep.unwrap_or(u64::MAX);
         ensure!(
-            record.is_public || settings.is_public != Some(true) || !leaves_some,
+            self.is_public || commit.settings.is_public != Some(true) || !leaves_some,
             "a publication retires at most {MOST_RETIRED} versions, and the rest would be public: \
              publish privately until few are left"
         );
-        record.apply(settings);
-        let added = added.min(MOST_BYTES);
-        record.last = record.last.max(cx.restored_in() * NUMBERS_PER_VIEW);
-        (record.last, record.versions) = (record.last + 1, record.versions + 1);
+        self.apply(commit.settings);
+        Ok(())
+    }
+}
+
+impl Catalog {
+    pub(super) fn add_version(&mut self, cx: &mut Context, commit: &Commit) -> Result<Version> {
+        let (Draft { name, pin, id, base, .. }, root) = (&commit.draft, commit.root);
+        let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
+        record.versions += 1;
+        record.take_terms(cx, commit)?;
+        let added = commit.added.min(MOST_BYTES);
+        record.last = record.last.max(cx.restored_in() * NUMBERS_PER_VIEW) + 1;
         self.recount(&mut record, 0, added);
 
         let (number, published_ms) = (record.last, cx.now_ms());
-        let follows_base = draft.base.is_some_and(|it| it.number == number - 1)
+        let follows_base = base.is_some_and(|it| it.number == number - 1)
             && VERSIONS.contains(cx, &(name.clone(), number - 1));
-        let (oldest, now) =
-            (oldest_change.filter(|_| follows_base), Modified::from_ms(published_ms));
-        record.dates = Some(Dates::next(record.dates, number, oldest, now));
-        let version = Version { number, root, published_ms, added, dates: record.dates };
-        let pin = draft.pin;
+        let oldest_change = commit.oldest_change.filter(|_| follows_base);
+        let (dates, fallbacks) = Default::default();
+        let mut version = Version { number, root, published_ms, added, dates, fallbacks };
+        record.date(
+            &mut version,
+            Times { oldest_change, newest: commit.newest_time },
+            published_ms,
+        );
         let key = (name.clone(), version.number);
-        let held = Held { version, pin, draft: draft.id, drafts: self.drafts, rest: Rest::NONE };
+        let held = Held { version, pin: *pin, draft: *id, drafts: self.drafts, rest: Rest::NONE };
         VERSIONS.insert(cx, &key, &held);
         BY_PIN.insert(cx, &(pin.0, key), &());
 
-        for _ in 0..surplus(record.versions, keep) {
+        self.doubt_count(cx, name);
+        self.retire_surplus(cx, commit, record).map(|()| version)
+    }
+
+    /// Does all else that a commit asks for, where its tree is that of the `latest` version.
+    pub(super) fn keep_latest(
+        &mut self,
+        cx: &mut Context,
+        commit: &Commit,
+        latest: Version,
+    ) -> Result<Version> {
+        let mut record = DATASETS.get(cx, &commit.draft.name)?.unwrap_or_default();
+        record.take_terms(cx, commit)?;
+        record.spent = record.spent.max(commit.draft.id);
+        if commit.root != latest.root {
+            // The pages with the new times.
+            self.note_dead(cx, commit.added.min(MOST_BYTES));
+        }
+        self.retire_surplus(cx, commit, record).map(|()| latest)
+    }
+
+    /// Retires what a commit does not keep, and stores the dataset's record.
+    fn retire_surplus(&mut self, cx: &mut Context, commit: &Commit, mut record: Record) -> Result {
+        let name = &commit.draft.name;
+        for _ in 0..surplus(record.versions, commit.keep) {
             let oldest = first_after(cx, name, 0)?.expect("the record counts its versions");
             self.remove_version(cx, name, &mut record, oldest.version.number)?;
         }
-        self.doubt_count(cx, name);
         DATASETS.insert(cx, name, &record);
-        Ok(version)
+        Ok(())
     }
 
     pub(super) fn remove_version(
@@ -123,9 +173,7 @@ impl Catalog {
             VERSIONS.insert(cx, &(name.into(), number), &next);
         } else if let Some(mut former) = latest(cx, name)? {
             // It is the latest again, and mirrors fetch only what has a later date.
-            record.dates =
-                Some(Dates::next(record.dates, number, None, Modified::from_ms(cx.now_ms())));
-            former.version.dates = record.dates;
+            record.date(&mut former.version, Times::default(), cx.now_ms());
             VERSIONS.insert(cx, &(name.into(), former.version.number), &former);
         }
         if record.versions == 0 {

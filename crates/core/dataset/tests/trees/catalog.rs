@@ -86,6 +86,16 @@ fn a_publication_that_is_cut_short_shows_nothing_and_resumes_or_is_freed() {
     }
 }
 
+/// A small tree that no other number gives.
+fn numbered(number: u64) -> Contents {
+    Contents::from([(b"number".into(), number.to_string().into())])
+}
+
+/// `tree` with one more file, so that it makes a version.
+fn grown(tree: &Contents) -> Contents {
+    tree.clone().into_iter().chain(numbered(0)).collect()
+}
+
 fn publish_once(fabric: &Memory, key: &str, seed: u64) -> Result<u64, Error> {
     let (tree, options) = (draw(seed, 100), Options { keep: Some(1), ..Options::default() });
     let datasets = fabric.datasets();
@@ -122,7 +132,7 @@ fn a_key_outlasts_a_freed_draft_and_gives_the_first_answer_for_a_day() {
 fn no_wall_clock_ends_a_key() {
     let fabric = Memory::default();
     let publish = |key: u64| {
-        let (tree, datasets) = (files(Cuts::TINY, &draw(1, 1)), fabric.datasets());
+        let (tree, datasets) = (files(Cuts::TINY, &numbered(key)), fabric.datasets());
         now(datasets.publish_once("obs", tree, Options::default(), key.to_string().into()))
             .unwrap()
             .number
@@ -171,7 +181,9 @@ fn a_catalog_whose_pin_was_dropped_takes_whole_versions_again() {
     );
     fabric.world().pass(1);
     fabric.publish("obs", &tree, None).unwrap();
-    assert_eq!(fabric.read("obs@2").unwrap(), tree);
+    assert_eq!(fabric.read("obs@1").unwrap(), tree);
+    fabric.publish("obs", &grown(&tree), None).unwrap();
+    assert_eq!(fabric.read("obs@2").unwrap(), grown(&tree));
 }
 
 #[test]
@@ -190,7 +202,7 @@ fn a_new_version_stores_again_whichever_chunk_its_base_has_lost() {
         fabric.world().lists_losses = true;
         changed.insert(b"a/new".into(), noise(9, 200));
         fabric.publish("obs", &changed, None).unwrap();
-        assert_eq!(fabric.read("obs@3").unwrap(), changed);
+        assert_eq!(fabric.read("obs@2").unwrap(), changed);
     }
 }
 
@@ -211,21 +223,17 @@ fn a_file_or_a_chunk_that_is_taken_down_is_named_and_gets_no_version() {
     }
 }
 
+fn prepare(fabric: &Memory, tree: &Contents, keep: Option<u64>) -> Commit {
+    let options = Options { keep, ..Options::default() };
+    now(fabric.datasets().prepare("obs", files(Cuts::TINY, tree), options)).unwrap()
+}
+
 /// Begins to publish the latest version's tree again, with no base.
 fn begin_again(fabric: &Memory, keep: Option<u64>) -> Commit {
     let root = now(fabric.datasets().resolve("obs", None)).unwrap().version.root;
     let mut draft = now(fabric.call(Catalog::of("obs").begin("obs".into()))).unwrap();
     draft.base = None;
-    Commit {
-        draft,
-        root,
-        added: 0,
-        keep,
-        settings: Settings::default(),
-        basis: None,
-        oldest_change: None,
-        key: None,
-    }
+    Commit { keep, ..Commit::of(draft, root) }
 }
 
 #[test]
@@ -286,11 +294,11 @@ fn a_clock_that_is_set_back_keeps_no_change_young() {
 #[test]
 fn a_publication_opens_no_version_that_it_was_to_retire() {
     let fabric = Memory::default();
-    (0..4097).for_each(|_| _ = fabric.publish("obs", &draw(1, 1), None).unwrap());
+    (0..4097).for_each(|it| _ = fabric.publish("obs", &numbered(it), None).unwrap());
     let open = || {
         let settings = Settings { is_public: Some(true), quota: None };
-        let commit = Commit { settings, ..begin_again(&fabric, Some(1)) };
-        now(fabric.datasets().commit(commit))
+        let options = Options { settings, keep: Some(1) };
+        now(fabric.datasets().publish("obs", files(Cuts::TINY, &draw(1, 1)), options))
     };
     assert!(open().unwrap_err().to_string().contains("the rest would be public"));
     now(fabric.datasets().retire("obs", 1)).unwrap();
@@ -302,7 +310,7 @@ fn a_publication_opens_no_version_that_it_was_to_retire() {
 fn a_commit_that_is_repeated_after_its_version_was_retired_changes_nothing() {
     let (fabric, catalog) = (Memory::default(), Catalog::of("obs"));
     fabric.publish("obs", &draw(1, 20), None).unwrap();
-    let [slow, repeated] = [(); 2].map(|()| begin_again(&fabric, Some(1)));
+    let [slow, repeated] = [(); 2].map(|()| prepare(&fabric, &draw(3, 20), Some(1)));
     for _ in 0..2 {
         assert_eq!(now(fabric.call(catalog.commit(repeated.clone()))).unwrap().number, 2);
     }
@@ -325,14 +333,15 @@ fn lose_a_piece() -> (Memory, Contents) {
 #[test]
 fn a_walk_that_met_a_hole_carries_the_version_that_fills_it() {
     let (fabric, tree) = lose_a_piece();
-    let repair = begin_again(&fabric, None);
+    let repair = prepare(&fabric, &grown(&tree), None);
+    fabric.world().chunks.remove(&Hash::of(&noise(9, 200))).unwrap();
     now(fabric.datasets().free()).unwrap();
     fabric.world().pass(5);
     now(fabric.put(repair.draft.pin, noise(9, 200).into())).unwrap();
     now(fabric.call(Catalog::of("obs").commit(repair))).unwrap();
     fabric.world().pass(5);
     assert_eq!(fabric.world().pins.len(), 1);
-    assert_eq!(fabric.read("obs@2").unwrap(), tree);
+    assert_eq!(fabric.read("obs@2").unwrap(), grown(&tree));
 }
 
 #[test]
@@ -340,6 +349,7 @@ fn no_version_builds_on_an_old_pin_that_an_operator_dropped_during_a_walk() {
     let (fabric, tree, _) = retire_the_base_before_the_commit(5);
     let old = *fabric.world().pins.first().unwrap();
     fabric.world().drop_pin(old);
+    let tree = grown(&tree);
     fabric.publish("obs", &tree, None).unwrap();
     fabric.world().pass(5);
     assert_eq!(fabric.read("obs@3").unwrap(), tree);
@@ -348,6 +358,7 @@ fn no_version_builds_on_an_old_pin_that_an_operator_dropped_during_a_walk() {
 #[test]
 fn a_new_version_does_not_inherit_what_its_base_has_lost() {
     let (fabric, tree) = lose_a_piece();
+    let tree = grown(&tree);
     fabric.publish("obs", &tree, None).unwrap();
     assert_eq!(fabric.read("obs@2").unwrap(), tree);
 }

@@ -1,9 +1,11 @@
 //! Datasets on a fabric in memory, whose every step the test chooses.
 
 mod catalog;
+mod dates;
 mod keys;
 mod memory;
 mod quotas;
 mod reading;
 mod released;
 mod sharing;
+mod unchanged;

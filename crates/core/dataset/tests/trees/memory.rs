@@ -2,7 +2,7 @@
 
 use futures_util::FutureExt;
 use selvedge_dataset::{
-    Audit, Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Version,
+    Audit, Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Source, Version,
 };
 use selvedge_role::{Effect, Env, Input, Machine, Registry, State, Turn, outbox, reject};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
@@ -302,7 +302,7 @@ impl Memory {
 
     pub fn publish(&self, name: &str, contents: &Contents, keep: Option<u64>) -> Result<Version> {
         let options = Options { keep, ..Options::default() };
-        now(self.datasets().publish(name, files(Cuts::TINY, contents), options))
+        now(self.datasets().publish(name, files(Cuts::TINY, contents).allow_empty(true), options))
     }
 
     pub fn read(&self, address: &str) -> Result<Contents> {

@@ -42,6 +42,11 @@ impl Model {
         let published = now(self.fabric.datasets().publish("obs", source, options));
 
         let mut kept = self.kept.lock().unwrap();
+        let latest = kept.last_key_value().filter(|it| *it.1 == tree).map(|it| *it.0);
+        if let (Some(number), Ok(version)) = (latest, &published) {
+            assert_eq!(version.number, number);
+            kept.remove(&number);
+        }
         let others = keep.map_or(usize::MAX, |keep| keep as usize - 1);
         let size = size_of(kept.values().rev().take(others).chain([&tree]));
         match published {

@@ -89,7 +89,8 @@ fn a_malformed_page_is_an_error_for_readers_and_does_not_stop_freeing() {
     for name in [&b".."[..], b"/a", b"A\0", b"ZZ", b"zz", b"AAA"] {
         let forged = [&page[..at], name, &page[at + 2..]].concat();
         let options = Options { keep: Some(1), ..Options::default() };
-        let refusal = now(fabric.datasets().publish("obs", Raw(forged.clone()), options));
+        let refusal =
+            now(fabric.datasets().publish("obs", Raw(forged.clone()).allow_empty(true), options));
         assert!(refusal.unwrap_err().to_string().contains("is no page"));
         // An earlier release took such a version.
         fabric.world().chunks.get_mut(&root).unwrap().0 = forged.into();

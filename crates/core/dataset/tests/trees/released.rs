@@ -57,7 +57,8 @@ fn the_sample_opens_whole_and_goes_on() {
     assert_eq!(dataset.used, stored);
     let options = Options { keep: Some(1), settings: Settings::default() };
     let same = now(datasets.publish("obs", tree(3), options)).unwrap();
-    assert_eq!((same.number, same.root), (4, dataset.version.root));
+    assert_eq!((same.number, same.root), (3, dataset.version.root));
+    assert_eq!(now(datasets.publish("obs", tree(4), options)).unwrap().number, 4);
 }
 
 /// Other cuts would lose nothing, but a new version would share nothing with those that are stored.

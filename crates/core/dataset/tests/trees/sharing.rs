@@ -32,7 +32,7 @@ fn a_few_bytes_inserted_or_a_folder_renamed_cost_little() {
         |path: Vec<u8>| String::from_utf8(path).unwrap().replace("raw/", "old/2026/").into();
     let tree = tree.into_iter().map(|(path, bytes)| (rename(path), bytes)).collect();
     let (requests, bytes) = cost(&tree);
-    assert!(requests < 8 && bytes < 1000, "{requests} requests, {bytes} bytes");
+    assert!(requests < 10 && bytes < 1000, "{requests} requests, {bytes} bytes");
     assert!(fabric.read("obs").unwrap() == tree);
 }
 

@@ -29,16 +29,7 @@ fn publish(fabric: &mut Fabric, byte: u8) -> [Bytes; 2] {
     for chunk in &chunks.0 {
         run(fabric, Operation::put(chunk.clone(), draft.pin)).unwrap();
     }
-    let commit = Commit {
-        draft,
-        root,
-        added: 9000,
-        keep: None,
-        settings: Settings::default(),
-        basis: None,
-        oldest_change: None,
-        key: None,
-    };
+    let commit = Commit { added: 9000, ..Commit::of(draft, root) };
     call(fabric, Catalog::of("obs").commit(commit));
     chunks.0.try_into().unwrap()
 }
