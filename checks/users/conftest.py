@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from signal import SIGKILL
@@ -48,6 +48,23 @@ class Fabric:
         while Path(f"/proc/{self.peers[peer]['pid']}").exists():
             assert time.monotonic() < deadline
             time.sleep(0.01)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(
+    item: pytest.Item,
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """Shows a failed test's `status` and the ends of its logs, while its fabric still runs."""
+    report = yield
+    fabric = getattr(item, "funcargs", {}).get("fabric")
+    if report.failed and isinstance(fabric, Fabric):
+        command = [PROGRAM, "status", f"--dir={fabric.folder}"]
+        status = subprocess.run(command, capture_output=True, text=True, check=False)
+        report.sections.append(("status", status.stdout + status.stderr))
+        for log in sorted(fabric.folder.glob("fabric/peer-*/log")):
+            lines = log.read_text(errors="replace").splitlines()
+            report.sections.append((str(log), "\n".join(lines[-15:])))
+    return report
 
 
 @pytest.fixture

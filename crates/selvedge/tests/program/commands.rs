@@ -120,7 +120,7 @@ fn a_peer_stays_ready_while_calls_create_roles() {
 
 #[test]
 fn status_and_the_metrics_name_a_peer_that_is_down_and_peers_lists_builds_and_disks() {
-    let fabric = Fabric::up(PROGRAM, &["--peers", "3"]);
+    let fabric = Fabric::up(PROGRAM, &["--peers", "3", "--slots", "65536"]);
     let condition = || fabric.json(&["status"])["health"]["condition"].clone();
     let metrics = || fabric.get(0, "/metrics").unwrap();
     eventually("health", || condition() == "healthy");

@@ -4,7 +4,7 @@ use crate::support;
 use crate::support::{assert_refused, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use selvedge_live::{ClientCredentials, Credentials, Happened, read_records};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -22,7 +22,7 @@ fn succeed(dir: &Path, line: &str) {
 
 /// A port on a loopback address that no other test binds or dials from.
 fn free_address(host: u8) -> SocketAddr {
-    TcpListener::bind(SocketAddr::from(([127, 77, 0, host], 0))).unwrap().local_addr().unwrap()
+    support::free_address([127, 77, 0, host])
 }
 
 struct Host(Child);

@@ -4,7 +4,7 @@ use crate::support;
 use crate::support::{Fabric, eventually, noise};
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -83,6 +83,11 @@ fn begin(fabric: &Fabric, line: &str, length: usize) -> TcpStream {
     socket
 }
 
+/// Waits until the first peer has the requests so far. It takes connections in their order.
+fn await_begun(fabric: &Fabric) {
+    std::io::read_to_string(begin(fabric, "GET /v1/pins", 0)).unwrap();
+}
+
 const STEP: Duration = Duration::from_millis(100);
 
 /// Uploads a file in so many steps, and gives the answer.
@@ -106,6 +111,7 @@ fn a_stop_waits_for_transfers_that_move_and_not_for_those_that_stall() {
     let _stalled = [begin(&fabric, &get, 0), begin(&fabric, "POST /v1/files", 1 << 20)];
     let (mut down, up) = (begin(&fabric, &get, 0), begin(&fabric, "POST /v1/files", 150 << 14));
     let up = std::thread::spawn(|| upload(up, 150));
+    await_begun(&fabric);
     sleep(5 * STEP);
     // Ctrl-C on `host` sends both.
     fabric.signal(0, "INT");
@@ -138,6 +144,7 @@ fn a_removal_waits_for_transfers_that_move_and_begins_no_other() {
         }
         read
     });
+    await_begun(&fabric);
     sleep(5 * STEP);
     fabric.json(&["remove", "peer-0"]);
     sleep(30 * STEP);
@@ -158,6 +165,7 @@ fn a_peer_serves_again_if_its_removal_is_reversed_while_that_waits_for_a_transfe
     let fabric = Fabric::up(SELVEDGE, &["--peers", "4"]);
     let up = begin(&fabric, "POST /v1/files", 600 << 14);
     std::thread::spawn(|| upload(up, 600));
+    await_begun(&fabric);
     let put = || std::io::read_to_string(begin(&fabric, "POST /v1/chunks", 0)).unwrap();
     fabric.json(&["remove", "peer-0"]);
     eventually("a refusal", || put().contains("being removed"));
@@ -170,6 +178,7 @@ fn a_second_signal_cuts_transfers_off_and_the_stop_is_still_orderly() {
     let fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     let up = begin(&fabric, "POST /v1/files", 600 << 14);
     let up = std::thread::spawn(|| upload(up, 600));
+    await_begun(&fabric);
     sleep(5 * STEP);
     fabric.signal(0, "TERM");
     sleep(70 * STEP);
@@ -184,6 +193,7 @@ fn up_waits_for_its_peers_transfers() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);
     let up = begin(&fabric, "POST /v1/files", 120 << 14);
     let up = std::thread::spawn(|| upload(up, 120));
+    await_begun(&fabric);
     sleep(5 * STEP);
     fabric.end();
     assert!(up.join().unwrap().unwrap().starts_with("HTTP/1.0 201"));
@@ -210,8 +220,7 @@ fn a_publication_is_answered_when_its_peer_stops_after_the_others() {
     let draft = std::io::read_to_string(socket).unwrap();
     let draft = draft.split_once("\r\n\r\n").unwrap().1;
     let mut socket = begin(&fabric, "POST /v1/datasets/obs/commit", draft.len() as _);
-    // The peer takes connections in their order.
-    std::io::read_to_string(begin(&fabric, "GET /v1/pins", 0)).unwrap();
+    await_begun(&fabric);
     [1, 2].into_iter().for_each(|peer| fabric.pause(peer));
     fabric.signal(0, "TERM");
     socket.write_all(draft.as_bytes()).unwrap();
@@ -231,8 +240,7 @@ impl Drop for Peer {
 #[test]
 fn a_host_runs_its_peers_though_its_listing_and_its_log_have_no_room() {
     let home = tempfile::tempdir().unwrap();
-    let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 2, host], 0))).unwrap();
-    let [address, http] = [1, 2].map(|n| free(n).local_addr().unwrap());
+    let [address, http] = [1, 2].map(|n| support::free_address([127, 78, 2, n]));
     shell(home.path(), &format!("selvedge init --dir f --slots 64 --host a,s,{address},2"));
     // The second peer fails, which the host logs.
     shell(home.path(), "cd f/hosts/a; ln -s /dev/full host.json; echo >credentials/a-1.toml");
@@ -250,8 +258,7 @@ fn a_host_runs_its_peers_though_its_listing_and_its_log_have_no_room() {
 #[test]
 fn a_hangup_that_a_host_passes_on_in_its_first_moments_ends_no_peer() {
     let home = tempfile::tempdir().unwrap();
-    let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 9, host], 0))).unwrap();
-    let [address, http] = [1, 2].map(|n| free(n).local_addr().unwrap());
+    let [address, http] = [1, 2].map(|n| support::free_address([127, 78, 9, n]));
     shell(home.path(), &format!("selvedge init --dir f --slots 64 --host a,s,{address},1"));
     // The peer waits for its options, before it listens for signals.
     shell(home.path(), "mkfifo options");
@@ -273,8 +280,7 @@ fn a_hangup_that_a_host_passes_on_in_its_first_moments_ends_no_peer() {
 #[test]
 fn a_host_starts_no_peer_for_a_copy_of_credentials_and_each_has_another_for_a_seed() {
     let home = tempfile::tempdir().unwrap();
-    let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 5, host], 0))).unwrap();
-    let [address, http] = [1, 2].map(|n| free(n).local_addr().unwrap());
+    let [address, http] = [1, 2].map(|n| support::free_address([127, 78, 5, n]));
     let said =
         shell(home.path(), &format!("selvedge init --dir f --slots 64 --host a,s,{address},2"));
     let (hosts, line) = (home.path().join("f/hosts"), said.lines().last().unwrap());
@@ -293,8 +299,8 @@ fn a_host_starts_no_peer_for_a_copy_of_credentials_and_each_has_another_for_a_se
 #[test]
 fn status_names_the_order_that_ends_the_wait_for_a_late_host_without_an_archive() {
     let home = tempfile::tempdir().unwrap();
-    let free = |host| TcpListener::bind(SocketAddr::from(([127, 78, 0, host], 0))).unwrap();
-    let addresses = [1, 2, 3, 4, 5, 6, 7].map(|n| free(n).local_addr().unwrap().to_string());
+    let addresses =
+        [1, 2, 3, 4, 5, 6, 7].map(|n| support::free_address([127, 78, 0, n]).to_string());
     let (dir, seeds) = (home.path(), addresses.join(","));
     let hosts = String::from_iter((0..7).map(|n| format!(" --host h{n},s{n},{}", addresses[n])));
     shell(dir, &format!("selvedge init --dir f --slots 64 --grace 5s {hosts}"));

@@ -1,6 +1,7 @@
 //! A fabric started with `up` in a temporary folder, driven as a user drives it.
 #![allow(dead_code)]
 
+mod evidence;
 pub mod sample;
 
 use selvedge::client::{Client, ClientCredentials, Options};
@@ -9,7 +10,12 @@ use std::io::Write;
 use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+/// The slots of a test's fabric, unless its flags name others. The default takes seconds of CPU to
+/// start, and is left to `program`'s `live` tests and to `checks/users`.
+const SLOTS: &str = "--slots=1024";
 
 pub struct Fabric {
     /// What commands and restarts run.
@@ -18,6 +24,8 @@ pub struct Fabric {
     /// `up`, and then any peers that were started again.
     children: Vec<Child>,
     home: tempfile::TempDir,
+    /// The logs of the peers that were started again.
+    later_logs: tempfile::TempDir,
     kept_ports: Option<TcpListener>,
 }
 
@@ -26,6 +34,18 @@ pub struct Fabric {
 pub fn keep_ports(manifest: &Value) -> TcpListener {
     let first: SocketAddr = manifest["peers"][0]["address"].as_str().unwrap().parse().unwrap();
     TcpListener::bind((first.ip(), first.port() + 31)).unwrap()
+}
+
+/// An address whose port, and the next three, stay free while no peer has them.
+///
+/// The kernel's choice would not: it may give that port to any client's UDP socket. So these are
+/// below its range and below `up`'s. Other runs of the same test begin at other ports.
+pub fn free_address(ip: [u8; 4]) -> SocketAddr {
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let port = |_| 1024 + (std::process::id() + TRIED.fetch_add(1, Relaxed)) % 2304 * 4;
+    let at = |port: u32| SocketAddr::from((ip, port as u16));
+    let is_free = |&first: &u32| (first..first + 4).all(|port| TcpListener::bind(at(port)).is_ok());
+    at((0..2304).map(port).find(is_free).unwrap())
 }
 
 /// Waits until `condition` holds. The limit only keeps a broken test from hanging.
@@ -68,10 +88,11 @@ impl Fabric {
     }
 
     pub fn up_with(program: &'static str, flags: &[&str], environment: &[(&str, &str)]) -> Fabric {
-        let home = tempfile::tempdir().unwrap();
+        let [home, later_logs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (manifest, children) = (Value::Null, Vec::new());
-        let mut fabric = Fabric { program, manifest, children, home, kept_ports: None };
-        fabric.start(flags, environment);
+        let mut fabric = Fabric { program, manifest, children, home, later_logs, kept_ports: None };
+        let has_slots = flags.iter().any(|flag| flag.starts_with("--slots"));
+        fabric.start(&[flags, if has_slots { &[] } else { &[SLOTS] }].concat(), environment);
         fabric.kept_ports = Some(keep_ports(&fabric.manifest));
         fabric
     }
@@ -91,7 +112,9 @@ impl Fabric {
 
     /// Stops every peer in order.
     pub fn end(&mut self) {
-        self.children.iter().for_each(|child| signal(child.id().into(), "TERM"));
+        for name in ["TERM", "CONT"] {
+            self.children.iter().for_each(|child| signal(child.id().into(), name));
+        }
         self.children.drain(..).for_each(|mut child| drop(child.wait()));
     }
 
@@ -228,7 +251,9 @@ impl Fabric {
     }
 
     pub fn restart(&mut self, peer: usize) {
-        self.restart_into(peer, Stdio::null());
+        let path = self.later_logs.path().join(format!("peer-{peer}-again"));
+        let log = std::fs::File::options().create(true).append(true).open(path);
+        self.restart_into(peer, log.unwrap().into());
     }
 
     /// The new process's log replaces the old one.
@@ -247,6 +272,9 @@ impl Fabric {
 
 impl Drop for Fabric {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.keep_evidence();
+        }
         self.end();
     }
 }
