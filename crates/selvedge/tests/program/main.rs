@@ -17,6 +17,7 @@ mod losses;
 mod naming;
 mod own_roles;
 mod secrets;
+mod starved;
 mod stops;
 #[path = "../support/mod.rs"]
 mod support;

@@ -189,3 +189,16 @@ fn roles_on_a_saturated_machine_get_owners_in_time() {
         assert!(report.longest_role_gap_ms <= 22_000.0, "seed {seed}: {report}");
     });
 }
+
+/// At a fiftieth of a core, the slowest requests take 9 of their 10 s. Here they take 2.
+#[test]
+fn peers_with_a_fortieth_of_a_core_serve_every_request_of_a_light_load() {
+    let runs = crate::support::passing_runs(
+        "name = 'starved'
+        duration = '120s'
+        fabric = { peers = 3, sites = 3, roles = 4, slots = 256 }
+        load = { rate = 2, preload_chunks = 10 }
+        sim.host = { slowness_percent = [4000, 4000], packet_us = 500, view_us = 1000 }",
+    );
+    assert!(runs.iter().all(|run| run.report.failed() == 0));
+}
