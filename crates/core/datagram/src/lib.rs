@@ -1,4 +1,5 @@
-//! Authenticated datagrams between a member and another process. `journal/decisions/views/direct-datagrams.md` has the arguments.
+//! Authenticated datagrams between a member and another process.
+//! `journal/decisions/views/direct-datagrams.md` has the arguments.
 //!
 //! | Bytes | In the clear, and authenticated |
 //! |---|---|

@@ -1,4 +1,5 @@
-//! How a native client makes itself known to a member. `journal/decisions/views/passes.md` has the arguments.
+//! How a native client makes itself known to a member. `journal/decisions/views/passes.md` has the
+//! arguments.
 //!
 //! Each session between the two is a *visit*. Until the client has heard the member, each of its
 //! datagrams has this preface:

@@ -104,6 +104,7 @@ pub struct SiteNetwork {
     pub udp: Option<bool>,
     /// Whether somebody else's endless download shares their line.
     // Tests that repair yields. Off for the same reason as `nat`. Turn it on to model a shared
-    // line: a refill that took 52 s alone took 387 s beside one. See journal/decisions/network/flow-control.md.
+    // line: a refill that took 52 s alone took 387 s beside one. See
+    // journal/decisions/network/flow-control.md.
     pub download: Option<bool>,
 }

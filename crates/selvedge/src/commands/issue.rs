@@ -23,7 +23,8 @@ pub struct Args {
     /// Declares that the last of them is the fabric's only peer, and lets it act alone. Give it only
     /// if the fabric has no other peer, up or down.
     // Lets a fabric of one from an earlier release start. Off, since an old copy of a folder would
-    // act as a fabric of its own. Turn it on for that upgrade. See journal/bugs/views/copy-from-a-fabric-of-one.md.
+    // act as a fabric of its own. Turn it on for that upgrade. See
+    // journal/bugs/views/copy-from-a-fabric-of-one.md.
     #[arg(long)]
     alone: bool,
 }

@@ -32,7 +32,8 @@ pub struct Args {
     trace: Option<PathBuf>,
     /// Give the trace a line for every step. It is then large.
     // Shows the very step at which two runs part. Off, since the full run's trace would take about
-    // a gigabyte, against 0.7 MB. Turn it on to compare short runs. See journal/decisions/tools/simulator.md.
+    // a gigabyte, against 0.7 MB. Turn it on to compare short runs. See
+    // journal/decisions/tools/simulator.md.
     #[arg(long, requires = "trace")]
     steps: bool,
     /// Print the report as JSON.

@@ -15,7 +15,8 @@ pub struct Args {
     hash: Hash,
     /// Ban the file and record its parts, which stay for the other files that have them
     // None of the three modes is a default, since only the operator knows whether the bytes or
-    // other files matter more. The gain is not measured. See journal/decisions/disks/takedown-spares-shared-parts.md.
+    // other files matter more. The gain is not measured. See
+    // journal/decisions/disks/takedown-spares-shared-parts.md.
     #[arg(long, group = "mode")]
     name_only: bool,
     /// Erase and ban the file's parts, also after --name-only. It breaks every file that shares one

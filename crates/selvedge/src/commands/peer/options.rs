@@ -89,7 +89,8 @@ pub struct Options {
     // Keeps the line free from repair's first second. Off, since a cap prolongs the time with too
     // few copies, and repair yields by itself: a download kept 79 to 94% of four lines, but 41% of
     // a fifth, where repair took 20 s to notice it. Turn it on if the line is metered, or its other
-    // users can't wait that long. The cap's own gain is not measured. See journal/decisions/network/flow-control.md.
+    // users can't wait that long. The cap's own gain is not measured. See
+    // journal/decisions/network/flow-control.md.
     #[arg(long, env = "SELVEDGE_PEER_SITE_REPAIR", value_name = "SPEED")]
     pub site_repair: Option<Rate>,
     /// The most that this peer sends, its HTTP answers included, such as 20Mbit/s [default: no limit]
