@@ -167,13 +167,18 @@ impl Disk {
     /// Whether its peer's size has no more left than the reserve in the store's README. It is
     /// worked out from the files alone, so that a peer's own sums are checked.
     pub fn has_reached_size(&self) -> bool {
+        self.has_only(0)
+    }
+
+    /// The same, if the reserve has `more` bytes for what the files don't show.
+    pub fn has_only(&self, more: u64) -> bool {
         const MIB: u64 = 1 << 20;
         let Some(size) = self.allowed else { return false };
         let (data, roles) = (self.files.blocks(""), self.files.blocks("roles"));
         let data = data - self.files.blocks(selvedge_cache::PREFIX);
         let reserve = (size / 16).clamp(MIB, 128 * MIB) + roles * 5 / 4;
         let (two_chunks, folder) = (2 * (size / 16).min(4 * MIB), (size / 64).min(MIB));
-        data + reserve + two_chunks + folder >= size
+        data + reserve + more + two_chunks + folder >= size
     }
 
     fn total(&self) -> u64 {
