@@ -12,4 +12,4 @@
 
 **Cost.** A role with 65,536 calls and timers reads up to 256 keys for each message that begins another. While it awaits 256 results or more, only its size limits its sleepers.
 
-**Left.** The same test showed that the alarm of a timeout whose work has ended stays armed until its call ends, and so counts towards the role's timers. Disarming it must act once and not on each replay, which needs a new kind of step; that was not tried.
+**Left.** The same test showed that the alarm of a timeout whose work has ended stays armed until its call ends, and so counts towards the role's timers. Disarming it must act once and not on each replay, which needs a new kind of step; that was not tried. It was [mended later](ended-timeouts-kept-their-timers.md), without one.

@@ -34,18 +34,19 @@ const PAGE_VALUES: usize = 1000;
 impl Courier {
     pub async fn append(cx: Flow<'_, Self>, value: String) -> Result<Receipt> {
         let json = serde_json::value::to_raw_value(&value).map_err(reject)?;
-        let (index, name) = cx.step("take", |me, cx| {
-            VALUES.insert(cx, &me.length, &json);
-            cx.send(List::at(format!("sent-{}", cx.name())).append(json.clone()));
-            cx.send_outside("ledger", &value);
-            let ring = Courier::at(cx.name()).ring(json.clone());
-            cx.set_timer(&me.length.to_string(), Duration::from_millis(700), ring);
-            me.length += 1;
-            // These fail last, so that the turn has everything to undo.
-            ensure!(!value.starts_with("reject-"), "it was asked to reject");
-            assert!(!value.starts_with("panic-"), "it was asked to panic");
-            Ok((me.length - 1, cx.name().to_owned()))
-        })?;
+        let (index, name) =
+            cx.step_with("take", (value.clone(), json.clone()), |me, cx, (value, json)| {
+                VALUES.insert(cx, &me.length, &json);
+                cx.send(List::at(format!("sent-{}", cx.name())).append(json.clone()));
+                cx.send_outside("ledger", &value);
+                let ring = Courier::at(cx.name()).ring(json.clone());
+                cx.set_timer(&me.length.to_string(), Duration::from_millis(700), ring);
+                me.length += 1;
+                // These fail last, so that the turn has everything to undo.
+                ensure!(!value.starts_with("reject-"), "it was asked to reject");
+                assert!(!value.starts_with("panic-"), "it was asked to panic");
+                Ok((me.length - 1, cx.name().to_owned()))
+            })?;
         let call = cx.call(List::at(format!("called-{name}")).append(json));
         let hash: Hash = cx.put(value.into_bytes()).await?;
         call.await?;

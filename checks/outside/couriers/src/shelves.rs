@@ -128,13 +128,13 @@ macro_rules! release {
 
             /// Takes a book away for a while, and puts it back.
             pub async fn browse(cx: Flow<'_, Self>, at: Place) -> Result {
-                let book = cx.step("take", |me, cx| {
+                let book = cx.step_with("take", at, |me, cx, at| {
                     let book = me.get(cx, at)?;
                     me.discard(cx, at).map(|()| book)
                 })?;
                 cx.sleep(Duration::from_millis(1)).await?;
-                cx.step("return", |me, cx| {
-                    me.put(cx, at, book.clone());
+                cx.step_with("return", (at, book), |me, cx, (at, book)| {
+                    me.put(cx, at, book);
                     Ok(())
                 })
             }

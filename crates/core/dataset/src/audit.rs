@@ -14,7 +14,6 @@ use selvedge_role::{Call, Stored, reject, stored};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Fence, Hash, OpId, PinId};
-use serde::{Deserialize, Serialize};
 
 /// The most requests at once, and how many of them may be about pages or bodies.
 const WINDOW: usize = 128;
@@ -57,7 +56,8 @@ pub(crate) struct Count {
 }
 
 /// Why an audit has ended early.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug)]
 pub(crate) enum Fault {
     /// The pin has been dropped.
     Dropped(String),

@@ -54,7 +54,7 @@ impl Coordinator {
     ) -> Result<u64> {
         ensure!(is_name(&site), "{site:?} can't be a site's name");
         let release = cx.call(mesh.indexer(&dataset).refresh(dataset.clone())).await?;
-        cx.step("queue", |me, cx| {
+        cx.step_with("queue", (site, dataset, release), |me, cx, (site, dataset, release)| {
             me.transfers += 1;
             QUEUED.insert(cx, &(site.clone(), me.transfers), &(dataset, release));
             count(cx, &site, |tally| tally.requested += 1)?;

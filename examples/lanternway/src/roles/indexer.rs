@@ -48,7 +48,7 @@ impl Indexer {
     /// call this too, in case a publisher ended before it could.
     pub async fn refresh(cx: Flow<'_, Self>, dataset: String) -> Result<Release> {
         let found = Datasets(cx).resolve(&dataset, None).await?.version;
-        cx.step("index", |me, cx| {
+        cx.step_with("index", (dataset, found), |me, cx, (dataset, found)| {
             let known = me.latest(cx, dataset.clone())?.unwrap_or_default();
             if found.number <= known.version {
                 return Ok(known);

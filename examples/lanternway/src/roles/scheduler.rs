@@ -66,7 +66,8 @@ impl Scheduler {
             }
             sample.push(path);
         }
-        cx.step("record", |me, cx| {
+        let input = (dataset, release, sample, damaged);
+        cx.step_with("record", input, |me, cx, (dataset, release, sample, damaged)| {
             let mut audit = me.report(cx, dataset.clone())?;
             audit.checked += sample.len() as u64;
             // Audits overlap, and one of an older version may end last.
@@ -87,7 +88,8 @@ impl Scheduler {
 
 /// Reads a random byte of a random file. `path` says how far it came.
 async fn probe(cx: Flow<'_, Scheduler>, root: Node, path: &mut Vec<u8>) -> dataset::Result {
-    let mut skip = cx.step("pick file", |_, cx| Ok(cx.rng().below(root.totals.files)))?;
+    let mut skip =
+        cx.step_with("pick file", root.totals.files, |_, cx, files| Ok(cx.rng().below(files)))?;
     let mut passes = |files| skip.checked_sub(files).map(|rest| skip = rest).is_some();
     let mut listing = Datasets(cx).entries(root);
     while let Some(entry) =
@@ -100,7 +102,9 @@ async fn probe(cx: Flow<'_, Scheduler>, root: Node, path: &mut Vec<u8>) -> datas
         match entry.kind {
             Kind::Folder(node) => listing = Datasets(cx).entries(node),
             Kind::File(file) => {
-                let at = cx.step("pick byte", |_, cx| Ok(cx.rng().below(file.bytes().max(1))))?;
+                let at = cx.step_with("pick byte", file.bytes().max(1), |_, cx, bytes| {
+                    Ok(cx.rng().below(bytes))
+                })?;
                 return Datasets(cx).read(&file, at..at + 1, 1).await?.try_next().await.map(drop);
             }
             Kind::Link(_) => {}

@@ -68,9 +68,9 @@ macro_rules! build {
                 })?
 
                 pub async fn transfer(cx: Flow<'_, Self>, to: u64, amount: i64) -> Result {
-                    cx.step("withdraw", |me, _| Ok(me.balance -= amount))?;
+                    cx.step_with("withdraw", amount, |me, _, amount| Ok(me.balance -= amount))?;
                     if cx.call(Account::at(to).deposit(amount)).await.is_err() {
-                        cx.step("refund", |me, _| Ok(me.deposit(amount)))?;
+                        cx.step_with("refund", amount, |me, _, amount| Ok(me.deposit(amount)))?;
                     }
                     Ok(())
                 }

@@ -42,7 +42,7 @@ fn unchanged(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
 }
 
 pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Version> {
-    let made = flow.step("check", |me, cx| {
+    let made = flow.step_with("check", commit.clone(), |me, cx, commit| {
         let made = repeated(cx, &commit)?;
         if made.is_none() {
             check_age(cx, commit.basis)?;
@@ -55,14 +55,16 @@ pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Ve
         None => audit_and_add(flow, commit.clone()).await,
     };
     if made.is_err() {
-        let _has_ended = flow.step("refused", |me, cx| me.renew(cx, commit.draft.clone()));
+        let _has_ended =
+            flow.step_with("refused", commit.draft.clone(), |me, cx, draft| me.renew(cx, draft));
     }
     made
 }
 
 async fn audit_and_add(flow: Flow<'_, Catalog>, mut commit: Commit) -> Result<Version> {
     for left in (0..=COUNTS).rev() {
-        let added = flow.step("commit", |me, cx| me.add_proven(cx, &commit));
+        let added =
+            flow.step_with("commit", commit.clone(), |me, cx, commit| me.add_proven(cx, &commit));
         if !matches!(&added, Err(Error::Rejected(cause)) if cause == UNPROVEN) {
             return added;
         } else if left > 0 {
@@ -79,12 +81,12 @@ async fn audit_and_add(flow: Flow<'_, Catalog>, mut commit: Commit) -> Result<Ve
 /// Audits the draft's tree, and keeps the count. If the commit is outdated by then, its sender's
 /// next one needs no audit.
 async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fault>> {
-    let (Draft { name, id, pin, .. }, root) = (commit.draft.clone(), commit.root.hash);
-    let scope = flow.step("scope", |me, cx| {
+    let scope = flow.step_with("scope", commit.clone(), |me, cx, commit| {
+        let (Draft { name, pin, .. }, root) = (commit.draft.clone(), commit.root.hash);
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
-        if let Some(latest) = unchanged(cx, commit)? {
+        if let Some(latest) = unchanged(cx, &commit)? {
             let (last, new) = (record.last, Some((latest.root.hash, me.pin)));
-            return Ok(Scope { name: name.clone(), after: last, last, carry: None, new });
+            return Ok(Scope { name, after: last, last, carry: None, new });
         }
         record.apply(commit.settings);
         let after = match record.quota {
@@ -92,14 +94,16 @@ async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fa
             _ => versions::last_retired(cx, &name, record.versions + 1, commit.keep)?,
         };
         let new = Some((root, proof_of(cx, &commit.draft, root)?.is_none().then_some(pin)));
-        Ok(Scope { name: name.clone(), after, last: record.last, carry: None, new })
+        Ok(Scope { name, after, last: record.last, carry: None, new })
     })?;
     let found = audit(flow, &scope).await?;
-    flow.step("found", |me, cx| {
-        match &found {
-            Ok(count) if repeated(cx, commit)?.is_none() => {
+    let input = (commit.clone(), scope, found.clone());
+    flow.step_with("found", input, |me, cx, (commit, scope, found)| {
+        let Draft { name, id, pin, .. } = commit.draft.clone();
+        match found {
+            Ok(count) if repeated(cx, &commit)?.is_none() => {
                 me.hold_open(cx, &commit.draft)?;
-                PROVEN.insert(cx, &(name, id), &(scope, count.clone()));
+                PROVEN.insert(cx, &(name, id), &(scope, count));
             }
             Err(Fault::Dropped(_)) => {
                 me.replace_pin(cx, scope.new.and_then(|it| it.1).unwrap_or(pin))

@@ -41,7 +41,7 @@ pub(super) async fn audit(flow: Flow<'_, Catalog>, scope: &Scope) -> Result<Find
 /// Makes the pin that follows the catalog's first `had`, unless another call does.
 pub(super) async fn make_pin(flow: Flow<'_, Catalog>, had: u64) -> Result {
     let pin = flow.create_pin(&format!("datasets-{}", had + 1)).await?;
-    flow.step("turn", |me, cx| {
+    flow.step_with("turn", (had, pin), |me, cx, (had, pin)| {
         if me.pins == had {
             me.old.extend(me.pin.replace(pin));
             assert!(!me.old.contains(&pin), "the current pin is never dropped");
@@ -63,12 +63,14 @@ pub(super) async fn advance(flow: Flow<'_, Catalog>) -> Result {
         Next::Audit(name, last, carry) => {
             let scope = Scope { name, after: 0, last, carry, new: None };
             let found = audit(flow, &scope).await;
-            flow.step("audited", |me, cx| me.on_audited(cx, scope, found?))
+            flow.step_with("audited", (scope, found), |me, cx, (scope, found)| {
+                me.on_audited(cx, scope, found?)
+            })
         }
     };
-    flow.step("end", |me, cx| {
+    flow.step_with("end", done.is_ok(), |me, cx, is_done| {
         me.is_advancing = false;
-        me.go_on(cx, if done.is_ok() { Duration::ZERO } else { RETRY });
+        me.go_on(cx, if is_done { Duration::ZERO } else { RETRY });
         Ok(())
     })
 }

@@ -165,10 +165,12 @@ fn check_home(cx: &Context, name: &str) -> Result {
 impl Catalog {
     /// Begins a publication.
     pub async fn begin(flow: Flow<'_, Self>, name: String) -> Result<Draft> {
-        if flow.step("check", |me, cx| check_home(cx, &name).map(|()| me.pin.is_none()))? {
+        if flow.step_with("check", name.clone(), |me, cx, name| {
+            check_home(cx, &name).map(|()| me.pin.is_none())
+        })? {
             freeing::make_pin(flow, 0).await?;
         }
-        flow.step("open", |me, cx| me.open_draft(cx, &name))
+        flow.step_with("open", name, |me, cx, name| me.open_draft(cx, &name))
     }
 
     /// Keeps a draft's pins for another [`LEASE`].

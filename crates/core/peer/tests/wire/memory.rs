@@ -104,7 +104,7 @@ impl Depot {
     pub async fn fan_out(cx: Flow<'_, Self>) -> Result {
         let mut pages = Vec::new();
         for number in 0..200_u64 {
-            cx.step("number", |_, _| Ok(number))?;
+            cx.step_with("number", number, |_, _, number| Ok(number))?;
             pages.push(cx.call(Depot::at("hub").take_page(70_000)));
         }
         futures_util::future::join_all(pages).await;

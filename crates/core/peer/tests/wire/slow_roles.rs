@@ -51,9 +51,9 @@ impl Mill {
 
     pub async fn hurry(cx: Flow<'_, Self>) -> Result<bool> {
         let reply = cx.timeout(Duration::from_millis(300), cx.call(Mill::at(1).rest())).await?;
-        cx.step("grind", |me, _| {
+        cx.step_with("grind", reply.is_some(), |me, _, has_reply| {
             me.grind();
-            Ok(reply.is_some())
+            Ok(has_reply)
         })
     }
 

@@ -17,9 +17,9 @@ struct Clerk {
 impl Clerk {
     pub async fn has(cx: Flow<'_, Self>, hash: Hash) -> Result<bool> {
         let chunk = cx.get(hash).await?;
-        cx.step("count", |me, _| {
+        cx.step_with("count", chunk.is_some(), |me, _, is_there| {
             me.reads += 1;
-            Ok(chunk.is_some())
+            Ok(is_there)
         })
     }
 

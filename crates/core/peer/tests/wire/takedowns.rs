@@ -23,8 +23,8 @@ impl Reader {
     pub async fn ponder(cx: Flow<'_, Self>, hash: Hash) -> Result {
         let chunk = cx.get(hash).await?.ok_or(reject("absent"))?;
         cx.sleep(Duration::from_secs(60)).await?;
-        cx.step("count", |me, _| {
-            me.read += chunk.len();
+        cx.step_with("count", chunk.len(), |me, _, bytes| {
+            me.read += bytes;
             Ok(())
         })
     }

@@ -1,6 +1,7 @@
 //! A typed call, ready to be sent by a role, a timer, a client or a test.
 
 use super::json::{self, Party};
+use super::outline::{self, Outline};
 use crate::{Error, Result, Stored};
 use alloc::string::{String, ToString};
 use core::{fmt::Display, marker::PhantomData};
@@ -17,6 +18,7 @@ pub struct Call<T> {
     is_query: bool,
     /// Whether it was built from the method's own signature.
     pub(crate) is_typed: bool,
+    pub(crate) outline_argument: fn(&[u8]) -> Outline,
     reply: PhantomData<fn() -> T>,
 }
 
@@ -95,7 +97,7 @@ impl Address {
         Call { is_typed: true, ..self.encoded(method, is_query, args) }
     }
 
-    fn encoded<T>(&self, method: &str, is_query: bool, args: &impl Stored) -> Call<T> {
+    fn encoded<T, A: Stored>(&self, method: &str, is_query: bool, args: &A) -> Call<T> {
         let invocation = self.0.clone().and_then(|role| {
             // The engine's own messages start with a sign, and no role may imitate them.
             if !method.starts_with(|c: char| c.is_alphabetic() || c == '_')
@@ -106,6 +108,7 @@ impl Address {
             let args = json::encode_message("the argument", args, Party::Program)?;
             Ok(Invocation { role, method: SmolStr::new(method), args })
         });
-        Call { invocation, is_query, is_typed: false, reply: PhantomData }
+        let outline_argument = outline::of_json::<A>;
+        Call { invocation, is_query, is_typed: false, outline_argument, reply: PhantomData }
     }
 }

@@ -70,18 +70,18 @@ macro_rules! build {
                 pub async fn find(cx: Flow<'_, Self>) -> Result {
                     let found = cx.step("find", |me, _| Ok(me.take_any()));
                     cx.sleep(Duration::from_secs(1)).await?;
-                    cx.step("count", |me, _| Ok(me.coins += i64::from(found.is_ok())))
+                    cx.step_with("count", found.is_ok(), |me, _, is_found| Ok(me.coins += i64::from(is_found)))
                 }
 
                 pub async fn pay_untyped(cx: Flow<'_, Self>) -> Result {
                     let coin = cx.call(Call::<Coin>::untyped("depot", "b", "take_any", &())).await;
-                    cx.step("pay", |me, _| Ok(me.coins -= i64::from(coin.is_ok())))
+                    cx.step_with("pay", coin.is_ok(), |me, _, is_paid| Ok(me.coins -= i64::from(is_paid)))
                 }
 
                 /// The test's resource answers with a number, which only the new build can read.
                 pub async fn pay_outside(cx: Flow<'_, Self>) -> Result {
                     let receipt = cx.outside::<Receipt>("bank", &()).await;
-                    cx.step("pay", |me, _| Ok(me.coins -= i64::from(receipt.is_ok())))
+                    cx.step_with("pay", receipt.is_ok(), |me, _, is_paid| Ok(me.coins -= i64::from(is_paid)))
                 }
 
                 fn take_coin(&mut self, _coin: Coin) {
@@ -99,7 +99,7 @@ macro_rules! build {
 
                 async fn put_later(cx: Flow<'_, Self>, parcel: Parcel) -> Result {
                     cx.sleep(Duration::from_secs(1)).await?;
-                    cx.step("put", |me, _| Ok(me.put(parcel)))
+                    cx.step_with("put", parcel, |me, _, parcel| Ok(me.put(parcel)))
                 }
 
                 pub fn ship(&mut self, cx: &mut Context, is_slow: bool) -> Result {
@@ -109,7 +109,7 @@ macro_rules! build {
 
                 pub async fn fetch(cx: Flow<'_, Self>) -> Result {
                     let parcel = cx.call(Depot::at("a").give()).await?;
-                    cx.step("put", |me, _| Ok(me.put(parcel)))
+                    cx.step_with("put", parcel, |me, _, parcel| Ok(me.put(parcel)))
                 }
 
                 fn give(&mut self) -> Result<Parcel> {

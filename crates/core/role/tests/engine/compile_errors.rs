@@ -38,16 +38,6 @@ const TYPES: &[(&str, &str)] = &[
     ("#[stored] #[derive(Clone, Copy)] struct A {}", "remove `Copy`, or write `#[stored(closed)]`"),
     ("#[stored] struct A { rest: u8 }", r#"write `#[serde(rename = "rest")]` on it"#),
     ("#[stored] struct A { #[stored(closed)] n: u8 }", "a field takes only `#[stored(foreign)]`"),
-    (
-        r#"#[role(kind = "a")] impl Open {
-        async fn a(cx: Flow<'_, Self>, all: Option<HashMap<u8, u8>>) {} }"#,
-        "use a `BTreeMap`",
-    ),
-    (
-        r#"#[role(kind = "a")] impl Open {
-        async fn a(cx: Flow<'_, Self>) { for _ in HashMap::from([(1, 2)]) {} } }"#,
-        "use a `BTreeMap`",
-    ),
     ("#[stored(open)] struct A {}", "expected `closed` or `crate`"),
 ];
 
@@ -58,8 +48,16 @@ const METHODS: &[&str] = &[
     r#"fn a(&self) { const ALL: Map<u8, Plain> = Map::new("all"); }"#,
     r#"fn a(&self, cx: &mut Context) { cx.send_outside("log", &Plain::default()) }"#,
     r#"async fn a(cx: Flow<'_, Self>) { cx.step("a", |_, _| Ok(Plain::default())); }"#,
+    r#"async fn a(cx: Flow<'_, Self>) { cx.step_with("a", Plain::default(), |_, _, _| Ok(())); }"#,
     r#"async fn a(cx: Flow<'_, Self>) { cx.outside::<Plain>("log", &()); }"#,
     r#"async fn a(cx: Flow<'_, Self>) { cx.call(Call::<Plain>::untyped("b", 0, "c", &())); }"#,
+];
+
+/// Steps that capture something, and what the first error says.
+const CAPTURES: &[(&str, &str)] = &[
+    (r#"cx.step("a", |me, _| Ok(me.n + n));"#, "A step can't capture. Write `step_with(name, "),
+    (r#"cx.step("a", move |_, _| Ok(n));"#, "A step can't capture. Write `step_with(name, "),
+    (r#"cx.step_with("a", 1, |_, _, m| Ok(m + n));"#, "Put the value in its input: `step_with("),
 ];
 
 #[test]
@@ -80,17 +78,22 @@ fn the_first_error_says_what_to_write() {
     fs::copy(here.join("../../../Cargo.lock"), package.join("Cargo.lock")).unwrap();
 
     let types = TYPES.iter().map(|(code, error)| (code.to_string(), *error));
-    let role = |method| (format!(r#"#[role(kind = "a")] impl Open {{ {method} }}"#), UNMARKED);
-    let cases: Vec<_> = types.chain(METHODS.iter().map(role)).collect();
+    let role =
+        |method: &&str| (format!(r#"#[role(kind = "a")] impl Open {{ {method} }}"#), UNMARKED);
+    let step = |&(step, error)| {
+        (role(&&*format!("async fn a(cx: Flow<'_, Self>, n: u8) {{ {step} }}")).0, error)
+    };
+    let methods = METHODS.iter().map(role).chain(CAPTURES.iter().map(step));
+    let cases: Vec<_> = types.chain(methods).collect();
     for (number, (code, _)) in cases.iter().enumerate() {
         fs::write(programs.join(format!("case{number}.rs")), format!("{HEAD}\n{code}")).unwrap();
     }
     let mut cargo = Command::new(env!("CARGO"));
-    cargo
-        .args("check --offline --keep-going --message-format=short --target-dir=target".split(' '));
+    cargo.args("check --offline --keep-going --color=never --target-dir=target".split(' '));
     let errors = String::from_utf8(cargo.current_dir(&package).output().unwrap().stderr).unwrap();
     let unclear = cases.iter().enumerate().filter_map(|(number, (code, expected))| {
-        let first = errors.lines().find(|it| it.starts_with(&format!("src/bin/case{number}.rs")));
+        let place = format!("--> src/bin/case{number}.rs");
+        let first = errors.split("\nerror").skip(1).find(|it| it.contains(&place));
         (!first.is_some_and(|it| it.contains(expected))).then(|| format!("{code}\n  {first:?}\n"))
     });
     let unclear: String = unclear.collect();

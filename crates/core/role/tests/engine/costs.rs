@@ -41,7 +41,7 @@ impl Heap {
     pub async fn browse(cx: Flow<'_, Self>) -> Result<Option<u32>> {
         for page in 0..70 {
             if let Err(Error::TooLarge(_)) = cx.call(Heap::at("source").page()).await {
-                return cx.step("undo", |_, _| Ok(Some(page)));
+                return cx.step_with("undo", page, |_, _, page| Ok(Some(page)));
             }
         }
         Ok(None)

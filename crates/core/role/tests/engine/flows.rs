@@ -37,12 +37,12 @@ impl Account {
     }
 
     pub async fn transfer(cx: Flow<'_, Self>, to: u64, amount: u64) -> Result {
-        cx.step("withdraw", |me, _| {
+        cx.step_with("withdraw", amount, |me, _, amount| {
             me.balance = me.balance.checked_sub(amount).ok_or_else(|| reject("too poor"))?;
             Ok(())
         })?;
         if let Err(error) = cx.call(Account::at(to).deposit(amount)).await {
-            cx.step("refund", |me, _| {
+            cx.step_with("refund", amount, |me, _, amount| {
                 me.balance += amount;
                 Ok(())
             })?;
@@ -72,7 +72,7 @@ impl Account {
         let order = std::cell::RefCell::new(Vec::new());
         let branch = async |n: u64| {
             let amount = cx.call(Account::at(n + 1).deposit(100 + n)).await?;
-            cx.step("note", |me, _| {
+            cx.step_with("note", amount, |me, _, amount| {
                 me.log.push(amount);
                 Ok(())
             })?;
@@ -313,8 +313,7 @@ fn calls_with_timeouts_are_no_sleepers_and_finish_in_a_cycle() {
 }
 
 #[test]
-#[should_panic(expected = "the limit is 100000 timers")]
-fn known_issue_timeouts_that_have_ended_fill_a_roles_timers() {
+fn timeouts_that_have_ended_keep_no_timers() {
     let mut world = World::new(Registry::default().with_role::<Crowd>());
     for _ in 0..201 {
         let call = world.fresh_id();

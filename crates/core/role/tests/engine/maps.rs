@@ -89,7 +89,7 @@ impl Ratios {
     }
 
     pub async fn step(cx: Flow<'_, Self>, over: f64) -> Result<f64> {
-        cx.step("divide", |me, _| {
+        cx.step_with("divide", over, |me, _, over| {
             me.steps += 1;
             Ok(1.0 / over)
         })

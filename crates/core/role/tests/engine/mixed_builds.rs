@@ -45,9 +45,9 @@ macro_rules! build {
 
                 /// Holds an amount for a minute, and gives it back.
                 pub async fn hold(cx: Flow<'_, Self>, amount: i64) -> Result {
-                    cx.step("withdraw", |me, _| Ok(me.balance -= amount))?;
+                    cx.step_with("withdraw", amount, |me, _, amount| Ok(me.balance -= amount))?;
                     cx.sleep(selvedge_types::Duration::from_secs(60)).await?;
-                    cx.step("refund", |me, _| Ok(me.deposit(amount)))
+                    cx.step_with("refund", amount, |me, _, amount| Ok(me.deposit(amount)))
                 }
 
                 $(pub fn annotate(&mut self, $note: String) {

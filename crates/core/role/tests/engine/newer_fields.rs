@@ -57,10 +57,10 @@ macro_rules! build {
                 /// The same move, with the removal last.
                 pub async fn copy_and_leave(cx: Flow<'_, Self>, from: u64, to: u64) -> Result {
                     let booking =
-                        cx.step("look", |_, cx| ROOMS.get(cx, &from)?.ok_or(reject("empty")))?;
+                        cx.step_with("look", from, |_, cx, from| ROOMS.get(cx, &from)?.ok_or(reject("empty")))?;
                     cx.sleep(Duration::from_secs(1)).await?;
-                    cx.step("arrive", |_, cx| Ok(ROOMS.insert(cx, &to, &booking)))?;
-                    cx.step("leave", |_, cx| ROOMS.remove(cx, &from).then_some(()).ok_or(reject("empty")))
+                    cx.step_with("arrive", (to, booking), |_, cx, (to, booking)| Ok(ROOMS.insert(cx, &to, &booking)))?;
+                    cx.step_with("leave", from, |_, cx, from| ROOMS.remove(cx, &from).then_some(()).ok_or(reject("empty")))
                 }
 
                 pub fn shift_by_message(&mut self, cx: &mut Context, from: u64, to: u64) -> Result {
@@ -71,13 +71,13 @@ macro_rules! build {
 
                 /// The same move, in two turns.
                 pub async fn shift_slowly(cx: Flow<'_, Self>, from: u64, to: u64) -> Result {
-                    let booking = cx.step("leave", |_, cx| {
+                    let booking = cx.step_with("leave", from, |_, cx, from| {
                         let booking = ROOMS.get(cx, &from)?.ok_or(reject("empty"))?;
                         ROOMS.remove(cx, &from);
                         Ok(booking)
                     })?;
                     cx.sleep(Duration::from_secs(1)).await?;
-                    cx.step("arrive", |_, cx| Ok(ROOMS.insert(cx, &to, &booking)))
+                    cx.step_with("arrive", (to, booking), |_, cx, (to, booking)| Ok(ROOMS.insert(cx, &to, &booking)))
                 }
             }
 

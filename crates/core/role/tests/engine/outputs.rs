@@ -42,7 +42,7 @@ macro_rules! purse {
             }
 
             pub async fn stepwise(cx: Flow<'_, Self>, amount: i64) -> Paid {
-                cx.step("take", |purse, _| purse.take(amount))
+                cx.step_with("take", amount, |purse, _, amount| purse.take(amount))
             }
 
             pub fn balance(&self) -> Result {

@@ -68,8 +68,14 @@ fn keys() -> [CallId; 2] {
 }
 
 fn sample() -> World {
-    let mut world = World::new(Registry::default().with_role::<Depot>());
-    for (role, pairs) in postcard::from_bytes::<States>(FORMAT_1).unwrap() {
+    load(FORMAT_1, Registry::default().with_role::<Depot>(), 1_000_000)
+}
+
+/// A world whose roles have these states, at the time `now`.
+pub fn load(states: &[u8], registry: Registry, now: u64) -> World {
+    let mut world = World::new(registry);
+    world.now = now;
+    for (role, pairs) in postcard::from_bytes::<States>(states).unwrap() {
         let state = pairs.into_iter().map(|(key, value)| (key[..].into(), value)).collect();
         let owned = Owned { state, generation: Generation(100), ..Owned::default() };
         world.roles.insert(id(&role), owned);

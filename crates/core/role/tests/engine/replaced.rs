@@ -80,7 +80,7 @@ macro_rules! build {
 
                 pub async fn pass_on_later(cx: Flow<'_, Self>, holder: u8) -> Result {
                     cx.sleep(Duration::from_secs(1)).await?;
-                    cx.step("pass on", |_, cx| {
+                    cx.step_with("pass on", holder, |_, cx, holder| {
                         let mut seat = SEATS.get(cx, &0)?.ok_or(reject("empty"))?;
                         seat.holder += 1;
                         SEATS.insert(cx, &0, &seat);

@@ -69,9 +69,9 @@ macro_rules! build {
 
                 pub async fn fetch(cx: Flow<'_, Self>, from: String) -> Result {
                     let order = cx.call(Shop::at(from).get()).await?.unwrap();
-                    let order = cx.step("hold", |_, _| Ok(order))?;
+                    let order = cx.step_with("hold", order, |_, _, order| Ok(order))?;
                     cx.sleep(selvedge_types::Duration::from_secs(1)).await?;
-                    cx.step("keep", |_, cx| Ok(ORDERS.insert(cx, &0, &order)))
+                    cx.step_with("keep", order, |_, cx, order| Ok(ORDERS.insert(cx, &0, &order)))
                 }
 
                 pub fn rebuild(&mut self, cx: &mut Context) -> Result {
@@ -103,7 +103,7 @@ macro_rules! build {
 
                 pub async fn put_and_get(cx: Flow<'_, Self>, order: Order) -> Result<Option<Order>> {
                     cx.sleep(selvedge_types::Duration::from_secs(1)).await?;
-                    cx.step("swap", |me, cx| {
+                    cx.step_with("swap", order, |me, cx, order| {
                         let old = me.get(cx);
                         me.put(cx, order);
                         old
@@ -116,7 +116,7 @@ macro_rules! build {
 
                 pub async fn import(cx: Flow<'_, Self>) -> Result {
                     let order = cx.outside("log", &()).await?;
-                    cx.step("keep", |me, cx| Ok(me.put(cx, order)))
+                    cx.step_with("keep", order, |me, cx, order| Ok(me.put(cx, order)))
                 }
             }
 

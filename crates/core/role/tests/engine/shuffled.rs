@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, DefaultHasher, Hasher};
 pub type HashMap<K, V> = std::collections::HashMap<K, V, Order>;
 pub type HashSet<T> = std::collections::HashSet<T, Order>;
 
+#[derive(Clone)]
 pub struct Order(u64);
 
 impl Default for Order {

@@ -56,7 +56,7 @@ impl Clock {
     }
 
     async fn give_up(cx: Flow<'_, Self>, awaits: bool, is_undone: bool) -> Result {
-        _ = cx.step("cancel", |_, cx| {
+        _ = cx.step_with("cancel", is_undone, |_, cx, is_undone| {
             cx.cancel_timer("t");
             ensure!(!is_undone, "undone");
             Ok(())
@@ -169,7 +169,7 @@ macro_rules! bill {
                 }
 
                 async fn collect(cx: Flow<'_, Self>, reorders: bool) -> Result {
-                    cx.step("look", |me, _| {
+                    cx.step_with("look", reorders, |me, _, reorders| {
                         me.items.rotate_left(reorders.into());
                         Ok(me.items.len())
                     })?;

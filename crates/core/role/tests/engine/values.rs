@@ -172,9 +172,9 @@ impl Vault {
     }
 
     pub async fn by_step(cx: Flow<'_, Self>, seed: u64) -> Result {
-        let value = cx.step("draw", |_, _| Ok(any(seed)))?;
+        let value = cx.step_with("draw", seed, |_, _, seed| Ok(any(seed)))?;
         cx.sleep(Duration::from_secs(1)).await?;
-        cx.step("print", |me, cx| {
+        cx.step_with("print", value, |me, cx, value| {
             me.print(cx, value);
             Ok(())
         })
@@ -238,11 +238,6 @@ fn any_value_comes_back_as_it_was_or_is_refused() {
             let mut world = World::new(Registry::default().with_role::<Vault>());
             let expected = match world.call(call) {
                 Ok(()) => any(seed),
-                // `by_step` awaits while it has the value.
-                Err(error) if way == 4 && error.to_string().contains("given it a hash table") => {
-                    assert!(format!("{:?}", any(seed)).contains("Set({"), "seed {seed}");
-                    Any::Nothing
-                }
                 Err(error) => {
                     assert!(seed % 2 == 1, "seed {seed}, way {way}: JSON can carry it: {error}");
                     refused += 1;

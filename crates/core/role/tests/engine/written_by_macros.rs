@@ -32,7 +32,7 @@ macro_rules! fee {
                 let outer = cx.step("outer", |_, _| Ok(10 * $rate))?;
                 let inner = pin!(async {
                     let due = 10 * $rate;
-                    cx.step("inner", |_, _| Ok([due, 10 * $rate]))
+                    cx.step_with("inner", due, |_, _, due| Ok([due, 10 * $rate]))
                 });
                 assert!(matches!(cx.step("range", |_, _| Ok(0))?, $least..=5));
                 assert!(matches!(cx.step("choice", |_, _| Ok(0))?, $low));

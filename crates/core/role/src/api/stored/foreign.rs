@@ -18,10 +18,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub struct Foreign<T>(pub T);
 
 impl<T: Serialize + DeserializeOwned + PartialEq> Stored for Foreign<T> {
-    fn is_unordered(&self) -> bool {
-        super::names_hash_table::<T>()
-    }
-
     fn is_same(&self, other: &Self) -> bool {
         self == other
     }

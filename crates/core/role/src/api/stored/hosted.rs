@@ -3,17 +3,13 @@
 extern crate std;
 
 use super::standard::{drop_each, leaves};
-use super::{Closed, Stored};
+use super::{Closed, Outline, Stored};
 use core::hash::{BuildHasher, Hash};
 use std::collections::{HashMap, HashSet};
 
 leaves!(false: std::path::PathBuf, std::time::SystemTime);
 
 impl<T: Closed + Eq + Hash, S: BuildHasher + Default> Stored for HashSet<T, S> {
-    fn is_unordered(&self) -> bool {
-        true
-    }
-
     fn is_same(&self, other: &Self) -> bool {
         self.len() == other.len()
             && self.iter().all(|ours| other.get(ours).is_some_and(|theirs| ours.is_same(theirs)))
@@ -22,8 +18,8 @@ impl<T: Closed + Eq + Hash, S: BuildHasher + Default> Stored for HashSet<T, S> {
 impl<T: Closed + Eq + Hash, S: BuildHasher + Default> Closed for HashSet<T, S> {}
 
 impl<K: Closed + Eq + Hash, V: Stored, S: BuildHasher + Default> Stored for HashMap<K, V, S> {
-    fn is_unordered(&self) -> bool {
-        true
+    fn outline(&self, to: &mut Outline) {
+        to.map(self);
     }
 
     fn is_same(&self, other: &Self) -> bool {

@@ -10,6 +10,7 @@ pub(crate) mod rest;
 mod standard;
 mod text;
 
+use super::outline::Outline;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Any JSON, kept as the text that was sent.
@@ -41,10 +42,11 @@ pub trait Stored: Serialize + DeserializeOwned {
         false
     }
 
-    /// Whether it has a hash table, whose entries are in another order each time that it is read.
+    /// Adds the value to the outline of an operation's input. A type that may hold records goes
+    /// through its parts itself, so that their fields are told apart.
     #[doc(hidden)]
-    fn is_unordered(&self) -> bool {
-        false
+    fn outline(&self, to: &mut Outline) {
+        to.whole(self);
     }
 
     /// Whether nothing that this build knows of tells the two apart. A value that is written is
@@ -69,8 +71,3 @@ pub trait Closed: Stored {}
 
 /// Compiles only for a closed type.
 pub fn must_be_closed<T: Closed>() {}
-
-/// [`Stored::is_unordered`] for a foreign type, of which only the name is known.
-pub fn names_hash_table<T>() -> bool {
-    ["::HashMap<", "::HashSet<"].iter().any(|it| core::any::type_name::<T>().contains(it))
-}

@@ -1,6 +1,6 @@
 //! The types of `core` and `alloc`, and Selvedge's own.
 
-use super::{Closed, Json, Stored};
+use super::{Closed, Json, Outline, Stored};
 use crate::{Error, Value};
 use alloc::collections::{BTreeMap, BTreeSet, BinaryHeap, LinkedList, VecDeque};
 use alloc::{borrow::Cow, boxed::Box, ffi::CString, rc::Rc, string::String, sync::Arc, vec::Vec};
@@ -109,10 +109,10 @@ pub(super) fn drop_each<'a, T: Stored + 'a>(parts: impl IntoIterator<Item = &'a 
     parts.into_iter().fold(false, |any, part| part.drop_rest() | any)
 }
 
-/// Types that hold some `T` in an order. Each says whether it may be null, how to go through them,
-/// and how to change them.
+/// Types that hold some `T` in an order. Each says whether it may be null, how it is outlined, how
+/// to go through them, and how to change them.
 macro_rules! holders {
-    ($($ty:ty : $may_be_null:expr, |$it:ident| $parts:expr, $parts_mut:expr;)*) => {$(
+    ($($ty:ty : $may_be_null:expr, $shape:ident, |$it:ident| $parts:expr, $parts_mut:expr;)*) => {$(
         impl<T: Stored> Stored for $ty {
             const MAY_BE_NULL: bool = $may_be_null;
 
@@ -121,9 +121,9 @@ macro_rules! holders {
                 are_plain::<T>($parts, depth)
             }
 
-            fn is_unordered(&self) -> bool {
+            fn outline(&self, to: &mut Outline) {
                 let $it = self;
-                $parts.into_iter().any(T::is_unordered)
+                to.$shape::<T>($parts);
             }
 
             fn is_same(&self, other: &Self) -> bool {
@@ -141,20 +141,20 @@ macro_rules! holders {
 
 // A pointer that has just been read is shared with no other.
 holders! {
-    Vec<T>: false, |it| it, it;
-    VecDeque<T>: false, |it| it, it;
-    LinkedList<T>: false, |it| it, it;
-    Box<T>: T::MAY_BE_NULL, |it| [&**it], [&mut **it];
-    Rc<T>: T::MAY_BE_NULL, |it| [&**it], Rc::get_mut(it);
-    Arc<T>: T::MAY_BE_NULL, |it| [&**it], Arc::get_mut(it);
-    Box<[T]>: false, |it| it.iter(), it.iter_mut();
-    Rc<[T]>: false, |it| it.iter(), Rc::get_mut(it).into_iter().flatten();
-    Arc<[T]>: false, |it| it.iter(), Arc::get_mut(it).into_iter().flatten();
-    Wrapping<T>: T::MAY_BE_NULL, |it| [&it.0], [&mut it.0];
-    Reverse<T>: T::MAY_BE_NULL, |it| [&it.0], [&mut it.0];
-    Range<T>: false, |it| [&it.start, &it.end], [&mut it.start, &mut it.end];
-    RangeFrom<T>: false, |it| [&it.start], [&mut it.start];
-    RangeTo<T>: false, |it| [&it.end], [&mut it.end];
+    Vec<T>: false, list, |it| it, it;
+    VecDeque<T>: false, list, |it| it, it;
+    LinkedList<T>: false, list, |it| it, it;
+    Box<T>: T::MAY_BE_NULL, only, |it| [&**it], [&mut **it];
+    Rc<T>: T::MAY_BE_NULL, only, |it| [&**it], Rc::get_mut(it);
+    Arc<T>: T::MAY_BE_NULL, only, |it| [&**it], Arc::get_mut(it);
+    Box<[T]>: false, list, |it| it.iter(), it.iter_mut();
+    Rc<[T]>: false, list, |it| it.iter(), Rc::get_mut(it).into_iter().flatten();
+    Arc<[T]>: false, list, |it| it.iter(), Arc::get_mut(it).into_iter().flatten();
+    Wrapping<T>: T::MAY_BE_NULL, only, |it| [&it.0], [&mut it.0];
+    Reverse<T>: T::MAY_BE_NULL, only, |it| [&it.0], [&mut it.0];
+    Range<T>: false, list, |it| [&it.start, &it.end], [&mut it.start, &mut it.end];
+    RangeFrom<T>: false, list, |it| [&it.start], [&mut it.start];
+    RangeTo<T>: false, list, |it| [&it.end], [&mut it.end];
 }
 
 impl<T: Stored> Stored for Option<T> {
@@ -162,9 +162,8 @@ impl<T: Stored> Stored for Option<T> {
         self.is_none() || !T::MAY_BE_NULL && are_plain(self, depth)
     }
 
-    /// `unwrap_or_default` would make a table of none.
-    fn is_unordered(&self) -> bool {
-        self.as_ref().map_or_else(super::names_hash_table::<T>, T::is_unordered)
+    fn outline(&self, to: &mut Outline) {
+        to.only(self);
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -181,8 +180,8 @@ impl<T: Stored, const N: usize> Stored for [T; N]
 where
     [T; N]: Serialize + DeserializeOwned,
 {
-    fn is_unordered(&self) -> bool {
-        self.iter().any(T::is_unordered)
+    fn outline(&self, to: &mut Outline) {
+        to.list(self);
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -197,8 +196,8 @@ impl<T: Closed, const N: usize> Closed for [T; N] where [T; N]: Stored {}
 
 /// A heap that is read in its own order has that order again.
 impl<T: Stored + Ord> Stored for BinaryHeap<T> {
-    fn is_unordered(&self) -> bool {
-        self.iter().any(T::is_unordered)
+    fn outline(&self, to: &mut Outline) {
+        to.list(self);
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -219,10 +218,6 @@ impl<T: Closed + Ord> Stored for BTreeSet<T> {
         are_plain(self, depth)
     }
 
-    fn is_unordered(&self) -> bool {
-        self.iter().any(T::is_unordered)
-    }
-
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other)
     }
@@ -234,8 +229,8 @@ impl<K: Closed + Ord, V: Stored> Stored for BTreeMap<K, V> {
         are_plain(self.keys(), depth) && are_plain(self.values(), depth)
     }
 
-    fn is_unordered(&self) -> bool {
-        self.values().any(V::is_unordered) || self.is_empty() && super::names_hash_table::<V>()
+    fn outline(&self, to: &mut Outline) {
+        to.map(self);
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -249,8 +244,11 @@ impl<K: Closed + Ord, V: Stored> Stored for BTreeMap<K, V> {
 impl<K: Closed + Ord, V: Closed> Closed for BTreeMap<K, V> {}
 
 impl<T: Stored, E: Stored> Stored for Result<T, E> {
-    fn is_unordered(&self) -> bool {
-        self.as_ref().map_or_else(E::is_unordered, T::is_unordered)
+    fn outline(&self, to: &mut Outline) {
+        match self {
+            Ok(value) => to.record("Ok", |to| value.outline(to)),
+            Err(error) => to.record("Err", |to| error.outline(to)),
+        }
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -272,10 +270,6 @@ impl<T: Closed + PartialEq> Stored for RangeInclusive<T> {
 impl<T: Closed + PartialEq> Closed for RangeInclusive<T> {}
 
 impl<T: Closed> Stored for Bound<T> {
-    fn is_unordered(&self) -> bool {
-        matches!(self, Bound::Included(it) | Bound::Excluded(it) if it.is_unordered())
-    }
-
     fn is_same(&self, other: &Self) -> bool {
         match (self, other) {
             (Bound::Included(ours), Bound::Included(theirs))
@@ -294,8 +288,8 @@ impl<T: Closed + Copy> Stored for Cell<T> {
 impl<T: Closed + Copy> Closed for Cell<T> {}
 
 impl<T: Stored> Stored for RefCell<T> {
-    fn is_unordered(&self) -> bool {
-        self.borrow().is_unordered()
+    fn outline(&self, to: &mut Outline) {
+        self.borrow().outline(to);
     }
 
     fn is_same(&self, other: &Self) -> bool {
@@ -319,8 +313,9 @@ macro_rules! tuples {
                 $(are_plain([&self.$at], depth) &&)* are_plain([&self.$end], depth)
             }
 
-            fn is_unordered(&self) -> bool {
-                $(self.$at.is_unordered() ||)* self.$end.is_unordered()
+            fn outline(&self, to: &mut Outline) {
+                $(to.part($at, |to| self.$at.outline(to));)*
+                to.part($end, |to| self.$end.outline(to));
             }
 
             fn is_same(&self, other: &Self) -> bool {
