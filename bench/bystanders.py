@@ -40,10 +40,13 @@ class Gateway:
 
     def ask(self, method: str, path: str, body: bytes | None = None, pause: float = 0.005) -> Any:
         """Repeats a request until it succeeds, for up to five minutes."""
-        deadline = time.monotonic() + 300
+        deadline, is_dated = time.monotonic() + 300, method == "DELETE"
         while time.monotonic() < deadline:
             try:
-                self.connection.request(method, path, body, self.headers)
+                stamp = (
+                    {"Selvedge-Stamp": self.ask("GET", "/v1/stamp")["stamp"]} if is_dated else {}
+                )
+                self.connection.request(method, path, body, self.headers | stamp)
                 reply = self.connection.getresponse()
                 text = reply.read()
                 if reply.status < 300:

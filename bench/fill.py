@@ -36,6 +36,8 @@ class Fabric:
     def ask(self, method: str, path: str, body: bytes | None = None) -> tuple[int, bytes]:
         url = f"http://{self.peers[-1]['http']}/v1/{path}"
         headers = {"Authorization": f"Bearer {self.token}", "Cache-Control": "no-cache"}
+        if method == "DELETE":
+            headers["Selvedge-Stamp"] = json.loads(self.ask("GET", "stamp")[1])["stamp"]
         try:
             with urllib.request.urlopen(
                 urllib.request.Request(url, body, headers, method=method)

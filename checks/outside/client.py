@@ -212,7 +212,16 @@ class Client:
     def exchange(
         self, peer: int, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> tuple[int, dict[str, str], bytes]:
-        """Returns the status, the head and the body. An empty header is left out."""
+        """Returns the status, the head and the body. It sends a stamp if it is asked for one."""
+        status, head, answer = self._exchange(peer, method, path, body, headers)
+        if status == 428 and (stamp := _object(answer).get("stamp")):
+            return self._exchange(peer, method, path, body, headers | {"Selvedge-Stamp": stamp})
+        return status, head, answer
+
+    def _exchange(
+        self, peer: int, method: str, path: str, body: bytes | None, headers: dict[str, str]
+    ) -> tuple[int, dict[str, str], bytes]:
+        """An empty header is left out."""
         self._heard = 0.0
         link, authorization = self._links[peer], {"Authorization": f"Bearer {self._fabric.token}"}
         try:

@@ -73,7 +73,7 @@ def test_it_shows_failed_downloads_suspended_roles_and_what_it_has_missed(
         assert link.recv(12) == b"HTTP/1.1 200"
     expect(reads).to_have_text("1")
 
-    assert page.request.post(f"{page.url}v1/roles/list/7/$suspend", headers=headers).ok
+    Client.local(fabric.folder).suspend("list/7")
     expect(page.locator("#roles tbody tr").first).to_contain_text("list/7")
     expect(page.locator("#roles tbody tr").first).to_contain_text("suspended")
 

@@ -43,6 +43,7 @@ def describe(folder: Path) -> dict[Path, object]:
 def post(fabric: Fabric, body: bytes, token: str | None = None) -> urllib3.BaseHTTPResponse:
     headers = {"Authorization": f"Bearer {token or fabric.token}"}
     url = f"{fabric.url(0)}/v1/datasets/obs"
+    url += f"?revision={urllib3.request('GET', url, headers=headers).json().get('revision', 0)}"
     return urllib3.request("POST", url, body=body, headers=headers, timeout=60)
 
 

@@ -116,9 +116,10 @@ def _abandoned_order(on: Stage) -> None:
         for paused in ([gateway], [early, late]):
             on.until_up(len(on.peers), gateway)
             pin = on.ask("PUT", "/v1/pins/abandoned", through=gateway)["id"]
+            stamp = {"Selvedge-Stamp": on.ask("GET", "/v1/stamp", through=gateway)["stamp"]}
             on.fabric.pause(*paused)
             with closing(Client(on.fabric, on.history, patience=11)) as operator:
-                status, _ = operator.ask(gateway, "DELETE", f"/v1/pins/{pin}")
+                status = operator.exchange(gateway, "DELETE", f"/v1/pins/{pin}", b"", stamp)[0]
             on.expect(status != 200, "a drop succeeded with no gateway or no majority")
             on.fabric.resume(*paused[:-1])
             was_live = _has_pin(on, early, pin)

@@ -19,6 +19,7 @@ pub struct Error {
     /// For people.
     cause: String,
     headers: Vec<(HeaderName, HeaderValue)>,
+    stamp: Option<String>,
     pub is_unfinished: bool,
 }
 
@@ -30,12 +31,27 @@ impl WriteError for Error {
 
 impl Error {
     pub fn new(status: StatusCode, code: &'static str, cause: impl ToString) -> Error {
-        Error { status, code, cause: cause.to_string(), headers: Vec::new(), is_unfinished: false }
+        Error {
+            status,
+            code,
+            cause: cause.to_string(),
+            headers: Vec::new(),
+            stamp: None,
+            is_unfinished: false,
+        }
     }
 
     pub fn with(mut self, name: HeaderName, value: impl Into<HeaderValue>) -> Error {
         self.headers.push((name, value.into()));
         self
+    }
+
+    pub fn wants_stamp(&self) -> bool {
+        self.status == StatusCode::PRECONDITION_REQUIRED
+    }
+
+    pub fn with_stamp(self, stamp: String) -> Error {
+        Error { stamp: Some(stamp), ..self }
     }
 
     pub fn cause(&self) -> &str {
@@ -86,7 +102,11 @@ impl Error {
     }
 
     pub fn into_reply(self) -> Reply {
-        let mut reply = reply::json(&json!({ "error": self.code, "cause": self.cause }));
+        let mut body = json!({ "error": self.code, "cause": self.cause });
+        if let Some(stamp) = self.stamp {
+            body["stamp"] = stamp.into();
+        }
+        let mut reply = reply::json(&body);
         *reply.status_mut() = self.status;
         reply.headers_mut().extend(self.headers);
         if self.status == StatusCode::UNAUTHORIZED {

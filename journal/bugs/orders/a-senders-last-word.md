@@ -26,4 +26,6 @@ So it can only ask the sender, which is what a stamp is. Both clients and the co
 **Not chosen.** Refusing every such change that has no stamp. That would end this, and with it every `curl -X DELETE` and each released Python client that drops, retires or removes. It is done only for `declare-lost` and `accept-loss`, which give up what their sender never named.
 Refusing only where a header shows a proxy breaks the same programs, and misses proxies of TCP and a sender's own kernel behind a cut.
 
-**Tests.** The expected failures in `late_orders.rs` and the gateway's `late.rs`.
+**Since then** every such change [needs a date](undated-changes-acted-late.md) after all, which also settles the upload. The frozen majority is among the manual's assumptions.
+
+**Tests.** `a_majority_that_is_frozen_with_its_clocks_after_the_last_word_carries_the_order_out`, and the gateway's `late.rs`.

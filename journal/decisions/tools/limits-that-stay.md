@@ -7,6 +7,7 @@ The manual has each of these. Most were written after a failing run, so each was
 | Limit | Why |
 |---|---|
 | A frozen minority acknowledges writes for 3 s after it wakes | [Its inputs are those of a majority](../../bugs/views/a-minority-went-on-acting.md#what-no-protocol-can-do-cheaply), unless each write waits for a round of the roster. |
+| A majority that is frozen with its clocks carries out an order that was given up | [Some word of its sender is the last](../../bugs/orders/a-senders-last-word.md#a-frozen-majority), and the freeze can follow it. |
 | A frozen peer gives its old verdict on health | The same. A round of the roster for each question would end it, but any verdict is old by the time it is read. |
 | A peer that is cut off serves a chunk that was taken down | A minority must serve what it holds, and can't hear of the takedown. |
 | Roles on a saturated machine wait over 30 s for an owner | [No bound holds](../../bugs/views/lateness-feeds-itself.md#what-is-left) on an arbitrarily slow host. How slow it must be is a matter of speed. |

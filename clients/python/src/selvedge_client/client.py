@@ -106,10 +106,11 @@ class Client:
         if key is not None and not key.startswith(SERIES):
             body = json.dumps(json.loads(body), sort_keys=True).encode()
         path = f"/v1/roles/{_role_path(role)}/{segment(method)}"
+        is_stamped = method.startswith("$") or role.startswith("dataset-catalog/")
         with self._keys.next() if key is None else nullcontext(key) as sent:
             try:
                 return self._transport.request(
-                    "POST", path, answers.reply, body, key=sent, is_stamped=method.startswith("$")
+                    "POST", path, answers.reply, body, key=sent, is_stamped=is_stamped
                 )
             except RefusedError as refusal:
                 if key is None:

@@ -1,7 +1,7 @@
-//! Changes a dataset only from a revision that the request's sender has given, or has waited through.
+//! Changes a dataset only from the revision that the request names, or while its stamp is young.
 
 use super::datasets::{self, Peer};
-use super::given::Given;
+use super::given::{Given, SEND_AGAIN, undated};
 use crate::Gateway;
 use crate::connections::{Connection, lock};
 use crate::error::Error;
@@ -31,18 +31,29 @@ pub struct OnBehalf {
     pub upload: Option<Arc<Connection>>,
 }
 
+/// Refuses a change that has neither.
 pub async fn of(
     gateway: &Gateway,
     given: Given,
     named: Option<u64>,
 ) -> Result<Datasets<OnBehalf>, Error> {
+    if named.is_none() && !given.is_stamped() {
+        return Err(undated(&format!(
+            "give ?revision=N, which GET /v1/datasets/NAME tells and a long upload needs, or {SEND_AGAIN}"
+        )));
+    }
+    for_draft(gateway, given).await.map(|it| Datasets(OnBehalf { named, ..it.0 }))
+}
+
+/// A draft changes no dataset.
+pub async fn for_draft(gateway: &Gateway, given: Given) -> Result<Datasets<OnBehalf>, Error> {
     let peer = datasets::of(gateway).await?.0;
     Ok(Datasets(OnBehalf {
         peer,
         given,
         is_closing: gateway.is_closing.clone(),
         has_given_up: Arc::default(),
-        named,
+        named: None,
         newest: Arc::default(),
         upload: None,
     }))
@@ -83,13 +94,7 @@ impl Fabric for OnBehalf {
 
     fn consent(&self, basis @ Basis { revision, .. }: Basis) -> Result<Basis> {
         let mut newest = lock(&self.newest);
-        let given = match &self.upload {
-            Some(on) if self.named.is_some() || *newest == Some(revision) => {
-                self.given.while_open(on)
-            }
-            Some(on) => self.given.while_unbroken(on),
-            None => self.given,
-        };
+        let given = self.upload.as_ref().map_or(self.given, |on| self.given.while_open(on));
         given.check()?;
         match (self.named, newest.replace(revision)) {
             // The catalog gets one try, since it may know the change for a repeat.

@@ -44,14 +44,14 @@ pub async fn pins(gateway: &Gateway) -> Answer {
 pub async fn create_pin(gateway: &Gateway, granted: Granted, given: Given, name: &str) -> Answer {
     granted.require(Access::Write)?;
     let order = Order::CreatePin { name: name.into(), fence: None };
-    let id = gateway.peer.execute(given.order(order)).await?.into_pin()?;
+    let id = gateway.peer.execute(given.harmless_order(order)).await?.into_pin()?;
     Ok(reply::json(&json!({ "id": id, "name": name })))
 }
 
 pub async fn drop_pin(gateway: &Gateway, granted: Granted, given: Given, id: &str) -> Answer {
     granted.require(Access::Admin)?;
     let pin = parse_pin(id)?;
-    gateway.peer.execute(given.order(Order::DropPin { pin, fence: None })).await?;
+    gateway.peer.execute(given.stamped()?.order(Order::DropPin { pin, fence: None })).await?;
     Ok(reply::json(&json!({ "dropped": pin })))
 }
 
@@ -62,6 +62,7 @@ pub async fn take_down_chunk(
     hash: Hash,
 ) -> Answer {
     granted.require(Access::Admin)?;
+    let given = given.stamped()?;
     let lent = find_lent(gateway, LENT_TIMES.map(sleep));
     let execute = |operation| match operation {
         Operation::Order(order) => gateway.peer.execute(given.order(order)),
@@ -87,6 +88,7 @@ pub async fn take_down_file(
     granted.require(Access::Admin)?;
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
     let TakedownQuery { mode } = query.map_err(Error::invalid)?;
+    let given = given.stamped()?;
     let view = gateway.current_view().await?;
     // These times begin only once the parts are done, however long they need.
     let lent = async { find_lent(gateway, LENT_TIMES.map(sleep)).await };

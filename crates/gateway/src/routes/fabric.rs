@@ -1,6 +1,6 @@
 //! The roster, the declared roles, and operators' orders about both.
 
-use super::given::{Given, require_stamp};
+use super::given::Given;
 use super::{Answer, placement};
 use crate::auth::Granted;
 use crate::error::Error;
@@ -110,14 +110,13 @@ pub async fn declare(
     granted.require(Access::Admin)?;
     let body = body.read("a declaration", 1024).await?;
     let Declaration { count } = serde_json::from_slice(&body).map_err(Error::invalid)?;
-    give(gateway, given.order(Order::DeclareRoles { kind: kind.into(), count })).await
+    give(gateway, given.stamped()?.order(Order::DeclareRoles { kind: kind.into(), count })).await
 }
 
 pub async fn order(
     gateway: &Gateway,
     granted: Granted,
     given: Given,
-    head: &Parts,
     peer: &str,
     order: &str,
 ) -> Answer {
@@ -126,12 +125,12 @@ pub async fn order(
         "drain" => Order::Drain,
         "undrain" => Order::Undrain,
         "remove" => Order::Remove,
-        "declare-lost" => require_stamp(head).map(|()| Order::DeclareLost)?,
+        "declare-lost" => Order::DeclareLost,
         _ => {
             return Err(Error::not_found("the orders are drain, undrain, remove and declare-lost"));
         }
     };
-    give(gateway, given.order(order(peer.into()))).await
+    give(gateway, given.stamped()?.order(order(peer.into()))).await
 }
 
 async fn give(gateway: &Gateway, order: Operation) -> Answer {

@@ -2,7 +2,8 @@
 //!
 //! It counts from its arrival. That misses a wait in a proxy or in the sender's kernel, so a sender
 //! may first get a stamp of any peer's clock, and then it counts from that.
-//! Whatever destroys or exposes data takes its age along, to where it commits.
+//! **Whatever destroys, exposes or publishes has a stamp or a revision,** and takes its age along
+//! to where it commits.
 
 use super::Answer;
 use crate::connections::Connection;
@@ -11,8 +12,8 @@ use crate::{Gateway, reply};
 use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue};
 use hyper::{StatusCode, http::request::Parts};
 use selvedge_types::dating::Stamp;
-use selvedge_types::operation::{Done, Failure, Operation, Order, Topic};
-use selvedge_types::{Duration, Incarnation, Time};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Topic};
+use selvedge_types::{Duration, Incarnation, SmolStr, Time};
 use serde_json::json;
 use std::{pin::pin, time::Instant};
 
@@ -20,6 +21,9 @@ const STAMP: HeaderName = HeaderName::from_static("selvedge-stamp");
 
 /// How long a sender is taken to wait.
 const LIFE: Duration = Duration::from_secs(10);
+
+pub const SEND_AGAIN: &str = "send it again within 10 s, with this answer's stamp, \
+    or one from GET /v1/stamp, as the header Selvedge-Stamp";
 
 /// The last moment at which a request's sender is known to have waited for it.
 #[derive(Clone, Copy)]
@@ -80,14 +84,40 @@ impl Given {
         if self.age() < LIFE {
             return Ok(());
         }
-        let cause =
-            "the request or its stamp may be over 10 s old, so its sender may have given it up";
+        let cause = "the request or its stamp may be over 10 s old, so its sender may have given it up; \
+            send it again with a new stamp, or give a long upload ?revision=N in place of one";
         Err(Failure::Refused { cause: cause.into(), retry_after: Duration::ZERO })
     }
 
+    pub fn is_stamped(self) -> bool {
+        self.is_stamped
+    }
+
+    /// Refuses a change that may have waited for any time before it arrived.
+    pub fn stamped(self) -> Result<Stamped, Error> {
+        self.check()?;
+        self.is_stamped.then_some(Stamped(self)).ok_or_else(|| undated(SEND_AGAIN))
+    }
+
+    /// An order that undoes nothing however late it comes, with the time that it has left.
+    pub fn harmless_order(self, order: Order) -> Operation {
+        Operation::LateOrder { order, waited: self.age() }
+    }
+}
+
+/// A request whose age is known from its sender on.
+#[derive(Clone, Copy)]
+pub struct Stamped(Given);
+
+impl Stamped {
     /// The order, with the time that it has left.
     pub fn order(self, order: Order) -> Operation {
-        Operation::LateOrder { order, waited: self.age() }
+        Operation::LateOrder { order, waited: self.0.age() }
+    }
+
+    /// The same for a call.
+    pub fn call(self, invocation: Invocation, key: Option<SmolStr>) -> Operation {
+        Operation::LateCall { invocation, key, waited: self.0.age() }
     }
 }
 
@@ -97,25 +127,35 @@ fn parse(text: &HeaderValue) -> Option<(Stamp, &str)> {
     Some((Stamp { clock: Incarnation(clock), at: Time(at) }, parts.next()?))
 }
 
+async fn fresh(gateway: &Gateway) -> Result<String, Error> {
+    gateway
+        .visit(|host| {
+            let Stamp { clock, at } = host.peer().stamp(host.now().time);
+            format!("{}.{}.{}", clock.0, at.0, host.peer().name())
+        })
+        .await
+}
+
 pub async fn stamp(gateway: &Gateway) -> Answer {
-    let stamp = gateway.visit(|host| {
-        let Stamp { clock, at } = host.peer().stamp(host.now().time);
-        format!("{}.{}.{}", clock.0, at.0, host.peer().name())
-    });
-    let mut reply = reply::json(&json!({ "stamp": stamp.await? }));
+    let mut reply = reply::json(&json!({ "stamp": fresh(gateway).await? }));
     reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(reply)
 }
 
-/// Refuses a request that may have waited for any time before it arrived.
-pub fn require_stamp(head: &Parts) -> Result<(), Error> {
-    let cause =
-        "this order needs the header Selvedge-Stamp, with the stamp that GET /v1/stamp gives";
-    head.headers.contains_key(STAMP).then_some(()).ok_or_else(|| lacks_basis(cause))
+/// Refuses a change that has no date. The `remedy` says how to give it one.
+pub fn undated(remedy: &str) -> Error {
+    let cause = format!(
+        "nothing was done, since this request may have been held up for any time; {remedy}"
+    );
+    Error::new(StatusCode::PRECONDITION_REQUIRED, "precondition_required", cause)
 }
 
-pub fn lacks_basis(cause: &str) -> Error {
-    Error::new(StatusCode::PRECONDITION_REQUIRED, "precondition_required", cause)
+/// Gives a refusal for want of a date the stamp with which to try again.
+pub async fn offer_stamp(gateway: &Gateway, answer: Answer) -> Answer {
+    match answer {
+        Err(error) if error.wants_stamp() => Err(error.with_stamp(Box::pin(fresh(gateway)).await?)),
+        answer => answer,
+    }
 }
 
 /// Runs a change of many steps, and takes no more once the gateway has stood still for a sender's wait.

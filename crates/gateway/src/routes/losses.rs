@@ -1,7 +1,7 @@
 //! The chunks that have no good copy.
 
 use super::Answer;
-use super::given::{Given, lacks_basis};
+use super::given::{Given, undated};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply};
@@ -35,10 +35,11 @@ pub async fn accept(
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
     let AcceptQuery { view: seen } = query.map_err(Error::invalid)?;
     let cause = "give ?view=N, with the view in which GET /v1/lost-chunks listed the losses";
-    let seen = seen.ok_or_else(|| lacks_basis(cause))?;
+    let seen = seen.ok_or_else(|| undated(cause))?;
     let view = gateway.current_view().await?;
     let seen = seen.min(view.version());
-    gateway.peer.execute(given.order(Order::AcceptLoss { chunk, seen })).await?;
+    // It covers only what its sender has seen.
+    gateway.peer.execute(given.harmless_order(Order::AcceptLoss { chunk, seen })).await?;
     let accepted = view.lost_chunks().filter(|(_, lost)| lost.since <= seen);
     let accepted = accepted.filter(|(name, _)| chunk.is_none_or(|it| it == **name)).count();
     Ok(reply::json(&json!({ "accepted": accepted })))

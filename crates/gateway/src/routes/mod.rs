@@ -9,6 +9,7 @@ mod fabric;
 mod files;
 mod given;
 mod health;
+mod keys;
 mod listing;
 mod losses;
 mod page;
@@ -60,6 +61,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
         true => route_anonymous(gateway, on, &head, segments, &mut exchange.route).await,
         false => route(gateway, on, &head, segments, body, &mut exchange.route).await,
     };
+    let answer = given::offer_stamp(gateway, answer).await;
     exchange.is_unfinished = answer.as_ref().is_err_and(|error| error.is_unfinished);
     let asked = match head.method.is_safe() {
         _ if is_anonymous => Asked::Anonymously,
@@ -128,6 +130,7 @@ async fn route(
     let granted = Granted::to(head, &gateway.tokens.borrow())?;
     crate::upload::check_codings(&head.headers)?;
     conditions::check_write(head)?;
+    keys::check(head, segments)?;
     let given = Given::of(gateway, on, head).await?;
     match *segments {
         ["v1", "stamp"] => {
@@ -257,7 +260,7 @@ async fn route(
         }
         ["v1", "peers", name, order] => {
             is("order", "POST")?;
-            fabric::order(gateway, granted, given, head, &decode(name)?, order).await
+            fabric::order(gateway, granted, given, &decode(name)?, order).await
         }
         ["v1", detail @ ("placement" | "explain"), "roles", kind, name] => {
             is("placement", "GET")?;

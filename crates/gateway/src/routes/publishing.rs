@@ -1,6 +1,6 @@
 //! Changes to datasets: publishing a tar archive, retiring a version, and settings.
 
-use super::{Answer, consent, datasets, given::Given, roles};
+use super::{Answer, consent, datasets, given::Given, keys};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::reply::Reply;
@@ -23,8 +23,6 @@ const HELD_BYTES: usize = 15 << 20;
 
 /// The most that the body of a commit may have.
 const COMMIT_BYTES: usize = 16 << 10;
-
-const ONCE: &str = "a draft and its commit take no Idempotency-Key; a draft commits only once";
 
 type Step = selvedge_dataset::Result<Built>;
 
@@ -95,21 +93,16 @@ pub async fn publish(
     mut body: Upload,
 ) -> Answer {
     granted.require(Access::Write)?;
-    let (query, key) = (Query::of(head)?, roles::idempotency_key(head)?);
+    let (query, key) = (Query::of(head)?, keys::of(head)?);
     let (options, revision) =
         (Options { keep: query.keep, settings: query.settings() }, query.revision);
-    if is_draft {
-        refuse_key(head, ONCE)?;
-    }
-    let mut datasets = consent::of(gateway, given, revision).await?;
-    datasets.0.upload = Some(body.connection().clone());
     selvedge_dataset::check_name(name)?;
-    // Its sender has waited through this revision, however long the last chunks take.
-    if revision.is_none() {
-        datasets.0.basis(name).await?;
-    } else if is_draft {
-        return Err(Error::invalid("a draft takes no revision; give it to its commit"));
-    }
+    let mut datasets = match (is_draft, revision) {
+        (false, _) => consent::of(gateway, given, revision).await?,
+        (true, None) => consent::for_draft(gateway, given).await?,
+        (true, Some(_)) => Err(Error::invalid("a draft takes no revision; give it to its commit"))?,
+    };
+    datasets.0.upload = Some(body.connection().clone());
     let ((feed, blocks), (cut, chunks)) = (mpsc::channel(2), mpsc::channel(8));
     let alarm = cut.clone();
     // It waits for its client, so it must not take a thread of a pool.
@@ -166,12 +159,12 @@ pub async fn commit(
     if query != (Query { revision, ..Query::default() }) {
         return Err(Error::invalid("a commit takes only a revision; give the rest to its draft"));
     }
-    refuse_key(head, ONCE)?;
+    let datasets = consent::of(gateway, given, revision).await?;
     let prepared = serde_json::from_slice(&body.read("a commit", COMMIT_BYTES).await?);
     let prepared = prepared.ok().filter(|it: &Prepared| it.commit.draft.name == name);
     let no_draft = || Error::invalid(format!("the body is not the answer to a draft of {name}"));
     let commit = prepared.ok_or_else(no_draft)?.commit;
-    Ok(consent::of(gateway, given, revision).await?.commit(commit).await.map(created(name))?)
+    Ok(datasets.commit(commit).await.map(created(name))?)
 }
 
 /// The answer to a draft, and the body of its commit.
@@ -180,11 +173,6 @@ struct Prepared {
     files: u64,
     bytes: u64,
     commit: Commit,
-}
-
-/// A key that nothing remembers would let its sender take a retry for safe.
-fn refuse_key(head: &Parts, cause: &str) -> Result<(), Error> {
-    roles::idempotency_key(head)?.map_or(Ok(()), |_| Err(Error::invalid(cause)))
 }
 
 fn prepared(mut commit: Commit) -> Reply {
@@ -230,7 +218,6 @@ pub async fn set(
     if settings.is_public.is_none() && settings.quota.is_none() {
         return Err(Error::invalid("give public or quota in the query, such as ?public=false"));
     }
-    refuse_key(head, "a setting takes no Idempotency-Key; give ?revision=N to make a retry safe")?;
     consent::of(gateway, given, revision).await?.set(name, settings).await?;
     Ok(reply::json(&json!({ "name": name })))
 }

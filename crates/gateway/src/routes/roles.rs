@@ -1,16 +1,17 @@
 //! Calling roles.
 
-use super::{Answer, given::Given};
+use super::{Answer, given::Given, keys};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::upload::Upload;
 use crate::{Gateway, reply};
 use hyper::header::HeaderName;
 use hyper::http::request::Parts;
-use selvedge_role::Control;
+use selvedge_dataset::Catalog;
+use selvedge_role::{Control, Role};
 use selvedge_types::net::Access;
 use selvedge_types::operation::{Invocation, Operation};
-use selvedge_types::{MAX_MESSAGE_BYTES, RoleId, SmolStr};
+use selvedge_types::{MAX_MESSAGE_BYTES, RoleId};
 
 const GENERATION: HeaderName = HeaderName::from_static("selvedge-generation");
 
@@ -33,14 +34,14 @@ pub async fn call(
     if !is_query {
         may_write?;
     }
-    let key = idempotency_key(head)?;
+    let key = keys::of(head)?;
     let args = body.read("an argument", MAX_MESSAGE_BYTES).await?;
     let invocation = Invocation { role, method: method.into(), args };
     let operation = if is_query {
         Operation::Query(invocation)
-    } else if invocation.is_control() {
-        given.check()?;
-        Operation::LateCall { invocation, key, waited: given.age() }
+    } else if invocation.is_control() || invocation.role.kind() == Catalog::KIND {
+        // A catalog's methods publish and retire. What another kind's do, only its author knows.
+        given.stamped()?.call(invocation, key)
     } else {
         given.while_unbroken(body.connection()).check()?;
         Operation::Call { invocation, key }
@@ -50,20 +51,4 @@ pub async fn call(
     let mut reply = reply::bytes(reply::JSON, result);
     reply.headers_mut().insert(GENERATION, generation.0.into());
     Ok(reply)
-}
-
-pub fn idempotency_key(head: &Parts) -> Result<Option<SmolStr>, Error> {
-    let mut given = head.headers.get_all("idempotency-key").iter();
-    let Some(key) = given.next() else { return Ok(None) };
-    if given.next().is_some() {
-        return Err(Error::invalid("a request has one idempotency key at most"));
-    }
-    let key = key.to_str().ok().filter(|key| !key.contains('\t'));
-    let key = key.ok_or_else(|| Error::invalid("an idempotency key must be printable ASCII"))?;
-    if !key.starts_with('"') {
-        return Ok(Some(key.into()));
-    }
-    // The header's standard form is a quoted string, which is also a JSON string.
-    let unquoted = serde_json::from_str(key).map(Some);
-    unquoted.map_err(|error| Error::invalid(format!("the quoted idempotency key is bad: {error}")))
 }

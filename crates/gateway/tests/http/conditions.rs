@@ -60,7 +60,9 @@ async fn every_way_to_give_no_argument_is_the_same_call() {
     for first in ["", "{}", "null", "{}\n"] {
         let key = format!("idempotency-key: {}", first.len());
         let call = async |body: &'static str| {
-            fabric.send("POST /v1/roles/list/0/$resume", &[&token, &key], body).await
+            fabric
+                .send("POST /v1/roles/list/0/$resume", &[&token, &key, &fabric.stamp().await], body)
+                .await
         };
         for body in [first, "", "{}", " null"] {
             assert_eq!(call(body).await.status, 200, "{first:?}, then {body:?}");

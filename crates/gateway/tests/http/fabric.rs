@@ -119,9 +119,18 @@ impl Fabric {
         exchange(TcpStream::connect(self.http).await.unwrap(), line, headers, body.into()).await
     }
 
-    /// Sends the admin's token.
+    /// The header with a fresh stamp.
+    pub async fn stamp(&self) -> String {
+        self.send("GET /v1/stamp", &[&self.bearer(Access::Read)], "").await.stamp()
+    }
+
+    /// Sends the admin's token, and a stamp if it is asked for one.
     pub async fn ask(&self, line: &str, body: impl Into<Bytes>) -> Answer {
-        self.send(line, &[&self.bearer(Access::Admin)], body).await
+        let (admin, body) = (self.bearer(Access::Admin), body.into());
+        match self.send(line, &[&admin], body.clone()).await {
+            asked if asked.status == 428 => self.send(line, &[&admin, &asked.stamp()], body).await,
+            answer => answer,
+        }
     }
 
     pub async fn put(&self, bytes: impl Into<Bytes>) -> Hash {
@@ -149,6 +158,11 @@ pub struct Answer {
 impl Answer {
     pub fn json(&self) -> Value {
         serde_json::from_slice(&self.body).unwrap()
+    }
+
+    /// The header with the stamp that it has.
+    pub fn stamp(&self) -> String {
+        format!("selvedge-stamp: {}", self.json()["stamp"].as_str().unwrap())
     }
 
     #[track_caller]

@@ -20,11 +20,6 @@ pub fn tar_of(text: &str) -> Bytes {
     archive.into_inner().unwrap().into()
 }
 
-async fn stamp(fabric: &Fabric) -> String {
-    let answer = fabric.ask("GET /v1/stamp", "").await.json();
-    format!("selvedge-stamp: {}", answer["stamp"].as_str().unwrap())
-}
-
 #[tokio::test]
 async fn a_change_is_dated_from_its_arrival_or_its_stamp() {
     let fabric = Fabric::start().await;
@@ -40,7 +35,7 @@ async fn a_change_is_dated_from_its_arrival_or_its_stamp() {
         "DELETE /v1/datasets/obs/1",
     ];
     // Only the kernel runs at this gateway, until the requests are old.
-    let (listener, stamp) = (selvedge_live::listen(any_port()).unwrap(), stamp(&fabric).await);
+    let (listener, stamp) = (selvedge_live::listen(any_port()).unwrap(), fabric.stamp().await);
     let address = listener.local_addr().unwrap();
     let unread = join_all(lines.map(async |line| {
         exchange(TcpStream::connect(address).await.unwrap(), line, &[&admin], Bytes::new()).await
@@ -79,7 +74,8 @@ async fn status(from: &mut (impl AsyncReadExt + Unpin)) -> u16 {
 #[tokio::test]
 async fn later_bytes_do_not_make_a_change_young() {
     let fabric = Fabric::start().await;
-    let (admin, line) = (fabric.bearer(Access::Admin), "PATCH /v1/datasets/obs?public=true");
+    let (admin, line) =
+        (fabric.bearer(Access::Admin), "PATCH /v1/datasets/obs?public=true&revision=1");
     assert_eq!(fabric.ask("POST /v1/datasets/obs", tar_of("Monday")).await.status, 201);
     let mut link = TcpStream::connect(fabric.http).await.unwrap();
     send_head(&mut link, line, &[&admin], 0).await;
@@ -96,7 +92,7 @@ async fn later_bytes_do_not_make_a_change_young() {
 #[tokio::test]
 async fn a_late_body_counts_only_while_its_sender_is_known_to_wait() {
     let fabric = Fabric::start().await;
-    let (admin, stamp) = (fabric.bearer(Access::Admin), stamp(&fabric).await);
+    let (admin, stamp) = (fabric.bearer(Access::Admin), fabric.stamp().await);
     let (plain, stamped, value) = (&[&*admin][..], &[&*admin, &stamp][..], &br#"{"value":1}"#[..]);
     let tar = &tar_of("Monday")[..];
     let mut idle = TcpStream::connect(fabric.http).await.unwrap();
@@ -105,10 +101,11 @@ async fn a_late_body_counts_only_while_its_sender_is_known_to_wait() {
         ("POST /v1/roles/list/b/append", plain, value, false, 200),
         ("POST /v1/roles/list/c/append", plain, value, true, 503),
         ("POST /v1/roles/list/d/append", stamped, value, false, 503),
-        ("POST /v1/datasets/overtaken", plain, tar, false, 201),
-        ("POST /v1/datasets/overtaken?keep=1", plain, tar, true, 503),
+        ("POST /v1/datasets/patient?revision=0", plain, tar, false, 201),
+        ("POST /v1/datasets/overtaken?revision=0", plain, tar, false, 412),
+        ("POST /v1/datasets/overtaken?keep=1&revision=0", plain, tar, true, 503),
         ("POST /v1/datasets/overtaken?public=true", stamped, tar, false, 503),
-        ("POST /v1/datasets/alone", plain, tar, true, 503),
+        ("POST /v1/datasets/alone?revision=0", plain, tar, true, 503),
     ];
     let late = cases.map(async |(line, headers, body, leaves, _)| {
         let mut link = TcpStream::connect(fabric.http).await.unwrap();
@@ -122,41 +119,41 @@ async fn a_late_body_counts_only_while_its_sender_is_known_to_wait() {
         (line, status(&mut link).await)
     });
     assert_eq!(join_all(late).await, cases.map(|it| (it.0, it.4)));
-    send_head(&mut idle, "DELETE /v1/roles/list/b", plain, 0).await;
+    send_head(&mut idle, "PUT /v1/pins/young", plain, 0).await;
     assert_eq!(status(&mut idle).await, 200);
 }
 
+/// No gateway can be sure that a sender has left, so it is the sender that settles the outcome.
 #[tokio::test]
-#[should_panic(expected = "the held drop has acted")]
-async fn known_issue_a_change_that_a_proxy_has_held_acts_unless_it_has_a_stamp() {
+async fn an_upload_whose_sender_has_left_never_acts_after_a_later_change() {
     let fabric = Fabric::start().await;
-    let pin = fabric.ask("PUT /v1/pins/maps", "").await.json()["id"].clone();
-    let (admin, stamp) = (fabric.bearer(Access::Admin), stamp(&fabric).await);
-    let by_proxy = async |headers: &[&str]| {
-        let mut held = Vec::new();
-        send_head(&mut held, &format!("DELETE /v1/pins/{pin}"), headers, 0).await;
-        sleep(Duration::from_secs(11)).await;
+    let token = fabric.bearer(Access::Write);
+    for pause_ms in [0, 1, 2, 4, 8, 16, 32, 64, 500] {
+        let revision = fabric.ask("GET /v1/datasets/obs", "").await.json()["revision"].take();
         let mut link = TcpStream::connect(fabric.http).await.unwrap();
-        link.write_all(&held).await.unwrap();
-        status(&mut link).await
-    };
-    let answers = join_all([&[&*admin, &stamp][..], &[&admin]].map(by_proxy)).await;
-    assert_eq!(answers[0], 503);
-    assert_ne!(answers[1], 200, "the held drop has acted");
+        let line = format!("POST /v1/datasets/obs?keep=1&revision={revision}");
+        send_head(&mut link, &line, &[&token], TAR_BYTES).await;
+        link.write_all(&tar_of("given up")).await.unwrap();
+        link.shutdown().await.unwrap();
+        sleep(Duration::from_millis(pause_ms)).await;
+        let later = fabric.ask("POST /v1/datasets/obs", tar_of("meant")).await.json();
+        assert!(matches!(status(&mut link).await, 201 | 412));
+        let latest = fabric.ask("GET /d/obs/latest/day", "").await;
+        assert_eq!(latest.headers["selvedge-version"], later["version"].to_string());
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "it was published")]
-async fn known_issue_a_young_upload_is_published_though_its_sender_has_left() {
+async fn an_upload_whose_sender_has_left_acts_only_while_its_stamp_is_young() {
     let fabric = Fabric::start().await;
-    // The catalog's first start might take so long that the upload is no longer young.
-    assert_eq!(fabric.ask("POST /v1/datasets/obs", tar_of("Monday")).await.status, 201);
+    let headers = [&*fabric.bearer(Access::Write), &fabric.stamp().await];
+    sleep(Duration::from_secs(9)).await;
     let mut link = TcpStream::connect(fabric.http).await.unwrap();
-    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], TAR_BYTES)
-        .await;
-    link.write_all(&tar_of("Monday")).await.unwrap();
-    link.shutdown().await.unwrap();
-    assert_ne!(status(&mut link).await, 201, "it was published");
+    send_head(&mut link, "POST /v1/datasets/obs", &headers, TAR_BYTES).await;
+    sleep(Duration::from_secs(1)).await;
+    let _may_be_refused = link.write_all(&tar_of("given up")).await.and(link.shutdown().await);
+    assert_eq!(status(&mut link).await, 503);
+    assert_eq!(fabric.ask("GET /v1/datasets/obs", "").await.json()["revision"], 0);
 }
 
 #[tokio::test]
@@ -165,8 +162,13 @@ async fn a_goodbye_in_tls_alone_shows_that_a_sender_has_left() {
     let mut links = Vec::new();
     for leaves in [false, true] {
         let mut link = crate::over_https(&mut fabric).await;
-        send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], TAR_BYTES)
-            .await;
+        send_head(
+            &mut link,
+            "POST /v1/datasets/obs?revision=0",
+            &[&fabric.bearer(Access::Write)],
+            TAR_BYTES,
+        )
+        .await;
         links.push((link, leaves));
     }
     sleep(Duration::from_secs(11)).await;
@@ -184,8 +186,13 @@ async fn a_goodbye_in_tls_alone_shows_that_a_sender_has_left() {
 async fn a_sender_is_not_known_to_wait_while_its_goodbye_may_be_far_behind() {
     let mut fabric = Fabric::start().await;
     let mut link = crate::over_https(&mut fabric).await;
-    send_head(&mut link, "POST /v1/datasets/obs", &[&fabric.bearer(Access::Write)], TAR_BYTES)
-        .await;
+    send_head(
+        &mut link,
+        "POST /v1/datasets/obs?revision=0",
+        &[&fabric.bearer(Access::Write)],
+        TAR_BYTES,
+    )
+    .await;
     sleep(Duration::from_secs(11)).await;
     link.write_all(&[&tar_of("Monday")[..], &[b'\n'; 60_000]].concat()).await.unwrap();
     link.flush().await.unwrap();
@@ -238,7 +245,7 @@ async fn a_change_that_has_waited_gets_no_new_time() {
         peer.task.abort();
         drop(peer.task.await);
     }
-    let (admin, stamp) = (fabric.bearer(Access::Admin), stamp(&fabric).await);
+    let (admin, stamp) = (fabric.bearer(Access::Admin), fabric.stamp().await);
     sleep(Duration::from_secs(9)).await;
     let lines = [
         "DELETE /v1/roles/list/a",
@@ -263,12 +270,12 @@ async fn a_change_that_has_waited_gets_no_new_time() {
 async fn a_loss_needs_a_stamp_which_any_peer_may_have_given() {
     let mut fabric = Fabric::start().await;
     let (admin, line) = (fabric.bearer(Access::Admin), "POST /v1/peers/c/declare-lost");
-    fabric.ask(line, "").await.assert_error(428, "/v1/stamp");
+    fabric.send(line, &[&admin], "").await.assert_error(428, "/v1/stamp");
     for (bad, status) in [("now", 400), ("1.2.a", 503), ("1.2.nobody", 503)] {
         let bad = format!("selvedge-stamp: {bad}");
         assert_eq!(fabric.send(line, &[&admin, &bad], "").await.status, status);
     }
-    let (stamp, tokens) = (stamp(&fabric).await, fabric.settings[1].credentials.tokens.clone());
+    let (stamp, tokens) = (fabric.stamp().await, fabric.settings[1].credentials.tokens.clone());
     fabric.http =
         fabric.open(Gateway::new(fabric.peers[1].handle.clone(), tokens, Registry::stock()), None);
     assert_eq!(fabric.send(line, &[&admin, &stamp], "").await.status, 200);
@@ -300,7 +307,10 @@ async fn a_datasets_change_rests_on_its_revision_and_a_retry_is_the_same_change(
     assert_eq!(fabric.ask("DELETE /v1/datasets/obs/1?revision=3", "").await.status, 200);
     assert_eq!(publish(tar_of("Monday")).await.json()["version"], 1);
     assert_eq!(
-        fabric.send("POST /v1/datasets/obs?public=true", &keyed, tar_of("Monday")).await.status,
+        fabric
+            .send("POST /v1/datasets/obs?public=true&revision=4", &keyed, tar_of("Monday"))
+            .await
+            .status,
         422
     );
     assert_eq!(fabric.ask("GET /d/obs/latest/a", "").await.status, 410);

@@ -40,7 +40,9 @@ async fn a_keyed_deletion_keeps_its_answer_once_the_role_is_declared() {
     let (token, append) = (fabric.bearer(Access::Admin), "POST /v1/roles/list/4/append");
     let delete = async |key: &str| {
         let key = format!("idempotency-key: {key}");
-        fabric.send("POST /v1/roles/list/4/$delete", &[&token, &key], "").await
+        fabric
+            .send("POST /v1/roles/list/4/$delete", &[&token, &key, &fabric.stamp().await], "")
+            .await
     };
     assert_eq!(fabric.ask(append, ONE).await.status, 200);
     assert_eq!(delete("first").await.status, 200);

@@ -12,6 +12,7 @@ mod lifecycle;
 mod public;
 mod shares;
 mod stalled;
+mod undated;
 
 use fabric::{Fabric, exchange};
 use selvedge_client::{Client, Options};

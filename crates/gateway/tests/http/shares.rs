@@ -189,7 +189,8 @@ async fn a_publication_ends_when_its_client_has_left() {
     gnu.sparse[0].set_length(0);
     header.set_cksum();
     let archive = [header.as_bytes(), &[0; 512], &[0; 512]].map(|it| &it[..]).concat();
-    let mut stream = begin(&fabric, MODEST, "POST /v1/datasets/holes", archive.len()).await;
+    let mut stream =
+        begin(&fabric, MODEST, "POST /v1/datasets/holes?revision=0", archive.len()).await;
     stream.write_all(&archive).await.unwrap();
     assert!(timeout(10 * STEP, stream.read(&mut [0])).await.is_err(), "it did not begin");
     drop(stream);

@@ -115,7 +115,8 @@ fn no_cache_with_a_token_reads_past_what_other_readers_share() {
     // Reads are shared for as long as any request for a dataset is open.
     let mut open = std::net::TcpStream::connect(fabric.peer(0)["http"].as_str().unwrap()).unwrap();
     let headers = "Host: a\r\nExpect: 100-continue\r\nContent-Length: 1024";
-    write!(open, "POST /v1/datasets/other HTTP/1.1\r\n{token}\r\n{headers}\r\n\r\n").unwrap();
+    write!(open, "POST /v1/datasets/other?revision=0 HTTP/1.1\r\n{token}\r\n{headers}\r\n\r\n")
+        .unwrap();
     open.read_exact(&mut [0]).unwrap();
     eventually("the file", || ask(&fabric, "/d/obs/1/file", &token).1 == bytes);
     // None rots until all are there, or the repair that makes the last would mend the first.

@@ -220,8 +220,7 @@ fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
 }
 
 #[test]
-#[should_panic(expected = "it is said to be retired")]
-fn known_issue_a_number_that_a_restore_has_skipped_can_be_retired() {
+fn a_number_that_a_restore_has_skipped_is_not_said_to_be_retired() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);
     fs::create_dir(fabric.path("tree")).unwrap();
     fs::write(fabric.path("tree/a"), "a").unwrap();
@@ -230,6 +229,11 @@ fn known_issue_a_number_that_a_restore_has_skipped_can_be_retired() {
     shell(&fabric, 0, RESTORE);
     start(&mut fabric, 0..1);
     assert!(fabric.run(&["dataset", "publish", "obs", "tree"]).status.success());
-    let retired = fabric.run(&["dataset", "retire", "obs@2"]);
-    assert!(!retired.status.success(), "it is said to be retired");
+    let retire = |number: u64| fabric.run(&["dataset", "retire", &format!("obs@{number}")]);
+    let real = fabric.json(&["dataset", "versions", "obs"])["versions"][0]["version"].take();
+    let real = real.as_u64().unwrap();
+    assert!(retire(real).status.success() && retire(real).status.success());
+    for skipped in [1, 2, real - 1] {
+        assert!(String::from_utf8_lossy(&retire(skipped).stderr).contains("passed that number by"));
+    }
 }

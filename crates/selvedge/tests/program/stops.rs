@@ -219,7 +219,7 @@ fn a_publication_is_answered_when_its_peer_stops_after_the_others() {
     socket.write_all(&[0; 1024]).unwrap();
     let draft = std::io::read_to_string(socket).unwrap();
     let draft = draft.split_once("\r\n\r\n").unwrap().1;
-    let mut socket = begin(&fabric, "POST /v1/datasets/obs/commit", draft.len() as _);
+    let mut socket = begin(&fabric, "POST /v1/datasets/obs/commit?revision=0", draft.len() as _);
     await_begun(&fabric);
     [1, 2].into_iter().for_each(|peer| fabric.pause(peer));
     fabric.signal(0, "TERM");

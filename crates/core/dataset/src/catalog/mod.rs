@@ -214,6 +214,10 @@ impl Catalog {
     ) -> Result {
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
         ensure!((1..=record.last).contains(&version), "{name}@{version} was never published");
+        ensure!(
+            !versions::is_skipped(cx, &name, version)?,
+            "there is no {name}@{version} to retire, since a restore has passed that number by"
+        );
         if !VERSIONS.contains(cx, &(name.clone(), version)) {
             return Ok(());
         }

@@ -11,6 +11,8 @@ use selvedge_types::{Bytes, Hash, PinId};
 /// A dataset's record outlasts its versions, so that no number is used twice.
 pub(super) const DATASETS: Map<String, Record> = Map::new("d");
 pub(super) const VERSIONS: Map<(String, u64), Held> = Map::new("v");
+/// The runs of numbers that restores have passed by: under each one's last, its first.
+pub(super) const SKIPPED: Map<(String, u64), u64> = Map::new("n");
 /// The versions, by their [pins](Held::pin).
 pub(super) const BY_PIN: Map<(u64, (String, u64)), ()> = Map::new("p");
 /// The publications under way, each with its pin.

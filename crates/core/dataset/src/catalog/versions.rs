@@ -1,6 +1,6 @@
 //! Adds and removes versions, and guesses the space that they use.
 
-use super::records::{BY_PIN, DATASETS, Held, Record, VERSIONS};
+use super::records::{BY_PIN, DATASETS, Held, Record, SKIPPED, VERSIONS};
 use super::{Catalog, Commit, Draft, Version};
 use crate::dates::Times;
 use crate::distinct::MOST_BYTES;
@@ -30,6 +30,12 @@ pub(super) fn latest(cx: &Context, name: &str) -> Result<Option<Held>> {
 fn first_after(cx: &Context, name: &str, number: u64) -> Result<Option<Held>> {
     let mut later = VERSIONS.range(cx, (name.into(), number + 1)..=(name.into(), u64::MAX));
     Ok(later.next().transpose()?.map(|(_, held)| held))
+}
+
+/// Whether a restore has passed a number by.
+pub(super) fn is_skipped(cx: &Context, name: &str, number: u64) -> Result<bool> {
+    let mut later = SKIPPED.range(cx, (name.into(), number)..=(name.into(), u64::MAX));
+    Ok(later.next().transpose()?.is_some_and(|(_, first)| first <= number))
 }
 
 /// The newest version that `keep` retires of so many `versions`, or 0.
@@ -97,7 +103,11 @@ impl Catalog {
         record.versions += 1;
         record.take_terms(cx, commit)?;
         let added = commit.added.min(MOST_BYTES);
-        record.last = record.last.max(cx.restored_in() * NUMBERS_PER_VIEW) + 1;
+        let passed = cx.restored_in() * NUMBERS_PER_VIEW;
+        if passed > record.last {
+            SKIPPED.insert(cx, &(name.clone(), passed), &(record.last + 1));
+        }
+        record.last = record.last.max(passed) + 1;
         self.recount(&mut record, 0, added);
 
         let (number, published_ms) = (record.last, cx.now_ms());

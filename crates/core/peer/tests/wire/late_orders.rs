@@ -333,10 +333,10 @@ fn a_frozen_fabric_carries_out_no_order_that_its_sender_has_not_confirmed() {
     assert!(!acts_after_all_were_frozen(false));
 }
 
+/// The limit that docs/guarantees.md assumes away. It also shows that the test above freezes at the last safe frame.
 #[test]
-#[should_panic(expected = "the frozen majority's order has acted")]
-fn known_issue_a_majority_that_was_frozen_with_its_clocks_takes_an_old_order_for_a_young_one() {
-    assert!(!acts_after_all_were_frozen(true), "the frozen majority's order has acted");
+fn a_majority_that_is_frozen_with_its_clocks_after_the_last_word_carries_the_order_out() {
+    assert!(acts_after_all_were_frozen(true));
 }
 
 #[test]
