@@ -41,9 +41,14 @@ pub async fn reply(
     datasets.check_not_banned(file).await?;
     let (tag, date) = (rules.tag(file.hash()), date(dataset.version.date_of(entry.modified)));
     let mut stated = hyper::HeaderMap::new();
-    stated.typed_insert(headers::LastModified::from(date));
+    // A mirror may have a date from a clock that was ahead. Given none, wget fetches the file and forgets that.
+    let is_ahead = |it: headers::IfModifiedSince| SystemTime::from(it) > SystemTime::now();
+    let is_misled = rules == Rules::Web && head.headers.typed_get().is_some_and(is_ahead);
+    if !is_misled {
+        stated.typed_insert(headers::LastModified::from(date));
+    }
     stated.insert(header::ETAG, reply::header(etag(&tag)));
-    let goes_by_date = !latest::has_led_here(head);
+    let goes_by_date = !latest::has_led_here(head) && !is_misled;
     let by_date = unchanged_since(head, date)?.filter(|_| goes_by_date);
     let mut reply = match unchanged(head, &tag)?.or(by_date) {
         Some(reply) => reply,
