@@ -28,4 +28,4 @@ Refusing only where a header shows a proxy breaks the same programs, and misses 
 
 **Since then** every such change [needs a date](undated-changes-acted-late.md) after all, which also settles the upload. The frozen majority is among the manual's assumptions.
 
-**Tests.** `a_majority_that_is_frozen_with_its_clocks_after_the_last_word_carries_the_order_out`, and the gateway's `late.rs`.
+**Tests.** `outside_the_assumptions_a_majority_that_was_frozen_with_its_clocks_carries_an_old_order_out`, and the gateway's `late.rs`.

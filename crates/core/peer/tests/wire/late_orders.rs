@@ -333,10 +333,10 @@ fn a_frozen_fabric_carries_out_no_order_that_its_sender_has_not_confirmed() {
     assert!(!acts_after_all_were_frozen(false));
 }
 
-/// The limit that docs/guarantees.md assumes away. It also shows that the test above freezes at the last safe frame.
 #[test]
-fn a_majority_that_is_frozen_with_its_clocks_after_the_last_word_carries_the_order_out() {
-    assert!(acts_after_all_were_frozen(true));
+#[should_panic(expected = "the frozen majority's order has acted")]
+fn outside_the_assumptions_a_majority_that_was_frozen_with_its_clocks_carries_an_old_order_out() {
+    assert!(!acts_after_all_were_frozen(true), "the frozen majority's order has acted");
 }
 
 #[test]
