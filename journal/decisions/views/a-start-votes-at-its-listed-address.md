@@ -29,7 +29,13 @@ A start with a boot record could be given the same right, by the same argument. 
 
 `wandering.rs` draws 40 steps for each schedule. `SEEDS=200` gives 600 schedules of each kind.
 
-None of the 3,000 forks. In them 10,653 copies and movers were admitted.
+| Schedules that fork | With empty folders | With `declare-lost` | With moves back | With live moves | With names |
+|---|---|---|---|---|---|
+| Every start votes | 124 | 145 | 128 | 85 | 87 |
+| The listed name or the listed number | 0 | 0 | 0 | 0 | 12 |
+| The rule | 0 | 0 | 0 | 0 | 0 |
+
+So 569 of 3,000 fork with no guard, an eighth did with the guesses, and none does now. Under the rule, 10,653 copies and movers were still admitted.
 
 ## Cost
 

@@ -3,13 +3,14 @@
 //! A disk can't be rolled back unseen while the machine's memory lives. So a process notes there
 //! how far its files are durable, before anything that rests on them leaves it. The next start that
 //! finds the files so gets back the trust level that its vote and its slots had, and never more.
-//! One that waits to be admitted passes on what it was given, with its own bookmark.
+//! Until it has taken up its slots, it passes on what it was given, with its own bookmark. So a kill at
+//! any moment leaves a record.
 //!
 //! The head changes with every sync, and is small. The lists after it seldom change.
 
 use crate::local_store::{Contents, Ends, LocalStore, Remembered};
 use alloc::vec::Vec;
-use selvedge_membership::Bookmark;
+use selvedge_membership::{Bookmark, Membership};
 use selvedge_types::{Bytes, Cx, Hash, Incarnation, ViewVersion};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,8 @@ struct Head {
     contents: Digest,
     /// Whose record this passes on, and the last view that it speaks for. Padding reads as `None`.
     origin: Option<(Incarnation, ViewVersion)>,
+    /// The bookmark's.
+    follows: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -41,7 +44,7 @@ struct Digest {
 pub fn read(bytes: &[u8]) -> Option<(Bookmark, Remembered)> {
     let (head, rest) = bytes.split_at_checked(HEAD_BYTES)?;
     let (checksum, head) = head.split_at(CHECKSUM_BYTES);
-    let Head { format, mut bookmark, ends, contents: digest, origin } =
+    let Head { format, mut bookmark, ends, contents: digest, origin, follows } =
         postcard::from_bytes(head).ok()?;
     let contents = rest.get(..digest.len as usize)?;
     if format != format_of(origin)
@@ -56,6 +59,7 @@ pub fn read(bytes: &[u8]) -> Option<(Bookmark, Remembered)> {
         (unsure, postcard::from_bytes(rest).unwrap_or_default());
     let seen;
     (bookmark.heir_of, seen) = origin.unzip();
+    bookmark.follows = follows;
     Some((bookmark, Remembered { ends, contents, seen }))
 }
 
@@ -78,25 +82,25 @@ impl BootRecord {
         }
     }
 
-    /// Call it after each input, before the outputs are carried out. `given` is the last process's record.
+    /// Call it after each input, before the outputs are carried out. `given` is the last process's
+    /// record, for as long as this one may still take up its slots from that.
     pub fn update(
         &mut self,
         cx: &mut Cx,
-        bookmark: Option<Bookmark>,
+        membership: &Membership,
         store: &LocalStore,
         given: Option<&Remembered>,
     ) {
-        let given = given.and_then(|it| Some((it, store.still_matches(it)?)));
-        match (bookmark, bookmark.and_then(|it| it.heir_of), given) {
-            (Some(bookmark), None, _) => {
-                self.write(cx, bookmark, store.ends(), None, || encode(&store.contents()))
-            }
-            (Some(bookmark), Some(listed), Some((given, seen))) => {
-                self.write(cx, bookmark, given.ends, Some((listed, seen)), || {
-                    encode(&given.contents)
-                })
-            }
-            _ => self.spend(cx),
+        let given = given.and_then(|it| {
+            let bookmark = membership.bookmark_as_heir()?;
+            Some((it, bookmark, bookmark.heir_of.zip(store.still_matches(it))?))
+        });
+        if let Some((given, bookmark, origin)) = given {
+            return self.write(cx, bookmark, given.ends, Some(origin), || encode(&given.contents));
+        }
+        match membership.bookmark().filter(|it| it.heir_of.is_none()) {
+            Some(own) => self.write(cx, own, store.ends(), None, || encode(&store.contents())),
+            None => self.spend(cx),
         }
     }
 
@@ -117,8 +121,8 @@ impl BootRecord {
             }
             _ => contents(),
         };
-        let format = format_of(origin);
-        let head = self.written.insert(Head { format, bookmark, ends, contents, origin });
+        let (format, follows) = (format_of(origin), bookmark.follows);
+        let head = self.written.insert(Head { format, bookmark, ends, contents, origin, follows });
         let mut bytes = [0; HEAD_BYTES];
         let (checksum, fields) = bytes.split_at_mut(CHECKSUM_BYTES);
         postcard::to_slice(head, fields).expect("a head has room for the largest numbers");

@@ -73,6 +73,11 @@ pub struct Admitted {
 }
 
 impl Admitted {
+    /// The boot record from which the slots will be taken up, if any.
+    pub fn inheritance(&self) -> Option<&Remembered> {
+        self.remembered.as_ref().filter(|_| self.trust_level == TrustLevel::Trusted)
+    }
+
     /// Whether no earlier process of this peer was ever admitted.
     pub fn is_first(&self) -> bool {
         self.trust_level == TrustLevel::Trusted
@@ -406,6 +411,9 @@ impl LocalStore {
             self.chunks.inherit_intact(slot);
         }
         self.trust.on_view(&self.slots);
+        // These are trusted for what the start has found, so the boot record need wait for no write.
+        self.trust.survey(cx, &self.slots, &self.chunks, Lsn(0));
+        self.trust.settle(Lsn(0));
         entered
     }
 

@@ -101,25 +101,32 @@ impl Trust {
 
     pub(super) fn flush(&mut self, cx: &Cx, slots: &Slots, chunks: &Chunks, journal: &Journal) {
         if self.deadline() <= cx.now {
-            let is_taken = |slot: &Slot| {
-                slot.trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all")
-            };
-            let is_unvouched = |slot: &Slot| slot.trust_in_all() != slot.trust_level;
-            let unvouched = slots.iter().filter(|(_, it)| is_unvouched(it)).map(|(id, _)| id);
-            let trusted = slots.iter().filter(|(_, slot)| is_taken(slot));
-            let trusted: Vec<_> = trusted.map(|(id, _)| id).collect();
-            // Both are in order. A look-up for each slot would take much of a core in a mass move.
-            let mut intact = chunks.intact_slots().peekable();
-            let is_unsure = |slot: &SlotId| {
-                while intact.next_if(|other| other < slot).is_some() {}
-                intact.peek() != Some(slot)
-            };
-            let unsure = trusted.iter().copied().filter(is_unsure).collect();
-            self.next = Some((journal.last(), trusted, [unsure, unvouched.collect()]));
-            (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL);
+            self.survey(cx, slots, chunks, journal.last());
         }
-        if let Some((_, next, [unsure, unvouched])) =
-            self.next.take_if(|(lsn, ..)| *lsn <= journal.durable())
+        self.settle(journal.durable());
+    }
+
+    /// Draws up the lists, which hold once the journal is durable up to `after`.
+    pub(super) fn survey(&mut self, cx: &Cx, slots: &Slots, chunks: &Chunks, after: Lsn) {
+        let is_taken =
+            |slot: &Slot| slot.trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all");
+        let is_unvouched = |slot: &Slot| slot.trust_in_all() != slot.trust_level;
+        let unvouched = slots.iter().filter(|(_, it)| is_unvouched(it)).map(|(id, _)| id);
+        let trusted = slots.iter().filter(|(_, slot)| is_taken(slot));
+        let trusted: Vec<_> = trusted.map(|(id, _)| id).collect();
+        // Both are in order. A look-up for each slot would take much of a core in a mass move.
+        let mut intact = chunks.intact_slots().peekable();
+        let is_unsure = |slot: &SlotId| {
+            while intact.next_if(|other| other < slot).is_some() {}
+            intact.peek() != Some(slot)
+        };
+        let unsure = trusted.iter().copied().filter(is_unsure).collect();
+        self.next = Some((after, trusted, [unsure, unvouched.collect()]));
+        (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL);
+    }
+
+    pub(super) fn settle(&mut self, durable: Lsn) {
+        if let Some((_, next, [unsure, unvouched])) = self.next.take_if(|(lsn, ..)| *lsn <= durable)
             && (next != self.durable || unsure != self.unsure || unvouched != self.unvouched)
         {
             (self.durable, self.unsure, self.unvouched) = (next, unsure, unvouched);

@@ -190,14 +190,15 @@ impl Membership {
         self.view_log.is_open() && self.view_log.bookmark.is_some()
     }
 
-    /// How far this process has written, if it has been admitted or has the listed one's bookmark.
+    /// How far this process has written, if it has been admitted or has its predecessor's bookmark.
     pub fn bookmark(&self) -> Option<Bookmark> {
-        if self.presence.was_admitted {
-            return Some(self.view_log.own_bookmark(None));
-        }
-        let listed = self.presence.member(self.view.as_ref()?)?.incarnation?;
-        let is_heir = self.view_log.resumes(listed) && self.view_log.has_journaled_start();
-        (is_heir && !self.is_halted).then(|| self.view_log.own_bookmark(Some(listed)))
+        let own = self.presence.was_admitted.then(|| self.view_log.own_bookmark(false));
+        own.or_else(|| self.bookmark_as_heir())
+    }
+
+    /// The same for a record that passes on the last process's word on the slots.
+    pub fn bookmark_as_heir(&self) -> Option<Bookmark> {
+        (self.is_resumed() && !self.is_halted).then(|| self.view_log.own_bookmark(true))
     }
 
     /// The peer's credentials have been replaced, and now name the fabric's second peer.

@@ -30,9 +30,13 @@ const RIDING_BYTES: usize = 32 << 10;
 pub struct Bookmark {
     by: Incarnation,
     end: JournalEnd,
-    /// The listed process whose bookmark it took over, if it has yet to be admitted itself.
+    /// The last process to take up the folder's slots, if that is not `by`. Every start since then has
+    /// taken over its predecessor's bookmark.
     #[serde(skip)]
     pub heir_of: Option<Incarnation>,
+    /// The start before `by`, until that is on disk itself.
+    #[serde(skip)]
+    pub follows: Option<Incarnation>,
 }
 
 /// What the folder held at the start.
@@ -248,7 +252,8 @@ impl ViewLog {
         self.bookmark = self.bookmark.filter(|bookmark| {
             let is_whole =
                 self.journal.was_found_at(bookmark.end) || cx.bug("record-ignores-files");
-            is_whole && self.starts.iter().nth_back(1) == Some(&bookmark.by)
+            let last = self.starts.iter().copied().nth_back(1);
+            is_whole && last.is_some() && [Some(bookmark.by), bookmark.follows].contains(&last)
         });
         self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
         let recovered = self.recovered.take().expect("a folder opens once");
@@ -289,7 +294,7 @@ impl ViewLog {
         } else if !self.starts.contains(&listed) {
             TrustLevel::Blank
         } else if left == Some((listed, member.stop_token))
-            || self.resumes(listed)
+            || self.resumes(member)
             || cx.bug("member-trusts-restart")
         {
             TrustLevel::Trusted
@@ -298,9 +303,25 @@ impl ViewLog {
         }
     }
 
-    /// Whether the folder is known to have all that `process` wrote, and nothing since but its heirs' votes and views.
-    pub fn resumes(&self, process: Incarnation) -> bool {
-        self.bookmark.is_some_and(|it| it.by == process || it.heir_of == Some(process))
+    /// Whether the folder is known to have all that the listed process wrote, and nothing since but
+    /// its heirs' votes and views.
+    pub fn resumes(&self, member: &Member) -> bool {
+        // An heir that was admitted with doubts may have passed on more than it would have taken up.
+        let is_trusted = member.trust_level == TrustLevel::Trusted;
+        member.incarnation.is_some_and(|listed| {
+            self.testator() == Some(listed) || is_trusted && self.has_handed_down(listed)
+        })
+    }
+
+    /// The process whose bookmark has come down to this one.
+    fn testator(&self) -> Option<Incarnation> {
+        self.bookmark.map(|it| it.heir_of.unwrap_or(it.by))
+    }
+
+    /// Whether `process` is that one, or one of its heirs.
+    fn has_handed_down(&self, process: Incarnation) -> bool {
+        let mut line = self.starts.iter().skip_while(|&&start| Some(start) != self.testator());
+        self.testator() == Some(process) || line.any(|&start| start == process)
     }
 
     /// Whether `process` has started on this folder.
@@ -308,21 +329,28 @@ impl ViewLog {
         self.starts.contains(&process)
     }
 
-    /// Where this process has got to.
-    pub fn own_bookmark(&self, heir_of: Option<Incarnation>) -> Bookmark {
-        Bookmark { by: self.incarnation, end: self.journal.end(), heir_of }
+    /// Where this process has got to. One that `is_heir` passes on what it was given.
+    pub fn own_bookmark(&self, is_heir: bool) -> Bookmark {
+        Bookmark {
+            by: self.incarnation,
+            end: self.journal.end(),
+            heir_of: self.testator().filter(|_| is_heir),
+            follows: self.starts.iter().copied().nth_back(1).filter(|_| !self.has_start()),
+        }
     }
 
     /// The last process that left a stop token here, unless a later one is known to have run.
     pub fn stopped_by(&self) -> Option<Incarnation> {
-        self.closed.map(|(by, _)| by).filter(|&by| self.bookmark.is_none() || self.resumes(by))
+        self.closed
+            .map(|(by, _)| by)
+            .filter(|&by| self.bookmark.is_none() || self.has_handed_down(by))
     }
 
     /// How far its votes can be believed before a view lists this process. A stop token does not
     /// help, since a copy of the folder may have voted with the same token before. A bookmark can't
     /// be copied with the folder, and only one start gets it.
     pub fn unlisted_trust_level(&self, cx: &Cx, member: &Member) -> TrustLevel {
-        if member.incarnation.is_some_and(|listed| self.resumes(listed)) {
+        if self.resumes(member) {
             return TrustLevel::Trusted;
         }
         let ceiling = if self.is_blank { TrustLevel::Blank } else { TrustLevel::Doubted };

@@ -406,8 +406,7 @@ fn crashes_before_an_admission_leave_a_boot_record() {
 }
 
 #[test]
-#[should_panic(expected = "views wait for the dead peer")]
-fn known_issue_a_lone_start_loses_the_vote_of_a_process_that_never_heard_of_its_admission() {
+fn a_lone_start_keeps_the_vote_of_a_process_that_never_heard_of_its_admission() {
     let mut world = World::running(1, 3, 3);
     let other = world.proposer(0);
     let [heir, dead] = [1, 2].map(|step| (other + step) % 3);
@@ -428,6 +427,27 @@ fn known_issue_a_lone_start_loses_the_vote_of_a_process_that_never_heard_of_its_
     resume_other(&mut world);
     world.run(ms(20_000));
     assert!(world.serves(heir), "views wait for the dead peer");
+}
+
+#[test]
+fn kills_at_any_moments_of_a_peers_starts_cost_it_no_vote_beside_a_dead_one() {
+    for seed in 0..200 {
+        let mut world = World::running(seed, 3, 3);
+        world.kill(2);
+        world.run(ms(5000));
+        let mut record = world.hosts[0].machine.as_ref().unwrap().bookmark();
+        for _ in 0..6 {
+            world.kill(0);
+            world.start(0);
+            world.with(0, |machine, _| machine.resume(record.expect("a start has spent it")));
+            let most = world.rng.pick(&[10, 30, 500]);
+            let span = world.rng.below(most);
+            world.run(ms(span));
+            let machine = world.hosts[0].machine.as_ref().unwrap();
+            record = if machine.has_read_folder() { machine.bookmark() } else { record };
+        }
+        world.converge(ms(10_000));
+    }
 }
 
 #[test]

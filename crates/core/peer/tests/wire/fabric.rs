@@ -40,6 +40,9 @@ pub struct Fabric {
     pub boot_records: Option<[Vec<u8>; PEERS]>,
     /// The machine whose role logs and chunks take for ever to read.
     pub loading: Option<usize>,
+    /// This peer is killed after so many more moments, of which one precedes and one follows each
+    /// operation of its disk.
+    pub fuse: Option<(usize, usize)>,
     /// The area whose reads fail on every machine.
     pub unreadable: Option<Area>,
     /// The same on one machine.
@@ -143,6 +146,7 @@ impl Fabric {
             disks: vec![Disk::new(seed); PEERS],
             boot_records: None,
             loading: None,
+            fuse: None,
             unreadable: None,
             unreadable_at: None,
             stalled: None,
@@ -345,8 +349,13 @@ impl Fabric {
                 let own = self.unreadable_at.filter(|(at, _)| *at == node).map(|(_, area)| area);
                 let fails = self.unreadable.or(own) == Some(request.tag.area);
                 self.disks[node].failing_reads = (fails || self.disks[node].is_dead).into();
+                if self.burns_fuse(node) {
+                    continue;
+                }
                 let done = self.disks[node].run(request);
-                self.give(node, Input::Disk(done));
+                if !self.burns_fuse(node) {
+                    self.give(node, Input::Disk(done));
+                }
             } else if let Some(event) = self.net.pop(self.net.now()) {
                 let testkit::Input::Packet(packet) = event.input else {
                     unreachable!("only frames are in flight")
@@ -358,6 +367,18 @@ impl Fabric {
                 break;
             }
         }
+    }
+
+    /// Kills the process if its time has come.
+    fn burns_fuse(&mut self, node: usize) -> bool {
+        let Some((_, left)) = self.fuse.as_mut().filter(|it| it.0 == node) else { return false };
+        if let Some(less) = left.checked_sub(1) {
+            *left = less;
+            return false;
+        }
+        (self.fuse, self.peers[node]) = (None, None);
+        self.requests.retain(|(owner, _)| *owner != node);
+        true
     }
 
     pub fn wait(&mut self, seconds: usize) {

@@ -251,6 +251,36 @@ fn holders_that_are_killed_before_their_admission_need_no_order_beside_a_dead_on
     assert!(!fabric.warnings.iter().any(|it| it.contains("not as the last process left it")));
 }
 
+#[test]
+fn kills_at_any_moment_of_a_start_cost_no_vote_and_no_slot_beside_a_dead_peer() {
+    for (is_orderly, loads_slowly) in [(false, false), (true, false), (false, true)] {
+        let (mut fabric, [victim, _, dead]) = with_a_value();
+        let before = read_list(&mut fabric);
+        fabric.peers[dead] = None;
+        fabric.wait(15);
+        for moments in 0..90 {
+            if is_orderly {
+                stop(&mut fabric, victim);
+            }
+            // It is admitted before it has read its slots.
+            fabric.loading = loads_slowly.then_some(victim);
+            for _ in 0..3 {
+                fabric.fuse = Some((victim, moments));
+                fabric.start(victim);
+                (0..20).for_each(|_| fabric.step(&mut |_, _| {}));
+            }
+            (fabric.fuse, fabric.loading) = (None, None);
+            fabric.start(victim);
+            fabric.wait(2);
+            let status = fabric.peers[victim].as_ref().unwrap().status(fabric.now());
+            let doubts = status.slots.doubted + status.slots.blank;
+            assert!(status.admitted && doubts == 0, "{moments}, {is_orderly}: {:?}", status.slots);
+        }
+        assert!(before.is_some() && read_list(&mut fabric) == before, "{:?}", fabric.warnings);
+        assert!(!fabric.warnings.iter().any(|it| it.contains("not as the last process left it")));
+    }
+}
+
 /// A gateway finishes its requests before its peer stops.
 #[test]
 #[should_panic(expected = "the call still waits")]
