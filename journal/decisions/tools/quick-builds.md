@@ -30,6 +30,25 @@ are a fifth of the build and stay at 3, since they make the sweeps and the load.
 
 **What is left** is spread thinly. Of 14 MB of machine code in our libraries, `BTreeMap` is 10%, destructors 9%, sorting 6%, serde's derives 6% and clap's 4%.
 
+## A second look
+
+At `99ceeb72`, `cargo build --release` took 20.2 CPU-minutes. These are single runs on four busy cores, with each call of the compiler timed.
+Our crates took 13.0 minutes and the 280 others 5.9. The dearest were `sim` (107 s), `selvedge` (62), `gateway` (61), `local` (54), `view` (51) and `scenario` (45).
+
+| Change | CPU seconds | Verdict |
+|---|---|---|
+| 16 units for `sim`, `local` and `scenario` | 107 to 131, 54 to 67, and 45 to 45 | Kept, with `couriers`, which was not timed. It costs 3% of the build's CPU, and lets idle cores share its last crates. The gain on the clock is not measured |
+| No optimisation for the five crates that parse the gateway's certificate | 21 to 7 | Kept |
+| The same for `nom` | 6 to 6 | Dropped |
+| `s3s` as a user's own package builds it, at level 3 in 16 units | 22 to 75 | Cargo reads profiles only from the package that it builds, so none of ours reach that |
+
+So the aim of half was missed. A user's own release build was measured at 35 minutes, on another machine. It has neither the single unit nor the
+lowered crates, and was not timed again. Two thirds of the cost is our own code, most of which requests pass through.
+
+**Features.** `cargo test -p X` resolves other features than `--workspace`, and builds the core again. Cargo 1.95 ignores `resolver.feature-unification`
+outside nightly. A crate that turns on every feature, as a development dependency of all, was not tried: each `-p` would then build every library.
+Use `cargo test --workspace --test PROGRAM`, as CI does.
+
 ## An edit to a role
 
 | One line of a method, in | Seconds |
@@ -44,6 +63,8 @@ The page now sets line tables. The figures have them only for the edited crate, 
 is generic over the role. With full debug information that took 5.1 s for the first role, and 16 s for Lanternway.
 
 ## CI
+
+[A later entry](steady-ci.md) changes how these steps share the cores.
 
 Cargo runs one test program at a time, so each waited for the longest test of the one before: about four minutes in all, without the simulator's. `.ci/run` now calls the
 test command once for each program, side by side. Those on modelled time run at a lower priority, so that they do not starve those on real time. `cargo nextest` would
