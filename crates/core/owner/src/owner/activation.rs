@@ -45,6 +45,8 @@ pub struct Activation {
     pub outgrown: Option<Box<Outgrown>>,
     /// Why the role may not rise to this build's version.
     pub held_back: Option<Box<str>>,
+    /// What was last logged of a call that it refused.
+    pub refused_for: Option<Box<str>>,
     pub phase: Phase,
     pub gate: Gate,
     pub outbox: Outbox,
@@ -110,6 +112,7 @@ impl Activation {
             process: Incarnation(0),
             outgrown: None,
             held_back: None,
+            refused_for: None,
             short: Vec::new(),
             crowded: Vec::new(),
             resend_at: Time::NEVER,

@@ -7,7 +7,7 @@ use alloc::{borrow::Cow, format, sync::Arc, vec};
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{LocalStore, Pos, Record, Replica};
 use selvedge_holder::replication::DirectReply;
-use selvedge_role::{Control, Env, Input, Lifecycle, Machine, Registry, Reply, State, Turn};
+use selvedge_role::{Control, Env, Error, Input, Lifecycle, Machine, Registry, Reply, State, Turn};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{CallId, Refusal, Response, RoundTrips};
 use selvedge_types::{Cx, Duration, Generation, PeerId, Time};
@@ -306,7 +306,12 @@ impl Activation {
         first: bool,
     ) -> Option<Result<Reply, Refusal>> {
         turn.mark.inspect(|mark| cx.mark(mark));
-        if let Some(warning) = turn.warning {
+        // Clients repeat a refused call at any rate, so its cause is logged only when it changes.
+        let is_refused = matches!(turn.reply, Some(Err(_) | Ok((_, Err(Error::Suspended(_))))));
+        if let Some(warning) = turn.warning
+            && !(is_refused
+                && self.refused_for.replace(warning[..].into()).as_deref() == Some(&warning))
+        {
             cx.warn(format!("role {}: {warning}", self.role));
         }
         turn.obstacle.inspect(|why| shared.blocked.note_obstacle(&self.role, why.as_deref()));

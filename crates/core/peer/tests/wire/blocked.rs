@@ -104,3 +104,30 @@ fn only_a_declared_role_is_blocked_by_being_suspended() {
     assert!(!give(Control::Suspend, "0"));
     assert!(give(Control::Resume, "0"));
 }
+
+#[test]
+fn a_call_that_would_lose_a_newer_field_is_logged_once_and_blocks_no_role() {
+    #[stored(crate = selvedge_role)]
+    #[derive(Default)]
+    struct Older {
+        count: u32,
+    }
+
+    #[role(kind = "list", crate = selvedge_role)]
+    impl Older {
+        pub fn reset(&mut self) {
+            *self = Older::default();
+        }
+    }
+
+    let mut fabric = fabric();
+    fabric.wait(15);
+    deploy::<Older>(&mut fabric);
+    for _ in 0..5 {
+        fabric.submit(Operation::Call { invocation: list("reset", "{}"), key: None });
+        fabric.wait(1);
+    }
+    let lines = fabric.warnings.iter().filter(|it| it.contains("field \"is_used\""));
+    assert_eq!(lines.count(), 1, "{:?}", fabric.warnings);
+    assert_healthy(&fabric);
+}

@@ -2,6 +2,7 @@
 
 use super::json::{self, Party};
 use super::outline::{self, Outline};
+use crate::engine::custody::shape::Shape;
 use crate::{Error, Result, Stored};
 use alloc::string::{String, ToString};
 use core::{fmt::Display, marker::PhantomData};
@@ -14,11 +15,13 @@ use serde::de::DeserializeOwned;
 #[derive(Clone, Debug)]
 #[must_use = "a call does nothing until it is sent"]
 pub struct Call<T> {
-    invocation: Result<Invocation>,
+    pub(crate) invocation: Result<Invocation>,
     is_query: bool,
     /// Whether it was built from the method's own signature.
     pub(crate) is_typed: bool,
     pub(crate) outline_argument: fn(&[u8]) -> Outline,
+    /// The argument's records with unknown fields.
+    pub(crate) shape: Option<Shape>,
     reply: PhantomData<fn() -> T>,
 }
 
@@ -109,6 +112,7 @@ impl Address {
             Ok(Invocation { role, method: SmolStr::new(method), args })
         });
         let outline_argument = outline::of_json::<A>;
-        Call { invocation, is_query, is_typed: false, outline_argument, reply: PhantomData }
+        let shape = invocation.as_ref().ok().and_then(|_| Shape::of_written(args));
+        Call { invocation, is_query, is_typed: false, outline_argument, shape, reply: PhantomData }
     }
 }

@@ -45,6 +45,11 @@ impl<'a> Node<'a> {
         self.text.starts_with('{')
     }
 
+    /// Where it begins in the text that it was parsed from.
+    pub(crate) fn offset_in(&self, whole: &str) -> usize {
+        self.text.as_ptr().addr() - whole.as_ptr().addr()
+    }
+
     pub(crate) fn by_name(&self) -> BTreeMap<&'a str, &Node<'a>> {
         self.parts.iter().map(|part| (part.name, part)).collect()
     }

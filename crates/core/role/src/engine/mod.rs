@@ -3,6 +3,7 @@
 mod attempts;
 pub mod bodies;
 mod calls;
+pub(crate) mod custody;
 mod expiry;
 pub(crate) mod flows;
 mod invariants;

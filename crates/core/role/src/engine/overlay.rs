@@ -175,6 +175,19 @@ impl<'a> Overlay<'a> {
         self.writes[len..].iter().filter_map(|write| write.1.as_ref())
     }
 
+    /// The keys that have been written since such a point, each with its value then and now.
+    pub(crate) fn changes_since(&self, len: usize) -> BTreeMap<&[u8], [Option<&Bytes>; 2]> {
+        let (earlier, later) = self.writes.split_at(len);
+        let mut changes = BTreeMap::new();
+        for (key, value) in later {
+            changes.insert(&key[..], [self.base.get(&key[..]), value.as_ref()]);
+        }
+        for (key, value) in earlier {
+            changes.entry(&key[..]).and_modify(|[then, _]| *then = value.as_ref());
+        }
+        changes
+    }
+
     pub(crate) fn truncate(&mut self, len: usize) {
         if len < self.writes.len() {
             self.bytes -= self.writes.drain(len..).map(|write| cost(&write)).sum::<usize>();

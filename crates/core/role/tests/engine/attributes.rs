@@ -188,6 +188,7 @@ struct Line {
 }
 
 #[test]
+#[allow(clippy::mutable_key_type, reason = "no comparison looks at a `Rest`")]
 fn a_field_of_one_element_does_not_hide_its_loss_from_another() {
     #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(tag = "type")]

@@ -1,4 +1,5 @@
-//! An old build takes every common turn on records with newer fields, and does what the new one would.
+//! An old build takes common turns on records with newer fields, and does what the new one would.
+//! Only one that puts a new record for an old one waits.
 
 use crate::world::World;
 use selvedge_role::{Call, Context, Map, Registry, Result, Value, ensure, reject, role, stored};
@@ -155,15 +156,15 @@ fn club(size: u32) -> Club {
     serde_json::from_value(club).unwrap()
 }
 
-/// The old build must take `call`, and do what the new one would.
-fn check(size: u32, call: Call<()>) {
+/// The old build must do what the new one would, or leave `call` to that one if it `waits`.
+fn check(size: u32, call: Call<()>, waits: bool) {
     let [mut mixed, mut alone] = [old::registry(), new::registry()].map(|build| {
         let mut world = World::new(new::registry());
         world.call(Club::at(0).fill(club(size))).unwrap();
         world.deploy(build);
         world
     });
-    mixed.call(call.clone()).unwrap();
+    assert_eq!(mixed.call_or_upgrade(call.clone(), new::registry()), (Ok(()), waits), "{call:?}");
     alone.call(call).unwrap();
     mixed.deploy(new::registry());
     assert!(mixed.call(Club::at(0).dump()) == alone.call(Club::at(0).dump()), "a sum is another's");
@@ -174,7 +175,7 @@ fn count(what: &str) -> Call<()> {
 }
 
 #[test]
-fn every_turn_is_taken_and_right() {
+fn every_turn_is_right_and_only_a_replacement_waits() {
     for size in [3, 70, 600] {
         for what in [
             "",
@@ -194,12 +195,12 @@ fn every_turn_is_taken_and_right() {
             "trade and sort",
             "pop",
         ] {
-            check(size, count(what));
+            check(size, count(what), what.starts_with("new") || what == "drop spare");
         }
-        check(size, Club::at(0).visit("a".into()));
-        check(size, Club::at(0).leave("a".into()));
+        check(size, Club::at(0).visit("a".into()), false);
+        check(size, Club::at(0).leave("a".into()), false);
         for (key, is_same) in [(0, false), (0, true), (7, false), (7, true)] {
-            check(size, Club::at(0).reissue(key, is_same));
+            check(size, Club::at(0).reissue(key, is_same), !is_same);
         }
     }
 }

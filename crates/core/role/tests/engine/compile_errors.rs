@@ -38,7 +38,7 @@ const TYPES: &[(&str, &str)] = &[
     ("#[stored] #[derive(Clone, Copy)] struct A {}", "remove `Copy`, or write `#[stored(closed)]`"),
     ("#[stored] struct A { rest: u8 }", r#"write `#[serde(rename = "rest")]` on it"#),
     ("#[stored] struct A { #[stored(closed)] n: u8 }", "a field takes only `#[stored(foreign)]`"),
-    ("#[stored(open)] struct A {}", "expected `closed` or `crate`"),
+    ("#[stored(open)] struct A {}", "expected `closed`, `removed` or `crate`"),
 ];
 
 /// Methods through which an unmarked type would leave a turn.

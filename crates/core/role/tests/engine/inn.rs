@@ -1,7 +1,9 @@
 //! Records that look alike keep their own newer fields, however an old build moves them.
 
 use crate::world::World;
-use selvedge_role::{Call, Context, Flow, Map, Registry, Result, Value, reject, role, stored};
+use selvedge_role::{
+    Call, Context, Error, Flow, Map, Registry, Result, Value, reject, role, stored,
+};
 use serde_json::json;
 
 macro_rules! build {
@@ -179,12 +181,19 @@ fn inn(beds: impl IntoIterator<Item = Value>, build: Registry) -> World {
 
 /// The old build must take `call`, and do what the new one would.
 fn check(beds: &[Value], call: Call<()>) {
+    assert!(!waits(beds, call.clone()), "{call:?} waits");
+}
+
+/// The same, but it may leave the call to the new one.
+fn waits(beds: &[Value], call: Call<()>) -> bool {
     let [mut mixed, mut alone] =
         [old::registry(), new::registry()].map(|it| inn(beds.to_vec(), it));
-    mixed.call(call.clone()).unwrap();
+    let (result, has_waited) = mixed.call_or_upgrade(call.clone(), new::registry());
+    result.unwrap();
     alone.call(call).unwrap();
     mixed.deploy(new::registry());
     assert_eq!(mixed.call(Inn::at(0).beds()), alone.call(Inn::at(0).beds()), "a sum is another's");
+    has_waited
 }
 
 fn turns(turns: impl IntoIterator<Item = u8>) -> Vec<Value> {
@@ -195,15 +204,8 @@ fn turns(turns: impl IntoIterator<Item = u8>) -> Vec<Value> {
 fn an_old_build_takes_each_turn_as_the_new_one_would() {
     let (inn, guests) =
         (Inn::at(0), |all: [&str; 2]| all.map(|it| json!({ "room": "attic", "guest": it })));
-    let mut calls =
-        vec![inn.copy(), inn.follow(), inn.swap(0), inn.swap(10), inn.reverse(), inn.rank()];
-    calls.extend([
-        inn.promote(),
-        inn.promote_if_as_expected(),
-        inn.promote_or_pop(),
-        inn.trade_turns(),
-    ]);
-    calls.extend([inn.shift_and_exchange(), inn.let_again("bob".into())]);
+    let mut calls = vec![inn.swap(0), inn.swap(10), inn.reverse(), inn.rank(), inn.trade_turns()];
+    calls.push(inn.shift_and_exchange());
     calls.extend(
         [false, true]
             .into_iter()
@@ -223,6 +225,13 @@ fn an_old_build_takes_each_turn_as_the_new_one_would() {
     ];
     for beds in pairs.into_iter().chain(others) {
         calls.iter().for_each(|call| check(&beds, call.clone()));
+        // Each of these ends a record, and does more than that.
+        for call in [inn.copy(), inn.follow(), inn.let_again("bob".into())] {
+            assert!(waits(&beds, call));
+        }
+        for call in [inn.promote(), inn.promote_if_as_expected(), inn.promote_or_pop()] {
+            waits(&beds, call);
+        }
     }
     check(&turns([1; 8000]), inn.exchange(0, 1, false));
 }
@@ -240,20 +249,20 @@ fn it_does_so_at_every_place_and_length() {
         check(&turns(0..count), inn.trade_turns());
         check(&turns(0..count), inn.reverse());
         // The second bed comes to look like the first, which leaves.
-        check(&turns([2, 1].into_iter().chain(10..).take(count.into())), inn.promote());
+        assert!(waits(&turns([2, 1].into_iter().chain(10..).take(count.into())), inn.promote()));
     }
     for beds in [[1, 1], [1, 2]].map(turns) {
         (0..3).for_each(|place| check(&beds, inn.add(place, 1)));
         check(&beds, inn.add(0, 7));
     }
-    check(
+    assert!(waits(
         &[2, 1].map(|turn| json!({ "turn": turn, "room": "attic", "guest": "ann" })),
         inn.follow(),
-    );
+    ));
 }
 
 #[test]
-fn a_record_with_one_possible_value_has_none_of_the_fields_of_one_that_it_replaces() {
+fn a_record_with_one_possible_value_does_not_replace_one_that_has_more() {
     #[stored]
     #[derive(Default)]
     struct Pass {}
@@ -273,10 +282,10 @@ fn a_record_with_one_possible_value_has_none_of_the_fields_of_one_that_it_replac
     }
 
     let mut world = inn(turns([0, 0]), Registry::default().with_role::<Old>());
-    world.call(Old::at(0).reissue()).unwrap();
+    assert!(matches!(world.call(Old::at(0).reissue()), Err(Error::Suspended(_))));
     world.deploy(new::registry());
     let row = &world.call(Inn::at(0).beds()).unwrap()[0]["row"];
-    assert_eq!([&row[0]["paid"], &row[1]["paid"]], [501, 0]);
+    assert_eq!([&row[0]["paid"], &row[1]["paid"]], [500, 501]);
 }
 
 /// Each turn goes to a build drawn at random. The result must be that of the new build alone.
@@ -308,7 +317,8 @@ fn any_mix_of_builds_does_what_the_new_one_would() {
             };
             let is_old = rng.one_in(2);
             mixed.deploy(if is_old { old::registry() } else { new::registry() });
-            assert_eq!(mixed.call(call.clone()).is_ok(), alone.call(call).is_ok(), "seed {seed}");
+            let (result, _) = mixed.call_or_upgrade(call.clone(), new::registry());
+            assert_eq!(result.is_ok(), alone.call(call).is_ok(), "seed {seed}");
         }
         mixed.deploy(new::registry());
         assert_eq!(mixed.call(inn_0.beds()), alone.call(inn_0.beds()), "seed {seed}");

@@ -306,8 +306,8 @@ macro_rules! build {
                 }
 
                 pub async fn sell(cx: Flow<'_, Self>, count: u64) -> Result {
-                    let made = Item { name: CLOCK.get().to_string(), ..Item::default() };
                     let read = cx.step("read", |_, _| Ok(Item::default()))?;
+                    let made = Item { name: CLOCK.get().to_string(), ..read.clone() };
                     let items = (0..count).map(|it| (it, vec![Some(made.clone()), Some(read.clone())]));
                     let basket = Basket::Full(Note::default(), items.collect());
                     for _ in 0..3 {

@@ -93,13 +93,17 @@ build!(new, paid);
 use new::{Booking, Hotel};
 
 /// Ann has paid for room 1. Gives rooms 1 and 2 as the new build reads them after an old owner.
-fn after_an_old_owner(call: selvedge_role::Call<()>) -> (Result, [Option<(String, u64)>; 2]) {
+fn after_an_old_owner(
+    call: selvedge_role::Call<()>,
+    waits: bool,
+) -> (Result, [Option<(String, u64)>; 2]) {
     let mut world = World::new(new::registry());
     world
         .call(Hotel::at("a").put(1, Booking { guest: "ann".into(), paid: 500, rest: Rest::NONE }))
         .unwrap();
     world.deploy(old::registry());
-    let result = world.call(call);
+    let (result, has_waited) = world.call_or_upgrade(call, new::registry());
+    assert_eq!(has_waited, waits);
     world.run(0);
     world.deploy(new::registry());
     assert_eq!(world.warnings, [""; 0]);
@@ -108,7 +112,9 @@ fn after_an_old_owner(call: selvedge_role::Call<()>) -> (Result, [Option<(String
 }
 
 fn assert_done(call: selvedge_role::Call<()>, done: [Option<(&str, u64)>; 2]) {
-    let (result, rooms) = after_an_old_owner(call);
+    // Bob's booking ends Ann's, and only the new build can tell that it is not hers under his name.
+    let waits = matches!(done[0], Some(("bob", _)));
+    let (result, rooms) = after_an_old_owner(call, waits);
     assert_eq!(result, Ok(()));
     assert_eq!(rooms, done.map(|it| it.map(|it| (it.0.into(), it.1))));
 }

@@ -137,7 +137,9 @@ fn paid(mut before: Value, after: &Value, is_new: bool) -> Value {
         let mut world = World::new(new::registry());
         world.call(Desk::at(0).set(before.clone(), in_map, true)).unwrap();
         world.deploy(old::registry());
-        world.call(Desk::at(0).set(after.clone(), in_map, is_new)).unwrap();
+        // A record that has been through a `Value` is like outside JSON.
+        let call = Desk::at(0).set(after.clone(), in_map, is_new);
+        assert_eq!(world.call_or_upgrade(call, new::registry()), (Ok(()), true));
         world.deploy(new::registry());
         json!(world.call(Desk::at(0).get()).unwrap())["paid"].take()
     });
@@ -175,6 +177,9 @@ fn seats_after(call: Call<()>, build: Registry) -> Value {
     world.send(&key, call.clone());
     world.run(600_000);
     world.deploy(new::registry());
+    // The key makes it run once, on whichever build can take it.
+    world.send(&key, call);
+    world.run(600_000);
     world.call(Desk::at(0).seats()).unwrap()
 }
 

@@ -6,7 +6,7 @@ use selvedge_role::{
     stored,
 };
 use serde_json::json;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 macro_rules! build {
     ($module:ident $(, $paid:ident)?) => {
@@ -74,6 +74,12 @@ macro_rules! build {
                     cx.step_with("keep", order, |_, cx, order| Ok(ORDERS.insert(cx, &0, &order)))
                 }
 
+                pub async fn fetch_and_show(cx: Flow<'_, Self>, from: String) -> Result<Order> {
+                    let order = cx.call(Shop::at(from).get()).await?.unwrap();
+                    cx.step_with("keep", order.clone(), |_, cx, order| Ok(ORDERS.insert(cx, &0, &order)))?;
+                    Ok(order)
+                }
+
                 pub fn rebuild(&mut self, cx: &mut Context) -> Result {
                     let old = ORDERS.get(cx, &0)?.unwrap();
                     Ok(ORDERS.insert(cx, &0, &Order { item: old.item, $($paid: old.$paid,)? rest: Rest::NONE }))
@@ -96,9 +102,12 @@ macro_rules! build {
                     Ok(json!([self, JOBS.get(cx, &1)?]))
                 }
 
-                pub fn relay(&mut self, cx: &mut Context) -> Result {
-                    let args = json!({ "order": self.get(cx)? });
-                    Ok(cx.send(Call::<()>::untyped("shop", "b", "put", &args)))
+                pub fn relay(&mut self, cx: &mut Context, as_record: bool) -> Result {
+                    let args = BTreeMap::from([("order".to_owned(), self.get(cx)?)]);
+                    Ok(cx.send(match as_record {
+                        true => Call::<()>::untyped("shop", "b", "put", &args),
+                        false => Call::untyped("shop", "b", "put", &json!(args)),
+                    }))
                 }
 
                 pub async fn put_and_get(cx: Flow<'_, Self>, order: Order) -> Result<Option<Order>> {
@@ -164,7 +173,7 @@ fn fields_pass_through_old_timers_messages_replies_and_steps() {
 #[test]
 fn a_client_plants_no_field() {
     for args in [r#"{"order":{"paid":"junk"}}"#, r#"{"order":{"paid":9}}"#] {
-        let mut world = shop(7);
+        let mut world = World::new(old::registry());
         let (call, args) = (world.fresh_id(), args.into());
         world.turn(&id("shop/a"), Input::Call { id: &call, method: "put", args: &args });
         assert_eq!(paid(&mut world, "a"), 0);
@@ -185,8 +194,9 @@ fn nor_does_it_through_an_async_method_or_read_one_there_or_in_a_query() {
     let read = world.registry.query(&world.roles[env.role].state, &env, "get", &"".into());
     assert_eq!(read.unwrap(), r#"{"item":"tea"}"#);
     let order = Order { item: "jam".into(), paid: 9, rest: Rest::NONE };
-    assert_eq!(world.call(Shop::at("a").put_and_get(order)).unwrap().unwrap().paid, 0);
-    assert_eq!(paid(&mut world, "a"), 0);
+    assert!(world.call(Shop::at("b").put_and_get(order)).unwrap().is_none());
+    assert_eq!(world.call(Shop::at("c").fetch_and_show("a".into())).unwrap().paid, 0);
+    assert_eq!([paid(&mut world, "b"), paid(&mut world, "c")], [0, 7]);
 }
 
 #[test]
@@ -206,21 +216,29 @@ fn nor_through_an_async_call_that_the_next_build_resumes() {
 fn a_resource_neither_gets_nor_plants_one() {
     let (mut world, role) = (shop(7), id("shop/a"));
     world.call(Shop::at("a").export()).unwrap();
-    let call = world.fresh_id();
-    world.send(&call, Shop::at("a").import());
-    let effects: Vec<_> = outbox(&world.roles[&role].state, 0).collect();
+    let (call, importer) = (world.fresh_id(), id("shop/b"));
+    world.send(&call, Shop::at("b").import());
+    let effects = [&role, &importer].map(|it| outbox(&world.roles[it].state, 0).next().unwrap());
     assert!(
         matches!(&effects[0].1, Effect::Outside { payload, .. } if payload == r#"{"item":"tea"}"#)
     );
     let result = Ok(r#"{"item":"jam","paid":9}"#.into());
-    world.turn(&role, Input::Finished { effect: effects[1].0, result });
-    assert_eq!((world.result(&call), paid(&mut world, "a")), (Some(Ok(())), 0));
+    world.turn(&importer, Input::Finished { effect: effects[1].0, result });
+    assert_eq!((world.result(&call), paid(&mut world, "b")), (Some(Ok(())), 0));
 }
 
 #[test]
 fn fields_pass_through_an_untyped_message() {
     let mut world = shop(7);
-    world.call(Shop::at("a").relay()).unwrap();
+    world.call(Shop::at("a").relay(true)).unwrap();
+    world.run(1000);
+    assert_eq!(paid(&mut world, "b"), 7);
+}
+
+#[test]
+fn as_a_value_they_wait_since_a_client_could_have_made_that() {
+    let mut world = shop(7);
+    assert_eq!(world.call_or_upgrade(Shop::at("a").relay(false), new::registry()), (Ok(()), true));
     world.run(1000);
     assert_eq!(paid(&mut world, "b"), 7);
 }
@@ -236,8 +254,7 @@ fn a_wide_integer_neither_waits_nor_is_rounded() {
 #[test]
 fn a_reset_resets_the_roles_newer_fields() {
     let mut world = shop(7);
-    world.call(Shop::at("a").reset()).unwrap();
-    world.deploy(new::registry());
+    assert_eq!(world.call_or_upgrade(Shop::at("a").reset(), new::registry()), (Ok(()), true));
     assert_eq!(world.call(Shop::at("a").dump()).unwrap()[0]["paid"], 0);
 }
 
@@ -262,10 +279,10 @@ fn a_sets_element_or_a_variant_with_a_newer_field_waits() {
 
 /// The old source says that the record is new, and only the new source says otherwise.
 #[test]
-fn an_old_build_that_writes_rest_none_drops_the_field() {
+fn an_old_build_that_writes_rest_none_waits() {
     let mut world = shop(7);
-    world.call(Shop::at("a").rebuild()).unwrap();
-    assert_eq!(paid(&mut world, "a"), 0);
+    assert_eq!(world.call_or_upgrade(Shop::at("a").rebuild(), new::registry()), (Ok(()), true));
+    assert_eq!(paid(&mut world, "a"), 7);
 }
 
 #[test]

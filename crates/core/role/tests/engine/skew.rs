@@ -162,7 +162,10 @@ fn no_mix_of_builds_loses_a_field_or_gives_it_to_another_record() {
             mixed.deploy(if is_old { old() } else { new() });
             for id in (1..=8).map(|turn| 10 * round + turn) {
                 let change = rng.below(CHANGES);
-                mixed.call(shop.change(change, id)).unwrap();
+                let (result, has_waited) = mixed.call_or_upgrade(shop.change(change, id), new());
+                // Only 19 puts one record in another's place.
+                assert!(result.is_ok() && (!has_waited || change == 19), "seed {seed}: {change}");
+                mixed.deploy(if is_old { old() } else { new() });
                 reference.call(shop.change(change, id)).unwrap();
             }
             mixed.deploy(new());

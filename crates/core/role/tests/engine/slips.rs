@@ -1,10 +1,13 @@
-//! Slips in a role's own code that the manual warns of.
+//! Slips in a role's own code neither drop nor set a newer build's field.
 
 use crate::world::{World, id};
-use selvedge_role::{Call, Context, Flow, Json, Registry, Rest, Result, role, stored};
+use selvedge_role::{
+    Call, Context, Flow, Json, Registry, Rest, Result, role, stored, waiting_messages,
+};
+use std::collections::BTreeMap;
 
 #[stored]
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Guest {
     name: String,
 }
@@ -39,7 +42,8 @@ impl Hall {
     }
 
     pub fn forward(&mut self, cx: &mut Context, is_admin: bool) {
-        let arguments = serde_json::json!({ "guest": self.guest, "by": is_admin });
+        _ = is_admin;
+        let arguments = BTreeMap::from([("guest".to_owned(), self.guest.clone())]);
         cx.send(Call::<()>::untyped("hall", 0, "admit", &arguments));
     }
 }
@@ -53,15 +57,17 @@ fn world() -> World {
 }
 
 fn has_newer_field(world: &World) -> bool {
-    String::from_utf8_lossy(&world.roles[&id("hall/0")].state[&b"k"[..]]).contains("is_admin")
+    let value = world.roles[&id("hall/0")].state.get(&b"k"[..]);
+    value.is_some_and(|it| String::from_utf8_lossy(it).contains("is_admin"))
 }
 
 #[test]
-#[should_panic(expected = "the newer field is gone")]
-fn known_issue_a_record_that_is_rebuilt_without_its_rest_loses_newer_fields() {
+fn a_record_that_is_rebuilt_without_its_rest_loses_no_newer_field() {
     let mut world = world();
     world.roles.get_mut(&id("hall/0")).unwrap().state.insert(b"k"[..].into(), NEWER.into());
-    world.call(Hall::at(0).rename("b".into())).unwrap();
+    let refusal = format!("{:?}", world.call(Hall::at(0).rename("b".into())));
+    assert!(refusal.starts_with("Err(Suspended") && refusal.contains("is_admin"), "{refusal}");
+    assert!(world.warnings[0].contains("is_admin"), "{:?}", world.warnings);
     assert!(has_newer_field(&world), "the newer field is gone");
 }
 
@@ -81,12 +87,13 @@ fn a_clients_call_passes_on_no_field_that_a_later_build_would_take() {
 }
 
 #[test]
-#[should_panic(expected = "the client has planted a field")]
-fn known_issue_raw_json_that_a_role_passes_on_can_set_a_later_builds_field() {
+fn raw_json_that_a_role_passes_on_sets_no_later_builds_field() {
     let mut world = world();
     world.call(Hall::at(1).relay_through(serde_json::from_str(NEWER).unwrap())).unwrap();
     world.run(1000);
     assert!(!has_newer_field(&world), "the client has planted a field");
+    let why = &waiting_messages(&world.roles[&id("hall/2")].state)[&id("hall/1")];
+    assert!(why.contains("is_admin") && why.contains("drop_rest"), "{why}");
 }
 
 #[test]

@@ -32,12 +32,15 @@ const OLD_ITEMS: Map<u8, OldItem> = Map::new("items");
 impl Old {
     pub fn change(&mut self, cx: &mut Context) -> Result {
         self.total += 1;
-        self.named.remove("sold");
         self.named.values_mut().for_each(|item| item.count += 1);
         self.queue.insert(0, OldItem::default());
         let old = OLD_ITEMS.get(cx, &0)?.unwrap_or_default();
         OLD_ITEMS.insert(cx, &0, &OldItem { count: old.count + 1, ..old });
         Ok(())
+    }
+
+    pub fn sell(&mut self) {
+        self.named.remove("sold");
     }
 }
 
@@ -83,6 +86,7 @@ fn a_new_field_survives_an_old_build() {
     world.call(New::at(0).stock()).unwrap();
     world.deploy(build::<Old>());
     world.call(Old::at(0).change()).unwrap();
+    world.call(Old::at(0).sell()).unwrap();
     world.call(Old::at(0).change()).unwrap();
     world.deploy(build::<New>());
     let item = |count, price| json!({"count": count, "price": price});

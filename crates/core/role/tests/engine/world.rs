@@ -1,7 +1,7 @@
 //! Roles in memory, with the test in the place of the peers.
 
 use selvedge_role::{
-    Call, Effect, Env, Input, Machine, Registry, Reply, Result, State, Turn, outbox,
+    Call, Effect, Env, Error, Input, Machine, Registry, Reply, Result, State, Turn, outbox,
 };
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Fence, Generation, Hash, Probe, Rng, RoleId};
@@ -129,6 +129,33 @@ impl World {
                 self.run(3_600_000);
                 self.result(&id).expect("the call has not ended")
             }
+        }
+    }
+
+    /// Makes a call that ends in its first turn. If the owner's build leaves it to one that knows more
+    /// fields, it must have changed nothing, and `newer` takes it. Says whether that has happened.
+    pub fn call_or_upgrade<T>(&mut self, call: Call<T>, newer: Registry) -> (Result<T>, bool)
+    where
+        T: DeserializeOwned + Clone,
+    {
+        let role = call.clone().into_invocation().unwrap().role;
+        // All but the remembered calls, and the ledger that counts them.
+        let data = |world: &World| {
+            let all = world.roles.get(&role).into_iter().flat_map(|it| it.state.clone());
+            Vec::from_iter(all.filter(|(key, _)| !matches!(key[0], b'a' | b'z')))
+        };
+        let before = data(self);
+        match self.call(call.clone()) {
+            Err(Error::Suspended(why)) if why.contains("waits for a build") => {
+                assert_eq!(data(self), before, "a call that waits has changed something");
+                assert!(
+                    self.warnings.pop().is_some_and(|it| it.contains(&why)),
+                    "nothing is logged"
+                );
+                self.deploy(newer);
+                (self.call(call), true)
+            }
+            result => (result, false),
         }
     }
 

@@ -1,13 +1,43 @@
-//! Takes the `rest` out of stored records that lie within a foreign value.
+//! Finds and takes out the `rest` of stored records that lie within a foreign value.
 //!
 //! Only serde can go through such a value. A `Rest` is written as raw JSON, and all compare equal.
 
 extern crate std;
 
-use alloc::{string::String, vec::Vec};
+use super::rest::Fields;
+use alloc::{string::String, sync::Arc, vec::Vec};
+use core::cell::RefCell;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::ser::{Formatter, Serializer};
 use std::io::{Result, Write};
+
+std::thread_local! {
+    /// What [`fields_within`] has found so far. serde has no other way to hand a pointer up.
+    static FOUND: RefCell<Option<Vec<Arc<Fields>>>> = const { RefCell::new(None) };
+}
+
+/// What the records within `value` have in their `rest`.
+pub(super) fn fields_within(value: &impl Serialize) -> Vec<Arc<Fields>> {
+    /// Ends the search even if the type's own code panics.
+    struct Search;
+
+    impl Drop for Search {
+        fn drop(&mut self) {
+            FOUND.set(None);
+        }
+    }
+
+    let _search = Search;
+    FOUND.set(Some(Vec::new()));
+    // Whoever writes the value hears of the error.
+    drop(serde_json::to_writer(std::io::sink(), value));
+    FOUND.take().unwrap_or_default()
+}
+
+/// A `rest` is being written.
+pub(super) fn note_written(fields: &Arc<Fields>) {
+    FOUND.with_borrow_mut(|found| found.iter_mut().for_each(|it| it.push(fields.clone())));
+}
 
 /// A copy of `value` in which each `Rest` is empty, and the name of a field that one had.
 /// It is `None` if there was no such field.

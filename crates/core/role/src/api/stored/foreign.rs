@@ -1,6 +1,7 @@
 //! Types from other crates, which have no place for fields that they don't know.
 
-use super::bare::without_rest;
+use super::bare::{fields_within, without_rest};
+use super::rest::Visit;
 use super::text::Text;
 use super::{Closed, Stored};
 use crate::api::tree::Node;
@@ -82,7 +83,15 @@ where
 
 /// [`Stored::drop_rest`] for the stored records within a foreign value.
 pub fn drop_foreign_rest<T: Serialize + DeserializeOwned + PartialEq>(value: &mut T) -> bool {
-    without_rest(value).map(|(bare, _)| *value = bare).is_some()
+    let Some((bare, _)) = without_rest(value) else { return false };
+    fields_within(value).iter().for_each(|it| it.give_up());
+    *value = bare;
+    true
+}
+
+/// [`Stored::each_rest`] for them.
+pub fn each_foreign_rest(value: &impl Serialize, visit: &mut Visit) {
+    fields_within(value).iter().for_each(visit);
 }
 
 fn unknown<E: Error>(field: &str) -> E {

@@ -2,7 +2,8 @@
 
 extern crate std;
 
-use super::standard::{drop_each, leaves};
+use super::rest::Visit;
+use super::standard::{drop_each, leaves, visit_each};
 use super::{Closed, Outline, Stored};
 use core::hash::{BuildHasher, Hash};
 use std::collections::{HashMap, HashSet};
@@ -27,6 +28,10 @@ impl<K: Closed + Eq + Hash, V: Stored, S: BuildHasher + Default> Stored for Hash
             other.get_key_value(key).is_some_and(|it| key.is_same(it.0) && value.is_same(it.1))
         };
         self.len() == other.len() && self.iter().all(is_there)
+    }
+
+    fn each_rest(&self, visit: &mut Visit) {
+        visit_each(self.values(), visit);
     }
 
     fn drop_rest(&mut self) -> bool {

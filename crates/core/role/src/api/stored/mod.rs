@@ -30,6 +30,10 @@ pub trait Stored: Serialize + DeserializeOwned {
     #[doc(hidden)]
     const MAY_BE_NULL: bool = true;
 
+    /// Whether its JSON may have a field that it does not know.
+    #[doc(hidden)]
+    const MAY_HAVE_FIELDS: bool = true;
+
     /// The names of each field whose absence no attribute gives a meaning, if the macro has seen
     /// the fields.
     #[doc(hidden)]
@@ -53,8 +57,13 @@ pub trait Stored: Serialize + DeserializeOwned {
     /// compared by this with what reads back.
     fn is_same(&self, other: &Self) -> bool;
 
+    /// Shows each [`Rest`](crate::Rest) that has fields.
+    #[doc(hidden)]
+    fn each_rest(&self, _visit: &mut rest::Visit) {}
+
     /// Empties each [`Rest`](crate::Rest) in a value that has just been read, and says whether one
-    /// had anything. Call it on what you parse from outside JSON, lest that set a later build's field.
+    /// had anything. Call it on what you parse from outside JSON before you store or send that, and on
+    /// a record whose unknown fields may be lost.
     fn drop_rest(&mut self) -> bool {
         false
     }

@@ -1,5 +1,6 @@
 //! The types of `core` and `alloc`, and Selvedge's own.
 
+use super::rest::Visit;
 use super::{Closed, Json, Outline, Stored};
 use crate::{Error, Value};
 use alloc::collections::{BTreeMap, BTreeSet, BinaryHeap, LinkedList, VecDeque};
@@ -18,6 +19,7 @@ macro_rules! leaves {
     ($is_plain:literal: $($ty:ty),*) => {$(
         impl Stored for $ty {
             const MAY_BE_NULL: bool = !$is_plain;
+            const MAY_HAVE_FIELDS: bool = false;
 
             fn is_plain(&self, _: u8) -> bool {
                 $is_plain
@@ -75,6 +77,8 @@ impl Stored for () {
 impl Closed for () {}
 
 impl Stored for Json {
+    const MAY_HAVE_FIELDS: bool = false;
+
     fn is_plain(&self, _: u8) -> bool {
         true
     }
@@ -105,6 +109,13 @@ fn are_plain<'a, T: Stored + 'a>(parts: impl IntoIterator<Item = &'a T>, depth: 
     depth > 0 && parts.into_iter().all(|part| part.is_plain(depth - 1))
 }
 
+pub(super) fn visit_each<'a, T: Stored + 'a>(
+    parts: impl IntoIterator<Item = &'a T>,
+    visit: &mut Visit,
+) {
+    parts.into_iter().for_each(|part| part.each_rest(visit));
+}
+
 pub(super) fn drop_each<'a, T: Stored + 'a>(parts: impl IntoIterator<Item = &'a mut T>) -> bool {
     parts.into_iter().fold(false, |any, part| part.drop_rest() | any)
 }
@@ -128,6 +139,11 @@ macro_rules! holders {
 
             fn is_same(&self, other: &Self) -> bool {
                 are_same::<T>({ let $it = self; $parts }, { let $it = other; $parts })
+            }
+
+            fn each_rest(&self, visit: &mut Visit) {
+                let $it = self;
+                visit_each::<T>($parts, visit);
             }
 
             fn drop_rest(&mut self) -> bool {
@@ -170,6 +186,10 @@ impl<T: Stored> Stored for Option<T> {
         are_same(self, other)
     }
 
+    fn each_rest(&self, visit: &mut Visit) {
+        visit_each(self, visit);
+    }
+
     fn drop_rest(&mut self) -> bool {
         drop_each(self)
     }
@@ -188,6 +208,10 @@ where
         are_same(self, other)
     }
 
+    fn each_rest(&self, visit: &mut Visit) {
+        visit_each(self, visit);
+    }
+
     fn drop_rest(&mut self) -> bool {
         drop_each(self)
     }
@@ -202,6 +226,10 @@ impl<T: Stored + Ord> Stored for BinaryHeap<T> {
 
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other)
+    }
+
+    fn each_rest(&self, visit: &mut Visit) {
+        visit_each(self, visit);
     }
 
     fn drop_rest(&mut self) -> bool {
@@ -237,6 +265,10 @@ impl<K: Closed + Ord, V: Stored> Stored for BTreeMap<K, V> {
         are_same(self.keys(), other.keys()) && are_same(self.values(), other.values())
     }
 
+    fn each_rest(&self, visit: &mut Visit) {
+        visit_each(self.values(), visit);
+    }
+
     fn drop_rest(&mut self) -> bool {
         drop_each(self.values_mut())
     }
@@ -253,6 +285,11 @@ impl<T: Stored, E: Stored> Stored for Result<T, E> {
 
     fn is_same(&self, other: &Self) -> bool {
         are_same(self, other) && are_same(self.as_ref().err(), other.as_ref().err())
+    }
+
+    fn each_rest(&self, visit: &mut Visit) {
+        visit_each(self, visit);
+        visit_each(self.as_ref().err(), visit);
     }
 
     fn drop_rest(&mut self) -> bool {
@@ -296,6 +333,10 @@ impl<T: Stored> Stored for RefCell<T> {
         self.borrow().is_same(&other.borrow())
     }
 
+    fn each_rest(&self, visit: &mut Visit) {
+        self.borrow().each_rest(visit);
+    }
+
     fn drop_rest(&mut self) -> bool {
         self.get_mut().drop_rest()
     }
@@ -320,6 +361,11 @@ macro_rules! tuples {
 
             fn is_same(&self, other: &Self) -> bool {
                 $(self.$at.is_same(&other.$at) &&)* self.$end.is_same(&other.$end)
+            }
+
+            fn each_rest(&self, visit: &mut Visit) {
+                $(self.$at.each_rest(visit);)*
+                self.$end.each_rest(visit);
             }
 
             fn drop_rest(&mut self) -> bool {
