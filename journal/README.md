@@ -84,6 +84,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [How a role's state is replicated](decisions/roles/role-log.md)
 - [Reading a role: witnesses, confirmation or a lease](decisions/roles/role-reads.md)
 - [Methods that run away](decisions/roles/runaway-methods.md)
+- [A step takes its input, and a replay that differs parks](decisions/roles/steps-take-their-input.md)
 - [Stored types carry other builds' fields themselves](decisions/roles/stored-types.md)
 - [Values that read back as they were stored](decisions/roles/stored-values.md)
 
@@ -100,10 +101,12 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The live page and the timeline](decisions/tools/operators-pages.md)
 - [Quick builds](decisions/tools/quick-builds.md)
 - [The simulator](decisions/tools/simulator.md)
+- [Steady CI](decisions/tools/steady-ci.md)
 - [Work that was set aside](decisions/tools/work-that-was-set-aside.md)
 
 ### Views
 
+- [A start votes only at the address that its view lists](decisions/views/a-start-votes-at-its-listed-address.md)
 - [Confirming absence](decisions/views/confirming-absence.md)
 - [Telling a crash from a rollback](decisions/views/crash-or-rollback.md)
 - [Telling a dead machine from a pause](decisions/views/dead-or-paused.md)
@@ -186,6 +189,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Backups
 
+- [A start that was killed at the wrong moment spent the boot record](bugs/backups/a-killed-start-spent-the-boot-record.md)
 - [A lift passed a rightful fence](bugs/backups/a-lift-passed-a-rightful-fence.md)
 - [A move left its source able to run](bugs/backups/a-move-left-its-source-runnable.md)
 - [A resource remembered more than its role](bugs/backups/a-resource-remembered-more-than-its-role.md)
@@ -228,7 +232,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two gaps in replay](bugs/checks/gaps-in-replay.md)
 - [Three things that health missed](bugs/checks/health-missed-three-things.md)
 - [`status` said `healthy` beside a peer that had started empty](bugs/checks/healthy-beside-an-empty-peer.md)
+- [`healthy`, though all roles refused their calls](bugs/checks/healthy-beside-blocked-roles.md)
 - [Health said `healthy` while a holder lacked chunks](bugs/checks/healthy-too-soon.md)
+- [Repair "stalled" while bodies came twelve times as fast as they had to](bugs/checks/late-copies-overtook-repair.md)
 - [One loss counted twice](bugs/checks/one-loss-counted-twice.md)
 - [The page and the timeline said things that were not so](bugs/checks/page-and-timeline-misled.md)
 - [The page showed an old list of datasets](bugs/checks/page-showed-an-old-list-of-datasets.md)
@@ -290,18 +296,24 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A fetch followed the link that the one before it had made](bugs/datasets/a-fetch-followed-its-own-link.md)
 - [A fetched name changed its kind](bugs/datasets/a-fetched-name-changed-its-kind.md)
 - [A resumed download of `latest` joined two versions](bugs/datasets/a-resumed-latest-was-spliced.md)
+- [A retired version read as zeros](bugs/datasets/a-retired-version-read-as-zeros.md)
 - [A file that was being saved was left out](bugs/datasets/a-saved-file-was-left-out.md)
 - [Python fell silent while it read a file again](bugs/datasets/a-second-reading-was-silent.md)
 - [A setting ignored its key](bugs/datasets/a-setting-ignored-its-key.md)
+- [A number that a restore had skipped could be retired](bugs/datasets/a-skipped-number-was-retired.md)
 - [A suspended fetch failed](bugs/datasets/a-suspended-fetch-failed.md)
 - [A swapped folder was published empty](bugs/datasets/a-swapped-folder-was-published-empty.md)
 - [A token holder renewed the strangers' copy in a cache](bugs/datasets/a-token-holder-renewed-a-strangers-copy.md)
+- [A version was no tree that had existed](bugs/datasets/a-version-was-no-tree-that-existed.md)
 - [All text was called UTF-8](bugs/datasets/all-text-was-called-utf-8.md)
+- [An empty or unchanged tree retired a dataset's history](bugs/datasets/an-empty-tree-retired-everything.md)
 - [Caches kept taken-down chunks for a year](bugs/datasets/caches-kept-chunks-for-a-year.md)
+- [Clients that work against nginx or Amazon failed here](bugs/datasets/clients-of-nginx-and-amazon.md)
 - [Commands denied changes that they had made](bugs/datasets/commands-denied-their-changes.md)
 - [A commit acted long after its publisher had gone](bugs/datasets/commit-outlasted-its-publisher.md)
 - [The catalog believed any commit](bugs/datasets/commit-was-believed.md)
 - [A path's date did not rise with its bytes](bugs/datasets/dates-did-not-rise.md)
+- [A fast clock left a dataset's dates in the future](bugs/datasets/dates-stayed-in-the-future.md)
 - [A fetch changed what it had not judged](bugs/datasets/fetch-changed-what-it-had-not-judged.md)
 - [A fetch missed the takedown of a file that it was done with](bugs/datasets/fetch-missed-a-late-takedown.md)
 - [A fetch took one page for the whole folder](bugs/datasets/fetch-took-a-page-for-its-folder.md)
@@ -310,15 +322,19 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Four faults of `dataset fetch` and `ls`](bugs/datasets/four-faults-of-fetch-and-ls.md)
 - [A hangup left a draft, and a refusal named the wrong cause](bugs/datasets/hangup-left-a-draft.md)
 - [An upload that a proxy had held was published](bugs/datasets/held-upload-was-published.md)
+- [`latest` only redirects](bugs/datasets/latest-only-redirects.md)
 - [`wget -N` missed that `latest` had gone back](bugs/datasets/latest-went-back-unseen.md)
+- [Lists did not follow links](bugs/datasets/lists-did-not-follow-links.md)
 - [The manual's `aws s3 sync` left a mixed copy](bugs/datasets/manuals-sync-left-a-mixed-copy.md)
 - [A mapped file was published torn](bugs/datasets/mapped-file-was-published-torn.md)
 - [Mirrors took a page for a whole folder](bugs/datasets/mirrors-took-a-page-for-a-folder.md)
 - [One answer rested on two reads of the catalog](bugs/datasets/one-answer-from-two-reads.md)
 - [One catalog hid all datasets](bugs/datasets/one-catalog-hid-all-datasets.md)
 - [The fetch of one file did not resume](bugs/datasets/one-file-did-not-resume.md)
+- [pip took a page for a whole folder](bugs/datasets/pip-took-a-page-for-a-folder.md)
 - [Python's `publish` never ended](bugs/datasets/python-published-for-ever.md)
 - [Python's ranges of datasets were unchecked](bugs/datasets/python-ranges-were-unchecked.md)
+- [Python took names for text](bugs/datasets/python-took-names-for-text.md)
 - [Quotas were wrong in both directions](bugs/datasets/quotas-were-guessed.md)
 - [A retired version listed as empty](bugs/datasets/retired-version-listed-as-empty.md)
 - [A role could not publish once its catalog's pin was dropped](bugs/datasets/role-kept-a-dropped-pin.md)
@@ -364,6 +380,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Full disks
 
+- [A checker forgot the room for new pins](bugs/full-disks/a-checker-forgot-the-room-for-new-pins.md)
 - [A full role cost its holders their slots](bugs/full-disks/a-full-role-cost-its-holders-their-slots.md)
 - [A checkpoint that was all but written began again, past the peer's size](bugs/full-disks/checkpoint-began-again-at-its-end.md)
 - [A checkpoint filled one disk of a pool](bugs/full-disks/checkpoint-filled-one-disk-of-a-pool.md)
@@ -407,6 +424,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A read that had lost its source ran out of time in a moving queue](bugs/network/a-read-that-lost-its-source-ran-out-of-time.md)
 - [A slow card seemed to hold megabytes](bugs/network/a-slow-card-seemed-to-hold-megabytes.md)
 - [Cuts were taken for throttled UDP, and a refill crawled](bugs/network/cuts-taken-for-throttled-udp.md)
+- [Under an emulator, nothing said what was missing](bugs/network/emulators-lack-socket-options.md)
 - [A client gave up while its first view arrived](bugs/network/first-view-on-a-slow-line.md)
 - [Handshakes silenced a returning site](bugs/network/handshakes-silenced-a-returning-site.md)
 - [A peer flapped where large packets vanish](bugs/network/large-packets-vanished.md)
@@ -463,6 +481,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Requests that their senders gave up](bugs/orders/requests-that-their-senders-gave-up.md)
 - [A restore used a dataset's revisions again](bugs/orders/restore-reused-revisions.md)
 - [A stalled link made a `declare-lost` seem newer than it was](bugs/orders/stalled-order-was-dated-late.md)
+- [Undated changes acted late, and orders ignored their keys](bugs/orders/undated-changes-acted-late.md)
 - [An order that waited gave up what was lost meanwhile](bugs/orders/waiting-order-covered-a-later-loss.md)
 
 ### Repair
@@ -486,6 +505,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One failed sync of a marker was retried in vain](bugs/repair/failed-sync-of-a-marker-was-retried-in-vain.md)
 - [A failing disk was passed over, and dropped the only copy](bugs/repair/failing-disk-passed-over.md)
 - [Four ways past the wait for a joiner](bugs/repair/four-ways-past-the-wait-for-a-joiner.md)
+- [On two hosts, one disk with hung syncs failed every chunk write](bugs/repair/hung-chunk-syncs-went-unseen.md)
 - [Mended damage counted at the next start](bugs/repair/mended-damage-counted-at-the-next-start.md)
 - [One holder acknowledged writes alone](bugs/repair/one-holder-acknowledges-alone.md)
 - [The page cache vouched for a bad sector](bugs/repair/page-cache-vouched-for-a-bad-sector.md)
@@ -531,6 +551,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A dead disk kept its roles in a full fabric](bugs/roles/dead-disk-owns-roles-in-a-full-fabric.md)
 - [Declared roles beyond the memory were skipped in silence](bugs/roles/declared-roles-beyond-the-memory.md)
 - [Deleted roles go on shelves](bugs/roles/deleted-roles-on-shelves.md)
+- [A timeout whose work had ended kept its timer](bugs/roles/ended-timeouts-kept-their-timers.md)
 - [An endless read ran for ever on both replicas](bugs/roles/endless-reads-on-replicas.md)
 - [A failed migration was not listed](bugs/roles/failed-migrations-were-not-listed.md)
 - [The fences of roles' chunks were never freed](bugs/roles/fences-are-never-freed.md)
@@ -582,6 +603,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A stuck chunk operation held up a role's others](bugs/roles/stuck-chunk-operation-held-up-others.md)
 - ["Suspended" came from a turn that never committed](bugs/roles/suspended-before-a-commit.md)
 - [Timeouts deadlocked a cycle of roles](bugs/roles/timeouts-passed-for-sleeps.md)
+- [Repeating timers stopped, drifted and piled up](bugs/roles/timers-and-wrong-clocks.md)
 - [A timer's async method failed, and was never tried again](bugs/roles/timers-async-method-was-dropped.md)
 - [Turns were counted, and not timed](bugs/roles/turns-were-counted-not-timed.md)
 - [An unloaded role keeps its generation](bugs/roles/unloaded-roles-keep-their-generation.md)
