@@ -1,14 +1,16 @@
 //! Builds a tree from paths that come one folder at a time, as an archive's do.
 
+use crate::page::Page;
 use crate::{Cuts, Entry, FolderBuilder, Kind, Modified, Node, Result, Sink};
 use alloc::{collections::BTreeMap, vec, vec::Vec};
-use selvedge_types::Bytes;
+use selvedge_types::{Bytes, Hash};
 
 /// About what an entry takes in memory, beyond its encoding.
 const OVERHEAD: usize = 256;
 
-/// Builds a tree in bounded memory. All that is under a folder must come together. Its names may
-/// come in any order until they fill 256 pages, and after that must be about sorted.
+/// Builds a tree in bounded memory. All that is under a folder must come together, though the
+/// folder itself may come earlier. Its names may come in any order until they fill 256 pages, and
+/// after that must be about sorted.
 pub struct TreeBuilder {
     cuts: Cuts,
     /// From the root down.
@@ -71,9 +73,20 @@ impl TreeBuilder {
             self.insert(Entry { name, modified, kind }, sink)?;
         }
         for depth in shared..names.len() {
-            self.open.push(Folder::new(self.cuts, &names[..=depth])?);
+            let modified = self.take_back(names[depth]).unwrap_or_default();
+            self.open.push(Folder { modified, ..Folder::new(self.cuts, &names[..=depth])? });
         }
         Ok(())
+    }
+
+    /// Gives the time of a folder that has come empty, as `bsdtar` sends each before it goes in.
+    fn take_back(&mut self, name: &[u8]) -> Option<Modified> {
+        let (waiting, key) = (&mut self.open.last_mut()?.waiting, Entry::key_of(name, true));
+        let Kind::Folder(node) = waiting.get(&key)?.1.kind else { return None };
+        let is_empty = node.hash == Hash::of(&Page::Entries(Vec::new()).encode());
+        let (bytes, entry) = is_empty.then(|| waiting.remove(&key))??;
+        self.bytes -= bytes;
+        Some(entry.modified)
     }
 
     fn close(&mut self, sink: &mut dyn Sink) -> Result<Node> {

@@ -1,28 +1,33 @@
 //! Builds a dataset's tree from a tar archive, in one pass and in bounded memory.
 
-use selvedge_dataset::{
-    Cuts, Entry, Error, FileBuilder, Kind, Modified, Node, Result, Sink, TreeBuilder,
-};
+mod headers;
+
+use headers::Headers;
+use selvedge_dataset::{Cuts, Entry, Error, FileBuilder, Kind, Node, Result, Sink, TreeBuilder};
 use selvedge_types::Bytes;
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::io::{self, Read};
 use tar::EntryType;
 
 /// The most that an entry's headers may take, since the parser holds them whole.
-const HEADER_BYTES: u64 = 1 << 20;
+const HEADER_BYTES: usize = 1 << 20;
 
 /// Where an archive comes from. It never ends, so that one which is cut short is an error.
 struct Input<'a, R> {
     reader: R,
-    allowed: &'a Cell<u64>,
+    /// What has come since the last file's bytes, or `None` amid those.
+    headers: &'a RefCell<Option<Vec<u8>>>,
 }
 
 impl<R: Read> Read for Input<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let bytes = self.reader.read(buffer)?;
-        let left = self.allowed.get().checked_sub(bytes as u64);
-        self.allowed
-            .set(left.ok_or_else(|| io::Error::other("an entry's headers are over 1 MiB"))?);
+        if let Some(headers) = &mut *self.headers.borrow_mut() {
+            headers.extend_from_slice(&buffer[..bytes]);
+            if headers.len() > HEADER_BYTES {
+                return Err(io::Error::other("an entry's headers are over 1 MiB"));
+            }
+        }
         if bytes == 0 && !buffer.is_empty() {
             Err(io::Error::other("it is cut short"))
         } else {
@@ -37,16 +42,20 @@ fn malformed(why: impl std::fmt::Display) -> Error {
 
 /// Gives the tree's chunks to `sink`, and returns its root.
 pub fn build(reader: impl Read, sink: &mut dyn Sink) -> Result<Node> {
-    let allowed = &Cell::new(HEADER_BYTES);
-    let mut archive = tar::Archive::new(Input { reader, allowed });
+    let headers = &RefCell::new(Some(Vec::new()));
+    let mut archive = tar::Archive::new(Input { reader, headers });
     let (mut tree, mut buffer) = (TreeBuilder::new(Cuts::STANDARD), vec![0; 256 << 10]);
     for entry in archive.entries().map_err(malformed)? {
         let mut entry = entry.map_err(malformed)?;
         if entry.header().entry_type() != EntryType::XGlobalHeader {
-            allowed.set(u64::MAX);
-            add(&mut tree, &mut entry, &mut buffer, sink)?;
+            let raw = headers.take().unwrap_or_default();
+            let own = Headers::parse(&raw, entry.header(), entry.size()).map_err(malformed)?;
+            add(&mut tree, &own, &mut entry, &mut buffer, sink)?;
         }
-        allowed.set(HEADER_BYTES);
+        // With nothing of it left, the next entry's headers follow its padding.
+        headers.borrow_mut().get_or_insert_default();
+        io::copy(&mut entry, &mut io::sink()).map_err(malformed)?;
+        headers.replace(Some(Vec::new()));
     }
     let mut rest = archive.into_inner().reader;
     while let bytes @ 1.. = rest.read(&mut buffer).map_err(malformed)? {
@@ -59,11 +68,12 @@ pub fn build(reader: impl Read, sink: &mut dyn Sink) -> Result<Node> {
 
 fn add(
     tree: &mut TreeBuilder,
+    headers: &Headers,
     entry: &mut tar::Entry<impl Read>,
     buffer: &mut [u8],
     sink: &mut dyn Sink,
 ) -> Result {
-    let (modified, path) = (modified(entry).map_err(malformed)?, entry.path_bytes().into_owned());
+    let (modified, path) = (headers.modified, &headers.path);
     let names = path.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."));
     let mut names = Vec::from_iter(names);
     // An old archive marks a folder in no other way.
@@ -73,13 +83,14 @@ fn add(
     let kind = match entry.header().entry_type() {
         EntryType::Directory => return tree.folder(&names, modified, sink),
         EntryType::Regular if is_folder => return tree.folder(&names, modified, sink),
-        EntryType::Symlink => {
-            Kind::Link(entry.link_name_bytes().unwrap_or_default().into_owned().into())
-        }
+        EntryType::Symlink => Kind::Link(Bytes::copy_from_slice(&headers.target)),
         EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
             let mut file = FileBuilder::new(Cuts::STANDARD, &path);
-            while let bytes @ 1.. = entry.read(buffer).map_err(malformed)? {
-                file.write(&buffer[..bytes], sink)?;
+            for (hole, data) in headers.stretches(entry).map_err(malformed)? {
+                let mut stretch = io::repeat(0).take(hole).chain(entry.by_ref().take(data));
+                while let bytes @ 1.. = stretch.read(buffer).map_err(malformed)? {
+                    file.write(&buffer[..bytes], sink)?;
+                }
             }
             file.finish(entry.header().mode().map_err(malformed)? & 0o100 != 0, sink)?
         }
@@ -88,29 +99,6 @@ fn add(
     };
     let name = Bytes::copy_from_slice(names.pop().unwrap_or_default());
     tree.add(&names, Entry { name, modified, kind }, sink)
-}
-
-fn modified(entry: &mut tar::Entry<impl Read>) -> io::Result<Modified> {
-    let mut modified = Modified { seconds: entry.header().mtime()?.cast_signed(), nanos: 0 };
-    for field in entry.pax_extensions()?.into_iter().flatten() {
-        let field = field?;
-        if field.key_bytes() == b"mtime" {
-            let time = field.value().ok().and_then(parse_time);
-            modified = time.ok_or_else(|| io::Error::other("a time is malformed"))?;
-        } else if field.key_bytes().starts_with(b"GNU.sparse") {
-            // The parser would give the map of its holes as its bytes.
-            return Err(io::Error::other("it has a sparse file in the pax format"));
-        }
-    }
-    Ok(modified)
-}
-
-/// Reads a decimal number of seconds.
-fn parse_time(text: &str) -> Option<Modified> {
-    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-    let nanos: i128 = format!("{whole}{fraction:0<9.9}").parse().ok()?;
-    let seconds = nanos.div_euclid(1_000_000_000).try_into().ok()?;
-    Some(Modified { seconds, nanos: nanos.rem_euclid(1_000_000_000) as u32 })
 }
 
 #[test]
