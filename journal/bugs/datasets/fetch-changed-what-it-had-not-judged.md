@@ -32,4 +32,4 @@ A later independent test saved one of 40 files at a random moment of their fetch
 
 But inotify reports an exchange as two moves, the last of them away from the file's name, and then the old file's removal. An independent test found that `lsyncd`'s direct mode thus deleted every updated file from its replica. On unionfs-fuse, leftovers stayed. A sure loss in plain use is worse than a rare one, so the plain rename is back.
 
-**Not tried.** One more event on the name after the exchange might satisfy such watchers. Making one rename at a time in a folder should shorten the instant, since threads probably wait in it for the folder's lock.
+One more event on the name after the exchange satisfies such watchers, and [that is now built](fetch-destroyed-edits.md).

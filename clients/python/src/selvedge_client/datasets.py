@@ -8,7 +8,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from http import HTTPStatus
@@ -257,6 +257,9 @@ class Datasets:
 
     def _write(self, writes: _Writes, source: _Address, path: bytes, entry: dict[str, Any]) -> None:
         with writes.create(path, 0o777 if entry["executable"] else 0o666) as file:
+            # With this note, `selvedge dataset fetch` can tell the file from an edit.
+            with suppress(AttributeError, OSError):
+                os.setxattr(file.fileno(), "user.selvedge.fetched", entry["hash"].encode())
             if entry["bytes"] > RANGE_BYTES:
                 for part in self._read(source, 0, entry["bytes"]):
                     writes.check()

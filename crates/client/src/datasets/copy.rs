@@ -1,19 +1,22 @@
 //! What an older copy has, so that a fetch moves only the rest, and changes only what it saw.
 
-use super::folder::{Folder, modified, split};
+use super::folder::{Folder, is_unfinished, modified, name_in, split};
+use super::notes::Notes;
 use super::off_thread;
 use super::scan::{Reader, Scan};
+use super::swaps::Swaps;
 use crate::Client;
 use anyhow::{Context, ensure};
-use selvedge_dataset::{Chunk, Entry, Error, Fabric, Kind, Node, Result, Sink};
+use rustix::fs::Stat;
+use selvedge_dataset::{Chunk, Entry, Error, Fabric, Kind, Modified, Node, Result, Sink};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash};
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::{ffi::OsStrExt, fs::FileExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, Mutex};
-use tokio::sync::watch;
+use std::sync::{Arc, LazyLock};
 
 /// Stands for what must differ from all that a version can have.
 static UNLIKE_ANY: LazyLock<Kind> = LazyLock::new(|| {
@@ -30,18 +33,44 @@ pub struct Copy {
     pub root: Folder,
     /// What earlier fetches of the one file have left.
     pub unfinished: Vec<Vec<u8>>,
-    /// Closes once no work on the disk is under way any more.
-    pub in_use: watch::Sender<()>,
+    pub notes: Notes,
+    pub swaps: Swaps,
     found: Found,
-    /// Held from finding a name free until it is taken, since the disk may take two names for one.
-    naming: Mutex<()>,
-    /// Held while a file with several names is changed, which moves the stamp of all of them.
-    sharing: Mutex<()>,
+}
+
+/// What a fetch is of.
+pub struct Scope {
+    pub dataset: String,
+    /// The one name that is fetched, if not the whole folder.
+    pub only: Option<Bytes>,
+    /// Whether it spares what is the user's, and so needs notes.
+    pub is_sparing: bool,
+    /// Whether notes may go into a list.
+    pub may_list: bool,
+}
+
+/// Something that was found, and is not a folder that could be read.
+pub struct Item {
+    pub content: Hash,
+    pub origin: Origin,
+    is_executable: bool,
+    stamp: (i64, Modified),
+}
+
+/// Who has made an item, as far as the disk tells.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Fetch,
+    /// A fetch that made no notes, or another program that copies times.
+    Unknown,
+    User,
 }
 
 #[derive(Default)]
 struct Found {
-    /// Each says that some path has some page, content or entry.
+    /// By the hashes of their paths.
+    items: HashMap<Hash, Item>,
+    /// Each says that some folder is some node, or has some page.
     facts: Vec<Hash>,
     pieces: Vec<Piece>,
     paths: Vec<Box<[u8]>>,
@@ -58,20 +87,62 @@ fn fact(path: &[u8], about: &str, what: &[&[u8]]) -> Hash {
     Hash::of(&[&[path, about.as_bytes()], what].concat().join(&0))
 }
 
-fn content_fact(path: &[u8], kind: &Kind) -> Hash {
+/// Names a file's bytes, or a link's target.
+pub fn content_of(kind: &Kind) -> Hash {
     match kind {
-        Kind::File(file) => fact(path, "file", &[&file.hash().0, &[file.is_executable.into()]]),
-        Kind::Folder(node) => fact(path, "folder", &[&node.hash.0]),
-        Kind::Link(target) => fact(path, "link", &[target]),
+        Kind::File(file) => file.hash(),
+        Kind::Folder(node) => node.hash,
+        Kind::Link(target) => Hash(blake3::derive_key("selvedge fetched link", target)),
     }
 }
 
+/// Reads the [content](content_of) of `name`.
+pub fn content_at(folder: &Folder, name: &[u8]) -> Hash {
+    let hash = |file| Some(Hash(blake3::Hasher::new().update_reader(file).ok()?.finalize().into()));
+    let link = || Some(content_of(&Kind::Link(folder.target(name).ok()?.into())));
+    folder.read_regular(name).map_or_else(link, hash).unwrap_or_else(|| content_of(&UNLIKE_ANY))
+}
+
+fn is_executable(kind: &Kind) -> bool {
+    matches!(kind, Kind::File(file) if file.is_executable)
+}
+
 /// The reading of a copy.
-struct Survey<'a>(&'a Client, Found);
+struct Survey<'a> {
+    client: &'a Client,
+    found: Found,
+    /// `None` if it does not matter who has made a file.
+    notes: Option<&'a Notes>,
+    /// Whether each file that a fetch has made has its note.
+    is_noted: bool,
+}
+
+impl Survey<'_> {
+    fn origin(&self, folder: &Folder, path: &[u8], stat: &Stat, entry: &Entry) -> Origin {
+        let (Some(notes), name) = (self.notes, &entry.name) else { return Origin::Fetch };
+        let has_note = |file| notes.has(&file, path, content_of(&entry.kind));
+        match &entry.kind {
+            kind if *kind == *UNLIKE_ANY => Origin::User,
+            // A link can have no note, and no edit either. Only one that is a copy is backdated.
+            Kind::Link(_) => {
+                let is_older =
+                    (stat.st_mtime, stat.st_mtime_nsec) < (stat.st_ctime, stat.st_ctime_nsec);
+                if folder.is_backdated(name).unwrap_or(is_older) {
+                    Origin::Fetch
+                } else {
+                    Origin::User
+                }
+            }
+            _ if folder.read(name).is_ok_and(has_note) => Origin::Fetch,
+            _ if self.is_noted || folder.is_backdated(name) == Some(false) => Origin::User,
+            _ => Origin::Unknown,
+        }
+    }
+}
 
 impl Sink for Survey<'_> {
     fn chunk(&mut self, Chunk { hash, bytes, path, offset }: Chunk) -> Result {
-        let Found { facts, pieces, paths } = &mut self.1;
+        let Found { facts, pieces, paths, .. } = &mut self.found;
         let Some(offset) = offset else {
             facts.push(fact(path, "page", &[&hash.0]));
             return Ok(());
@@ -86,31 +157,23 @@ impl Sink for Survey<'_> {
 }
 
 impl Reader for Survey<'_> {
-    fn note(&mut self, _: &Folder, path: &[u8], _: &rustix::fs::Stat, entry: &mut Entry) {
-        self.1.facts.push(content_fact(path, &entry.kind));
-        // No page above a file that may be taken down is skipped.
+    fn note(&mut self, folder: &Folder, path: &[u8], stat: &Stat, entry: &mut Entry) {
+        let content = content_of(&entry.kind);
+        if let Kind::Folder(_) = entry.kind {
+            return self.found.facts.push(fact(path, "folder", &[&content.0]));
+        }
+        let (origin, stamp) =
+            (self.origin(folder, path, stat, entry), (stat.st_size, modified(stat)));
+        let item = Item { content, origin, is_executable: is_executable(&entry.kind), stamp };
+        self.found.items.insert(Hash::of(path), item);
+        // No page is skipped above a file that needs a note, or that may be taken down.
         if let Kind::File(file) = &entry.kind
-            && self.0.lists_takedown(&file.ban()) != Some(false)
+            && (origin != Origin::Fetch || self.client.lists_takedown(&file.ban()) != Some(false))
         {
             entry.kind = UNLIKE_ANY.clone();
         }
     }
 
-    fn unreadable(&mut self, _: Error) -> Result<Kind> {
-        Ok(UNLIKE_ANY.clone())
-    }
-}
-
-/// The reading of one name, just before it is changed.
-struct LastLook;
-
-impl Sink for LastLook {
-    fn chunk(&mut self, _: Chunk) -> Result {
-        Ok(())
-    }
-}
-
-impl Reader for LastLook {
     fn unreadable(&mut self, _: Error) -> Result<Kind> {
         Ok(UNLIKE_ANY.clone())
     }
@@ -131,7 +194,10 @@ fn lock(root: &Folder) -> io::Result<bool> {
 pub fn remove_unfinished(path: &Path, only: Option<&[u8]>) -> io::Result<()> {
     let root = Folder::open(path)?;
     match only {
-        Some(name) => root.drafts_of(name)?.iter().try_for_each(|key| root.remove(key))?,
+        Some(name) => {
+            let drafts = root.drafts_of(name)?;
+            drafts.iter().filter(|key| is_unfinished(key)).try_for_each(|key| root.remove(key))?
+        }
         None if lock(&root)? => root.remove_unfinished(),
         None => {}
     }
@@ -139,57 +205,61 @@ pub fn remove_unfinished(path: &Path, only: Option<&[u8]>) -> io::Result<()> {
 }
 
 impl Copy {
-    /// Reads all of the folder at `path`, or `only` one name in it.
-    pub fn read(client: &Client, path: PathBuf, only: Option<&[u8]>) -> anyhow::Result<Copy> {
+    /// Reads what the folder at `path` has within `scope`.
+    pub fn read(client: &Client, path: PathBuf, scope: &Scope) -> anyhow::Result<Copy> {
         let root = std::fs::create_dir_all(&path).and_then(|()| Folder::open(&path));
         let root = root.with_context(|| format!("can't make the folder {}", path.display()))?;
-        let (mut survey, mut unfinished) = (Survey(client, Found::default()), Vec::new());
-        let mut scan = Scan::new(&path, &mut survey);
-        if let Some(name) = only {
-            unfinished =
-                root.drafts_of(name).with_context(|| format!("can't read {}", path.display()))?;
-            for name in unfinished.iter().map(Vec::as_slice).chain([name]) {
-                scan.entry(&root, b"", name)?;
-            }
-        } else {
+        if scope.only.is_none() {
             let is_ours = lock(&root).with_context(|| format!("can't lock {}", path.display()))?;
             ensure!(is_ours, "{} is locked, probably by another fetch", path.display());
+        }
+        let notes = Notes::read(&root, scope);
+        let mut survey = Survey {
+            client,
+            found: Found::default(),
+            notes: scope.is_sparing.then_some(&notes),
+            is_noted: scope.only.is_none() && notes.are_complete(&root),
+        };
+        let (mut scan, mut unfinished) = (Scan::new(&path, &mut survey), Vec::new());
+        if let Some(name) = &scope.only {
+            unfinished =
+                root.drafts_of(name).with_context(|| format!("can't read {}", path.display()))?;
+            for name in unfinished.iter().map(Vec::as_slice).chain([&name[..]]) {
+                scan.entry(&root, b"", name_in(name))?;
+            }
+        } else {
             scan.folder(&root, b"")?;
         }
-        let mut found = survey.1;
+        let mut found = survey.found;
         found.facts.sort_unstable();
         found.pieces.sort_unstable_by_key(|piece| piece.hash);
-        let (in_use, naming, sharing) = Default::default();
-        Ok(Copy { path, root, unfinished, in_use, found, naming, sharing })
+        Ok(Copy { path, root, unfinished, notes, swaps: Swaps::default(), found })
+    }
+
+    pub fn item(&self, path: &[u8]) -> Option<&Item> {
+        self.found.items.get(&Hash::of(path))
+    }
+
+    /// What `path` had, if its size and time are still those of `stat`.
+    pub fn unchanged(&self, path: &[u8], stat: &Stat) -> Option<&Item> {
+        self.item(path).filter(|it| it.stamp == (stat.st_size, modified(stat)))
     }
 
     /// Whether `path` had just this content, whatever its own time.
     pub fn has(&self, path: &[u8], kind: &Kind) -> bool {
-        self.found.facts.binary_search(&content_fact(path, kind)).is_ok()
+        let content = content_of(kind);
+        let is_same = |it: &Item| (it.content, it.is_executable) == (content, is_executable(kind));
+        match kind {
+            Kind::Folder(_) => {
+                self.found.facts.binary_search(&fact(path, "folder", &[&content.0])).is_ok()
+            }
+            _ => self.item(path).is_some_and(is_same),
+        }
     }
 
     /// Whether the folder at `path` had this stretch of entries, perhaps among others.
     pub fn has_stretch(&self, path: &[u8], page: &Node) -> bool {
         self.found.facts.binary_search(&fact(path, "page", &[&page.hash.0])).is_ok()
-    }
-
-    /// Makes a `change` to `path`, which lies in `folder`, unless it now has something that it did
-    /// not have when the copy was read. Says whether it did.
-    pub fn change_if_as_found(
-        &self,
-        folder: &Folder,
-        path: &[u8],
-        change: impl FnOnce() -> io::Result<()>,
-    ) -> io::Result<bool> {
-        let ((above, name), naming) = (split(path), self.naming.lock());
-        let Some(before) = folder.find(name)? else { return change().map(|()| true) };
-        drop(naming);
-        let _sharing = (before.st_nlink > 1).then(|| self.sharing.lock());
-        let now = Scan::new(&self.path, &mut LastLook).entry(folder, above, name);
-        let stamp = |stat: &rustix::fs::Stat| (stat.st_ino, stat.st_size, modified(stat));
-        let is_as_found = now.is_ok_and(|it| self.has(path, &it.kind))
-            && stamp(&folder.stat(name)?) == stamp(&before);
-        if is_as_found { change().map(|()| true) } else { Ok(false) }
     }
 
     pub fn locate(&self, path: &[u8]) -> PathBuf {

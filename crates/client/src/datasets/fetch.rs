@@ -1,18 +1,19 @@
 //! Makes a folder on disk equal to one in a version.
 
-use super::copy::{Beside, Copy, remove_unfinished};
+use super::copy::{Beside, Copy, Origin, Scope, remove_unfinished};
 use super::folder::{Folder, modified, name_in, split, unfinished_name};
 use super::leftovers::{Leftovers, Sweeper};
-use super::off_thread;
+use super::swaps::{Fate, SHELF};
+use super::{notes, off_thread};
 use crate::Client;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use rustix::fs::{FileType, Stat};
 use selvedge_dataset::{Address, Branch, Datasets, Entry, Error, File, Kind, Listing};
 use selvedge_dataset::{Modified, Node, Store, Version, check_depth, join};
 use selvedge_types::operation::Failure;
 use selvedge_types::{Bytes, Duration, file};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -25,6 +26,9 @@ const PIECES: usize = 256;
 
 /// How many of a folder's entries one job takes.
 const BATCH: usize = 256;
+
+/// How many paths an error names.
+const NAMED: usize = 5;
 
 /// With no confirmed view by then, a fetch goes on, and asks the holders about takedowns.
 const VIEW_WAIT: Duration = Duration::from_secs(2);
@@ -40,14 +44,17 @@ pub struct Fetched {
     pub left: Vec<PathBuf>,
     /// The files that were taken down by its end.
     pub taken_down: Vec<PathBuf>,
+    /// Where it has moved replaced files that seem to be from a retired version, but had no note
+    /// to prove it. Earlier releases made none.
+    pub replaced: Option<PathBuf>,
 }
 
 enum Job {
     Folder(Box<Unfinished>),
     /// Writes a file or a link into a folder.
     Write(Vec<u8>, Entry),
-    /// Gives a file or a link that is in a folder the entry's time.
-    Date(Vec<u8>, Entry),
+    /// Gives a file or a link that is in a folder the entry's time, and a file its note.
+    Adopt(Vec<u8>, Entry),
 }
 
 /// A folder that has yet to be gone through.
@@ -66,7 +73,9 @@ enum Next {
     Sweep(Vec<u8>, BTreeSet<Vec<u8>>),
     /// So does a folder's time, which every change in it sets.
     Date(Vec<u8>, Modified),
-    TakenDown(Vec<u8>),
+    TakenDown(Vec<u8>, Kind),
+    /// It has what no version is known to have, and stays.
+    Edited(Vec<u8>),
 }
 
 struct Fetch<'a, P> {
@@ -84,6 +93,8 @@ impl Client {
     /// A file goes into no folder, and a link alone is refused. Whatever `to` has already is not
     /// moved again. `progress` is told of bytes of files as they are done, and of how many there
     /// are in all. All is on disk when it returns.
+    ///
+    /// It fails rather than destroy what is saved meanwhile, or an edit that `leftovers` spares.
     pub async fn fetch(
         &self,
         address: &Address,
@@ -113,12 +124,28 @@ impl Client {
             drop(tokio::time::timeout(VIEW_WAIT, self.current_view()).await);
         }
         let (client, takedowns) = (self.clone(), self.takedowns());
-        let (path, name) = (root.clone(), only.clone());
-        let copy = Arc::new(off_thread(move || Copy::read(&client, path, name.as_deref())).await?);
+        let is_sparing = leftovers == Leftovers::RemovePublished;
+        let may_list = match entry.kind {
+            Kind::Folder(node) if is_sparing => {
+                self.datasets().child(node, notes::LIST).await?.is_none()
+            }
+            _ => is_sparing && entry.name != notes::LIST,
+        };
+        let scope =
+            Scope { dataset: address.name.clone(), only: only.clone(), is_sparing, may_list };
+        let path = root.clone();
+        let copy = Arc::new(off_thread(move || Copy::read(&client, path, &scope)).await?);
         let total = entry.kind.totals().bytes;
         let fetch = Fetch {
             datasets: Datasets(Beside(self.clone(), copy.clone())),
-            sweeper: Sweeper::new(self, copy.clone(), address, version.number, leftovers),
+            sweeper: Sweeper::new(
+                self,
+                copy.clone(),
+                address,
+                only.is_some(),
+                version.number,
+                leftovers,
+            ),
             pieces: Semaphore::new(PIECES),
             progress: |bytes| progress(bytes, total),
             copy,
@@ -128,12 +155,14 @@ impl Client {
             Kind::Folder(_) => fetch.enter(Vec::new(), &entry),
             _ => fetch.place_alone(entry.clone()).await?,
         };
-        let fetched = Fetched { version, left: Vec::new(), taken_down: Vec::new() };
-        let (fetched, mut in_use) =
-            (fetch.run(&entry, first, fetched).await, fetch.copy.in_use.subscribe());
-        // After an error, other jobs' writes may still be under way.
+        let fetched = Fetched { version, left: Vec::new(), taken_down: Vec::new(), replaced: None };
+        let (fetched, copy) = (fetch.run(&entry, first, fetched).await, fetch.copy.clone());
         drop(fetch);
-        let _closed = in_use.changed().await;
+        // After an error, other jobs' writes may still be under way.
+        while Arc::strong_count(&copy) > 1 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let fetched = off_thread(move || conclude(&copy, fetched)).await;
         // The next try would copy their pieces, and so need yet more room.
         if fetched.as_ref().is_err_and(is_out_of_room)
             && off_thread(move || remove_unfinished(&root, only.as_deref())).await.is_ok()
@@ -152,7 +181,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
     async fn run(&self, top: &Entry, mut todo: Vec<Next>, mut fetched: Fetched) -> Result<Fetched> {
         let (mut running, mut sweeps, mut dates) =
             (FuturesUnordered::new(), Vec::new(), Vec::new());
-        let (mut unchecked, mut taken_down) = (Some(top), BTreeSet::new());
+        let (mut unchecked, mut taken_down, mut edited) = (Some(top), BTreeMap::new(), Vec::new());
         loop {
             while running.len() < JOBS
                 && let Some(next) = todo.pop()
@@ -161,7 +190,8 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                     Next::Job(job) => running.push(self.work(job)),
                     Next::Sweep(folder, keys) => sweeps.push((folder, keys)),
                     Next::Date(folder, modified) => dates.push((folder, modified)),
-                    Next::TakenDown(path) => _ = taken_down.insert(path),
+                    Next::TakenDown(path, kind) => _ = taken_down.insert(path, kind),
+                    Next::Edited(path) => edited.push(path),
                 }
             }
             todo.extend(match running.try_next().await? {
@@ -172,47 +202,94 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                 None => break,
             });
         }
-        fetched.taken_down.extend(taken_down.iter().map(|path| self.copy.locate(path)));
+        let is_exact = self.sweeper.rule == Leftovers::RemoveAll;
+        for (path, kind) in taken_down {
+            fetched.taken_down.push(self.copy.locate(&path));
+            // The fabric no longer gives these bytes, so only an exact mirror loses them.
+            if is_exact {
+                self.sweeper.remove_banned(path, &kind).await?;
+            }
+        }
         for (folder, keys) in sweeps {
             let left = self.sweeper.sweep(&folder, keys).await?;
             fetched.left.extend(left.iter().map(|key| self.copy.locate(&join(&folder, key))));
         }
+        let (copy, is_noted) =
+            (self.copy.clone(), !is_exact && matches!(top.kind, Kind::Folder(_)));
         self.in_folder(b"", move |root| {
-            dates
-                .iter()
-                .try_for_each(|(path, modified)| root.at(path)?.set_time(b".", *modified))?;
+            copy.settle()?;
+            if is_noted {
+                copy.notes.complete(root);
+            }
+            copy.notes.save(root);
+            for (path, modified) in dates {
+                match root.at(&path)?.set_time(b".", modified) {
+                    // In a mirror that a group shares, only a folder's owner may.
+                    Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                    set => set?,
+                }
+            }
             root.sync_disk()
         })
         .await?;
+        edited.sort_unstable();
+        ensure!(
+            edited.is_empty(),
+            "all was fetched but {}, where the copy has data that no kept version has; move that \
+             away, or give --delete to replace it",
+            some_of(&self.copy, &edited)
+        );
         Ok(fetched)
     }
 
     async fn work(&self, job: Job) -> Result<Vec<Next>> {
-        match job {
+        let (above, entry) = match job {
             Job::Folder(folder) => return self.go_through(folder).await,
-            Job::Write(above, entry) => match self.write(&above, entry.clone()).await {
-                Err(error) if error.downcast_ref().is_some_and(is_takedown) => {
-                    return Ok(self.leave_out(&above, &entry));
+            Job::Adopt(above, entry) => match self.adopt(&above, entry.clone()).await {
+                // Only a file's owner may set its time, but others may replace it.
+                Err(error) if kind_of(&error) == Some(ErrorKind::PermissionDenied) => {
+                    (above, entry)
                 }
-                written => written?,
+                adopted => return adopted.map(|()| Vec::new()),
             },
-            Job::Date(above, Entry { name, modified, .. }) => {
-                let path = join(&above, &name);
-                self.change(path, move |folder| folder.set_time(&name, modified)).await?
+            Job::Write(above, entry) => (above, entry),
+        };
+        let path = join(&above, &entry.name);
+        let Some(fate) = self.sweeper.fate(&path, &entry.kind).await? else {
+            return Ok(vec![Next::Edited(path)]);
+        };
+        match self.write(&above, entry.clone(), fate).await {
+            Err(error) if error.downcast_ref().is_some_and(is_takedown) => {
+                Ok(vec![Next::TakenDown(path, entry.kind)])
             }
+            written => written.map(|()| Vec::new()),
         }
-        Ok(Vec::new())
+    }
+
+    async fn adopt(&self, above: &[u8], Entry { name, modified: time, kind }: Entry) -> Result<()> {
+        self.change(join(above, &name), move |copy, folder, path| {
+            let Some(stat) = folder.find(&name)? else { return Ok(false) };
+            let Some(item) = copy.unchanged(path, &stat) else { return Ok(false) };
+            if matches!(kind, Kind::File(_)) && item.origin != Origin::Fetch {
+                copy.notes.add(&copy.root, &folder.read(&name)?, path, item.content);
+            }
+            if modified(&stat) != time {
+                folder.set_time(&name, time)?;
+            }
+            Ok(true)
+        })
+        .await
     }
 
     /// Leaves out the files that were taken down after their turn. The `known` ones are out already.
-    async fn look_back(&self, top: &Entry, known: &BTreeSet<Vec<u8>>) -> Result<Vec<Next>> {
+    async fn look_back(&self, top: &Entry, known: &BTreeMap<Vec<u8>, Kind>) -> Result<Vec<Next>> {
         let (Beside(client, _), mut next) = (&self.datasets.0, Vec::new());
         drop(tokio::time::timeout(VIEW_WAIT, client.current_view()).await);
         let mut check = |path: &[u8], entry: &Entry| {
             if matches!(&entry.kind, Kind::File(it) if client.knows_ban(&it.ban()))
-                && !known.contains(path)
+                && !known.contains_key(path)
             {
-                next.extend(self.leave_out(split(path).0, entry));
+                next.push(Next::TakenDown(path.into(), entry.kind.clone()));
             }
         };
         match top.kind {
@@ -226,14 +303,6 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             _ => check(&top.name, top),
         }
         Ok(next)
-    }
-
-    /// The fabric no longer gives these bytes, so only an exact mirror loses them.
-    fn leave_out(&self, above: &[u8], entry: &Entry) -> Vec<Next> {
-        let path = join(above, &entry.name);
-        let goes = self.sweeper.rule == Leftovers::RemoveAll;
-        let sweep = goes.then(|| Next::Sweep(above.into(), [entry.key()].into()));
-        sweep.into_iter().chain([Next::TakenDown(path)]).collect()
     }
 
     fn enter(&self, path: Vec<u8>, entry: &Entry) -> Vec<Next> {
@@ -284,10 +353,10 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                 ensure!(is_gone, "{}, and has other data", self.obstacle(&path, &entry, &stat));
             }
             if let Kind::Folder(_) = entry.kind {
-                let (inner, name) = (join(&path, &entry.name), entry.name.clone());
+                let inner = join(&path, &entry.name);
                 check_depth(&inner)?;
                 if found.is_none() {
-                    self.change(inner, move |folder| folder.create_folder(&name)).await?;
+                    self.change(inner, Copy::add_folder).await?;
                 }
             }
             placed.extend(self.place(&path, entry, found).await?);
@@ -367,22 +436,27 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         };
         if let Kind::File(file) = &entry.kind {
             match self.datasets.check_not_banned(file).await {
-                Err(error) if is_takedown(&error) => return Ok(self.leave_out(above, &entry)),
+                Err(error) if is_takedown(&error) => {
+                    return Ok(vec![Next::TakenDown(path, entry.kind)]);
+                }
                 checked => checked?,
             }
             (self.progress)(file.bytes());
         }
-        let is_misdated = modified(&stat) != entry.modified;
-        Ok(Vec::from_iter(is_misdated.then(|| Next::Job(Job::Date(above.into(), entry)))))
+        let lacks_note = matches!(entry.kind, Kind::File(_))
+            && self.copy.item(&path).is_some_and(|it| it.origin != Origin::Fetch);
+        let is_due = lacks_note || modified(&stat) != entry.modified;
+        Ok(Vec::from_iter(is_due.then(|| Next::Job(Job::Adopt(above.into(), entry)))))
     }
 
     /// A file that fails stays under its unfinished name, where the next fetch finds its pieces,
     /// unless it is taken down or the disk is full.
-    async fn write(&self, above: &[u8], Entry { name, modified, kind }: Entry) -> Result<()> {
-        let draft = Bytes::from(unfinished_name(&name));
-        match (kind, draft.clone()) {
+    async fn write(&self, above: &[u8], entry: Entry, fate: Fate) -> Result<()> {
+        let Entry { name, modified, kind } = entry;
+        let (draft, path) = (Bytes::from(unfinished_name(&name)), join(above, &name));
+        match (kind.clone(), draft.clone()) {
             (Kind::File(file), draft) => {
-                let written = self.write_file(above, draft.clone(), &file, modified).await;
+                let written = self.write_file(&path, draft.clone(), &file, modified).await;
                 if written.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(is_takedown)) {
                     self.sweeper.sweep(above, [draft.into()].into()).await?;
                 }
@@ -397,16 +471,20 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             }
             (Kind::Folder(_), _) => unreachable!("a folder is entered"),
         }
-        self.change(join(above, &name), move |folder| folder.rename(&draft, &name)).await
+        self.change(path, move |copy, it, path| copy.replace(it, (&draft, &kind), path, fate)).await
     }
 
     async fn write_file(
         &self,
-        above: &[u8],
+        path: &[u8],
         name: Bytes,
         file: &File,
         time: Modified,
     ) -> Result<()> {
+        let mode = if file.is_executable { 0o777 } else { 0o666 };
+        // It gets the mode of the file that it replaces only at the end.
+        let mode = if self.copy.item(path).is_some() { mode & 0o700 } else { mode };
+        let (above, content) = (split(path).0, file.hash());
         let window = Kind::File(file.clone()).totals().chunks.clamp(1, 2 * file::WINDOW as u64);
         let _room = self.pieces.acquire_many(window as u32).await?;
         let pieces = self.datasets.read(file, 0..file.bytes(), window as usize).await?;
@@ -416,11 +494,12 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                 pieces.next().await.into_iter().flatten().collect::<Result<_, _>>()?;
             let bytes = some.iter().map(|piece| piece.len() as u64).sum();
             left -= bytes;
-            let (name, is_executable) = (name.clone(), file.is_executable);
+            let (name, path, copy) = (name.clone(), path.to_vec(), self.copy.clone());
             let write = move |folder: &Folder| {
-                let mut open = open.map_or_else(|| folder.create(&name, is_executable), Ok)?;
+                let mut open = open.map_or_else(|| folder.create(&name, mode), Ok)?;
                 some.iter().try_for_each(|piece| open.write_all(piece))?;
                 if left == 0 {
+                    copy.notes.add(&copy.root, &open, &path, content);
                     folder.set_time(&name, time)?;
                     open.sync_all()?;
                 }
@@ -435,14 +514,14 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         }
     }
 
-    /// Changes what is at `path`, through its folder, unless somebody else has meanwhile.
+    /// Changes what is at `path`, through its folder. `change` declines if somebody else has.
     async fn change(
         &self,
         path: Vec<u8>,
-        change: impl FnOnce(&Folder) -> std::io::Result<()> + Send + 'static,
+        change: impl FnOnce(&Copy, &Folder, &[u8]) -> std::io::Result<bool> + Send + 'static,
     ) -> Result<()> {
         let (copy, inner) = (self.copy.clone(), path.clone());
-        let change = move |it: &Folder| copy.change_if_as_found(it, &inner, || change(it));
+        let change = move |it: &Folder| change(&copy, it, &inner);
         let is_made = self.in_folder(split(&path).0, change).await?;
         ensure!(is_made, "{} {CHANGED}", self.copy.locate(&path).display());
         Ok(())
@@ -463,9 +542,35 @@ fn is_takedown(error: &Error) -> bool {
     matches!(error, Error::Fabric(Failure::Gone(_)))
 }
 
+fn kind_of(error: &anyhow::Error) -> Option<ErrorKind> {
+    error.downcast_ref().map(std::io::Error::kind)
+}
+
 fn is_out_of_room(error: &anyhow::Error) -> bool {
-    let kind = error.downcast_ref().map(std::io::Error::kind);
-    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+    matches!(kind_of(error), Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}
+
+/// Adds to the outcome what the judging has spared.
+fn conclude(copy: &Copy, fetched: Result<Fetched>) -> Result<Fetched> {
+    copy.notes.save(&copy.root);
+    let (settled, spared) = (copy.settle(), copy.take_spared());
+    let replaced = spared.has_shelved.then(|| copy.locate(SHELF));
+    let fetched = fetched.and_then(|it| Ok(settled.map(|()| Fetched { replaced, ..it })?));
+    if spared.saved.is_empty() {
+        return fetched;
+    }
+    let saved = some_of(copy, &spared.saved);
+    let kept = format!("kept {saved}, which a program has changed or still has open for writing");
+    Err(fetched.map_or_else(|error| error.context(kept.clone()), |_| anyhow!(kept.clone())))
+}
+
+fn some_of<'a>(copy: &Copy, paths: impl IntoIterator<Item = &'a Vec<u8>>) -> String {
+    let mut paths = paths.into_iter().map(|it| copy.locate(it).display().to_string());
+    let named = Vec::from_iter(paths.by_ref().take(NAMED)).join(", ");
+    match paths.count() {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
 }
 
 fn type_of(stat: &Stat) -> FileType {

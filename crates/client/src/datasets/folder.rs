@@ -1,24 +1,33 @@
 //! An open folder. Nothing that is done through it follows a link, so nothing reaches outside it.
 
 use rustix::fs::{self, AtFlags, FileType, FlockOperation, Mode, OFlags, Stat, StatxFlags};
-use rustix::fs::{Timespec, Timestamps};
+use rustix::fs::{RenameFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 use selvedge_dataset::{Entry, Modified};
 use selvedge_types::Hash;
 use std::fs::File;
 use std::io::{ErrorKind, Result};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// Begins the name of whatever is not yet whole. Sixteen hex digits follow.
 const UNFINISHED: &str = ".selvedge-part-";
 
+/// Begins the name of whatever has been taken out, and is yet to be judged.
+pub const TAKEN_OUT: &str = ".selvedge-swap-";
+
 /// By default, Linux breaks a lease 45 s after another has asked for its file.
 const LEASE_WAIT: Duration = Duration::from_secs(60);
 const LEASE_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Folder(OwnedFd);
+
+impl AsFd for Folder {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
 
 /// The folder's path and the name in `path`.
 pub fn split(path: &[u8]) -> (&[u8], &[u8]) {
@@ -41,13 +50,17 @@ pub fn stamp(stat: &Stat) -> impl PartialEq + use<> {
     (stat.st_ino, stat.st_size, modified(stat), stat.st_ctime, stat.st_ctime_nsec)
 }
 
-/// Begins the names of what was to become `name`.
-fn unfinished_stem(name: &[u8]) -> String {
-    format!("{UNFINISHED}{}", &Hash::of(name).to_string()[..10])
+/// Begins the names of one kind that stand for `name`.
+pub fn stem(kind: &str, name: &[u8]) -> String {
+    format!("{kind}{}", &Hash::of(name).to_string()[..10])
 }
 
 pub fn unfinished_name(name: &[u8]) -> Vec<u8> {
-    format!("{}{:06x}", unfinished_stem(name), selvedge_links::random() >> 40).into()
+    format!("{}{:06x}", stem(UNFINISHED, name), selvedge_links::random() >> 40).into()
+}
+
+pub fn is_taken_out(key: &[u8]) -> bool {
+    key.starts_with(TAKEN_OUT.as_bytes())
 }
 
 pub fn is_unfinished(name: &[u8]) -> bool {
@@ -94,10 +107,11 @@ impl Folder {
         Ok(fs::fstat(&self.0)?)
     }
 
-    /// The keys of what was to become `name`.
+    /// The keys of what was to become `name`, or was taken out of it.
     pub fn drafts_of(&self, name: &[u8]) -> Result<Vec<Vec<u8>>> {
-        let (stem, mut keys) = (unfinished_stem(name), self.keys()?);
-        keys.retain(|key| is_unfinished(key) && key.starts_with(stem.as_bytes()));
+        let (mut keys, stems) = (self.keys()?, [UNFINISHED, TAKEN_OUT].map(|it| stem(it, name)));
+        keys.retain(|key| is_unfinished(key) || is_taken_out(key));
+        keys.retain(|key| stems.iter().any(|stem| key.starts_with(stem.as_bytes())));
         Ok(keys)
     }
 
@@ -113,6 +127,15 @@ impl Folder {
             Err(Errno::NOENT) => Ok(None),
             _ => self.stat(name).map(Some),
         }
+    }
+
+    /// Whether its time is from before it was made, as a fetch leaves it and no edit does. `None`
+    /// if the disk knows no times of birth.
+    pub fn is_backdated(&self, name: &[u8]) -> Option<bool> {
+        let wanted = StatxFlags::BTIME | StatxFlags::MTIME;
+        let found = fs::statx(&self.0, name, AtFlags::SYMLINK_NOFOLLOW, wanted).ok()?;
+        let [born, modified] = [found.stx_btime, found.stx_mtime].map(|it| (it.tv_sec, it.tv_nsec));
+        (found.stx_mask & StatxFlags::BTIME.bits() != 0 && born.0 != 0).then_some(modified < born)
     }
 
     pub fn target(&self, name: &[u8]) -> Result<Vec<u8>> {
@@ -132,21 +155,50 @@ impl Folder {
         }
     }
 
-    pub fn create(&self, name: &[u8], is_executable: bool) -> Result<File> {
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
-        Ok(self.open_name(name, flags, if is_executable { 0o777 } else { 0o666 })?.into())
+    /// Opens no device, since that alone can act.
+    pub fn read_regular(&self, name: &[u8]) -> Option<File> {
+        let is_regular = FileType::from_raw_mode(self.stat(name).ok()?.st_mode).is_file();
+        is_regular.then(|| self.read(name).ok())?
+    }
+
+    pub fn create(&self, name: &[u8], mode: u32) -> Result<File> {
+        Ok(self.open_name(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, mode)?.into())
+    }
+
+    /// Opens a file of our own for writing, and changes nothing in it.
+    pub fn reopen(&self, name: &[u8]) -> Result<File> {
+        Ok(self.open_name(name, OFlags::WRONLY | OFlags::NONBLOCK, 0)?.into())
     }
 
     pub fn create_link(&self, name: &[u8], target: &[u8]) -> Result<()> {
         Ok(fs::symlinkat(target, &self.0, name)?)
     }
 
-    pub fn create_folder(&self, name: &[u8]) -> Result<()> {
-        Ok(fs::mkdirat(&self.0, name, 0o777.into())?)
+    pub fn create_folder(&self, name: &[u8], mode: u32) -> Result<()> {
+        Ok(fs::mkdirat(&self.0, name, mode.into())?)
     }
 
     pub fn rename(&self, old: &[u8], new: &[u8]) -> Result<()> {
         Ok(fs::renameat(&self.0, old, &self.0, new)?)
+    }
+
+    pub fn exchange(&self, a: &[u8], b: &[u8]) -> Result<()> {
+        Ok(fs::renameat_with(&self.0, a, &self.0, b, RenameFlags::EXCHANGE)?)
+    }
+
+    /// Moves `old` to `new` in the folder `to`, unless something is there. Says whether it did.
+    pub fn move_to_free(&self, old: &[u8], to: &Folder, new: &[u8]) -> Result<bool> {
+        // Network disks know no such rename, and FAT no links either.
+        let moved = match fs::renameat_with(&self.0, old, &to.0, new, RenameFlags::NOREPLACE) {
+            Ok(()) => true,
+            Err(_) if to.find(new)?.is_some() => false,
+            Err(_) => match fs::linkat(&self.0, old, &to.0, new, AtFlags::empty()) {
+                Ok(()) => self.remove(old).map(|()| true)?,
+                Err(_) if to.find(new)?.is_some() => false,
+                Err(_) => fs::renameat(&self.0, old, &to.0, new).map(|()| true)?,
+            },
+        };
+        Ok(moved)
     }
 
     /// Takes the folder's lock until it is closed, unless another has it.

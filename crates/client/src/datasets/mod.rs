@@ -2,11 +2,14 @@
 
 mod copy;
 mod fetch;
+mod files;
 mod folder;
 mod leftovers;
 mod looks;
+mod notes;
 mod scan;
 mod source;
+mod swaps;
 
 pub use fetch::Fetched;
 pub use leftovers::Leftovers;

@@ -74,7 +74,7 @@ enum Action {
         address: Address,
         /// The folder, or for one file its new path
         to: PathBuf,
-        /// Remove all that the version lacks, and not only what another kept version has
+        /// Make an exact mirror: also remove and replace what no kept version has, such as edits
         // Makes an exact mirror. Off, since a slip in the folder's name would destroy files that
         // nothing else has. Turn it on for a folder that only fetches write. See journal/decisions/disks/datasets.md.
         #[arg(long)]
@@ -320,6 +320,12 @@ async fn fetch(
     if !fetched.left.is_empty() {
         let left = output::printable(&some_of(&fetched.left));
         eprintln!("note: the version lacks {left}; --delete removes that");
+    }
+    if let Some(shelf) = &fetched.replaced {
+        let shelf = output::printable(&shelf.to_string_lossy());
+        eprintln!(
+            "note: {shelf} has replaced files that no kept version has; remove it unless they are yours"
+        );
     }
     if !fetched.taken_down.is_empty() {
         let files = some_of(&fetched.taken_down);

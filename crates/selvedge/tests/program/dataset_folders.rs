@@ -61,7 +61,9 @@ fn a_tree_comes_back_as_it_was_also_over_an_older_copy() {
     assert_eq!(describe(&fabric, "outside"), "");
     let inode =
         shell(&fabric, "echo x > copy/cooked/700.csv; rm copy/cooked/9.csv; stat -c %i copy/large");
-    dataset(&fabric, "fetch obs copy");
+    assert_refused(&mut fabric.command(&["dataset", "fetch", "obs", "copy"]), "cooked/700.csv");
+    assert_eq!(shell(&fabric, "cat copy/cooked/{700,9}.csv"), r"x\n9\n");
+    dataset(&fabric, "fetch obs copy --delete");
     assert_eq!(describe(&fabric, "copy"), describe(&fabric, "tree"));
     assert_eq!(shell(&fabric, "stat -c %i copy/large"), inode);
 

@@ -87,11 +87,9 @@ async fn publish(client: &Client, name: &str, tree: &Tree) {
 
 /// What a fetch without `--delete` must keep: all that no version has, and the folders above it.
 fn own(before: &Tree, versions: &[Tree]) -> Tree {
-    let (mut own, wanted) = (Tree::new(), versions.last().unwrap());
+    let mut own = Tree::new();
     for (path, item) in before {
-        let is_replaced =
-            wanted.get(path).map(std::mem::discriminant) == Some(std::mem::discriminant(item));
-        if !is_replaced && versions.iter().all(|it| it.get(path) != Some(item)) {
+        if versions.iter().all(|it| it.get(path) != Some(item)) {
             let above = path.ancestors().filter_map(|it| before.get_key_value(it));
             own.extend(above.map(|(path, item)| (path.clone(), item.clone())));
         }
@@ -129,7 +127,7 @@ async fn run(client: &Client, seed: u64, copy: &Path) {
         let (edit, edited) = (format!("{place}, meanwhile"), OnceLock::new());
         let edit_once = || {
             let path = victim.as_ref()?;
-            // No check can see an edit in the instant before a rename, so those under way end first.
+            // This must be sure of which file it edits, so the changes under way end first.
             std::thread::sleep(Duration::from_millis(30));
             let file = copy.join(path);
             (file.canonicalize().ok()? == file
@@ -144,14 +142,15 @@ async fn run(client: &Client, seed: u64, copy: &Path) {
 
         let mut kept = own(&before, &versions);
         kept.retain(|_, _| rule == Leftovers::RemovePublished);
-        kept.extend(edit.filter(|(path, _)| tree.get(path).is_some_and(is_file)));
+        kept.extend(edit.clone());
         let after = read(copy);
         let lost = Vec::from_iter(kept.keys().filter(|it| after.get(*it) != kept.get(*it)));
         assert!(lost.is_empty(), "{place}: the user has lost {lost:?}");
         let mut wanted = tree.clone();
         if let Err(error) = fetched {
             let is_in_the_way = |(path, item)| tree.get(path).is_some_and(|it| it != item);
-            assert!(kept.iter().any(is_in_the_way), "{place}: {error:#}");
+            let is_no_mirror = rule == Leftovers::RemoveAll && edit.is_some();
+            assert!(kept.iter().any(is_in_the_way) || is_no_mirror, "{place}: {error:#}");
             client.fetch(&address, copy, Leftovers::RemoveAll, |_, _| ()).await.unwrap();
         } else {
             wanted.extend(kept);

@@ -1,0 +1,247 @@
+"""What `dataset fetch` spares of a copy, on disks of several kinds."""
+
+import ctypes
+import os
+import signal
+import struct
+import subprocess
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from selvedge_client import Client
+
+from .conftest import LIMIT_S, PROGRAM, Fabric, needs_root
+from .test_s3 import contents, run
+
+MINE = b"the user's edit"
+RENAMES = "rename,renameat,renameat2"
+
+
+@dataclass
+class Mirror:
+    """A copy of a dataset that keeps one version."""
+
+    fabric: Fabric
+    copy: Path
+
+    def publish(self, tree: Mapping[str, bytes] | Path, keep: int = 1) -> None:
+        Client.local(self.fabric.folder).datasets.publish("obs", tree, keep=keep)
+
+    def words(self, *flags: str, path: str = "") -> list[str]:
+        fetch = [PROGRAM, "dataset", "fetch", f"obs{path}", f"{self.copy}{path}"]
+        return [*fetch, *flags, f"--dir={self.fabric.folder}"]
+
+    def update(self, files: Mapping[str, bytes], *flags: str) -> None:
+        self.publish(files)
+        run(*self.words(*flags))
+
+    def refusal(self, *flags: str, path: str = "") -> str:
+        words = self.words(*flags, path=path)
+        ended = subprocess.run(words, capture_output=True, text=True, timeout=LIMIT_S, check=False)
+        assert ended.returncode, ended.stderr
+        return ended.stderr
+
+    def files(self) -> dict[str, bytes]:
+        return {key: it for key, it in contents(self.copy).items() if key != ".selvedge-fetched"}
+
+    def held(self, *flags: str, crash: bool = False) -> subprocess.Popen[bytes]:
+        """Starts a fetch, and returns while it is held before it takes out `notes`.
+
+        With `crash` it is held after that too.
+        """
+        trace = self.fabric.folder.with_name("trace")
+        strace = ["strace", "-fo", str(trace), f"-etrace={RENAMES}"]
+        strace.append(f"-einject={RENAMES}:delay_enter=1s" + ":delay_exit=1s" * crash)
+        fetch = subprocess.Popen(strace + self.words(*flags), stderr=subprocess.PIPE)
+        while not (trace.exists() and ', "notes", ' in trace.read_text()):
+            assert fetch.poll() is None
+            time.sleep(0.002)
+        return fetch
+
+
+@pytest.fixture
+def mirror(fabric: Fabric, tmp_path: Path) -> Mirror:
+    return Mirror(fabric, tmp_path / "copy")
+
+
+@pytest.fixture(params=["own", pytest.param("exfat", marks=needs_root)])
+def anywhere(request: pytest.FixtureRequest, mirror: Mirror, tmp_path: Path) -> Iterator[Mirror]:
+    """exFAT has no exchange, no links, no extended attributes and no times of birth."""
+    with ExitStack() as undo:
+        if request.param == "exfat":
+            mirror.copy.mkdir()
+            run("truncate", "--size=16M", tmp_path / "disk")
+            run("mkfs.exfat", tmp_path / "disk")
+            device = run("losetup", "--find", "--show", tmp_path / "disk").strip()
+            undo.callback(run, "losetup", "--detach", device)
+            run("mount.exfat-fuse", device, mirror.copy)
+            undo.callback(run, "umount", mirror.copy)
+        yield mirror
+
+
+def save(path: Path, how: str) -> None:
+    if how == "in place":
+        path.write_bytes(MINE)
+        return
+    path.with_name("saving").write_bytes(MINE)
+    if how == "as a copy":
+        os.utime(path.with_name("saving"), (1e9, 1e9))
+    path.with_name("saving").rename(path)
+
+
+@pytest.mark.parametrize("how", ["in place", "by rename", "as a copy"])
+def test_a_mirror_follows_its_dataset_and_keeps_an_edit(anywhere: Mirror, how: str) -> None:
+    for number in b"123":
+        anywhere.update(files := dict.fromkeys(["notes", "sub/other"], bytes([number])))
+        assert anywhere.files() == files
+    save(anywhere.copy / "notes", how)
+    anywhere.publish(files := dict.fromkeys(files, b"4"))
+    assert "copy/notes, where the copy has data" in anywhere.refusal()
+    assert anywhere.files() == files | {"notes": MINE}
+    run(*anywhere.words("--delete"))
+    assert contents(anywhere.copy) == files
+
+
+@pytest.mark.parametrize("flags", [[], ["--delete"]])
+@pytest.mark.parametrize("how", ["in place", "by rename"])
+@pytest.mark.parametrize("name", ["notes", "other"], ids=["replaced", "removed"])
+def test_a_save_in_the_last_instant_is_kept(
+    anywhere: Mirror, name: str, how: str, flags: list[str]
+) -> None:
+    anywhere.update({"notes": b"1"})
+    anywhere.publish({name: b"2"}, keep=2)
+    with anywhere.held(*flags) as fetch:
+        save(anywhere.copy / "notes", how)
+        error = fetch.communicate(timeout=LIMIT_S)[1].decode()
+    [kept] = [key for key, data in anywhere.files().items() if data == MINE]
+    assert fetch.returncode and kept.startswith("notes") and f"copy/{kept}" in error
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_the_next_fetch_judges_what_a_crash_has_left(mirror: Mirror, is_saved: bool) -> None:
+    mirror.update({"notes": b"1"})
+    mirror.publish({"notes": b"2"})
+    with mirror.held(crash=True) as strace:
+        if is_saved:
+            save(mirror.copy / "notes", "by rename")
+        while (mirror.copy / "notes").read_bytes() != b"2":
+            time.sleep(0.002)
+        os.kill(int(run("pgrep", "-P", str(strace.pid))), signal.SIGKILL)
+    assert len(mirror.files()) == 2
+    if is_saved:
+        assert "notes.saved-" in mirror.refusal()
+    run(*mirror.words())
+    assert sorted(mirror.files().values()) == [b"2", MINE][: 1 + is_saved]
+
+
+@pytest.mark.parametrize("name", ["log", "other"], ids=["replaced", "removed"])
+def test_an_open_writer_loses_nothing(anywhere: Mirror, name: str) -> None:
+    anywhere.update({"log": b"1"})
+    anywhere.publish({name: b"2"})
+    with open(anywhere.copy / "log", "ab") as log:
+        assert "still has open" in anywhere.refusal("--delete")
+        log.write(MINE)
+    assert sorted(anywhere.files().values()) == [b"1" + MINE, b"2"]
+
+
+def test_a_watcher_hears_last_of_the_new_file(mirror: Mirror) -> None:
+    """After an exchange alone, lsyncd deleted each updated file from its replica."""
+    mirror.update({"notes": b"1"})
+    libc, closed, left, came, removed = ctypes.CDLL(None), 0x08, 0x40, 0x80, 0x200
+    with open(libc.inotify_init(), "rb", buffering=0) as watch:
+        wanted = closed | left | came | removed
+        assert libc.inotify_add_watch(watch.fileno(), bytes(mirror.copy), wanted) >= 0
+        mirror.update({"notes": b"2"})
+        events, heard = watch.read(4096), []
+    while events:
+        kind, length = struct.unpack_from("4xI4xI", events)
+        heard += [kind] * events[16:].startswith(b"notes\0")
+        events = events[16 + length :]
+    assert heard[-2:] == [came, closed]
+
+
+@pytest.mark.parametrize("keep", [1, 2])
+def test_a_mirror_without_notes_goes_on_updating(mirror: Mirror, keep: int) -> None:
+    """An earlier release made it. Only a kept version can prove that its files are not yours."""
+    mirror.publish(first := dict.fromkeys(["a/changes", "b/later"], b"1"))
+    for name, data in first.items():
+        (mirror.copy / name).parent.mkdir(parents=True)
+        (mirror.copy / name).write_bytes(data)
+        os.utime(mirror.copy / name, (0, 0))
+    mirror.publish(second := first | {"a/changes": b"2"}, keep)
+    run(*mirror.words())
+    shelf = {".selvedge-replaced/a/changes": b"1"} if keep == 1 else {}
+    assert contents(mirror.copy) == second | shelf
+    mirror.update(third := dict.fromkeys(first, b"3"))
+    assert contents(mirror.copy) == third | shelf
+
+
+def test_one_file_and_pythons_copy_have_notes_too(mirror: Mirror) -> None:
+    mirror.publish({"notes": b"1"})
+    Client.local(mirror.fabric.folder).datasets.fetch("obs", mirror.copy)
+    for data in [b"2", b"3"]:
+        mirror.publish({"notes": data})
+        run(*mirror.words(path="/notes"))
+        assert contents(mirror.copy) == {"notes": data}
+    save(mirror.copy / "notes", "in place")
+    assert "--delete" in mirror.refusal(path="/notes")
+    assert contents(mirror.copy) == {"notes": MINE}
+
+
+def test_a_link_follows_its_dataset_unless_the_user_has_turned_it(
+    mirror: Mirror, tmp_path: Path
+) -> None:
+    (tree := tmp_path / "tree").mkdir()
+    (tree / "file").touch()
+    for target in ["1", "2"]:
+        run("ln", "-sfn", target, tree / "current")
+        mirror.publish(tree)
+        run(*mirror.words())
+        assert os.readlink(mirror.copy / "current") == target
+    run("ln", "-sfn", "mine", mirror.copy / "current")
+    assert "copy/current" in mirror.refusal()
+    assert os.readlink(mirror.copy / "current") == "mine"
+
+
+def test_an_updated_file_keeps_who_may_use_it(mirror: Mirror, tmp_path: Path) -> None:
+    (tree := tmp_path / "tree").mkdir()
+    modes = {"secret": 0o400, "shared": 0o666, "listed": 0o640, "runs": 0o640}
+    mirror.update(dict.fromkeys(modes, b"1"))
+    for name, mode in modes.items():
+        (mirror.copy / name).chmod(mode)
+        (tree / name).write_bytes(b"2")
+    (tree / "runs").chmod(0o755)
+    # User 1234 may read it, and its group may not.
+    entries = [(1, 6, 0), (2, 4, 1234), (4, 0, 0), (16, 4, 0), (32, 0, 0)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *it) for it in entries)
+    os.setxattr(mirror.copy / "listed", "system.posix_acl_access", acl)
+    acl = os.getxattr(mirror.copy / "listed", "system.posix_acl_access")
+    mirror.publish(tree)
+    run(*mirror.words())
+    assert mirror.files() == dict.fromkeys(modes, b"2")
+    assert {it: (mirror.copy / it).stat().st_mode & 0o777 for it in modes} == modes | {
+        "runs": 0o750
+    }
+    assert os.getxattr(mirror.copy / "listed", "system.posix_acl_access") == acl
+
+
+@needs_root
+def test_a_group_shares_a_mirror(mirror: Mirror, tmp_path: Path) -> None:
+    (tree := tmp_path / "tree/sub").mkdir(parents=True)
+    (tree / "touched").write_bytes(b"same")
+    mirror.copy.mkdir()
+    os.chown(mirror.copy, 0, 5678)
+    mirror.copy.chmod(0o2775)
+    for user in [1234, 1235, 1234]:
+        (tree / "changes").write_bytes(b"%d" % user)
+        (tree / "touched").touch()
+        mirror.publish(tree.parent)
+        # Each may read the fabric's folder, and has no other right.
+        rights = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+        become = ["setpriv", f"--reuid={user}", f"--regid={user}", "--groups=5678", *rights]
+        subprocess.run([*become, *mirror.words()], umask=0o002, check=True, timeout=LIMIT_S)
+        assert contents(mirror.copy) == contents(tree.parent)

@@ -1,0 +1,123 @@
+//! Notes which bytes a fetch has put in a file, so that a later one can tell them from an edit.
+//!
+//! A note is an extended attribute of its file. Those that the disk refuses go into one list.
+
+use super::copy::Scope;
+use super::folder::{Folder, unfinished_name};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use selvedge_types::Hash;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Result, Write};
+use std::os::fd::AsFd;
+use std::sync::Mutex;
+
+/// Has the file's hash in hex. The Python client sets it too.
+const ATTRIBUTE: &str = "user.selvedge.fetched";
+
+/// The list's name, in the folder that is fetched into.
+pub const LIST: &[u8] = b".selvedge-fetched";
+
+pub struct Notes {
+    /// `None` if no list may be kept.
+    list: Option<Mutex<List>>,
+    /// Names the root's note, which says that all files of this dataset in it have theirs.
+    dataset: String,
+}
+
+/// It is written whole, since some mounts can't append.
+struct List {
+    /// The lines that no file has been found to have, which a whole folder's fetch drops.
+    unmatched: BTreeSet<String>,
+    lines: BTreeSet<String>,
+    is_saved: bool,
+}
+
+fn line(path: &[u8], content: Hash) -> String {
+    Hash::of(&[path, &content.0].concat()).to_string()
+}
+
+fn has_attribute(on: impl AsFd, name: &str, value: &str) -> bool {
+    let mut found = [0; 64];
+    fgetxattr(on, name, &mut found).is_ok_and(|bytes| &found[..bytes] == value.as_bytes())
+}
+
+fn set_attribute(on: impl AsFd, name: &str, value: &str) -> bool {
+    fsetxattr(on, name, value.as_bytes(), XattrFlags::empty()).is_ok()
+}
+
+fn write(root: &Folder, lines: impl Iterator<Item = impl AsRef<str>>) -> Result<()> {
+    let draft = unfinished_name(LIST);
+    let mut file = root.create(&draft, 0o666)?;
+    file.write_all(lines.fold(String::new(), |all, it| all + it.as_ref() + "\n").as_bytes())?;
+    file.sync_all()?;
+    drop(file);
+    root.rename(&draft, LIST)
+}
+
+impl Notes {
+    pub fn read(root: &Folder, scope: &Scope) -> Notes {
+        let list = scope.may_list.then(|| {
+            let lines =
+                root.read_regular(LIST).into_iter().flat_map(|it| BufReader::new(it).lines());
+            let stays = |line: &String| scope.only.is_some() || line.starts_with(ATTRIBUTE);
+            let (lines, unmatched) = lines.map_while(Result::ok).partition(stays);
+            Mutex::new(List { unmatched, lines, is_saved: true })
+        });
+        Notes { list, dataset: format!("{ATTRIBUTE}.{}", scope.dataset) }
+    }
+
+    pub fn may_list(&self) -> bool {
+        self.list.is_some()
+    }
+
+    fn with_list<T: Default>(&self, work: impl FnOnce(&mut List) -> T) -> T {
+        self.list.as_ref().map(|list| work(&mut list.lock().unwrap())).unwrap_or_default()
+    }
+
+    pub fn has(&self, file: &File, path: &[u8], content: Hash) -> bool {
+        has_attribute(file, ATTRIBUTE, &content.to_string())
+            || self.with_list(|list| {
+                let line = line(path, content);
+                list.lines.extend(list.unmatched.take(&line));
+                list.lines.contains(&line)
+            })
+    }
+
+    /// If it fails, a later fetch only can't tell that the file is not the user's.
+    pub fn add(&self, root: &Folder, file: &File, path: &[u8], content: Hash) {
+        if set_attribute(file, ATTRIBUTE, &content.to_string()) {
+            return;
+        }
+        self.with_list(|list| {
+            // A crash would leave files without notes, so the list no longer claims to have all.
+            if std::mem::take(&mut list.is_saved) && list.lines.contains(&self.dataset) {
+                drop(write(root, list.lines.iter().filter(|it| **it != self.dataset)));
+            }
+            list.lines.insert(line(path, content));
+        })
+    }
+
+    /// Whether a fetch has gone through the whole folder, and noted all that it could.
+    pub fn are_complete(&self, root: &Folder) -> bool {
+        has_attribute(root, &self.dataset, "all")
+            || self.with_list(|list| list.lines.contains(&self.dataset))
+    }
+
+    pub fn complete(&self, root: &Folder) {
+        if !self.are_complete(root) && !set_attribute(root, &self.dataset, "all") {
+            self.with_list(|list| {
+                if !list.lines.is_empty() {
+                    list.lines.insert(self.dataset.clone());
+                    list.is_saved = false;
+                }
+            })
+        }
+    }
+
+    pub fn save(&self, root: &Folder) {
+        self.with_list(|list| {
+            list.is_saved = list.is_saved || write(root, list.lines.iter()).is_ok();
+        })
+    }
+}
