@@ -229,6 +229,30 @@ def test_an_updated_file_keeps_who_may_use_it(mirror: Mirror, tmp_path: Path) ->
     assert os.getxattr(mirror.copy / "listed", "system.posix_acl_access") == acl
 
 
+def fetch_as(mirror: Mirror, user: int) -> subprocess.CompletedProcess[bytes]:
+    """The user is in the group 5678, and may read the fabric's folder."""
+    rights = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    become = ["setpriv", f"--reuid={user}", f"--regid={user}", "--groups=5678", *rights]
+    return subprocess.run([*become, *mirror.words()], umask=0o002, check=False, timeout=LIMIT_S)
+
+
+class LostError(Exception):
+    """What a program has written is in no file."""
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=LostError)
+def test_known_issue_a_fetch_sees_no_writer_of_another_users_file(mirror: Mirror) -> None:
+    mirror.update({"log": b"1"})
+    mirror.copy.chmod(0o777)
+    mirror.publish({"log": b"2"})
+    with open(mirror.copy / "log", "ab") as log:
+        fetch_as(mirror, 1234)
+        log.write(MINE)
+    if list(mirror.files().values()) == [b"2"]:
+        raise LostError
+
+
 @needs_root
 def test_a_group_shares_a_mirror(mirror: Mirror, tmp_path: Path) -> None:
     (tree := tmp_path / "tree/sub").mkdir(parents=True)
@@ -240,8 +264,5 @@ def test_a_group_shares_a_mirror(mirror: Mirror, tmp_path: Path) -> None:
         (tree / "changes").write_bytes(b"%d" % user)
         (tree / "touched").touch()
         mirror.publish(tree.parent)
-        # Each may read the fabric's folder, and has no other right.
-        rights = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
-        become = ["setpriv", f"--reuid={user}", f"--regid={user}", "--groups=5678", *rights]
-        subprocess.run([*become, *mirror.words()], umask=0o002, check=True, timeout=LIMIT_S)
+        fetch_as(mirror, user).check_returncode()
         assert contents(mirror.copy) == contents(tree.parent)
