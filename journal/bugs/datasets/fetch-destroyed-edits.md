@@ -42,6 +42,8 @@ On FAT every file is executable, so no leftover had ever matched its version. On
 
 `get -o` is as it was. Its user names the one file to overwrite, as with `curl -o`, and it keeps the mode. Python fetches only into a new folder, and sets the notes.
 
-**What it can't see.** A writer that holds another user's file open, or any on NFS or SMB, where no lease tells. On a disk with neither a rename that spares its target nor hard links, such as exFAT through FUSE, a save in the instant between finding the name free and taking it.
+## What it can't see
+
+A writer that holds another user's file open, or any on NFS or SMB, where no lease tells. On a disk with neither a rename that spares its target nor hard links, such as exFAT through FUSE, a save in the instant between finding the name free and taking it.
 
 **Tests.** `test_fetching_folders.py`, which holds renames with strace, also on exFAT. The model of `fetches_drawn.rs` now keeps every edit.
