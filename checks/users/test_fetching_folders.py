@@ -199,6 +199,7 @@ def test_a_link_follows_its_dataset_unless_the_user_has_turned_it(
     (tree / "file").touch()
     for target in ["1", "2"]:
         run("ln", "-sfn", target, tree / "current")
+        run("touch", "-hd", "tomorrow", tree / "current")
         mirror.publish(tree)
         run(*mirror.words())
         assert os.readlink(mirror.copy / "current") == target

@@ -29,7 +29,7 @@ The new file is exchanged with the old, and a leftover is renamed aside. No save
 Without `--delete`, a file is replaced only if a fetch has noted its hash, or one of the 16 nearest kept versions has it. Kept versions alone would stop every mirror of a dataset with `--keep 1`.
 
 - A note is an extended attribute, so that `diff -r` and a publication of the copy see nothing. Where the disk refuses it, notes go into one list. Appending to that failed on rclone's mount, so it is written whole.
-- A link takes no attribute, and can't be edited either. It counts as fetched if its time is from before its birth.
+- A link takes no attribute, and can't be edited either. It counts as fetched if its time differs from its birth, and the root has its note.
 - Files that already equal the version get their note too. After a whole fetch the root gets one, which says that any file without one is the user's.
 
 **Mirrors of earlier releases** have no notes, and their version may be retired. A file that was written after its birth is an edit, and stays. But one that is older than its birth may be from a fetch or from `cp -p`, and nothing on the disk tells which. Refusing it stops every such mirror at the upgrade, and replacing it can destroy the only copy. So it is replaced and kept in `.selvedge-replaced`, once. Mirrors of `5c587b5d` and `954cd35a` went on updating so, and kept an edit.

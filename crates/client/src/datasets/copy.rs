@@ -11,6 +11,7 @@ use rustix::fs::Stat;
 use selvedge_dataset::{Chunk, Entry, Error, Fabric, Kind, Modified, Node, Result, Sink};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash};
+use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
@@ -123,18 +124,20 @@ impl Survey<'_> {
         let has_note = |file| notes.has(&file, path, content_of(&entry.kind));
         match &entry.kind {
             kind if *kind == *UNLIKE_ANY => Origin::User,
-            // A link can have no note, and no edit either. Only one that is a copy is backdated.
+            // A link can have no note, and no edit either. Only a copy has had its time set.
             Kind::Link(_) => {
-                let is_older =
-                    (stat.st_mtime, stat.st_mtime_nsec) < (stat.st_ctime, stat.st_ctime_nsec);
-                if folder.is_backdated(name).unwrap_or(is_older) {
-                    Origin::Fetch
-                } else {
-                    Origin::User
+                let changed = (stat.st_ctime, stat.st_ctime_nsec);
+                let order = folder.time_to_birth(name);
+                match order.unwrap_or((stat.st_mtime, stat.st_mtime_nsec).cmp(&changed)) {
+                    Ordering::Equal => Origin::User,
+                    _ if self.is_noted => Origin::Fetch,
+                    _ => Origin::Unknown,
                 }
             }
             _ if folder.read(name).is_ok_and(has_note) => Origin::Fetch,
-            _ if self.is_noted || folder.is_backdated(name) == Some(false) => Origin::User,
+            _ if self.is_noted || folder.time_to_birth(name).is_some_and(Ordering::is_ge) => {
+                Origin::User
+            }
             _ => Origin::Unknown,
         }
     }

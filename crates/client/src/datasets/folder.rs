@@ -5,6 +5,7 @@ use rustix::fs::{RenameFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 use selvedge_dataset::{Entry, Modified};
 use selvedge_types::Hash;
+use std::cmp::Ordering;
 use std::fs::File;
 use std::io::{ErrorKind, Result};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -129,13 +130,13 @@ impl Folder {
         }
     }
 
-    /// Whether its time is from before it was made, as a fetch leaves it and no edit does. `None`
-    /// if the disk knows no times of birth.
-    pub fn is_backdated(&self, name: &[u8]) -> Option<bool> {
+    /// Compares its time with that of its birth, if the disk knows that.
+    pub fn time_to_birth(&self, name: &[u8]) -> Option<Ordering> {
         let wanted = StatxFlags::BTIME | StatxFlags::MTIME;
         let found = fs::statx(&self.0, name, AtFlags::SYMLINK_NOFOLLOW, wanted).ok()?;
         let [born, modified] = [found.stx_btime, found.stx_mtime].map(|it| (it.tv_sec, it.tv_nsec));
-        (found.stx_mask & StatxFlags::BTIME.bits() != 0 && born.0 != 0).then_some(modified < born)
+        (found.stx_mask & StatxFlags::BTIME.bits() != 0 && born.0 != 0)
+            .then_some(modified.cmp(&born))
     }
 
     pub fn target(&self, name: &[u8]) -> Result<Vec<u8>> {
