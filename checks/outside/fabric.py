@@ -391,6 +391,13 @@ class Fabric:
         if sync:
             _sync(self._data(peer))
 
+    def halt_for_backup(self, seed: int) -> None:
+        """Halts all peers, so that their folders are one backup until they start again."""
+        self.note("halt for a backup")
+        done = self.run(seed, "backup")
+        if done.returncode:
+            raise RuntimeError(f"`backup` said {done.stderr!r}")
+
     def mark_restored(self, peer: int) -> None:
         """Takes the step of docs/backup.md that comes before a restored peer starts."""
         self.erase_boot_record(peer)

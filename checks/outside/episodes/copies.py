@@ -84,6 +84,8 @@ def _every_copy_is_bad(on: Stage) -> None:
 def _unsynced_folders(on: Stage) -> None:
     """Folders are copied, and then restored, with no sync. Each time the power fails soon after."""
     for is_restore in (False, True):
+        if is_restore:
+            on.fabric.halt_for_backup(on.peers[0])
         on.fabric.stop(*on.peers)
         for peer in on.peers:
             on.fabric.copy_disk(peer)

@@ -314,9 +314,9 @@ def _slow_joiners(on: Stage) -> None:
 
 
 def _snapshot(on: Stage) -> None:
-    """A backup of paused peers is restored, with one peer's archive lost."""
+    """A backup that was taken under load is restored, with one peer's archive lost."""
     [lost] = on.some(1)
-    on.fabric.pause(*on.peers)
+    on.fabric.halt_for_backup(on.peers[0])
     on.fabric.kill(*on.peers)
     for peer in on.others(lost):
         on.fabric.mark_restored(peer)
@@ -331,6 +331,7 @@ def _restore_twice(on: Stage) -> None:
     This goes before the load, whose judges would take what a restore undoes for a loss.
     """
     on.probes.is_well_within(RECOVERY_S)
+    on.fabric.halt_for_backup(on.peers[0])
     on.fabric.stop(*on.peers)
     for peer in on.peers:
         on.fabric.copy_disk(peer)

@@ -4,6 +4,7 @@
 //! chunks, journals and the site's cache, so that a slow chunk sync never holds up a role or a vote.
 //! Reads that the page cache can't answer have threads of their own, and so do probes of the disk.
 
+mod backup_record;
 mod belonging;
 mod boot_record;
 mod build;
@@ -26,10 +27,11 @@ pub use folder::{Replaced, fabric_of_folder, found_folder};
 pub use host::{Host, PeerHandle, Removed, Running, Settings, StartsOver, check_size, start};
 pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
-pub use restored::mark_restored;
+pub use restored::{mark_for_take_over, mark_restored};
 pub use selvedge_links::{
     Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
-    TokenDigests, Traffic, delivery, is_half_full, listen, parse_secret, silence, unanswered_for,
+    TokenDigests, Traffic, delivery, is_half_full, listen, parse_secret, random, silence,
+    unanswered_for,
 };
 pub use vacated::mark_vacated;
 pub use watchdog::{carry_over, start_again};

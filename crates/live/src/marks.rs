@@ -8,25 +8,42 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-/// Durably marks every data folder at or below `root`, and lists them. It marks none if one is in use.
-pub fn mark_all(root: &Path, write: impl Fn(&Path) -> io::Result<()>) -> Result<Vec<PathBuf>> {
-    let mut found = Vec::new();
-    for entry in walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name() {
-        let entry = match entry {
-            Err(error) if error.path().is_some_and(|path| path.ends_with("lost+found")) => continue,
-            entry => entry?,
-        };
-        if let Some(folder) = entry.path().parent().filter(|_| entry.file_name() == LABEL) {
-            let locked = lock(folder).with_context(|| format!("can't use {}", folder.display()))?;
-            found.push((folder.to_path_buf(), locked));
+/// Data folders that are locked, so that all can be looked at before any is marked.
+pub struct Folders(Vec<(PathBuf, File)>);
+
+impl Folders {
+    /// Finds those at or below `root`. It fails if one is in use.
+    pub fn lock_all(root: &Path) -> Result<Folders> {
+        let mut found = Vec::new();
+        for entry in walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name() {
+            let entry = match entry {
+                Err(error) if error.path().is_some_and(|path| path.ends_with("lost+found")) => {
+                    continue;
+                }
+                entry => entry?,
+            };
+            if let Some(folder) = entry.path().parent().filter(|_| entry.file_name() == LABEL) {
+                let locked =
+                    lock(folder).with_context(|| format!("can't use {}", folder.display()))?;
+                found.push((folder.to_path_buf(), locked));
+            }
         }
+        ensure!(!found.is_empty(), "{} has no peer's data folder", root.display());
+        Ok(Folders(found))
     }
-    ensure!(!found.is_empty(), "{} has no peer's data folder", root.display());
-    let mark = |(folder, _locked): (PathBuf, File)| {
-        let written = write(&folder).and_then(|()| sync_folder(&folder));
-        written.with_context(|| format!("can't write to {}", folder.display())).map(|()| folder)
-    };
-    found.into_iter().map(mark).collect()
+
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.0.iter().map(|(folder, _)| folder.as_path())
+    }
+
+    /// Durably marks each, and lists them.
+    pub fn mark(self, write: impl Fn(&Path) -> io::Result<()>) -> Result<Vec<PathBuf>> {
+        let mark = |(folder, _locked): (PathBuf, File)| {
+            let written = write(&folder).and_then(|()| sync_folder(&folder));
+            written.with_context(|| format!("can't write to {}", folder.display())).map(|()| folder)
+        };
+        self.0.into_iter().map(mark).collect()
+    }
 }
 
 /// The peer must read and change the mark, whoever makes it and under whatever umask.

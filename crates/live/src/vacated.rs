@@ -1,7 +1,7 @@
 //! The mark on a data folder that a move leaves behind.
 
 use crate::folder::shut_out_earlier_releases;
-use crate::marks::{mark_all, write_mark};
+use crate::marks::{Folders, write_mark};
 use anyhow::{Result, ensure};
 use std::path::{Path, PathBuf};
 
@@ -10,7 +10,7 @@ const MARK: &str = "VACATED";
 
 /// Keeps peers from starting on the data folders at or below `root`, and lists those.
 pub fn mark_vacated(root: &Path) -> Result<Vec<PathBuf>> {
-    mark_all(root, |folder| {
+    Folders::lock_all(root)?.mark(|folder| {
         // Those don't know the mark.
         shut_out_earlier_releases(folder)?;
         write_mark(folder, MARK, b"")

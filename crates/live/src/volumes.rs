@@ -318,7 +318,7 @@ fn known_issue_no_folder_can_be_marked_on_a_volume_that_makes_no_files() {
     machine.sh("mkdir small; mount -t tmpfs -o nr_inodes=64 small small");
     drop(DataFolder::open(&folder, FabricId(1), "a").unwrap());
     machine.sh("cd small; seq $(df --output=iavail . | tail -1) | xargs touch");
-    let marked = [crate::mark_restored(&folder), crate::mark_vacated(&folder)];
+    let marked = [crate::mark_for_take_over(&folder), crate::mark_vacated(&folder)];
     machine.sh("umount -l small");
     let is_full = |error: anyhow::Error| format!("{error:#}").contains("No space left");
     assert!(marked.into_iter().all(|it| it.is_err_and(is_full)), "the known issue is fixed");

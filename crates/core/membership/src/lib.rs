@@ -22,12 +22,12 @@ mod voter;
 mod wire;
 
 pub use addresses::Sighting;
-pub use machine::Membership;
+pub use machine::{Admission, Membership};
 pub use requests::{Began, ChangeRequest, DatedRequest};
 pub use selvedge_view::MemberRequest;
 pub use tuning::Tuning;
 pub use view_log::{Bookmark, founding_files};
-pub use wire::{Hop, MembershipMessage, Topic};
+pub use wire::{Hop, MembershipMessage, Standing, TakeOverMessage, Topic};
 
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;

@@ -33,6 +33,8 @@ pub(crate) struct Presence {
     pub was_admitted: bool,
     /// Whether an operator's order begins a history with this folder, wherever it is.
     pub is_warranted: bool,
+    /// Whether it has no vote anywhere, until a take-over gives it one.
+    pub is_withheld: bool,
     /// Whether a view has listed an earlier process of its peer.
     pub has_restarted: bool,
     /// Whether it has learnt that the fabric removed its peer.
@@ -57,6 +59,7 @@ impl Presence {
             is_listed: false,
             was_admitted: false,
             is_warranted: false,
+            is_withheld: false,
             has_restarted: false,
             was_removed: false,
             is_stalled: false,
@@ -81,9 +84,10 @@ impl Presence {
 
     /// Whether it has yet to be admitted, and another folder may vote where the view lists its peer.
     pub fn is_stray(&self, view: &View) -> bool {
-        !self.was_admitted
-            && !self.is_warranted
-            && self.member(view).is_some_and(|member| !self.identity.is_at(member))
+        self.is_withheld
+            || !self.was_admitted
+                && !self.is_warranted
+                && self.member(view).is_some_and(|member| !self.identity.is_at(member))
     }
 
     /// What to tell people, if this peer is the whole roster and may decide nothing by itself.

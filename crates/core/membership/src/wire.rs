@@ -3,10 +3,11 @@
 use crate::Sighting;
 use crate::paxos::{Ballot, Phase, Votes};
 use crate::requests::DatedRequest;
-use alloc::{string::String, vec::Vec};
+use alloc::{boxed::Box, string::String, vec::Vec};
 use selvedge_types::dating::Stamp;
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
 use selvedge_types::{Bytes, Cx, Duration, FabricId, Incarnation, PeerId, ViewVersion};
+use selvedge_types::{History, SmolStr};
 use serde::{Deserialize, Serialize};
 
 /// Names one call.
@@ -91,6 +92,41 @@ pub enum MembershipMessage {
     AskForMajority(PeerId),
     /// The sender has reached one since it was asked.
     HasMajority,
+    /// The receiver's views are no part of the sender's past, which may have several peers for good.
+    Forked { has_grown: bool },
+    /// Between the peers of a take-over. It is read whatever the sender's history.
+    TakeOver(TakeOverMessage),
+}
+
+/// The steps of a take-over. Each is answered with the receiver's [`Standing`], and none is taken once
+/// the receiver's clock has passed `until`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum TakeOverMessage {
+    /// Asks for no more than that.
+    Ask,
+    /// The answer.
+    Standing(Box<Standing>),
+    /// If the receiver's history is still the one that it `was`, it is to store that of this order.
+    Enlist { was: History, order: u64, until: Stamp },
+    /// All but the `absent` have stored it, and are at these addresses. The receiver may vote.
+    Warrant { order: u64, absent: Vec<PeerId>, sightings: Vec<Sighting>, until: Stamp },
+}
+
+/// What a take-over must know of a process, besides the view and the history in its envelope.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub(crate) name: SmolStr,
+    pub(crate) stamp: Stamp,
+    pub(crate) has_majority: bool,
+    /// Whether it has no vote.
+    pub(crate) is_stuck: bool,
+    /// Whether its folder is empty, damaged or old.
+    pub(crate) is_blank: bool,
+    pub(crate) is_warranted: bool,
+    pub(crate) has_stored_history: bool,
+    /// Where other peers may be.
+    pub(crate) contacts: Vec<SocketAddr>,
 }
 
 /// The body of [`MembershipMessage::Taken`].

@@ -165,6 +165,10 @@ pub struct Status {
     pub view_waits_for: Vec<SmolStr>,
     /// The peers that have started at other addresses than their listed ones, and wait with no vote.
     pub peers_elsewhere: Vec<SmolStr>,
+    /// What sets apart each peer of another history that it has lately met.
+    pub other_histories: Vec<String>,
+    /// The backup for which it is halted.
+    pub halted: Option<selvedge_types::directive::Halted>,
     /// Its slots.
     pub slots: SlotCounts,
     /// The first few of them that wait for other peers.
@@ -346,6 +350,7 @@ impl PeerState {
                 };
                 serde_json::to_vec(&lent)
             }
+            Topic::Directive(_) => unreachable!("it is carried out before it is reported"),
             Topic::Stamp => serde_json::to_vec(&self.membership.stamp(cx.now)),
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
@@ -353,8 +358,7 @@ impl PeerState {
                 serde_json::to_vec(&roles.collect::<Vec<_>>())
             }
         };
-        let answer = Answer { op: caller.op, epoch: ViewVersion(0), response: Response::Report };
-        cx.send_with(caller.to, Lane::Data, &answer, json.unwrap_or_default().into());
+        send_report(cx, caller, json.unwrap_or_default());
     }
 
     fn status(&self, now: Time) -> Status {
@@ -370,6 +374,8 @@ impl PeerState {
             detours: self.paths.detours(now),
             address: Some(identity.address),
             listed_at: membership.listed_at(),
+            other_histories: membership.strangers(now),
+            halted: self.halted(),
             peers_moved: membership
                 .view()
                 .map(|view| names(view, membership.moved().map(|it| it.0).collect()))
@@ -426,6 +432,7 @@ impl PeerState {
         };
         status.not_ready_because = (membership.wait_as_stray())
             .map(|why| format!("the peer is not admitted, because {why}"))
+            .or_else(|| status.halted.as_ref().map(|_| crate::peer::HALTED.into()))
             .or_else(|| why_not_ready(data_plane, &status));
         status.ready = status.not_ready_because.is_none();
         waiting.sort_unstable();
@@ -458,6 +465,11 @@ impl PeerState {
     fn lookup(&self, hash: &Hash) -> Presence {
         self.data_plane.as_ref().map_or(Presence::Loading, |it| it.store.chunks.lookup(hash))
     }
+}
+
+pub(crate) fn send_report(cx: &mut Cx, caller: Caller, json: Vec<u8>) {
+    let answer = Answer { op: caller.op, epoch: ViewVersion(0), response: Response::Report };
+    cx.send_with(caller.to, Lane::Data, &answer, json.into());
 }
 
 fn why_not_ready(data_plane: &DataPlane, status: &Status) -> Option<String> {

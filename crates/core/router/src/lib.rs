@@ -7,6 +7,7 @@
 extern crate alloc;
 
 mod client;
+mod enquiries;
 mod flows;
 mod gathering;
 mod health;

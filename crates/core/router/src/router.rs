@@ -3,6 +3,7 @@
 mod admitting;
 
 use crate::Tuning;
+use crate::enquiries::Enquiries;
 use crate::flows::{Flows, Reservations};
 use crate::gathering::{Consignment, Gatherer, Known, Read};
 use crate::health::Health;
@@ -97,6 +98,7 @@ pub struct Router {
     retry_budget: RetryBudget,
     homes: Homes,
     gatherer: Gatherer,
+    enquiries: Enquiries,
     counters: Counters,
     outcomes: VecDeque<(OpId, Outcome)>,
 }
@@ -136,6 +138,7 @@ impl Router {
             retry_budget: RetryBudget::default(),
             homes: Homes::default(),
             gatherer: Gatherer::default(),
+            enquiries: Enquiries::default(),
             counters: Counters::default(),
             outcomes: VecDeque::new(),
         }
@@ -194,6 +197,10 @@ impl Router {
     }
 
     fn submit_as(&mut self, cx: &mut Cx, op: OpId, operation: Operation, standing: Standing) {
+        if let Operation::InspectAt { address, topic } = operation {
+            self.next_id += 1;
+            return self.enquiries.send(cx, op, self.next_id - 1, address, topic);
+        }
         let bytes = match weigh(&operation) {
             Ok(bytes) => bytes,
             Err(failure) => return self.outcomes.push_back((op, Err(failure))),
@@ -324,7 +331,9 @@ impl Router {
         answer: Answer,
         body: Bytes,
     ) {
-        if let Some(peer) = self.identify(from, sender) {
+        if let Some(outcome) = self.enquiries.on_answer(&answer, &body) {
+            self.outcomes.push_back(outcome);
+        } else if let Some(peer) = self.identify(from, sender) {
             self.measure(cx.now, peer, sender, &answer, cx.probe.size_of(&body));
             let place = Place { me: cx.sender.peer, home: self.health.home };
             if let Some(view) = &self.view
@@ -466,6 +475,7 @@ impl Router {
 
     /// Hedges, resends and gives up where it is time to.
     pub fn tick(&mut self, cx: &mut Cx) {
+        self.outcomes.extend(core::iter::from_fn(|| self.enquiries.take_overdue(cx.now)));
         self.health.send_queue.release(cx);
         self.send_gathered(cx);
         if !self.broken.is_empty() && self.next_sweep <= cx.now {
@@ -506,6 +516,7 @@ impl Router {
             .min(self.lobby.deadline())
             .min(self.health.send_queue.deadline())
             .min(self.flows.deadline())
+            .min(self.enquiries.deadline())
             .min(self.gatherer.deadline());
         self.timers.peek().map_or(upkeep, |top| upkeep.min(top.0.0))
     }

@@ -10,7 +10,7 @@ const PENDING: u64 = u64::MAX;
 
 /// The order that began a history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Origin {
+pub enum Source {
     /// The founding.
     #[default]
     Founding,
@@ -28,8 +28,8 @@ pub enum Origin {
 /// have used. That view names it. The default is the founding of a release that drew no id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
-    origin: Origin,
-    /// The id of the one whose folders it began with.
+    source: Source,
+    /// Stands for the one whose folders it began with.
     parent: u64,
     id: u64,
     skipped_to: u64,
@@ -45,21 +45,21 @@ impl History {
     pub fn of_skips(parent: u32, name: u32) -> History {
         // That release gave this name to any folder with so high a view, restored or not.
         let named = |name| if name == 1 << 24 { 0 } else { u64::from(name) };
-        let (origin, parent) = (Origin::Archive, named(parent));
+        let (source, parent) = (Source::Archive, named(parent));
         match named(name) {
             0 => History::default(),
-            _ if name == u32::MAX => History { origin, parent, id: 0, skipped_to: PENDING },
-            name => History { origin, parent, id: name, skipped_to: name },
+            _ if name == u32::MAX => History { source, parent, id: 0, skipped_to: PENDING },
+            name => History { source, parent, id: name, skipped_to: name },
         }
     }
 
     /// Its form in a file's name.
     pub fn to_text(self) -> String {
-        let (kind, order) = match self.origin {
-            Origin::Founding => (0, 0),
-            Origin::Backup(id) => (1, id),
-            Origin::TakeOver(id) => (2, id),
-            Origin::Archive => (3, 0),
+        let (kind, order) = match self.source {
+            Source::Founding => (0, 0),
+            Source::Backup(id) => (1, id),
+            Source::TakeOver(id) => (2, id),
+            Source::Archive => (3, 0),
         };
         format!("{kind}-{order:x}-{:x}-{:x}-{:x}", self.parent, self.id, self.skipped_to)
     }
@@ -70,31 +70,34 @@ impl History {
         match fields.collect::<Option<alloc::vec::Vec<_>>>()?[..] {
             [skips] => Some(History::of_skips((skips >> 32) as u32, skips as u32)),
             [kind, order, parent, id, skipped_to] => {
-                let origins = [
-                    Origin::Founding,
-                    Origin::Backup(order),
-                    Origin::TakeOver(order),
-                    Origin::Archive,
+                let sources = [
+                    Source::Founding,
+                    Source::Backup(order),
+                    Source::TakeOver(order),
+                    Source::Archive,
                 ];
-                Some(History { origin: *origins.get(kind as usize)?, parent, id, skipped_to })
+                Some(History { source: *sources.get(kind as usize)?, parent, id, skipped_to })
             }
             _ => None,
         }
     }
 
     /// The order that began it.
-    pub fn origin(self) -> Origin {
-        self.origin
+    pub fn source(self) -> Source {
+        self.source
     }
 
-    /// The id of the last named history that its folders have belonged to.
-    pub fn last_id(self) -> u64 {
-        if self.is_pending() { self.parent } else { self.id }
+    /// What a folder of this one belongs to, from a restore until its skip.
+    pub fn pending(self, source: Source) -> History {
+        let parent = if self.is_pending() { self.parent } else { self.id };
+        History { source, parent, id: 0, skipped_to: PENDING }
     }
 
-    /// What a folder of this one belongs to, from that order until its skip.
-    pub fn pending(self, origin: Origin) -> History {
-        History { origin, parent: self.last_id(), id: 0, skipped_to: PENDING }
+    /// The same for a take-over. It joins only folders of this very history, pending or not.
+    pub fn taken_over(self, order: u64) -> History {
+        let is_repeat = self.is_pending() && matches!(self.source, Source::TakeOver(_));
+        let parent = if is_repeat { self.parent } else { self.mixed() };
+        History { source: Source::TakeOver(order), parent, id: 0, skipped_to: PENDING }
     }
 
     /// Whether it has yet to skip.
@@ -124,8 +127,8 @@ impl History {
     pub fn may_become(self, other: History) -> bool {
         self.is_pending()
             && other.restored_in().is_some()
-            && self.origin != Origin::Archive
-            && (self.origin, self.parent) == (other.origin, other.parent)
+            && self.source != Source::Archive
+            && (self.source, self.parent) == (other.source, other.parent)
     }
 
     /// Whether it began after `other`, as far as the clocks that sized their skips tell.
@@ -135,37 +138,41 @@ impl History {
 
     /// Stands for it in a frame. The default's is 0.
     pub fn tag(self) -> u32 {
-        let order = match self.origin {
-            Origin::Founding => 0,
-            Origin::Backup(id) | Origin::TakeOver(id) => id,
-            Origin::Archive => 1,
+        (self.mixed() >> 32) as u32
+    }
+
+    fn mixed(self) -> u64 {
+        let order = match self.source {
+            Source::Founding => 0,
+            Source::Backup(id) | Source::TakeOver(id) => id,
+            Source::Archive => 1,
         };
         let fields = [order, self.parent, self.id, self.skipped_to];
         let mix = |sum: u64, field: u64| {
             (sum.rotate_left(29) ^ field).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };
-        (fields.into_iter().fold(0, mix) >> 32) as u32
+        fields.into_iter().fold(0, mix)
     }
 }
 
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let view = self.skipped_to;
-        match (self.origin, self.is_pending()) {
-            (Origin::Founding, _) if self.id == 0 => write!(f, "the fabric as it was founded"),
-            (Origin::Founding, _) => write!(f, "the fabric of founding {:016x}", self.id),
-            (Origin::Backup(id), true) => {
+        match (self.source, self.is_pending()) {
+            (Source::Founding, _) if self.id == 0 => write!(f, "the fabric as it was founded"),
+            (Source::Founding, _) => write!(f, "the fabric of founding {:016x}", self.id),
+            (Source::Backup(id), true) => {
                 write!(f, "a restore of backup {id:016x} that is under way")
             }
-            (Origin::Backup(id), false) => {
+            (Source::Backup(id), false) => {
                 write!(f, "the fabric as it was restored in view {view} from backup {id:016x}")
             }
-            (Origin::TakeOver(_), true) => write!(f, "a take-over that is under way"),
-            (Origin::TakeOver(_), false) => {
+            (Source::TakeOver(_), true) => write!(f, "a take-over that is under way"),
+            (Source::TakeOver(_), false) => {
                 write!(f, "the fabric as it was taken over in view {view}")
             }
-            (Origin::Archive, true) => write!(f, "an archive that waits for `selvedge take-over`"),
-            (Origin::Archive, false) => write!(f, "the fabric as it was restored in view {view}"),
+            (Source::Archive, true) => write!(f, "an archive that names no backup"),
+            (Source::Archive, false) => write!(f, "the fabric as it was restored in view {view}"),
         }
     }
 }
@@ -177,12 +184,12 @@ mod tests {
     #[test]
     fn a_name_past_32_bits_is_kept_and_read_back() {
         let (version, pending) =
-            (ViewVersion(1 << 40), History::founded(7).pending(Origin::Backup(9)));
+            (ViewVersion(1 << 40), History::founded(7).pending(Source::Backup(9)));
         let [one, other] = [b"one", b"two"].map(|it| pending.skipped_to(version, Hash::of(it)));
         assert_eq!((one.restored_in(), one.at(ViewVersion(5))), (Some(version), pending));
         assert!(one != other && one.tag() != other.tag() && pending.may_become(one));
-        assert!(!History::founded(7).pending(Origin::Backup(8)).may_become(one));
-        for history in [History::default(), pending, one, one.pending(Origin::TakeOver(3))] {
+        assert!(!History::founded(7).pending(Source::Backup(8)).may_become(one));
+        for history in [History::default(), pending, one, one.taken_over(3)] {
             assert_eq!(History::from_text(&history.to_text()), Some(history));
         }
     }

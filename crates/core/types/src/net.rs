@@ -272,9 +272,12 @@ pub struct Sender {
     pub peer: Option<PeerId>,
     /// The newest view that the sender has adopted, or 0.
     pub view: ViewVersion,
-    /// The history of that view. A client's is not read.
+    /// The history of that view, if the envelope [names it](Envelope::names_history). A client's is not read.
     #[serde(skip)]
     pub history: History,
+    /// Stands for that history together with the view's last cold start.
+    #[serde(skip)]
+    pub strand: u32,
     /// The least priority of a request that the sender serves. It is 0 unless it is overloaded.
     pub shed_below: u16,
     /// The time that a caller should leave between its packets to the sender. It is 0 unless the
@@ -335,21 +338,32 @@ pub struct Envelope<'a> {
     message: &'a [u8],
 }
 
-/// Ends an envelope, in one byte unless the fabric has been restored.
+/// Ends an envelope, in one byte for a client and as a rule in five for a peer.
 #[derive(Serialize, Deserialize)]
 enum Tail {
     Ordinary,
     Urgent,
-    Restored { is_urgent: bool, history: History },
+    OrdinaryIn([u8; 4]),
+    UrgentIn([u8; 4]),
+    Named { is_urgent: bool, strand: [u8; 4], history: History },
+}
+
+fn names_history(protocol: Protocol) -> bool {
+    matches!(protocol, Protocol::Follow | Protocol::Membership)
 }
 
 impl Frame {
     /// Encodes `message`.
     pub fn new<M: Message>(sender: Sender, message: &M, body: Bytes) -> Frame {
-        let tail = match (message.is_urgent(), sender.history == History::default()) {
-            (false, true) => Tail::Ordinary,
-            (true, true) => Tail::Urgent,
-            (is_urgent, false) => Tail::Restored { is_urgent, history: sender.history },
+        let (Sender { history, .. }, strand) = (sender, sender.strand.to_le_bytes());
+        let tail = match (message.is_urgent(), sender.strand) {
+            (is_urgent, _) if names_history(M::PROTOCOL) && history != History::default() => {
+                Tail::Named { is_urgent, strand, history }
+            }
+            (false, 0) => Tail::Ordinary,
+            (true, 0) => Tail::Urgent,
+            (false, _) => Tail::OrdinaryIn(strand),
+            (true, _) => Tail::UrgentIn(strand),
         };
         let envelope = (WIRE_VERSION, M::PROTOCOL, sender, message.manner(), tail, message);
         // A buffer of the exact size takes one allocation, and one with room to spare takes two.
@@ -369,11 +383,14 @@ impl Frame {
         }
         let ((protocol, sender, manner, tail), message) =
             postcard::take_from_bytes(rest).map_err(WireError::Malformed)?;
-        let (is_urgent, sender) = match tail {
-            Tail::Ordinary => (false, sender),
-            Tail::Urgent => (true, sender),
-            Tail::Restored { is_urgent, history } => (is_urgent, Sender { history, ..sender }),
+        let (is_urgent, strand, history) = match tail {
+            Tail::Ordinary => (false, [0; 4], History::default()),
+            Tail::Urgent => (true, [0; 4], History::default()),
+            Tail::OrdinaryIn(strand) => (false, strand, History::default()),
+            Tail::UrgentIn(strand) => (true, strand, History::default()),
+            Tail::Named { is_urgent, strand, history } => (is_urgent, strand, history),
         };
+        let sender = Sender { history, strand: u32::from_le_bytes(strand), ..sender };
         Ok(Envelope { protocol, sender, manner, is_urgent, unread_for: Duration::ZERO, message })
     }
 
@@ -384,6 +401,11 @@ impl Frame {
 }
 
 impl Envelope<'_> {
+    /// Whether it has its sender's history in full, as only the frames about views do.
+    pub fn names_history(&self) -> bool {
+        names_history(self.protocol)
+    }
+
     /// Decodes only the start of the message.
     pub fn peek<T: DeserializeOwned>(&self) -> Result<T, WireError> {
         postcard::from_bytes(self.message).map_err(WireError::Malformed)

@@ -161,6 +161,8 @@ pub enum Operation {
     },
     /// Asks one peer, up or down, what it knows.
     Inspect { peer: PeerId, topic: Topic },
+    /// Asks the peer at an address once, whether or not a view lists it there.
+    InspectAt { address: crate::net::SocketAddr, topic: Topic },
     /// Asks the cache of every peer that is up for a chunk. `Absent` means only that none has it.
     SearchCaches(Hash),
     /// Ends once the caller has a view that was the newest at some moment of this operation.
@@ -208,6 +210,8 @@ pub enum Topic {
     Copies(Vec<RoleId>),
     /// Its monotonic clock, as a [`crate::dating::Stamp`].
     Stamp,
+    /// How far this order has come, which the question also gives. Only an admin may ask.
+    Directive(alloc::boxed::Box<crate::directive::Directive>),
 }
 
 impl Topic {

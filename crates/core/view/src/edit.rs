@@ -105,6 +105,8 @@ pub enum Edit {
     OldAddresses { peer: PeerId, incarnation: Incarnation, all: Vec<OldAddress> },
     /// The anchor of the listed incarnation. It also follows the admission of one that has one.
     Anchor { name: SmolStr, incarnation: Incarnation, anchor: Option<SmolStr> },
+    /// No majority of running processes stands behind this view, and this number tells it from a clone's.
+    ColdStart(u32),
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.

@@ -66,8 +66,8 @@ impl Message for FollowMessage {
     const PROTOCOL: Protocol = Protocol::Follow;
 }
 
-/// Judges a snapshot.
-type Vet<'a> = &'a mut dyn FnMut(&View) -> bool;
+/// Judges a snapshot's view, or else a change.
+type Vet<'a> = &'a mut dyn FnMut(Option<&View>) -> bool;
 
 /// What a [`Follower`] tells its parent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -166,7 +166,7 @@ impl Follower {
         self.lineage
     }
 
-    /// Takes the history of the view from disk.
+    /// Takes the history of the view from disk, or the one that an order begins.
     pub fn set_history(&mut self, history: History) {
         self.lineage = history;
     }
@@ -253,7 +253,7 @@ impl Follower {
         self.on_vetted_frame(cx, from, envelope, body, &mut |_| true)
     }
 
-    /// The same, but a newer snapshot is taken exactly if `vet` agrees.
+    /// The same, but a newer view is taken exactly if `vet` agrees. If it refuses a change, a snapshot is fetched.
     pub fn on_vetted_frame(
         &mut self,
         cx: &mut Cx,
@@ -286,7 +286,10 @@ impl Follower {
             }
             FollowKind::Ask(have, size) => self.serve(cx, from, have, size),
             FollowKind::Change(version) if from_peer && version.0 == self.version().0 + 1 => {
-                self.adopt(cx, body);
+                match vet(None) {
+                    true => self.adopt(cx, body),
+                    false => self.enlarge(cx, from, envelope.sender.view, Size::Snapshot),
+                }
             }
             FollowKind::Sending if from_peer && self.fabric.is_none() => self.is_promised = true,
             FollowKind::Large if from_peer => {
@@ -477,7 +480,7 @@ impl Follower {
             Ok(view) if self.fabric.is_some_and(|own| own != view.fabric()) => {
                 self.notices.push_back(Followed::Foreign { from, fabric: view.fabric() });
             }
-            Ok(view) if view.version() > self.version() && vet(&view) => {
+            Ok(view) if view.version() > self.version() && vet(Some(&view)) => {
                 self.lineage = history.at(view.version());
                 self.start_from(view.clone());
                 self.announce(cx, view, None);
@@ -507,7 +510,10 @@ impl Follower {
     fn send_with(&self, cx: &mut Cx, to: Endpoint, lane: Lane, kind: FollowKind, body: Bytes) {
         // The parent updates `cx.sender` only once it has polled the view.
         let sender = cx.sender;
-        (cx.sender.view, cx.sender.history) = (self.version(), self.lineage);
+        cx.sender = match &self.view {
+            Some(view) => view.sent_in(self.lineage, sender),
+            None => Sender { view: ViewVersion(0), ..sender },
+        };
         let message = FollowMessage { fabric: self.fabric, is_alone: self.is_alone(), kind };
         cx.send_with(to, lane, &message, body);
         cx.sender = sender;

@@ -290,6 +290,11 @@ impl Disk {
         self.shared.is_replaced.load(SeqCst)
     }
 
+    /// Whether a change of a file has yet to end. Each has a share of the folder's lock.
+    pub fn is_changing(&self) -> bool {
+        Arc::strong_count(&self.folder) > 1
+    }
+
     /// When a delayed result is due.
     pub fn deadline(&self) -> Option<Instant> {
         self.delayed.front().map(|&(due, _)| due)

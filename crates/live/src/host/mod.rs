@@ -5,6 +5,7 @@ mod resources;
 mod round;
 mod switch;
 
+use crate::backup_record::BackupRecord;
 use crate::belonging::Belonging;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
@@ -109,6 +110,7 @@ pub struct Host {
     boot_record: BootRecord,
     restored: Option<Mark>,
     belonging: Belonging,
+    backup_record: BackupRecord,
     logbook: Logbook,
     listen: SocketAddr,
     address: SocketAddr,
@@ -137,7 +139,8 @@ pub fn start(settings: Settings) -> Result<Running> {
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
     let keyring = Arc::new(ProcessKeyring::draw(&credentials)?);
     let restored = Mark::find(folder.path())?;
-    let mark = last_restore(folder.path())?;
+    let (mark, backup) = last_restore(folder.path())?;
+    let backup_record = BackupRecord::erase(folder.path());
     // A restored folder begins another history, and so makes no other folder an old copy.
     let peer =
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
@@ -199,13 +202,14 @@ pub fn start(settings: Settings) -> Result<Running> {
         boot_record,
         restored,
         belonging,
+        backup_record,
         logbook,
         listen: settings.listen,
         address,
         fault_switch,
     };
     if let Some(stage) = host.restored.as_ref().and_then(Mark::stage) {
-        host.handle(Input::Restored { stage, mark });
+        host.handle(Input::Restored { stage, mark, backup });
     }
     if let Some(history) = host.belonging.history() {
         host.handle(Input::HasDataOf(history));

@@ -209,6 +209,11 @@ impl EventLoop {
     fn dispatch(&mut self) {
         crate::watchdog::on_round(&self.host.peer);
         self.host.restored.iter_mut().for_each(|mark| mark.follow(self.host.peer.restoring()));
+        let (backup, is_changing) = (self.host.peer.backup(), self.host.disk.is_changing());
+        let is_changing = is_changing || !self.host.out.disk.is_empty();
+        if let Some(result) = self.host.backup_record.follow(backup, is_changing) {
+            self.host.handle(Input::BackupRecorded(result));
+        }
         if self.host.peer.is_listed() {
             self.host.belonging.follow(Some(self.host.peer.history()));
         }

@@ -10,7 +10,7 @@ use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::{Done, Failure, Operation, RoleError, Topic};
 use selvedge_types::{Duration, PeerId, SmolStr};
 use selvedge_view::View;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -83,6 +83,7 @@ pub struct Session {
     pub client: Client,
     /// Standard output.
     pub output: Output,
+    pub(crate) seeds: Vec<SocketAddr>,
 }
 
 /// The part of `fabric.json` that a client needs.
@@ -117,8 +118,9 @@ impl Fabric {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let ended = runtime.block_on(async {
-            let client = Client::connect(self.options()?).await;
-            command(&Session { client: client.map_err(Session::failed)?, output }).await
+            let options = self.options()?;
+            let (seeds, client) = (options.seeds.clone(), Client::connect(options).await);
+            command(&Session { client: client.map_err(Session::failed)?, output, seeds }).await
         });
         // A read of standard input may still be blocking one of its threads.
         runtime.shutdown_background();
@@ -224,6 +226,25 @@ impl Session {
             Ok(Ok(Done::Report(json))) => serde_json::from_slice(&json).ok(),
             _ => None,
         }
+    }
+
+    /// What the peer at `address` says of itself, whether or not a view lists it there.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        address: SocketAddr,
+        topic: Topic,
+    ) -> Result<T> {
+        let Done::Report(json) =
+            self.client.execute(Operation::InspectAt { address, topic }).await?
+        else {
+            unreachable!("a question ends with a report");
+        };
+        Ok(serde_json::from_slice(&json)?)
+    }
+
+    /// Whether the token is the cause of `error`.
+    pub(crate) fn is_forbidden(error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref(), Some(Failure::Forbidden(_)))
     }
 
     /// An error that exits with 1: the command was well formed, and the answer is no.

@@ -7,6 +7,7 @@ mod fabric;
 pub(crate) mod output;
 pub(crate) mod rotation;
 pub(crate) mod sites;
+pub(crate) mod standstill;
 pub(crate) mod wording;
 
 pub(crate) use address::{is_name, own_anchor, parse_seed, resolve, resolve_peer, resolve_seeds};

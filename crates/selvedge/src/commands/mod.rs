@@ -1,5 +1,6 @@
 //! The command line. Each command has a file with its `Args` and its `run`.
 
+mod backup;
 mod bench;
 mod call;
 mod completions;
@@ -30,6 +31,7 @@ mod sim;
 mod space;
 mod status;
 mod sweep;
+mod take_over;
 mod takedown;
 #[cfg(test)]
 mod test_views;
@@ -76,7 +78,9 @@ commands! {
     Init => init,
     Issue => issue,
     Rotate => rotate,
+    Backup => backup,
     Restore => restore,
+    TakeOver => take_over,
     Vacate => vacate,
     Host => host,
     Peer => peer,

@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-/// Mark the data folders of an unpacked backup, on every host before any of them starts.
+/// Check and mark the data folders of an unpacked backup, on every host before it starts.
 ///
 /// The fabric then skips the generations, effect numbers and pins that it may have used since the
 /// backup, and refills a host whose archive is lost.
@@ -15,11 +15,24 @@ pub struct Args {
     /// A data folder, or a folder above some, such as that of `host` or `up`.
     #[arg(long)]
     dir: PathBuf,
+    /// Take folders that `backup` has not recorded. Their peers wait for `take-over`.
+    // Opens an earlier release's archives, and snapshots after a disaster. Off, since nothing shows that
+    // those are from one moment. Turn it on if they are all that you have. The gain is not measured. See
+    // journal/decisions/views/a-backup-has-an-id.md.
+    #[arg(long)]
+    for_take_over: bool,
 }
 
-pub fn run(Args { dir }: Args, _: &Program) -> Result<ExitCode> {
-    for folder in selvedge_live::mark_restored(&dir)? {
-        writeln!(std::io::stdout(), "Marked {} as restored.", folder.display())?;
+pub fn run(Args { dir, for_take_over }: Args, _: &Program) -> Result<ExitCode> {
+    let (folders, what) = if for_take_over {
+        let next = "restored. Start all hosts, and give `selvedge take-over`";
+        (selvedge_live::mark_for_take_over(&dir)?, next.into())
+    } else {
+        let (folders, backup) = selvedge_live::mark_restored(&dir)?;
+        (folders, format!("restored from backup {backup:016x}"))
+    };
+    for folder in folders {
+        writeln!(std::io::stdout(), "Marked {} as {what}.", folder.display())?;
     }
     Ok(ExitCode::SUCCESS)
 }

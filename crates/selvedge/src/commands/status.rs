@@ -1,7 +1,7 @@
 //! `selvedge status`.
 
 use crate::Program;
-use crate::cli::{Fabric, Session, output, rotation, sites, wording};
+use crate::cli::{Fabric, Session, output, rotation, sites, standstill, wording};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use selvedge_peer::survey::{self, SAMPLE, SiteSurvey};
@@ -121,10 +121,8 @@ async fn survey(session: &Session, all: bool) -> Report {
         ..0,
         answers.iter().flat_map(|(peer, status)| troubles(&view, *peer, status.as_ref())),
     );
-    if answers.iter().all(|(_, status)| status.is_none()) {
-        let hint = format!("a seed has a view, but may have started at a new address, {NO_VOTE}");
-        problems.insert(0, hint);
-    }
+    let statuses = answers.iter().filter_map(|(_, status)| status.as_ref());
+    problems.splice(..0, standstill::problems(session, statuses).await);
     Report {
         view: view.version().0,
         placement_digest: view.placement_digest(),

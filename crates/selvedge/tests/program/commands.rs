@@ -178,7 +178,7 @@ fn a_command_whose_output_is_lost_exits_with_1() {
         &["init", "--dir", "other", "--slots", "64", "--host", "a,one,127.0.0.1:1"],
         &["issue", "--dir", "other", "--host", "b"],
         &["rotate", "--dir", "other"],
-        &["restore", "--dir", "other"],
+        &["restore", "--dir", "other", "--for-take-over"],
     ] {
         let status = fabric.command(arguments).stdout(closed()).stderr(closed()).status();
         assert_eq!(status.unwrap().code(), Some(1), "{arguments:?}");

@@ -9,7 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each folder of samples, from `crates/`, with a hash of its files. A line here never changes.
-const FROZEN: [(&str, &str); 6] = [
+const FROZEN: [(&str, &str); 7] = [
     (
         "core/dataset/tests/fixtures/format-1",
         "89b2d5b4f3849edaed309b643bbef369d99512c10bdbf3d5015dde7bdffa56b8",
@@ -35,6 +35,10 @@ const FROZEN: [(&str, &str); 6] = [
         "selvedge/tests/fixtures/rules-4",
         "9db9b3dc482545d4552a7024c8ca6d324d7483d07fd294ba51f6b14f607bfc3d",
     ),
+    (
+        "selvedge/tests/fixtures/rules-5",
+        "c6c244dc8b96ff646c9c2381029e615d2e9e6f47262c013ae8f168ef41f15985",
+    ),
 ];
 
 const LONE: [Host; 1] = [["a", "one", "127.78.0.1:17000"]];
@@ -56,6 +60,12 @@ const ARCHIVISTS: [Host; 3] = [
     ["a", "site-a", "127.78.4.1:17000"],
     ["b", "site-b", "127.78.4.2:17000"],
     ["c", "site-c", "127.78.4.3:17000"],
+];
+
+const RESTORERS: [Host; 3] = [
+    ["a", "site-a", "127.78.5.1:17000"],
+    ["b", "site-b", "127.78.5.2:17000"],
+    ["c", "site-c", "127.78.5.3:17000"],
 ];
 
 const CHUNK_SIZES: [usize; 3] = [1, 100, 5000];
@@ -212,4 +222,30 @@ async fn a_fabric_with_stored_indexes_and_datasets_opens_whole() {
     for chunk in (0..1200).map(|number| format!("chunk {number}")) {
         assert_eq!(client.get(Hash::of(chunk.as_bytes())).await.unwrap().unwrap(), chunk);
     }
+}
+
+/// Three peers, of which c ran with `--max-upload`, took a call, a file, a dataset, a pin and a takedown.
+/// They were restored, and took another call, file and version. Then a was stopped, and after a third
+/// call b and c were killed.
+#[test]
+fn a_restored_fabric_with_a_limited_uplink_opens_whole_and_keeps_its_history() {
+    let folders = RESTORERS.map(|[host, ..]| fixtures().join(format!("rules-5/{host}-0")));
+    let fabric = start(&RESTORERS, &folders);
+    fabric.json(r#"call list/3 append {"value":3} --key k3"#);
+    fabric.json(r#"call list/3 append {"value":4}"#);
+    assert_eq!(fabric.values("list/3"), json!([1, 2, 3, 4]));
+    assert_eq!(fabric.json("pin list")["pins"].to_string().matches("kept").count(), 1);
+    for chunk in ["chunk 1", "chunk 2"] {
+        assert_eq!(fabric.output(&format!("get {}", Hash::of(chunk.as_bytes()))), chunk.as_bytes());
+    }
+    let banned = "17425fc52928d51afcac2890ea37765b1cd1af7fff603f61dfa45d7e98470c03";
+    let gone = fabric.command(&format!("get {banned}")).output().unwrap();
+    assert!(String::from_utf8_lossy(&gone.stderr).contains("taken down"), "{gone:?}");
+    let home = fabric.home.path();
+    for (name, text) in [("obs@1", "version 1"), ("obs@130369125001", "version 2")] {
+        fabric.output(&format!("dataset fetch {name} {name}"));
+        assert_eq!(fs::read_to_string(home.join(name).join("own")).unwrap(), text);
+    }
+    // A new dataset's numbers begin where that restore skipped to.
+    assert!(fabric.output("dataset publish new obs@1").starts_with(b"new@130369125001"));
 }

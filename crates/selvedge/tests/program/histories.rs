@@ -19,6 +19,12 @@ fn shell(fabric: &Fabric, peer: usize, script: &str) {
 const BACK_UP: &str = "cp -a $1 $1.backup";
 const RESTORE: &str = "mv $1 $1.old; cp -a $1.backup $1; $0 restore --dir $1";
 
+fn back_up(fabric: &Fabric, peers: std::ops::Range<usize>) {
+    fabric.json(&["backup"]);
+    peers.for_each(|peer| shell(fabric, peer, BACK_UP));
+    fabric.json(&["backup", "--resume"]);
+}
+
 fn command_of(fabric: &Fabric, peer: usize) -> Command {
     let words = fabric.peer(peer)["command"].as_array().unwrap();
     fabric.command(&Vec::from_iter(words[1..].iter().map(|word| word.as_str().unwrap())))
@@ -81,8 +87,8 @@ fn copies_of_a_whole_fabric_decide_and_acknowledge_nothing_and_its_own_folders_g
 #[test]
 fn a_rehearsed_restore_leaves_the_real_boot_records_valid() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    back_up(&fabric, 0..3);
     (0..3).for_each(|peer| fabric.stop(peer));
-    (0..3).for_each(|peer| shell(&fabric, peer, BACK_UP));
     (0..3).for_each(|peer| shell(&fabric, peer, RESTORE));
     // The second start has no mark.
     for _ in 0..2 {
@@ -109,9 +115,7 @@ fn a_backup_of_stopped_peers_leaves_their_boot_records_valid() {
 #[test]
 fn a_missed_host_is_refused_and_ends_no_peer_that_it_saw_removed() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "4"]);
-    (0..4).for_each(|peer| fabric.pause(peer));
-    (0..4).for_each(|peer| shell(&fabric, peer, BACK_UP));
-    (0..4).for_each(|peer| fabric.signal(peer, "CONT"));
+    back_up(&fabric, 0..4);
     fabric.json(&["remove", "peer-3", "--wait"]);
     eventually("the removal", || !fabric.get(0, "/v1/peers").unwrap().contains("peer-3"));
     fabric.await_end(3);
@@ -139,9 +143,7 @@ fn restore_beside_a_stray(restore: &str, harm: &str) {
     let hash = fabric.json(&["put", "chunk"])["hash"].as_str().unwrap().to_owned();
     fabric.json(&["call", "list/0", "append", r#"{"value":1}"#]);
     await_health(&fabric);
-    (0..5).for_each(|peer| fabric.stop(peer));
-    (0..4).for_each(|peer| shell(&fabric, peer, BACK_UP));
-    start(&mut fabric, 0..5);
+    back_up(&fabric, 0..4);
     fabric.json(&["takedown", "--chunk", "--for-good", &hash]);
     fabric.json(&["call", "list/0", "append", r#"{"value":2}"#]);
     (0..5).for_each(|peer| fabric.stop(peer));
@@ -149,8 +151,12 @@ fn restore_beside_a_stray(restore: &str, harm: &str) {
     shell(&fabric, 4, harm);
 
     (0..4).for_each(|peer| fabric.restart(peer));
+    if restore != RESTORE {
+        (0..4).for_each(|peer| eventually("its start", || fabric.status(peer).is_some()));
+        fabric.json(&["take-over"]);
+    }
     let said = fabric.run_to_their_ends([command_of(&fabric, 4)]).concat();
-    assert!(said.contains("was restored in view") && said.contains("an empty folder"), "{said}");
+    assert!(said.contains(" in view ") && said.contains("an empty folder"), "{said}");
     let assert_whole = |fabric: &Fabric| {
         assert_eq!(fabric.run(&["get", "--no-cache", &hash]).stdout, b"kept");
         assert_eq!(fabric.json(&["call", "list/0", "read"])["result"]["length"], 1);
@@ -199,9 +205,7 @@ fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
         answer["revision"].as_u64().unwrap()
     };
     assert_eq!(publish(&fabric, "first"), 1);
-    fabric.stop(0);
-    shell(&fabric, 0, BACK_UP);
-    start(&mut fabric, 0..1);
+    back_up(&fabric, 0..1);
     let mut forgotten = publish(&fabric, "second");
     assert_eq!(forgotten, 2);
     for text in ["third", "fourth"] {
@@ -224,8 +228,8 @@ fn a_number_that_a_restore_has_skipped_is_not_said_to_be_retired() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);
     fs::create_dir(fabric.path("tree")).unwrap();
     fs::write(fabric.path("tree/a"), "a").unwrap();
+    back_up(&fabric, 0..1);
     fabric.stop(0);
-    shell(&fabric, 0, BACK_UP);
     shell(&fabric, 0, RESTORE);
     start(&mut fabric, 0..1);
     assert!(fabric.run(&["dataset", "publish", "obs", "tree"]).status.success());

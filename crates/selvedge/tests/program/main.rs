@@ -1,6 +1,7 @@
 //! The program and the library, as users run them.
 
 mod addresses;
+mod backups;
 mod bench;
 mod commands;
 mod dataset_folders;

@@ -64,11 +64,14 @@ fn a_restores_mark_belongs_to_the_folders_owner_under_any_umask() {
     let (folder, other) = (home.path().join("f/hosts/a/data/a-0"), home.path().join("other"));
     let _only_as_root = chown(&folder, Some(65534), Some(65534));
     fs::write(&other, "kept").unwrap();
-    shell(home.path(), "umask 077; selvedge restore --dir f/hosts/a");
+    shell(home.path(), "umask 077; selvedge restore --dir f/hosts/a --for-take-over");
     let mark = folder.join("RESTORED").metadata().unwrap();
     assert_eq!((mark.uid(), mark.mode() & 0o644), (folder.metadata().unwrap().uid(), 0o644));
 
-    shell(&folder, &format!("ln -sf '{}' RESTORED; selvedge restore --dir .", other.display()));
+    shell(
+        &folder,
+        &format!("ln -sf '{}' RESTORED; selvedge restore --dir . --for-take-over", other.display()),
+    );
     assert_eq!(fs::read_to_string(other).unwrap(), "kept");
 }
 
@@ -317,11 +320,9 @@ fn status_names_the_order_that_ends_the_wait_for_a_late_host_without_an_archive(
     let mut peers = Vec::from_iter((0..7).map(start));
     eventually("health", is_healthy);
     ask("for n in $(seq 30); do selvedge call list/x$n append '{\"value\":1}'; done");
-    // A holder that ran on in a view without h0 could vouch for its data, and there would be no
-    // wait. So the two late hosts stop last, when they can decide no view.
-    for group in [peers.split_off(2), peers] {
-        group.iter().for_each(|peer| support::signal(peer.0.id().into(), "TERM"));
-    }
+    ask("selvedge backup");
+    peers.iter().for_each(|peer| support::signal(peer.0.id().into(), "TERM"));
+    peers.clear();
 
     shell(dir, "rm -r f/hosts/h0/data; selvedge restore --dir f/hosts");
     let _early = Vec::from_iter((2..7).map(start));

@@ -138,6 +138,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Tick => "tick".into(),
         Input::Submit { op, .. } => format!("submit {op}"),
         Input::Outside { op, .. } => format!("outside answer {op}"),
+        Input::BackupRecorded(_) => "backup recorded".into(),
         Input::Stop => "stop".into(),
         Input::Leave => "leave".into(),
         Input::StillServing => "still serving".into(),

@@ -31,6 +31,12 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
+fn back_up(fabric: &Fabric) {
+    fabric.json(&["backup"]);
+    copy(&fabric.path("fabric"), &fabric.path("backup"));
+    fabric.json(&["backup", "--resume"]);
+}
+
 fn put_back(fabric: &mut Fabric) {
     fabric.end();
     std::fs::remove_dir_all(fabric.path("fabric")).unwrap();
@@ -55,9 +61,7 @@ fn a_restored_fabric_uses_no_effect_number_or_pin_again() {
     assert_refused(&mut fabric.command(&["restore", "--dir", "fabric"]), "another process");
     std::fs::create_dir(fabric.path("empty")).unwrap();
     assert_refused(&mut fabric.command(&["restore", "--dir", "empty"]), "no peer's data");
-    fabric.end();
-    copy(&fabric.path("fabric"), &fabric.path("backup"));
-    fabric.start(FLAGS, ENVIRONMENT);
+    back_up(&fabric);
     book(&fabric, &[2, 3, 4]);
     let forgotten = pin(&fabric, "lost");
 
@@ -85,16 +89,14 @@ fn a_restored_fabric_uses_no_effect_number_or_pin_again() {
 }
 
 #[test]
-fn a_snapshot_of_paused_peers_refills_the_one_whose_archive_is_lost() {
+fn a_backup_refills_the_peer_whose_archive_is_lost() {
     let mut fabric = up();
     let is_healthy = |fabric: &Fabric| {
         fabric.get(1, "/v1/health").is_some_and(|it| it.contains(r#""condition":"healthy""#))
     };
     book(&fabric, &[1]);
     eventually("three copies", || is_healthy(&fabric));
-    (0..3).for_each(|peer| fabric.pause(peer));
-    copy(&fabric.path("fabric"), &fabric.path("backup"));
-    (0..3).for_each(|peer| fabric.signal(peer, "CONT"));
+    back_up(&fabric);
 
     restore(&mut fabric, Some(0));
     eventually("the refill", || is_healthy(&fabric));

@@ -98,8 +98,8 @@ impl World {
     fn turn(&mut self, role: &RoleId, input: Input) -> Turn {
         let probe = Probe::default();
         let (env, state) = (self.env(role, &probe), self.roles.entry(role.clone()).or_default());
-        let (history, process) = Default::default();
-        let machine = Machine { steady_ms: self.now_ms, has_memory: true, history, process };
+        let process = Default::default();
+        let machine = Machine { steady_ms: self.now_ms, has_memory: true, restored_in: 0, process };
         let turn = Registry::default().with_role::<Catalog>().turn_on(machine, state, &env, input);
         assert_eq!(turn.warning, None);
         for (key, value) in turn.writes.clone() {

@@ -4,7 +4,7 @@ use super::ProposerCx;
 use crate::requests::ChangeRequest;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Cx, ViewVersion, operation::Order};
-use selvedge_view::{Cause, Change, Edit, Member, MemberRequest, RULES, View};
+use selvedge_view::{Cause, Change, Edit, Member, MemberRequest, RULES, View, skip_target};
 
 /// The most requests that one view takes, which keeps a change well within a frame.
 const REQUESTS_PER_VIEW: usize = 1 << 14;
@@ -68,13 +68,15 @@ fn takeover(pcx: &ProposerCx) -> Option<Edit> {
 }
 
 /// The change that meets as many requests as the view allows, with at most `room` joiners.
-/// Orders with a deadline wait for a ballot that `is_announced`.
+/// Orders with a deadline wait for a ballot that `is_announced`. It `is_cold` if no majority of listed
+/// processes is known to run.
 pub(super) fn compose(
     cx: &mut Cx,
     pcx: &mut ProposerCx,
     planned: &[Edit],
     mut room: usize,
     is_announced: bool,
+    is_cold: bool,
 ) -> Option<Change> {
     let ProposerCx { view, tuning, me, sole, pending, duplicate_checks, addresses, .. } = pcx;
     pending.sweep_for_proposal(cx.now);
@@ -143,10 +145,26 @@ pub(super) fn compose(
     }
     edits.extend(ousted);
     edits.extend_from_slice(planned);
+    if let Some(left_out) = pcx.left_out.filter(|_| pcx.history.is_pending()) {
+        // Too few processes may be listed for anybody to convict them.
+        edits.extend(left_out.iter().filter_map(|&peer| {
+            Some(Edit::Down {
+                peer,
+                incarnation: view.member(peer)?.incarnation?,
+                cause: Cause::Silent,
+            })
+        }));
+        edits.push(Edit::Skip(skip_target(cx, pcx.history.source(), view.version())));
+    }
     if edits.is_empty() && !must_conclude {
         return None;
     }
     edits.extend(takeover(pcx));
+    if view.rules() < RULES || is_cold && edits.iter().any(|it| matches!(it, Edit::Admit { .. })) {
+        // A process's number is random, so no clone's proposer has it.
+        let number = pcx.incarnation.0 ^ pcx.incarnation.0 >> 32 ^ view.version().0;
+        edits.push(Edit::ColdStart(number as u32));
+    }
     // No process is admitted under older rules, so nothing else has to know them.
     if view.rules() < RULES {
         edits.insert(0, Edit::Rules(RULES));
@@ -155,5 +173,6 @@ pub(super) fn compose(
     let may_decide = view.roster_len().max(next.roster_len()) > 1
         || pcx.sole.may_act_alone
         || cx.bug("member-acts-alone-unbidden");
-    (may_decide && (must_conclude || !change.edits.is_empty())).then_some(change)
+    let has_news = change.edits.iter().any(|edit| !matches!(edit, Edit::ColdStart(_)));
+    (may_decide && (must_conclude || has_news)).then_some(change)
 }

@@ -39,7 +39,7 @@ impl Membership {
         }
     }
 
-    fn disagree(&mut self, cx: &mut Cx, mut cause: String) {
+    pub(super) fn disagree(&mut self, cx: &mut Cx, mut cause: String) {
         if self.view.as_ref().is_some_and(|view| view.roster_len() == 1) {
             cause += ". If the fabric has grown, this folder is an old copy that has acted alone \
                 since, and the fabric has none of that: start the peer on an empty folder";
@@ -63,10 +63,14 @@ impl Membership {
                     if !self.presence.is_closing() {
                         self.view_log.record_view(cx, &view, change);
                     }
-                    self.check_backup(cx, &view);
                     self.adopt(cx, view, skipped);
                 }
-                Followed::Diverged(cause) => self.disagree(cx, cause),
+                Followed::Diverged(cause) => match self.strangers.crossing {
+                    Some((address, sender)) if self.has_grown() => {
+                        self.on_fork(cx, address, sender)
+                    }
+                    _ => self.disagree(cx, cause),
+                },
                 Followed::Foreign { from, .. } => {
                     cx.warn(format!("the process at {from:?} belongs to another fabric"));
                 }
@@ -83,7 +87,8 @@ impl Membership {
     fn adopt(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
         assert!(self.view.is_none() || view.version() > self.version(), "views only go forward");
         assert!(skipped || view.version() == self.next_version(), "a change makes the next view");
-        self.presence.is_warranted = self.history().is_pending();
+        self.review_rights(&view);
+        self.strangers.has_concluded = false;
         if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
             return self.halt(cx, cause);
         }
@@ -96,7 +101,7 @@ impl Membership {
             self.waking.on_absence(cx.now);
             self.pending.forget_orders();
         }
-        cx.sender = Sender { peer: me, view: view.version(), history: self.history(), ..cx.sender };
+        cx.sender = view.sent_in(self.history(), Sender { peer: me, ..cx.sender });
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
         (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
         (self.voter, self.delegate, self.lead) =
@@ -119,6 +124,7 @@ impl Membership {
             planner.on_view(cx.now, &view);
         }
         self.ask_for_needs(cx);
+        self.ask_for_skip(cx);
         self.detector.on_view(cx, view.clone(), me);
         if self.presence.is_released(&view) {
             self.on_released(cx, &view);

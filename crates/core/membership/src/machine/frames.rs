@@ -55,6 +55,7 @@ impl Membership {
             _ => {}
         }
         self.drain(cx);
+        self.strangers.crossing = None;
         Ok(())
     }
 
@@ -163,6 +164,8 @@ impl Membership {
             Message::AskForMajority(peer) => self.on_ask_for_majority(cx, from, peer),
             Message::HasMajority => self.on_fabric_found(cx, from),
             Message::Outlived => {}
+            Message::TakeOver(message) => self.on_take_over(cx, from, sender, message),
+            Message::Forked { has_grown } => self.on_told_of_fork(cx, from, sender, has_grown),
             Message::RemovalAck => self.end_removal(cx),
             Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),
@@ -296,7 +299,7 @@ impl Membership {
         hop: Hop,
         change: Bytes,
     ) {
-        if version == self.next_version() {
+        if version == self.next_version() && self.takes_change(&change) {
             self.learn(cx, change.clone());
         }
         let Some((view, id)) = self.view.as_ref().zip(self.presence.id) else { return };

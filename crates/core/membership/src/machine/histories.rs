@@ -1,50 +1,49 @@
-//! Keeps a restored fabric apart from the processes and folders of its other histories.
+//! Keeps a fabric apart from the processes and folders of its other histories, and of forks of its own.
 //!
-//! Every frame names its sender's history, and nothing is taken from another. The hosts of a restore
-//! are marked apart, so theirs gets its name only with the skip. One that has missed that view must
-//! tell it from the skip of an earlier restore. It must have taken part, or hear it from a majority's member.
+//! Every frame has a short stand-in for its sender's history and last cold start, and nothing is read
+//! whose stand-in is not of the receiver's own past. Frames about views name the history in full.
+//!
+//! The hosts of a restore are marked apart, so theirs gets its name only with the skip. One that has missed
+//! that view must tell it from the skip of another restore of the same backup. It must have taken part,
+//! or hear it from a majority's member.
 
 use super::Membership;
-use crate::presence::Ending;
+use super::strangers::Difference;
+use crate::requests::{ChangeRequest, Origin};
 use crate::wire::MembershipMessage as Message;
-use alloc::{format, string::String};
-use selvedge_types::net::{Endpoint, Envelope, Protocol, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, Duration, History, Origin, RateLimit, Time};
-use selvedge_view::View;
+use alloc::format;
+use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
+use selvedge_types::{Bytes, Cx, History, Source};
+use selvedge_view::{Kinship, View};
 
-const WARN_EVERY: Duration = Duration::from_secs(30);
-/// Processes of other histories are told of this one so often, and for up to a second's worth at once.
-const TELL_EVERY: Duration = Duration::from_millis(10);
-const TELL_BURST: Duration = Duration::from_secs(1);
-/// A peer gives way to a later history after so long without a majority. A rehearsal within reach must
-/// not end a fabric that serves.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// An empty folder stays with the history that it first met for so long, unless that admits its peer.
-const TRIAL: Duration = Duration::from_secs(8);
-/// A view that was refused is fetched again after so long, since its peers may have a majority by then.
-const REFUSAL: Duration = Duration::from_secs(2);
+/// What becomes of a peer's frame. No machine may see one that is not to be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It is from this history.
+    Read,
+    /// The next view may show that it is.
+    Later,
+    /// It is not.
+    Ignore,
+}
 
-/// What this process has met of other histories.
-#[derive(Default)]
-pub(super) struct Strangers {
-    /// The last whose view was refused, and until when.
-    refused: Option<(History, Time)>,
-    /// Since when it has had no majority, whenever it heard of a later one.
-    outlived_since: Option<Time>,
-    /// Why the process ends, once its folder has given up a borrowed history.
-    pub starts_over: Option<String>,
-    /// Whether it has met another backup than its own.
-    is_of_other_backup: bool,
-    telling: RateLimit,
-    warn_at: Time,
+/// Why a newer view is not taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Objection {
+    /// It may be that of another restore of the same backup.
+    Unvouched,
+    /// It has replaced most of the processes that lately made this one's majority.
+    Contradicted,
+    Differs(Difference),
 }
 
 impl Membership {
     /// Takes the operator's word that the folder is from a backup, right after the boot. Each `mark`
-    /// begins one history, however many starts are given it.
-    pub fn restore(&mut self, mark: u64) {
+    /// begins one history, however many starts are given it. Without the backup's id, that waits for a
+    /// take-over.
+    pub fn restore(&mut self, mark: u64, backup: Option<u64>) {
         assert!(!self.view_log.is_open(), "a mark is judged as the folder opens");
-        self.view_log.lineage.offer(mark, Origin::Backup(0));
+        self.view_log.lineage.offer(mark, backup.map_or(Source::Archive, Source::Backup));
     }
 
     /// Takes word, right after the boot, of the history that the folder's data belongs to.
@@ -62,72 +61,117 @@ impl Membership {
         self.view_log.is_open() && (self.is_unbound() || history == self.history())
     }
 
-    /// Whether a peer's frame may be read. No machine may see one that is not.
-    #[inline]
-    pub fn admits(&mut self, cx: &mut Cx, from: Endpoint, envelope: &Envelope) -> bool {
-        let (own, theirs) = (self.history(), envelope.sender.history);
-        let is_newcomer = envelope.sender.view.0 == 0;
-        if is_newcomer || own == theirs && !self.is_unbound() {
-            return true;
-        } else if self.is_unbound() {
-            return self.view_log.lineage.shunned != Some(theirs)
-                || cx.now - self.booted_at >= TRIAL;
-        }
-        let (Endpoint::Peer(address), false) = (from, self.is_halted) else { return false };
-        let is_refused = self.strangers.refused.is_some_and(|it| it.0 == theirs && cx.now < it.1);
-        let is_behind = own.may_become(theirs) && !is_refused;
-        let is_ahead = theirs.may_become(own);
-        let outlives = !is_ahead && self.outlives_others(cx.now);
-        let telling = &mut self.strangers.telling;
-        if (is_ahead || own.is_later_than(theirs)) && telling.debt(cx.now) < TELL_BURST {
-            telling.charge(cx.now, TELL_EVERY);
-            if outlives { Message::Outlived } else { Message::Nudge }.send(cx, address);
-        }
-        if is_behind {
-            self.heard(cx, from, envelope.sender);
-        } else if !is_ahead {
-            let is_told = theirs.is_later_than(own)
-                && envelope.protocol == Protocol::Membership
-                && matches!(envelope.message(), Ok(Message::Outlived));
-            self.on_stranger(cx, address, theirs, is_told);
-        }
-        (is_behind || is_ahead) && matches!(envelope.protocol, Protocol::Follow | Protocol::Path)
-    }
-
-    /// Whether the process has ended only to be started again, with no view.
-    pub fn starts_over(&self) -> bool {
-        self.strangers.starts_over.is_some()
-    }
-
-    /// Warns if `view`, which another host's backup has, lists a process that this folder never had.
-    pub(super) fn check_backup(&mut self, cx: &mut Cx, view: &View) {
-        let listed = self.presence.member(view).and_then(|member| member.incarnation);
-        if self.history().is_pending()
-            && self.view_log.lineage.backed_up.0 > 0
-            && listed.is_some_and(|process| !self.view_log.was_used_by(process))
-            && !core::mem::replace(&mut self.strangers.is_of_other_backup, true)
-        {
-            let text = "this folder is from an earlier backup than another host's, and counts as \
-                lost. Restore all hosts from one backup";
-            cx.warn(text.into());
-        }
-    }
-
-    /// Whether the folder has nothing but the views that it took when it was empty.
-    fn is_borrowing(&self) -> bool {
-        let member = self.view.as_ref().and_then(|view| self.presence.member(view));
-        let is_unused = |first| member.is_none_or(|it| it.admitted <= first);
-        !self.presence.was_admitted && self.view_log.lineage.borrowed.is_some_and(is_unused)
-    }
-
-    /// Whether this peer may end those of earlier histories. A restore that has decided nothing may be one
-    /// folder that was marked by mistake, and a peer without a majority a stray whose skip went further.
-    pub(super) fn outlives_others(&self, now: Time) -> bool {
-        self.history().restored_in().is_some() && self.has_majority(now)
-    }
-
     pub(super) fn history(&self) -> History {
         self.view_log.lineage.history
+    }
+
+    /// Judges a peer's frame, just before it would be read.
+    #[inline]
+    pub fn admits(&mut self, cx: &mut Cx, from: Endpoint, envelope: &Envelope) -> Admission {
+        let (own, sender) = (self.history(), envelope.sender);
+        let kinship = match &self.view {
+            _ if sender.view.0 == 0 => Some(Kinship::Same),
+            _ if self.is_unbound() => {
+                let is_shunned = envelope.names_history() && self.shuns(cx.now, sender.history);
+                return if is_shunned { Admission::Ignore } else { Admission::Read };
+            }
+            _ if envelope.names_history() && sender.history != own => None,
+            Some(view) => Some(view.kinship(own, sender)),
+            None => Some(if envelope.names_history() { Kinship::Same } else { Kinship::Ahead }),
+        };
+        self.strangers.crossing = None;
+        if let (Endpoint::Peer(address), Protocol::Membership) = (from, envelope.protocol) {
+            self.note_contact(cx.now, address);
+        }
+        match (kinship, from) {
+            (Some(Kinship::Same), _) => Admission::Read,
+            (_, Endpoint::Peer(address)) if !self.is_halted => {
+                self.meet(cx, address, envelope, kinship)
+            }
+            _ => Admission::Ignore,
+        }
+    }
+
+    /// Judges a frame that shows another history, or another last cold start.
+    fn meet(
+        &mut self,
+        cx: &mut Cx,
+        address: SocketAddr,
+        envelope: &Envelope,
+        kinship: Option<Kinship>,
+    ) -> Admission {
+        let (from, sender, protocol) =
+            (Endpoint::Peer(address), envelope.sender, envelope.protocol);
+        let is_refused = self.strangers.has_refused(cx.now, sender);
+        let read_if = |holds| if holds { Admission::Read } else { Admission::Ignore };
+        if !envelope.names_history() {
+            // Either question names this history, and so does its answer.
+            if kinship != Some(Kinship::Ahead) || self.strangers.has_met(address) {
+                self.tell(cx, address, Message::Hello);
+            } else if !is_refused && protocol != Protocol::Path {
+                self.heard(cx, from, sender);
+            }
+            return match (protocol, kinship) {
+                _ if is_refused => Admission::Ignore,
+                (Protocol::Path, _) => Admission::Read,
+                (Protocol::Detector, _) => Admission::Ignore,
+                (_, Some(Kinship::Ahead)) => Admission::Later,
+                _ => Admission::Ignore,
+            };
+        }
+        let message = envelope.message().ok().filter(|_| protocol == Protocol::Membership);
+        match (kinship, message) {
+            (kinship, Some(Message::TakeOver(message))) => {
+                if kinship == Some(Kinship::Ahead) && !is_refused {
+                    self.heard(cx, from, sender);
+                }
+                self.on_take_over(cx, address, sender, message);
+                Admission::Ignore
+            }
+            (None, message) => {
+                let is_behind = self.history().may_become(sender.history) && !is_refused;
+                let is_ahead = sender.history.may_become(self.history());
+                if is_behind {
+                    self.heard(cx, from, sender);
+                } else {
+                    self.on_other_history(cx, address, sender, message);
+                }
+                read_if((is_behind || is_ahead) && protocol == Protocol::Follow)
+            }
+            (_, Some(Message::Forked { has_grown })) => {
+                self.on_told_of_fork(cx, address, sender, has_grown);
+                Admission::Ignore
+            }
+            (Some(Kinship::Fork), _) => {
+                self.on_fork(cx, address, sender);
+                Admission::Ignore
+            }
+            (Some(Kinship::Ahead), _) if is_refused => Admission::Ignore,
+            (Some(Kinship::Ahead), message) => {
+                self.strangers.crossing = Some((address, sender));
+                self.heard(cx, from, sender);
+                let is_next = matches!(message, Some(Message::Decided { version, .. })
+                    if version == self.next_version());
+                match is_next || protocol == Protocol::Follow {
+                    true => Admission::Read,
+                    false => Admission::Later,
+                }
+            }
+            (Some(_), _) => {
+                if protocol != Protocol::Follow {
+                    self.tell(cx, address, Message::Nudge);
+                }
+                read_if(protocol == Protocol::Follow)
+            }
+        }
+    }
+
+    /// Whether the change of the frame that is being read may be applied. A process that has served
+    /// looks at all that has become of a cold start, unless it has voted for that itself.
+    pub(super) fn takes_change(&self, change: &Bytes) -> bool {
+        self.strangers.crossing.is_none()
+            || !self.presence.was_admitted
+            || self.voter.acceptor.value() == Some(change)
     }
 
     /// Takes a frame of the Follow protocol.
@@ -138,74 +182,101 @@ impl Membership {
         envelope: Envelope,
         body: Bytes,
     ) -> Result<(), WireError> {
-        let (own, sender, now, id) = (self.history(), envelope.sender, cx.now, cx.sender.peer);
+        let (own, sender, id) = (self.history(), envelope.sender, cx.sender.peer);
+        let has_majority = self.has_majority(cx.now);
         // To a peer that has yet to skip, an id in the envelope stands for a majority.
-        if sender.history.may_become(own) && !self.has_majority(now) {
+        if sender.history.may_become(own) && !has_majority {
             cx.sender.peer = None;
         }
-        let Membership { follower, view, view_log, strangers, presence, .. } = self;
-        let mut is_later = false;
+        let takes_change = sender.history == own && self.takes_change(&body);
+        let Membership { follower, view, view_log, presence, .. } = self;
+        let judge = Judge { view_log, presence, sender, has_majority };
+        let mut objection = None;
         let result = follower.on_vetted_frame(cx, from, envelope, body, &mut |offered| {
-            // A process that was admitted since the backup belongs to one restore alone.
-            let has_taken_part = |view: &View| {
-                offered.members().any(|(peer, member)| {
-                    let is_known = |process| {
-                        view_log.was_used_by(process)
-                            || view.member(peer).is_some_and(|it| it.incarnation == Some(process))
-                    };
-                    member.admitted > view_log.lineage.backed_up
-                        && member.incarnation.is_some_and(is_known)
-                })
-            };
-            let (name, backed_up) = (&presence.identity.name, view_log.lineage.backed_up);
-            is_later = sender.history != own
-                && view.as_deref().is_some_and(|own| offered.lacks_starts(own, name, backed_up));
-            let is_taken = sender.history == own
-                || !is_later
-                    && (sender.peer.is_some() || view.as_deref().is_none_or(has_taken_part));
-            if !is_taken {
-                strangers.refused = Some((sender.history, now + REFUSAL));
-            }
-            is_taken
+            let Some(offered) = offered else { return takes_change };
+            objection = view.as_deref().and_then(|view| judge.objection(view, offered));
+            objection.is_none()
         });
         cx.sender.peer = id;
-        if is_later && !core::mem::replace(&mut self.strangers.is_of_other_backup, true) {
-            let text = "this folder is from a later backup than the fabric that has been restored, \
-                and stays out. Restore all hosts from one backup, or start this peer on an empty folder";
-            cx.warn(text.into());
+        if let (Some(objection), Endpoint::Peer(address)) = (objection, from) {
+            self.object(cx, address, sender, objection);
         }
         result
     }
 
-    fn on_stranger(&mut self, cx: &mut Cx, address: SocketAddr, theirs: History, is_told: bool) {
-        let own = self.history();
-        let found =
-            || format!("this folder belongs to {own}, and the peer at {address} to {theirs}");
-        let is_adrift = !self.has_majority(cx.now);
-        let is_outlived = is_told && is_adrift;
-        let since = self.strangers.outlived_since.or(is_told.then_some(cx.now));
-        self.strangers.outlived_since = since.filter(|_| is_adrift);
-        let since = since.unwrap_or(cx.now);
-        if self.is_borrowing() {
-            let is_due = is_outlived || cx.now - self.booted_at >= TRIAL;
-            if is_due && self.presence.ending == Ending::No {
-                self.strangers.starts_over = Some(format!("{}, and it has no data yet", found()));
-                self.view_log.give_up_history();
-                self.close(cx);
+    fn object(&mut self, cx: &mut Cx, address: SocketAddr, sender: Sender, objection: Objection) {
+        self.strangers.refuse(cx.now, sender);
+        match objection {
+            Objection::Unvouched => return,
+            Objection::Contradicted => {}
+            Objection::Differs(Difference::Unnamed { is_final: true }) if sender.peer.is_some() => {
+                let advice = "Its data is as it was. Start this peer on an empty folder";
+                let cause = format!(
+                    "an earlier release may have restored the fabric at {address}, and nothing shows \
+                     that this folder took part. {advice}"
+                );
+                return self.halt(cx, cause);
             }
-        } else if is_outlived && (!self.presence.was_admitted || cx.now - since >= PATIENCE) {
-            let advice = "To join that, start this peer on an empty folder, or on its own from \
-                that backup after `selvedge restore`";
-            self.halt(cx, format!("{}. {advice}", found()));
-        } else if cx.now >= self.strangers.warn_at {
-            self.strangers.warn_at = cx.now + WARN_EVERY;
-            let advice = match own.is_pending() {
-                true => {
-                    ". Unless the whole fabric is being restored, start this peer on an empty folder"
-                }
-                false => "",
-            };
-            cx.warn(format!("{}, so each ignores the other{advice}", found()));
+            Objection::Differs(Difference::Fork) => self.on_fork(cx, address, sender),
+            Objection::Differs(difference) => self.note_stranger(cx, address, sender, difference),
         }
+        // If its majority is real, the next view makes the fork plain to both sides, and for good.
+        if self.presence.was_admitted
+            && !core::mem::replace(&mut self.strangers.has_concluded, true)
+        {
+            self.request(cx, ChangeRequest::Conclude(self.presence.incarnation), Origin::Own);
+        }
+    }
+}
+
+/// What a newer view is judged by.
+struct Judge<'a> {
+    view_log: &'a crate::view_log::ViewLog,
+    presence: &'a crate::presence::Presence,
+    sender: Sender,
+    has_majority: bool,
+}
+
+impl Judge<'_> {
+    fn objection(&self, own: &View, offered: &View) -> Option<Objection> {
+        let (history, presence) = (self.view_log.lineage.history, self.presence);
+        let has_used = |process| self.view_log.was_used_by(process);
+        if self.sender.history != history {
+            // Only one history comes of a take-over's order.
+            let is_vouched = matches!(history.source(), Source::TakeOver(_))
+                || self.sender.peer.is_some()
+                || self.has_taken_part(own, offered);
+            return (!is_vouched).then_some(Objection::Unvouched);
+        }
+        // An order has chosen the folders of any other history.
+        if history == History::default()
+            && self.view_log.lineage.borrowed.is_none_or(|first| first < own.version())
+            && offered.may_have_abandoned(own, &presence.identity.name, has_used)
+        {
+            return Some(Objection::Differs(Difference::Unnamed {
+                is_final: offered.rules() >= 6,
+            }));
+        }
+        let has_crossed = presence.was_admitted && offered.has_started_cold_since(own);
+        let has_clone = presence.member(offered).is_some_and(|it| {
+            it.incarnation != Some(presence.incarnation) && it.address == presence.identity.address
+        });
+        if offered.has_branched_from(own) && own.roster_len() > 1 || has_crossed && has_clone {
+            return Some(Objection::Differs(Difference::Fork));
+        }
+        let is_contradicted = has_crossed && self.has_majority && !offered.keeps_most_of(own);
+        is_contradicted.then_some(Objection::Contradicted)
+    }
+
+    /// A process that was admitted since the backup belongs to one restore alone.
+    fn has_taken_part(&self, own: &View, offered: &View) -> bool {
+        offered.members().any(|(peer, member)| {
+            let is_known = |process| {
+                self.view_log.was_used_by(process)
+                    || own.member(peer).is_some_and(|it| it.incarnation == Some(process))
+            };
+            member.admitted > self.view_log.lineage.backed_up
+                && member.incarnation.is_some_and(is_known)
+        })
     }
 }

@@ -11,7 +11,9 @@ mod own_address;
 mod proposing;
 mod removal;
 mod stopping;
+mod strangers;
 mod strays;
+mod take_over;
 mod waking;
 mod work;
 
@@ -30,7 +32,7 @@ use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use forgetting::Forgetting;
 use greeting::Greetings;
-use histories::Strangers;
+pub use histories::Admission;
 use own_address::OwnAddress;
 use selvedge_detector::Detector;
 use selvedge_types::dating::{OrderId, Stamp};
@@ -41,7 +43,9 @@ use selvedge_types::{
     Cx, Duration, Event, Incarnation, PeerId, SmolStr, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
+use strangers::Strangers;
 use strays::Search;
+use take_over::TakeOvers;
 use waking::Waking;
 
 /// One peer's part in keeping the chain of views.
@@ -93,6 +97,7 @@ pub struct Membership {
     brisk_time: Option<Duration>,
     greetings: Greetings,
     strangers: Strangers,
+    take_overs: TakeOvers,
     search: Search,
     forgetting: Forgetting,
     nudged_at: Time,
@@ -154,6 +159,7 @@ impl Membership {
             brisk_time: None,
             greetings: Greetings::NOT_BEGUN,
             strangers: Strangers::default(),
+            take_overs: TakeOvers::default(),
             search: Search::default(),
             forgetting: Forgetting::default(),
             nudged_at: Time(0),

@@ -39,7 +39,11 @@ impl Membership {
         };
         let mut due = if is_first { self.plan(cx, view) } else { until };
         let vote_time = self.vote_time();
+        let (history, has_majority) = (self.history(), self.has_majority(cx.now));
         let mut pcx = ProposerCx {
+            history,
+            has_majority,
+            left_out: self.take_overs.absent(cx.now, history),
             view,
             tuning: &self.tuning,
             incarnation: self.presence.incarnation,

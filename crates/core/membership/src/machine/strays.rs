@@ -51,6 +51,11 @@ impl Membership {
 
     /// Why this process is not admitted, if it is a stray that has found no fabric to admit it.
     pub fn wait_as_stray(&self) -> Option<String> {
+        if self.presence.is_withheld {
+            let history = self.history();
+            let advice = "Once all peers have started, give `selvedge take-over`";
+            return Some(format!("its folder belongs to {history}, and it has no vote. {advice}"));
+        }
         let listed = self.listed_at().filter(|_| self.search.found.is_none())?;
         Some(format!(
             "it has no vote on a machine that is not at {listed}, where its view lists it, and it has \

@@ -22,6 +22,9 @@ impl Membership {
                 selvedge_detector::Notice::Proof => {
                     self.wind_clocks(cx);
                     self.answer_strays(cx);
+                    if self.has_majority(cx.now) {
+                        self.take_overs.on_majority(self.view_log.lineage.history);
+                    }
                     self.notices.push_back(Notice::Proof);
                 }
                 selvedge_detector::Notice::Undecided => {
@@ -101,6 +104,7 @@ impl Membership {
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             due = due.min(self.check_address(cx, &view)).min(self.seek_fabric(cx, &view));
+            due = due.min(self.campaign(cx, &view));
             let id = self.presence.id.filter(|_| !self.presence.is_stray(&view));
             let timeout_slack = self.detector.timeout_slack();
             if let Some(id) = id {

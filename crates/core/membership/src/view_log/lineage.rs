@@ -1,7 +1,7 @@
 //! Which history a folder's views belong to.
 
 use super::record::Record;
-use selvedge_types::{Bytes, History, Origin, ViewVersion};
+use selvedge_types::{Bytes, History, Source, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub(crate) struct Lineage {
     pub is_given_up: bool,
     /// The mark that this start was given, and the backup that it names.
     #[serde(skip)]
-    offered: Option<(u64, Origin)>,
+    offered: Option<(u64, Source)>,
     /// That of the folder's data, if it has any.
     #[serde(skip)]
     pub of_data: Option<History>,
@@ -45,8 +45,8 @@ impl From<OldLineage> for Lineage {
 }
 
 impl Lineage {
-    pub fn offer(&mut self, mark: u64, origin: Origin) {
-        self.offered = Some((mark, origin));
+    pub fn offer(&mut self, mark: u64, source: Source) {
+        self.offered = Some((mark, source));
     }
 
     pub(super) fn replay(&mut self, stored: Lineage) {
@@ -60,12 +60,9 @@ impl Lineage {
         // A crash may have cut off the snapshot that followed the record.
         self.history =
             view.map_or(self.of_data.unwrap_or_default(), |view| self.history.at(view.version()));
-        if self.history == History::default() && view.is_some_and(|it| it.version().0 > 1 << 24) {
-            self.history = History::of_skips(0, (1 << 24) + 1);
-        }
         let new = self.offered.filter(|&(mark, _)| ![0, self.mark].contains(&mark));
-        if let Some((mark, origin)) = new {
-            (self.history, self.mark) = (self.history.pending(origin), mark);
+        if let Some((mark, source)) = new {
+            (self.history, self.mark) = (self.history.pending(source), mark);
             self.backed_up = view.map_or(ViewVersion(0), View::version);
         }
         new.is_some()

@@ -14,7 +14,9 @@ use lineage::Lineage;
 use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone, DiskError};
-use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, TrustLevel, ViewVersion};
+use selvedge_types::{
+    Bytes, Cx, FabricId, Hash, History, Incarnation, SmolStr, TrustLevel, ViewVersion,
+};
 use selvedge_view::{ApplyError, Clocks, Member, View, Views};
 use serde::{Deserialize, Serialize};
 use start_marks::StartMarks;
@@ -77,6 +79,8 @@ pub(crate) struct ViewLog {
     snapshot_rules: Option<u16>,
     /// The last record of the clocks.
     clocks: Option<Bytes>,
+    /// Where this process last changed its history.
+    history_at: Lsn,
     checkpoint_end: Lsn,
     /// The size of that checkpoint's snapshot.
     snapshot_bytes: u64,
@@ -106,6 +110,7 @@ impl ViewLog {
             has_view: false,
             snapshot_rules: None,
             clocks: None,
+            history_at: Lsn(0),
             checkpoint_end: Lsn(0),
             snapshot_bytes: 0,
             compact_at: tuning.compact_bytes,
@@ -454,6 +459,16 @@ impl ViewLog {
         // file's records. So the snapshot, by which it would refuse the folder, is not in the last.
         self.journal.begin_checkpoint();
         (self.has_gap, self.snapshot_rules) = (false, view.map(View::rules));
+    }
+
+    /// Makes the folder one of `history`, from its view `version` on.
+    pub fn change_history(&mut self, history: History, version: ViewVersion) {
+        (self.lineage.history, self.lineage.backed_up) = (history, version);
+        self.history_at = self.journal.append(Record::Lineage(self.lineage).encode());
+    }
+
+    pub fn has_stored_history(&self) -> bool {
+        self.history_at <= self.journal.durable() && self.has_journaled_start()
     }
 
     /// Has the next start find no view.

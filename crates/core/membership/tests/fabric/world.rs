@@ -1,6 +1,8 @@
 //! Real membership machines on a model network, which checks that they never disagree.
 
-use selvedge_membership::{Identity, Membership, Notice, SoleRights, Tuning, founding_files};
+use selvedge_membership::{
+    Admission, Identity, Membership, Notice, SoleRights, Tuning, founding_files,
+};
 use selvedge_store::testing::{Bench, Disk};
 use selvedge_testkit::{Input, Network, Nodes, Packet, address, ms, node_at};
 use selvedge_types::disk::DiskDone;
@@ -353,11 +355,22 @@ impl Nodes for World {
 
     fn handle(&mut self, at: usize, input: Input<DiskReady>) {
         match input {
-            Input::Packet(Packet { from, frame, .. }) => self.with(at, |machine, cx| {
-                let (from, envelope) = (Endpoint::Peer(address(from)), frame.open().unwrap());
-                machine.heard(cx, from, envelope.sender);
-                machine.on_frame(cx, from, envelope, Bytes::clone(&frame.body)).unwrap();
-            }),
+            Input::Packet(packet) => {
+                let mut admission = Admission::Ignore;
+                self.with(at, |machine, cx| {
+                    let from = Endpoint::Peer(address(packet.from));
+                    let envelope = packet.frame.open().unwrap();
+                    admission = machine.admits(cx, from, &envelope);
+                    if admission == Admission::Read {
+                        machine.heard(cx, from, envelope.sender);
+                        let body = Bytes::clone(&packet.frame.body);
+                        machine.on_frame(cx, from, envelope, body).unwrap();
+                    }
+                });
+                if admission == Admission::Later && self.hosts[at].machine.is_some() {
+                    self.net.schedule(ms(5), at, Input::Packet(packet));
+                }
+            }
             Input::Link(to, event) => self.with(at, |machine, cx| {
                 machine.on_link(cx, Endpoint::Peer(address(to)), event);
             }),

@@ -290,8 +290,9 @@ impl Activation {
         if !has_memory {
             self.ask_about_memory(cx, store);
         }
-        let (steady_ms, history) = (steady_ms(cx), cx.sender.history);
-        let machine = Machine { steady_ms, has_memory, history, process: self.process };
+        let skipped = cx.sender.history.restored_in().or(store.view.unnamed_skip());
+        let (steady_ms, restored_in) = (steady_ms(cx), skipped.unwrap_or_default().0);
+        let machine = Machine { steady_ms, has_memory, restored_in, process: self.process };
         let (state, env) = self.prepare(cx, store);
         shared.timed(|| shared.registry.turn_on(machine, &state, &env, input))
     }

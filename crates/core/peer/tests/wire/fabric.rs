@@ -53,6 +53,8 @@ pub struct Fabric {
     pub waits: fn(&DiskRequest) -> bool,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
+    /// The peer that each machine runs.
+    pub names: [usize; PEERS],
     client: Option<Client>,
     deadlines: [Time; PEERS + 1],
     /// How long each machine has stood still with all its clocks.
@@ -142,6 +144,7 @@ impl Fabric {
             outside: Vec::new(),
             warnings: Vec::new(),
             net: Network::new(CLIENT + 1, Time(1)),
+            names: std::array::from_fn(|node| node),
             client: None,
             disks: vec![Disk::new(seed); PEERS],
             boot_records: None,
@@ -212,7 +215,9 @@ impl Fabric {
             let (mut identity, registry) = (identity(node, self.sites), self.registry.clone());
             (identity.kinds, identity.versions) = (registry.kinds(), registry.versions());
             identity.sole.first_joiner = Some("p1".into());
-            identity.sole.may_act_alone = node == 0;
+            identity.sole.may_act_alone = self.names[node] == 0;
+            let Identity { name, site, .. } = self::identity(self.names[node], self.sites);
+            (identity.name, identity.site) = (name, site);
             if self.renamed == Some(node) {
                 identity.name = "newcomer".into();
             }

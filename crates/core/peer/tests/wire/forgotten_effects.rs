@@ -69,7 +69,8 @@ impl World {
         (fabric.disks, fabric.first_wall_ms) = (disks.into(), self.fabric.now().wall_ms);
         for node in FOUNDERS {
             fabric.start(node);
-            let input = mark.map(|stage| Input::Restored { stage, mark: self.seed });
+            let input =
+                mark.map(|stage| Input::Restored { stage, mark: self.seed, backup: Some(1) });
             input.into_iter().for_each(|input| _ = fabric.give(node, input));
         }
         fabric.start(CLIENT);

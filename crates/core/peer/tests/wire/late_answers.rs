@@ -35,7 +35,8 @@ fn answer(fabric: &mut Fabric, area: Area, kind: RequestKind, order: Option<Orde
     let body = if kind.writes() { BYTES } else { Bytes::new() };
     let (epoch, portion) = (config.epoch, Portion::Whole);
     let request = Request { op: OP, epoch, priority: 0, takedowns: 0, kind, portion };
-    let sender = Sender { peer: Some(asker), view: view.version(), ..Sender::default() };
+    let history = fabric.peers[0].as_ref().unwrap().history();
+    let sender = view.sent_in(history, Sender { peer: Some(asker), ..Sender::default() });
     let frame = Frame::new(sender, &request, body);
     fabric.receive(holder, endpoint(asker.0 as usize), Access::Peer, frame);
     fabric.wait(1);

@@ -294,3 +294,7 @@ fn many_more_seeds() {
         }
     });
 }
+mod backups;
+mod forks;
+mod take_overs;
+mod unnamed_restores;

@@ -32,7 +32,9 @@ pub fn settled() -> (Fabric, [usize; 3]) {
 
 fn start(fabric: &mut Fabric, node: usize, stage: Option<Restoring>) {
     fabric.start(node);
-    stage.into_iter().for_each(|stage| _ = fabric.give(node, Input::Restored { stage, mark: 1 }));
+    stage.into_iter().for_each(|stage| {
+        _ = fabric.give(node, Input::Restored { stage, mark: 1, backup: Some(1) })
+    });
 }
 
 fn stage(fabric: &Fabric, node: usize) -> Option<Restoring> {

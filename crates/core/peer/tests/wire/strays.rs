@@ -2,16 +2,16 @@
 
 use super::fabric::{CLIENT, Fabric, PEERS};
 use super::restores::{CHUNK, FOUNDERS, run, settled};
-use selvedge_peer::{Input, Restoring, founding_files};
+use selvedge_peer::{Input, Restoring};
 use selvedge_store::testing::Disk;
 use selvedge_types::operation::{Done, Operation, Order, Outcome};
-use selvedge_types::{Bytes, Hash, ViewVersion};
-use selvedge_view::Edit;
+use selvedge_types::{Bytes, Hash};
 
 const JOINER: usize = PEERS - 1;
+const OTHER_BACKUP: &str = "Restore all hosts from one backup";
 
 /// A fabric that has the chunk, and its backup.
-fn backed_up() -> (Fabric, Vec<Disk>) {
+pub fn backed_up() -> (Fabric, Vec<Disk>) {
     let (mut fabric, _) = settled();
     run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
     fabric.wait(5);
@@ -19,28 +19,38 @@ fn backed_up() -> (Fabric, Vec<Disk>) {
     (fabric, backup)
 }
 
-fn take_down_and_end(fabric: &mut Fabric) {
+pub fn take_down_and_end(fabric: &mut Fabric) {
     run(fabric, Operation::Order(Order::TakeDown(Hash::of(&CHUNK)))).unwrap();
     fabric.wait(60);
     fabric.peers.fill_with(|| None);
     fabric.wait(1);
 }
 
-fn start_marked(fabric: &mut Fabric, node: usize, mark: u64) {
+fn start_marked(fabric: &mut Fabric, node: usize, mark: u64, backup: Option<u64>) {
     fabric.start(node);
-    fabric.give(node, Input::Restored { stage: Restoring::Skipping, mark });
+    fabric.give(node, Input::Restored { stage: Restoring::Skipping, mark, backup });
 }
 
 fn restore(fabric: &mut Fabric, backup: &[Disk], nodes: impl IntoIterator<Item = usize>) {
+    restore_as(fabric, backup, Some(1), nodes)
+}
+
+/// The same for folders that name the backup `id`, or none.
+pub fn restore_as(
+    fabric: &mut Fabric,
+    backup: &[Disk],
+    id: Option<u64>,
+    nodes: impl IntoIterator<Item = usize>,
+) {
     for node in nodes {
         let mark = fabric.rng.u64();
         fabric.disks[node] = backup[node].clone();
-        start_marked(fabric, node, mark);
+        start_marked(fabric, node, mark, id);
     }
 }
 
 #[track_caller]
-fn assert_whole(fabric: &mut Fabric) {
+pub fn assert_whole(fabric: &mut Fabric) {
     fabric.start(CLIENT);
     assert_eq!(run(fabric, Operation::Get(Hash::of(&CHUNK))), Ok(Done::Chunk(CHUNK)));
     assert!(fabric.peers.iter().flatten().all(|peer| peer.status(fabric.now()).ready));
@@ -48,7 +58,7 @@ fn assert_whole(fabric: &mut Fabric) {
 
 /// The stray is started again whenever it ends, as by a service manager.
 #[track_caller]
-fn assert_refused_until_wiped(fabric: &mut Fabric, stray: usize) {
+pub fn assert_refused_until_wiped(fabric: &mut Fabric, stray: usize) {
     let mut causes = Vec::new();
     for step in 0..1500 {
         if step % 250 == 0 && fabric.peers[stray].is_none() {
@@ -119,7 +129,7 @@ fn restore_with_a_later_backup(late: usize, restarted: &[usize]) -> Fabric {
         fabric.start(node);
         fabric.wait(30);
     }
-    restore(&mut fabric, &later, [late]);
+    restore_as(&mut fabric, &later, Some(2), [late]);
     fabric.wait(40);
     fabric
 }
@@ -129,7 +139,7 @@ fn a_late_host_from_a_later_backup_stays_out_and_says_why() {
     for (late, restarted) in [(0, &[][..]), (0, &[0]), (0, &[1, 2, 3]), (JOINER, &[0, 1, 2, 3])] {
         let mut fabric = restore_with_a_later_backup(late, restarted);
         assert!(!fabric.peers[late].as_ref().unwrap().is_listed(), "{late}, {restarted:?}");
-        assert!(fabric.warnings.iter().any(|it| it.contains("a later backup")));
+        assert!(fabric.warnings.iter().any(|it| it.contains(OTHER_BACKUP)));
         // Holders that have rebooted without the third would need an order to do without its disk.
         if restarted != [1, 2, 3] {
             fabric.disks[late] = Disk::new(0);
@@ -145,7 +155,7 @@ fn a_later_backup_stays_out_though_every_peer_has_started_again_since_the_restor
     for (late, restarted) in [(0, &[0, 1, 2, 3][..]), (JOINER, &[JOINER, 0, 1, 2, 3])] {
         let fabric = restore_with_a_later_backup(late, restarted);
         assert!(!fabric.peers[late].as_ref().unwrap().is_listed(), "the later backup is admitted");
-        assert!(fabric.warnings.iter().any(|it| it.contains("a later backup")));
+        assert!(fabric.warnings.iter().any(|it| it.contains(OTHER_BACKUP)));
     }
 }
 
@@ -173,25 +183,10 @@ fn a_late_snapshot_joins_peers_that_have_restarted_since_the_restore_only_if_it_
             fabric.start(node);
         }
         fabric.wait(30);
-        restore(&mut fabric, &backup, [late]);
+        restore_as(&mut fabric, &backup, Some(1 + u64::from(is_later)), [late]);
         fabric.wait(40);
         assert_eq!(fabric.peers[late].as_ref().unwrap().is_listed(), !is_later, "{late}, {case}");
     }
-}
-
-#[test]
-#[should_panic(expected = "the late host stays out")]
-fn known_issue_marking_all_folders_again_after_the_skip_shuts_out_a_host_that_had_not_started() {
-    let (mut fabric, backup) = backed_up();
-    restore(&mut fabric, &backup, 1..4);
-    fabric.wait(30);
-    assert!(fabric.peers[1].as_ref().unwrap().history().restored_in().is_some());
-    let mut folders = fabric.disks.clone();
-    folders[0] = backup[0].clone();
-    restore(&mut fabric, &folders, FOUNDERS);
-    fabric.wait(40);
-    assert!(fabric.peers[1].as_ref().unwrap().is_listed());
-    assert!(fabric.peers[0].as_ref().unwrap().is_listed(), "the late host stays out");
 }
 
 #[test]
@@ -210,7 +205,8 @@ fn a_restored_host_may_start_late() {
 fn a_restore_stays_one_history_though_all_crash_at_any_frame_and_keep_their_marks() {
     for crash_at in (1..400).step_by(13) {
         let (mut fabric, _) = backed_up();
-        let start_all = |fabric: &mut Fabric| FOUNDERS.for_each(|it| start_marked(fabric, it, 7));
+        let start_all =
+            |fabric: &mut Fabric| FOUNDERS.for_each(|it| start_marked(fabric, it, 7, Some(1)));
         start_all(&mut fabric);
         let mut frames = 0;
         while frames < crash_at {
@@ -305,70 +301,6 @@ fn a_stray_whose_skip_went_further_ends_no_peer_of_a_later_restore() {
     assert_eq!(fabric.fatal, [""; 0]);
 }
 
-/// Gives these peers folders that have skipped to `version` and name no history, as earlier releases left them.
-fn restore_unnamed(fabric: &mut Fabric, nodes: std::ops::Range<usize>, version: u64) {
-    let mut founded = Fabric::new(1);
-    let first = loop {
-        let mut found = None;
-        founded.step(&mut |it, _| {
-            found = found.take().or(it.peers[0].as_ref().and_then(|it| it.view().cloned()));
-        });
-        if let Some(view) = found {
-            break view;
-        }
-    };
-    let skipped = first.prepare(vec![Edit::Skip(ViewVersion(version))]).1;
-    for node in nodes {
-        fabric.disks[node] = Disk::new(0);
-        for (name, parts) in founding_files(&skipped, &format!("p{node}")) {
-            fabric.disks[node].insert(&name, &parts);
-        }
-        fabric.start(node);
-    }
-    fabric.start(CLIENT);
-    fabric.wait(30);
-    run(fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
-}
-
-#[test]
-fn a_restore_by_an_earlier_release_keeps_strays_and_marked_folders_out() {
-    for is_marked in [false, true] {
-        let (mut fabric, backup) = backed_up();
-        take_down_and_end(&mut fabric);
-        restore_unnamed(&mut fabric, 0..3, 130_000_000);
-        if is_marked {
-            restore(&mut fabric, &backup, [3]);
-            fabric.wait(40);
-            assert!(!fabric.peers[3].as_ref().unwrap().is_listed());
-        } else {
-            assert_refused_until_wiped(&mut fabric, 3);
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "the stray is admitted")]
-fn known_issue_two_restores_by_earlier_releases_pass_for_one() {
-    let (mut fabric, _) = settled();
-    restore_unnamed(&mut fabric, FOUNDERS, 130_000_000);
-    take_down_and_end(&mut fabric);
-    restore_unnamed(&mut fabric, 0..3, 131_000_000);
-    fabric.start(3);
-    fabric.wait(30);
-    assert!(!fabric.peers[3].as_ref().unwrap().is_listed(), "the stray is admitted");
-}
-
-#[test]
-fn no_later_backup_is_admitted_to_an_earlier_releases_restore() {
-    let (mut fabric, _) = backed_up();
-    take_down_and_end(&mut fabric);
-    let later = fabric.disks.clone();
-    restore_unnamed(&mut fabric, 0..3, 130_000_000);
-    restore(&mut fabric, &later, [3]);
-    fabric.wait(40);
-    assert!(!fabric.peers[3].as_ref().unwrap().is_listed(), "the later backup is admitted");
-}
-
 /// Waits for a minute, in which processes end only to start over.
 fn let_start_over(fabric: &mut Fabric) {
     fabric.wait(60);
@@ -412,8 +344,8 @@ fn a_new_disk_joins_its_fabric_though_it_has_first_met_a_folder_that_was_marked_
 }
 
 /// Restores the holders of the chunk from before its write, and the fourth host from after a
-/// later one. Gives what a read then finds.
-fn restore_two_moments(has_restarted: bool) -> (Fabric, Outcome) {
+/// later one. Gives what reads of both then find.
+fn restore_two_moments(has_restarted: bool) -> (Fabric, Outcome, Outcome) {
     let (mut fabric, holders) = settled();
     let mut backup = fabric.disks.clone();
     FOUNDERS.filter(|_| has_restarted).for_each(|node| fabric.start(node));
@@ -431,25 +363,26 @@ fn restore_two_moments(has_restarted: bool) -> (Fabric, Outcome) {
     backup[later] = fabric.disks[later].clone();
     fabric.peers.fill_with(|| None);
     fabric.wait(1);
-    restore(&mut fabric, &backup, FOUNDERS);
+    restore(&mut fabric, &backup, holders);
+    restore_as(&mut fabric, &backup, Some(2), [later]);
     fabric.wait(40);
     fabric.start(CLIENT);
     let found = run(&mut fabric, Operation::Get(Hash::of(&CHUNK)));
-    if found == Ok(Done::Absent) {
-        assert_eq!(run(&mut fabric, Operation::Get(Hash::of(&sequel))), Ok(Done::Chunk(sequel)));
+    let found_sequel = run(&mut fabric, Operation::Get(Hash::of(&sequel)));
+    assert!(!fabric.peers[later].as_ref().unwrap().is_listed());
+    (fabric, found, found_sequel)
+}
+
+#[test]
+fn folders_of_two_backups_never_join_and_say_why_whether_or_not_a_peer_restarted_between_them() {
+    for has_restarted in [true, false] {
+        let (fabric, found, sequel) = restore_two_moments(has_restarted);
+        assert_eq!(found, Ok(Done::Absent), "it is the first backup");
+        assert!(!matches!(sequel, Ok(Done::Chunk(_))), "it has a later write");
+        assert!(fabric.warnings.iter().any(|it| it.contains(OTHER_BACKUP)));
+        for peer in fabric.peers.iter().flatten() {
+            let met = peer.status(fabric.now()).other_histories;
+            assert!(met.iter().any(|it| it.contains("backup 0000000000000002")), "{met:?}");
+        }
     }
-    (fabric, found)
-}
-
-#[test]
-fn folders_of_two_backups_with_a_stop_between_them_deny_nothing_and_say_why() {
-    let (fabric, found) = restore_two_moments(true);
-    assert!(found.is_err(), "{found:?}");
-    assert_eq!(fabric.warnings.iter().filter(|it| it.contains("an earlier backup")).count(), 3);
-}
-
-#[test]
-#[should_panic(expected = "the folders pass for one moment's")]
-fn known_issue_snapshots_of_two_moments_are_restored_as_one_if_no_peer_restarted_between_them() {
-    assert_ne!(restore_two_moments(false).1, Ok(Done::Absent), "the folders pass for one moment's");
 }

@@ -80,7 +80,7 @@ impl World {
         let machine = Machine {
             steady_ms: now,
             has_memory,
-            history: Default::default(),
+            restored_in: 0,
             process: selvedge_types::Incarnation(7),
         };
         let registry = self.builds.get(role).unwrap_or(&self.registry);

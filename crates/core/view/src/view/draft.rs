@@ -144,6 +144,7 @@ impl<'a> Draft<'a> {
             Edit::Anchor { ref name, incarnation, ref anchor } => {
                 self.list_anchor(name, incarnation, anchor.clone())
             }
+            Edit::ColdStart(number) => self.start_cold(number),
             Edit::Recall(ref recall) => self.recall(recall),
             Edit::ForgetTakedowns(count) => self.forget_takedowns(count),
             Edit::Skip(version) => self.skip(version),

@@ -1,6 +1,7 @@
 //! One version of the roster and of every slot's holders.
 
 mod backups;
+mod beginnings;
 mod cards;
 mod declared;
 mod deletions;
@@ -24,6 +25,7 @@ mod snapshot;
 mod uplinks;
 mod versions;
 
+pub use beginnings::Kinship;
 pub use deletions::Pin;
 pub use founding::{Founding, FoundingError, Grace};
 pub use leftovers::{CopyReports, Need};
@@ -88,6 +90,7 @@ struct Body {
     lost_chunks: Arc<lost_chunks::LostChunks>,
     partings: Arc<partings::Partings>,
     skip: Option<Arc<backups::Skip>>,
+    beginnings: Arc<beginnings::Beginnings>,
     old_addresses: Arc<old_addresses::OldAddresses>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,

@@ -57,7 +57,7 @@ type Debts = Vec<(PeerId, ViewVersion)>;
 /// Follows those. From rules 5 on, the partings and the accepted losses follow it.
 type Uplinks = Vec<(PeerId, Uplink)>;
 
-/// Follows those from rules 6 on: the anchors and the first disks.
+/// Follows those from rules 6 on: the anchors and the first disks. The cold starts follow it.
 type Places = Vec<(PeerId, Option<SmolStr>, Option<Incarnation>)>;
 
 /// Follows those, unless it and the next are empty.
@@ -110,7 +110,7 @@ impl View {
                     let all = (0..).map(PeerId).zip(members.iter());
                     let all = all.map(|(peer, it)| (peer, it.anchor.clone(), it.first_disk));
                     let places = all.filter(|it| it.1.is_some() || it.2.is_some());
-                    bytes = encode(&places.collect::<Places>(), bytes);
+                    bytes = encode(&(places.collect::<Places>(), &self.body.beginnings), bytes);
                 }
                 let all = (0..).map(PeerId).zip(members.iter());
                 let dead = all.filter_map(|(peer, it)| it.may_be_dead.then_some(peer));
@@ -177,14 +177,14 @@ impl View {
         let (cards, rest) = take_addition::<Cards>(rest, &header).map_err(damaged)?;
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
         let (uplinks, mut rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
-        let (mut partings, mut skip, mut old_addresses) = Default::default();
+        let (mut partings, mut skip, mut old_addresses, mut beginnings) = Default::default();
         if header.rules >= 5 {
             ((partings, lost_chunks.accepted), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
         }
         if header.rules >= 6 {
             let places: Places;
-            (places, rest) = take_addition(rest, &header).map_err(damaged)?;
+            ((places, beginnings), rest) = take_addition(rest, &header).map_err(damaged)?;
             for (peer, anchor, first_disk) in places {
                 if members.get(peer.0).is_none() {
                     return Err(DecodeError::Damaged("it lists the place of no member".into()));
@@ -248,6 +248,7 @@ impl View {
             lost_chunks: lost_chunks.into(),
             partings,
             skip,
+            beginnings,
             old_addresses,
             ..body.map_err(DecodeError::Damaged)?
         };
@@ -379,6 +380,7 @@ impl Body {
             lone_starts: Arc::default(),
             partings: Arc::default(),
             skip: None,
+            beginnings: Arc::default(),
             old_addresses: Arc::default(),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
@@ -407,6 +409,8 @@ impl Body {
         covered.extend(self.lone_starts.iter().flat_map(|start| start.0.to_le_bytes()));
         let covered = self.partings.iter().fold(covered, |covered, it| encode(&it, covered));
         let covered = self.past().iter().fold(covered, |covered, it| encode(it, covered));
+        let covered =
+            if self.header.rules >= 6 { encode(&self.beginnings, covered) } else { covered };
         View {
             digest: Hash::of(&covered),
             body: self,

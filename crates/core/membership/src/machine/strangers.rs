@@ -1,0 +1,227 @@
+//! What a peer does about processes of other histories and forks: it names them, tells them, or gives way.
+
+use super::Membership;
+use crate::presence::Ending;
+use crate::wire::MembershipMessage as Message;
+use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
+use selvedge_types::net::{Sender, SocketAddr};
+use selvedge_types::{Cx, Duration, History, RateLimit, Source, Time};
+
+const WARN_EVERY: Duration = Duration::from_secs(30);
+/// Such processes are told of this one so often, and for up to a second's worth at once.
+const TELL_EVERY: Duration = Duration::from_millis(10);
+const TELL_BURST: Duration = Duration::from_secs(1);
+/// A peer gives way to a later history after so long without a majority. A rehearsal within reach must
+/// not end a fabric that serves.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// An empty folder stays with the history that it first met for so long, unless that admits its peer.
+const TRIAL: Duration = Duration::from_secs(8);
+/// A view that was refused is fetched again after so long, since who has a majority may have changed.
+const REFUSAL: Duration = Duration::from_secs(2);
+/// A status names at most so many, for so long after their last frame.
+const NAMED: usize = 16;
+const NAMED_FOR: Duration = Duration::from_secs(30);
+
+/// What sets a process apart from this one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Difference {
+    History(History),
+    /// Its views have gone on apart from this one's, with no order.
+    Fork,
+    /// A restore that stored no history may lie between them. An upgrade has made that `is_final`.
+    Unnamed {
+        is_final: bool,
+    },
+}
+
+/// What this process has met of other histories.
+#[derive(Default)]
+pub(super) struct Strangers {
+    met: BTreeMap<SocketAddr, (Difference, Time)>,
+    /// The strands that are ignored, and until when.
+    refused: BTreeMap<u32, Time>,
+    /// Since when it has had no majority, whenever it heard of a later history.
+    outlived_since: Option<Time>,
+    /// Why the process ends, once its folder has given up a borrowed history.
+    pub starts_over: Option<String>,
+    /// Who sent the frame that is being read, if it is from beyond a cold start.
+    pub crossing: Option<(SocketAddr, Sender)>,
+    /// Whether it has asked for a view to set against another's.
+    pub has_concluded: bool,
+    telling: RateLimit,
+    warn_at: Time,
+}
+
+impl Strangers {
+    pub fn refuse(&mut self, now: Time, sender: Sender) {
+        self.refused.retain(|_, until| now < *until);
+        if self.refused.len() < NAMED {
+            self.refused.entry(sender.strand).or_insert(now + REFUSAL);
+        }
+    }
+
+    pub fn has_met(&self, address: SocketAddr) -> bool {
+        self.met.contains_key(&address)
+    }
+
+    pub fn has_refused(&self, now: Time, sender: Sender) -> bool {
+        self.refused.get(&sender.strand).is_some_and(|&until| now < until)
+    }
+}
+
+impl Membership {
+    /// A sentence for each process of another history or fork that this one has lately met.
+    pub fn strangers(&self, now: Time) -> Vec<String> {
+        let recent = self.strangers.met.iter().filter(|(_, (_, at))| now - *at < NAMED_FOR);
+        recent.map(|(&address, &(difference, _))| self.describe(address, difference)).collect()
+    }
+
+    /// Whether the process has ended only to be started again, with no view.
+    pub fn starts_over(&self) -> bool {
+        self.strangers.starts_over.is_some()
+    }
+
+    fn describe(&self, address: SocketAddr, difference: Difference) -> String {
+        let own = self.history();
+        match difference {
+            Difference::History(theirs) => {
+                format!("this folder belongs to {own}, and the peer at {address} to {theirs}")
+            }
+            Difference::Fork => format!(
+                "the peer at {address} is of a fork: clones of this fabric have run apart from it"
+            ),
+            Difference::Unnamed { .. } => format!(
+                "a restore by an earlier release may lie between this folder and the peer at {address}"
+            ),
+        }
+    }
+
+    pub(super) fn note_stranger(
+        &mut self,
+        cx: &mut Cx,
+        address: SocketAddr,
+        sender: Sender,
+        difference: Difference,
+    ) {
+        let Strangers { met, warn_at, .. } = &mut self.strangers;
+        met.retain(|other, (_, at)| *other != address && cx.now - *at < NAMED_FOR);
+        if met.len() < NAMED {
+            met.insert(address, (difference, cx.now));
+        }
+        if cx.now >= *warn_at {
+            *warn_at = cx.now + WARN_EVERY;
+            let own = self.history();
+            let advice = match (difference, own.source()) {
+                (Difference::Fork, _) => ". Both keep their data. Stop one side for good",
+                (_, Source::Backup(_) | Source::Archive) if own.is_pending() => {
+                    ". Restore all hosts from one backup, or start this peer on an empty folder"
+                }
+                _ => "",
+            };
+            let found = self.describe(address, difference);
+            cx.warn(format!("{found}, so each ignores the other{advice}"));
+        }
+        if !self.history().may_become(sender.history) {
+            self.strangers.refuse(cx.now, sender);
+        }
+    }
+
+    /// Sends a message whose envelope shows this history, unless too many have been sent.
+    pub(super) fn tell(&mut self, cx: &mut Cx, address: SocketAddr, message: Message) {
+        if self.strangers.telling.debt(cx.now) < TELL_BURST {
+            self.strangers.telling.charge(cx.now, TELL_EVERY);
+            message.send(cx, address);
+        }
+    }
+
+    /// Whether a folder that has given `history` up must still keep away from it.
+    pub(super) fn shuns(&self, now: Time, history: History) -> bool {
+        self.view_log.lineage.shunned == Some(history) && now - self.booted_at < TRIAL
+    }
+
+    /// Whether this peer may end those of earlier histories. A restore that has decided nothing may be one
+    /// folder that was marked by mistake, and a peer without a majority a stray whose skip went further.
+    pub(super) fn outlives_others(&self, now: Time) -> bool {
+        self.history().restored_in().is_some() && self.has_majority(now)
+    }
+
+    /// Whether the folder has nothing but the views that it took when it was empty.
+    fn is_borrowing(&self) -> bool {
+        let member = self.view.as_ref().and_then(|view| self.presence.member(view));
+        let is_unused = |first| member.is_none_or(|it| it.admitted <= first);
+        !self.presence.was_admitted && self.view_log.lineage.borrowed.is_some_and(is_unused)
+    }
+
+    pub(super) fn has_grown(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| view.roster_len() > 1)
+    }
+
+    pub(super) fn on_fork(&mut self, cx: &mut Cx, address: SocketAddr, sender: Sender) {
+        cx.mark("member-meets-fork");
+        self.note_stranger(cx, address, sender, Difference::Fork);
+        self.tell(cx, address, Message::Forked { has_grown: self.has_grown() });
+    }
+
+    /// No fabric returns to one peer, so of such a fork it is plain which side is the copy.
+    pub(super) fn on_told_of_fork(
+        &mut self,
+        cx: &mut Cx,
+        address: SocketAddr,
+        sender: Sender,
+        has_grown: bool,
+    ) {
+        match (has_grown, self.has_grown()) {
+            (true, false) => self.disagree(cx, format!("view {} has another past", sender.view)),
+            (false, true) => self.on_fork(cx, address, sender),
+            _ => self.note_stranger(cx, address, sender, Difference::Fork),
+        }
+    }
+
+    /// Takes a frame that names a history which this one can't become.
+    pub(super) fn on_other_history(
+        &mut self,
+        cx: &mut Cx,
+        address: SocketAddr,
+        sender: Sender,
+        message: Option<Message>,
+    ) {
+        let (own, theirs) = (self.history(), sender.history);
+        if theirs.may_become(own) {
+            return self.tell(cx, address, Message::Nudge);
+        }
+        let is_answer = matches!(message, Some(Message::Nudge | Message::Outlived));
+        if own.is_later_than(theirs) && self.outlives_others(cx.now) {
+            self.tell(cx, address, Message::Outlived);
+        } else if !is_answer {
+            self.tell(cx, address, Message::Nudge);
+        }
+        let is_told = theirs.is_later_than(own) && message == Some(Message::Outlived);
+        let is_adrift = !self.has_majority(cx.now);
+        let is_outlived = is_told && is_adrift;
+        let since = self.strangers.outlived_since.or(is_told.then_some(cx.now));
+        self.strangers.outlived_since = since.filter(|_| is_adrift);
+        let (since, difference) = (since.unwrap_or(cx.now), Difference::History(theirs));
+        if self.is_borrowing() {
+            // A take-over may be about to enlist it, or to finish with it.
+            let is_in_take_over = own.taken_over(0) == theirs.taken_over(0);
+            let is_due = is_outlived || cx.now - self.booted_at >= TRIAL && !is_in_take_over;
+            if is_due && self.presence.ending == Ending::No {
+                let found = self.describe(address, difference);
+                self.strangers.starts_over = Some(format!("{found}, and it has no data yet"));
+                self.view_log.give_up_history();
+                self.close(cx);
+            }
+        } else if is_outlived && (!self.presence.was_admitted || cx.now - since >= PATIENCE) {
+            let advice = match theirs.source() {
+                Source::Backup(_) => {
+                    "an empty folder, or on its own from that backup after `selvedge restore`"
+                }
+                _ => "an empty folder",
+            };
+            let found = self.describe(address, difference);
+            self.halt(cx, format!("{found}. To join that, start this peer on {advice}"));
+        } else {
+            self.note_stranger(cx, address, sender, difference);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Begins a history with the peers that run, wherever they are.
+//!
+//! The peer that has the order leads a [`campaign`]. It finds the others, and has each store the new,
+//! pending history. From then on those read nothing of the old one. Only once all have, it gives each a
+//! *warrant* to vote where it is. Their votes and views are as they were, so the next decision finds
+//! whatever one of them had accepted, and the first new view skips and names the history.
+//!
+//! A warrant ends with its process. After any crash the order is given again, and goes on with the
+//! pending history that it finds.
+
+mod campaign;
+
+use super::Membership;
+use crate::requests::{ChangeRequest, Origin};
+use crate::wire::{MembershipMessage as Message, Standing, TakeOverMessage};
+use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
+use campaign::Campaign;
+use selvedge_types::net::{Sender, SocketAddr};
+use selvedge_types::{Cx, Duration, History, PeerId, Source, Time, TrustLevel};
+
+/// For so long, the peers that were left out are given up as by `declare-lost`, for votes alone.
+const WARRANT_LIFE: Duration = Duration::from_secs(60);
+/// A peer without a majority remembers for so long where it has heard from.
+const CONTACT_LIFE: Duration = Duration::from_secs(10);
+const MOST_CONTACTS: usize = 1 << 14;
+
+/// This process's part in take-overs.
+#[derive(Default)]
+pub(super) struct TakeOvers {
+    campaign: Option<Campaign>,
+    warrant: Option<Warrant>,
+    /// Where peers were lately, while this one had no majority.
+    contacts: BTreeMap<SocketAddr, Time>,
+}
+
+struct Warrant {
+    absent: Vec<PeerId>,
+    until: Time,
+}
+
+impl TakeOvers {
+    /// The members that a take-over has left out, until it has its majority.
+    pub fn absent(&self, now: Time, history: History) -> Option<&[PeerId]> {
+        let warrant = self.warrant.as_ref().filter(|it| history.is_pending() || now < it.until)?;
+        Some(&warrant.absent)
+    }
+
+    /// Views go on, so no vote is waived any more.
+    pub fn on_majority(&mut self, history: History) {
+        if let Some(warrant) = self.warrant.as_mut().filter(|_| !history.is_pending()) {
+            warrant.until = Time(0);
+        }
+    }
+}
+
+impl Membership {
+    /// Works out where the order that began this history lets the process vote.
+    pub(super) fn review_rights(&mut self, view: &selvedge_view::View) {
+        let (history, is_warranted) = (self.history(), self.take_overs.warrant.is_some());
+        // Once a restore has admitted a process of this name, its address counts again.
+        let member = view.find(&self.presence.identity.name).and_then(|peer| view.member(peer));
+        let is_unclaimed = member.is_some_and(|it| it.admitted <= self.view_log.lineage.backed_up);
+        let is_restored = matches!(history.source(), Source::Backup(_))
+            && (history.is_pending() || self.presence.is_warranted && is_unclaimed);
+        self.presence.is_warranted = is_warranted || is_restored;
+        self.presence.is_withheld = history.is_pending() && !self.presence.is_warranted;
+    }
+
+    /// Asks for the view that skips, while the history of a take-over has none.
+    pub(super) fn ask_for_skip(&mut self, cx: &mut Cx) {
+        if self.take_overs.warrant.is_some() && self.history().is_pending() {
+            let request = ChangeRequest::Conclude(self.presence.incarnation);
+            self.request(cx, request, Origin::Own);
+        }
+    }
+
+    pub(super) fn note_contact(&mut self, now: Time, from: SocketAddr) {
+        if !self.has_majority(now) {
+            let contacts = &mut self.take_overs.contacts;
+            if contacts.len() == MOST_CONTACTS {
+                contacts.retain(|_, at| now - *at < CONTACT_LIFE);
+            }
+            if contacts.len() < MOST_CONTACTS {
+                contacts.insert(from, now);
+            }
+        }
+    }
+
+    /// Takes a message from a peer of any history.
+    pub(super) fn on_take_over(
+        &mut self,
+        cx: &mut Cx,
+        from: SocketAddr,
+        sender: Sender,
+        message: TakeOverMessage,
+    ) {
+        if self.view.is_none() || self.presence.ending != crate::presence::Ending::No {
+            return;
+        }
+        self.work_at = Time(0);
+        let stamp = self.stamp(cx.now);
+        let is_in_time = |until: selvedge_types::dating::Stamp| {
+            until.clock == stamp.clock && stamp.at < until.at
+        };
+        match message {
+            TakeOverMessage::Standing(standing) => {
+                return self.on_standing(cx, from, sender, *standing);
+            }
+            TakeOverMessage::Enlist { was, order, until }
+                if is_in_time(until) && was == self.history() =>
+            {
+                self.enlist(cx, order)
+            }
+            TakeOverMessage::Warrant { order, absent, sightings, until }
+                if is_in_time(until) && self.history().source() == Source::TakeOver(order) =>
+            {
+                self.take_warrant(cx, absent, &sightings)
+            }
+            _ => {}
+        }
+        let Some(view) = &self.view else { return };
+        let is_recent =
+            |(&address, &at): (_, &Time)| (cx.now - at < CONTACT_LIFE).then_some(address);
+        let contacts = self.take_overs.contacts.iter().filter_map(is_recent);
+        let trust_level = self.view_log.trust_level(cx, self.presence.member(view));
+        let standing = Standing {
+            name: self.presence.identity.name.clone(),
+            stamp,
+            has_majority: self.has_majority(cx.now),
+            is_stuck: self.presence.is_stray(view),
+            is_blank: !self.presence.is_listed && trust_level == TrustLevel::Blank,
+            is_warranted: self.take_overs.warrant.is_some(),
+            has_stored_history: self.view_log.has_stored_history(),
+            contacts: contacts.chain(self.presence.identity.seeds.iter().copied()).collect(),
+        };
+        Message::TakeOver(TakeOverMessage::Standing(Box::new(standing))).send(cx, from);
+    }
+
+    /// A pending history with a warrant may have been named already, so it keeps its order.
+    fn enlist(&mut self, cx: &mut Cx, order: u64) {
+        let is_bound = self.history().is_pending() && self.take_overs.warrant.is_some();
+        let history = self.history().taken_over(order);
+        let Some(view) = self.view.clone().filter(|_| !is_bound && !self.has_majority(cx.now))
+        else {
+            return;
+        };
+        if history != self.history() {
+            cx.mark("member-enlisted");
+            self.take_overs.warrant = None;
+            self.view_log.change_history(history, view.version());
+            self.follower.set_history(history);
+            cx.sender = view.sent_in(history, cx.sender);
+            self.review_rights(&view);
+        }
+    }
+
+    fn take_warrant(&mut self, cx: &mut Cx, absent: Vec<PeerId>, sightings: &[crate::Sighting]) {
+        let Some(view) = self.view.clone() else { return };
+        let warrant = Warrant { absent, until: cx.now + WARRANT_LIFE };
+        if self.take_overs.warrant.replace(warrant).is_none() {
+            cx.info("an operator has taken the fabric over with this peer".into());
+        }
+        self.review_rights(&view);
+        self.on_addresses(cx, sightings);
+        self.proposer_client.forgive();
+        self.ask_for_needs(cx);
+        self.ask_for_skip(cx);
+    }
+}

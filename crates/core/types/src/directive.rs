@@ -1,0 +1,61 @@
+//! An operator's orders that no view can carry, since the fabric has none to give or must not write.
+
+use crate::dating::Stamp;
+use crate::net::SocketAddr;
+use crate::{Hash, SmolStr};
+use alloc::{string::String, vec::Vec};
+use serde::{Deserialize, Serialize};
+
+/// An order for one process. It is repeated until its report says how it has ended, and nothing of
+/// it is begun once that process's clock has passed `until`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Directive {
+    /// Begins a history with the peers that run. Its report is a [`TakingOver`].
+    TakeOver(TakeOver),
+    /// Halts for the backup `id`, and goes on at `until` unless that has been recorded. This and the
+    /// next two report a [`Halted`], or why the peer is not.
+    Halt { id: u64, until: Stamp },
+    /// All peers have halted, so the folder is to record the backup.
+    Record(u64),
+    /// Ends the halt. It reports what it has ended.
+    Resume(u64),
+}
+
+/// The order to take a fabric over.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TakeOver {
+    /// Drawn by the caller, and the same in all its attempts.
+    pub id: u64,
+    /// When its caller gives it up.
+    pub until: Stamp,
+    /// Whether it may leave out peers that could have the only copies of acknowledged writes.
+    pub accepts_loss: bool,
+    /// Where else peers may run.
+    pub addresses: Vec<SocketAddr>,
+}
+
+/// How far a take-over has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TakingOver {
+    /// The peers are being found and told.
+    UnderWay,
+    /// It has ended for this cause, and has given no peer a vote.
+    Refused(String),
+    /// Those that run may vote where they are.
+    Begun {
+        /// The members that it has left out.
+        absent: Vec<SmolStr>,
+    },
+}
+
+/// A peer's halt for a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halted {
+    /// The backup's id.
+    pub id: u64,
+    /// Whether its folder has recorded that.
+    pub is_recorded: bool,
+    /// Stands for the processes that its view lists as up.
+    pub processes: Hash,
+}

@@ -1,0 +1,23 @@
+# Naming cold starts
+
+**The problem.** Clones of most peers, at the originals' addresses and out of their reach, have the inputs of a loss of power, so they must go on. When the two sides met, the one with the higher view won. The others took its snapshot, exited as replaced, came back as blank holders, and repeated its takedowns.
+
+**The design.** Of two such sides, at least one has decided a view that no majority of listed processes stood behind. That view gets a random number, views keep the last 256, and every frame carries the last one, mixed with the history into four bytes. The side that is ahead sees from its list whether the other's version and number are its own past.
+
+**Options.**
+
+| Option | Why not |
+|---|---|
+| Part of each view's digest in every frame | It would also catch machines that were cloned with their memory. But a frame from one view ahead could not be judged, so every view would hold up traffic, and the digests would have to be kept for any distance |
+| A new number whenever an unadmitted process proposes | The restart of one proposer would be a cold start, which every running peer must cross by a snapshot |
+| The whole history in every frame | 11 to 36 bytes on each, in place of 4 |
+
+**What the list alone misses.** Originals that run on and make no view look just like peers that are behind. Only they can know better. So a process that has served crosses a cold start by a snapshot, unless it voted for it, and refuses one that lists another process at its own address. While it has a majority that the snapshot has replaced, it waits and asks for a view of its own. That view makes the fork plain to both sides for good.
+
+**A wrong guess.** The first version left it at that, and in the test one original among three clones knew of the fork while no clone did. It now tells them.
+
+**Clients.** Both sides may have the same epochs, so a client could have made a quorum of one answer from each. It drops answers from a fork of its view.
+
+**What stays.** A folder that crashed on one side before that side made any view, and is started on the other, is taken for an old copy. Nothing in it differs from one.
+
+**Tests.** `forks.rs` swaps machines between two such fabrics and back, with either side ahead.
