@@ -215,6 +215,11 @@ fn a_restore_gives_no_version_of_a_dataset_a_forgotten_ones_number() {
         // A skip counts quarters of a second.
         std::thread::sleep(std::time::Duration::from_millis(500));
         start(&mut fabric, 0..1);
+        // It was there, so it is not absent.
+        let said = fabric.run(&["dataset", "ls", &format!("obs@{forgotten}")]).stderr;
+        assert!(String::from_utf8_lossy(&said).contains("a restore has passed it by"));
+        let said = fabric.get(0, &format!("/d/obs/{forgotten}/a"));
+        assert!(format!("{said:?}").contains("a restore has passed it by"), "{said:?}");
         let number = publish(&fabric, text);
         assert!(number > forgotten, "{number} follows {forgotten}");
         assert!(revision(&fabric) > last_revision);
