@@ -106,6 +106,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Views
 
+- [A backup has an id](decisions/views/a-backup-has-an-id.md)
 - [A start votes only at the address that its view lists](decisions/views/a-start-votes-at-its-listed-address.md)
 - [Confirming absence](decisions/views/confirming-absence.md)
 - [Telling a crash from a rollback](decisions/views/crash-or-rollback.md)
@@ -115,9 +116,11 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Releases no longer work together](decisions/views/ending-mixed-operation.md)
 - [Failure detection: a site in 0.3 s, a pause never](decisions/views/failure-detection.md)
 - [Majority contact: relays, not gossip](decisions/views/majority-contact.md)
+- [Naming cold starts](decisions/views/naming-cold-starts.md)
 - [Native clients send datagrams, with passes](decisions/views/passes.md)
 - [Rotating credentials](decisions/views/rotating-credentials.md)
 - [Fabrics on machines that are far too slow](decisions/views/slow-fabrics.md)
+- [Taking a fabric over](decisions/views/taking-over.md)
 - [Agreeing on views with every peer as a voter](decisions/views/view-agreement.md)
 
 ## Measurements
@@ -189,6 +192,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Backups
 
+- [A history was guessed from a view's number](bugs/backups/a-history-was-guessed-from-a-number.md)
 - [A start that was killed at the wrong moment spent the boot record](bugs/backups/a-killed-start-spent-the-boot-record.md)
 - [A lift passed a rightful fence](bugs/backups/a-lift-passed-a-rightful-fence.md)
 - [A move left its source able to run](bugs/backups/a-move-left-its-source-runnable.md)
@@ -315,6 +319,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A path's date did not rise with its bytes](bugs/datasets/dates-did-not-rise.md)
 - [A fast clock left a dataset's dates in the future](bugs/datasets/dates-stayed-in-the-future.md)
 - [A fetch changed what it had not judged](bugs/datasets/fetch-changed-what-it-had-not-judged.md)
+- [A fetch destroyed edits](bugs/datasets/fetch-destroyed-edits.md)
 - [A fetch missed the takedown of a file that it was done with](bugs/datasets/fetch-missed-a-late-takedown.md)
 - [A fetch took one page for the whole folder](bugs/datasets/fetch-took-a-page-for-its-folder.md)
 - [Fetches synced nothing](bugs/datasets/fetches-synced-nothing.md)
@@ -341,6 +346,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [S3's `latest/` was wrong behind nginx](bugs/datasets/s3-latest-behind-nginx.md)
 - [S3's `latest/` mixed versions, and lagged](bugs/datasets/s3-latest-mixed-versions.md)
 - [s3fs walked an empty `latest/`](bugs/datasets/s3fs-walked-an-empty-latest.md)
+- [Sound archives were refused](bugs/datasets/sound-archives-were-refused.md)
 - [A takedown's record led to the file's parts](bugs/datasets/takedowns-record-led-to-the-parts.md)
 - [Three small mismatches of S3 and Python](bugs/datasets/three-small-mismatches.md)
 - [A fetch's unfinished files filled the disk](bugs/datasets/unfinished-files-filled-the-disk.md)

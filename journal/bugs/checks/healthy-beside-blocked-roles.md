@@ -19,3 +19,7 @@ Nothing is stored, and a look at health costs nothing for roles that work. A sta
 A build whose methods only fail or panic is not blocked. Those are the methods' own outcomes.
 
 Tests: `blocked.rs` in the peer's tests.
+
+## In the sweeps
+
+One seed in 80 then failed, since a mended fabric did not say `healthy`. The verdict was right: the sweeps' upgrade removes a method on purpose, and parks its calls for good. The checker now takes `blocked` in just those runs in which it already allowed parked calls. In all others it is a false alarm, and the claim of three copies is checked as for `healthy`.
