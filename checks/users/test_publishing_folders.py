@@ -1,5 +1,6 @@
 """Publishing a folder that changes, or that is odd, by the command and by Python."""
 
+import fcntl
 import os
 import shlex
 import signal
@@ -13,7 +14,6 @@ from selvedge_client import Client
 
 from .conftest import LIMIT_S, PROGRAM, Fabric, needs_root
 from .test_s3 import contents, run, selvedge
-from .test_single_files import position_in
 
 by_both = pytest.mark.parametrize("tool", ["python", "command"])
 
@@ -32,21 +32,22 @@ def publishing(fabric: Fabric, tool: str, tree: Path | str) -> list[str]:
 def test_a_version_is_a_tree_that_existed(
     fabric: Fabric, tmp_path: Path, tool: str, meanwhile: str
 ) -> None:
-    """The publication stands still amid a large file, as it would on a slow line."""
+    """A lease holds the publication between `a` and `z`, as a large file would on a slow line."""
     (tree := tmp_path / "tree").mkdir()
-    for name, data in {"a": b"1\n", "large": os.urandom(64 << 20), "z": b"1\n"}.items():
-        (tree / name).write_bytes(data)
-    with subprocess.Popen(publishing(fabric, tool, tree)) as publish:
-        while not position_in(publish.pid, tree / "large"):
-            assert publish.poll() is None
-            time.sleep(0.001)
-        publish.send_signal(signal.SIGSTOP)
-        subprocess.run(["sh", "-c", meanwhile], cwd=tree, check=False)
-        publish.send_signal(signal.SIGCONT)
-        assert publish.wait(LIMIT_S) == 0
+    for name in ["a", "held", "z"]:
+        (tree / name).write_bytes(b"1\n")
+    with open(tree / "held", "rb") as held:
+        fcntl.fcntl(held, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(held, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with subprocess.Popen(publishing(fabric, tool, tree)) as publish:
+            while fcntl.fcntl(held, fcntl.F_GETLEASE) == fcntl.F_WRLCK:
+                assert publish.poll() is None
+                time.sleep(0.01)
+            subprocess.run(["sh", "-c", meanwhile], cwd=tree, check=False)
+            held.close()
+            assert publish.wait(LIMIT_S) == 0
     selvedge(fabric, "fetch", "obs@1", tmp_path / "copy")
-    is_same = contents(tmp_path / "copy") == contents(tree)
-    assert is_same
+    assert contents(tmp_path / "copy") == contents(tree)
 
 
 def test_python_commits_no_tree_that_never_rests(
