@@ -26,4 +26,4 @@ On peers of 128 MiB, a fan-out now gets 56 replies of 500 KB before its writes a
 
 **The marks copied the role.** The same test saw an owner pass `--memory-mib` by 40%, and stall for seconds. While room was short, each send cloned the whole state to look at its calls. It is now borrowed. In that test's script the owner peaked at 1,438 MiB, and now at 773. `a_full_role_is_not_copied_for_each_message_that_it_sends` counts its own thread's allocations.
 
-**Also open.** A test of that fix wrote to 200 different roles at once. All requests leave before any reply is held, so none is marked, and those that are then refused for room wait. Nor are writes marked that go two at a time. A receiver could take a marked request that finds no room, and answer it with an error. That was not built.
+**Also open.** A test of that fix wrote to 200 different roles at once. All requests leave before any reply is held, so none is marked, and those that are then refused for room wait. Nor are writes marked that go two at a time. A receiver could take a marked request that finds no room, and answer it with an error. That was [built later](calls-waited-for-room-that-they-held.md).

@@ -5,10 +5,11 @@
 
 use super::activation::Activation;
 use super::outbox::Target;
+use super::turns::Work;
 use super::{OwnerCx, Shared};
 use alloc::{collections::VecDeque, vec, vec::Vec};
 use selvedge_holder::caller::Caller;
-use selvedge_role::{Effect, Input};
+use selvedge_role::{Effect, Input, is_marked_cramped};
 use selvedge_types::operation::{Invocation, RoleError};
 use selvedge_types::request::{CallId, Response};
 use selvedge_types::{Bytes, Cx, Duration, SmolStr, Time};
@@ -56,6 +57,14 @@ pub fn unpack(id: &CallId, method: &mut SmolStr, args: &mut Bytes) -> Option<Vec
     messages.first().filter(|first| first.0 == *seq && is_sound)?;
     (_, *method, *args) = messages.remove(0);
     Some(messages)
+}
+
+/// Whether it is, or begins with, a request whose call may hold the room that is short.
+pub fn begins_cramped(work: &Work) -> bool {
+    let Some(id @ CallId::Message { .. }) = &work.id else { return false };
+    let Invocation { mut method, mut args, .. } = work.invocation.clone();
+    unpack(id, &mut method, &mut args);
+    is_marked_cramped(&method)
 }
 
 /// Reads the answer to a batch of `count` messages. With none, they are all sent again.

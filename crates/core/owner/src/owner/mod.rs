@@ -232,7 +232,9 @@ impl Owners {
                     return self
                         .shared
                         .timed(|| turns::query_unused(cx, store, registry, caller, &work));
-                } else if let Some(refusal) = turns::refuse_to_create(store, registry, &work) {
+                } else if !batches::begins_cramped(&work)
+                    && let Some(refusal) = turns::refuse_to_create(store, registry, &work)
+                {
                     self.shared.turned_away.note(&role, work.id.as_ref());
                     return caller.refuse(cx, epoch, refusal);
                 }

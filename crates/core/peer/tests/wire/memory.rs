@@ -114,9 +114,25 @@ impl Depot {
         }
     }
 
-    pub async fn spread(cx: Flow<'_, Self>) {
-        let pages = (0..200).map(|it| cx.call(Depot::at(it).take_page(70_000)));
-        futures_util::future::join_all(Vec::from_iter(pages)).await;
+    /// Says how many pages it got.
+    pub async fn spread(cx: Flow<'_, Self>, at_once: usize) -> usize {
+        let mut got = 0;
+        for roles in Vec::from_iter(0..200).chunks(at_once) {
+            let pages = roles.iter().map(|it| cx.call(Depot::at(it).take_page(70_000)));
+            let pages = futures_util::future::join_all(Vec::from_iter(pages)).await;
+            got += pages.iter().flatten().count();
+        }
+        got
+    }
+
+    /// Holds 14 MB of replies, and then writes alone, up to twice.
+    pub async fn hoard_and_keep(cx: Flow<'_, Self>, bytes: usize) -> Result {
+        let pages = (0..20).map(|_| cx.call(Depot::at("hub").fetch_page(700_000)));
+        futures_util::future::try_join_all(Vec::from_iter(pages)).await?;
+        match cx.call(Depot::at("index").keep(0, bytes)).await {
+            Err(_) => cx.call(Depot::at("index").keep(0, bytes)).await,
+            done => done,
+        }
     }
 
     /// Says how many pages it got.
@@ -194,6 +210,18 @@ fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
 
 fn call<T>(fabric: &mut Fabric, call: Call<T>) -> Outcome {
     run(fabric, call.into_operation().unwrap())
+}
+
+/// Asks again for five minutes, under one key.
+fn call_patiently<T>(fabric: &mut Fabric, call: Call<T>) -> Result<T, CallError>
+where
+    T: serde::de::DeserializeOwned,
+{
+    let invocation = call.into_invocation().unwrap();
+    let operation = Operation::Call { invocation, key: Some("once".into()) };
+    let mut outcomes = (0..30).map(|_| Call::decode_outcome(run(fabric, operation.clone())));
+    let ended = outcomes.find(|it| !it.as_ref().is_err_and(CallError::may_have_run));
+    ended.unwrap_or_else(|| panic!("it waits for itself: {}", undelivered(fabric)))
 }
 
 fn delete(fabric: &mut Fabric, name: impl std::fmt::Display) {
@@ -322,19 +350,29 @@ fn writes_that_were_begun_together_are_undone_once_their_replies_fill_the_memory
 }
 
 #[test]
-#[should_panic(expected = "it waits for itself: its message to list/")]
-fn known_issue_async_calls_that_were_begun_together_wait_for_the_room_that_their_replies_take() {
+fn async_calls_that_were_begun_together_do_not_wait_for_the_room_that_their_replies_take() {
     leaf_until_told("fetch_page", 200);
 }
 
 #[test]
-#[should_panic(expected = "it waits for itself: its message to list/")]
-fn known_issue_writes_to_many_roles_wait_for_the_room_that_their_replies_take() {
-    let mut fabric = fabric();
-    fabric.most_deliveries = usize::MAX;
-    if call(&mut fabric, Depot::at("a").spread()).is_err() {
-        fabric.wait(60);
-        panic!("it waits for itself: {}", undelivered(&mut fabric));
+fn writes_to_many_roles_do_not_wait_for_the_room_that_their_replies_take() {
+    for (seed, at_once) in (1..=9).zip([200, 2, 1].into_iter().cycle()) {
+        let mut fabric = fabric_of(seed);
+        fabric.most_deliveries = usize::MAX;
+        let got = call_patiently(&mut fabric, Depot::at("a").spread(at_once)).unwrap();
+        assert!((1..200).contains(&got), "{got} with {at_once} at once");
+    }
+}
+
+#[test]
+fn a_lone_write_does_not_wait_for_the_room_that_its_call_holds() {
+    for (bytes, kept) in [(5, 5), (20_000, 0)] {
+        let mut fabric = fabric();
+        fabric.most_deliveries = usize::MAX;
+        let ended = call_patiently(&mut fabric, Depot::at("a").hoard_and_keep(bytes));
+        assert_eq!(ended.is_ok(), kept > 0, "{ended:?}");
+        let size = Call::decode_outcome(call(&mut fabric, Depot::at("index").size_of(0)));
+        assert_eq!(size, Ok(kept));
     }
 }
 

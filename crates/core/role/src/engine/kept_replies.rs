@@ -2,7 +2,7 @@
 //!
 //! Only its caller's next batch replaces a reply, since that leaves once the reply has committed
 //! there. So a role that keeps too much reminds its callers, and each sends an empty message.
-//! A caller that is deleted does so unasked.
+//! A caller that is deleted, or has no room, does so unasked.
 
 use super::layout::{self, Space};
 use super::messages::Sender;
@@ -95,7 +95,7 @@ impl Context<'_> {
     /// Notes that `keeper` has given a large reply to the message `seq`.
     pub(crate) fn note_keeper(&mut self, keeper: RoleId, seq: u64) {
         self.store.set(note_key(KEEPERS, &keeper), layout::encode(&(keeper, seq)));
-        if self.lifecycle.is_deleted() {
+        if self.lifecycle.is_deleted() || !self.machine.has_memory {
             self.release_replies(2);
         }
     }

@@ -2,12 +2,13 @@
 
 use super::layout::{self, Ledger, Space};
 use super::pressure::Cause;
+use super::replay::Event;
 use super::undo::Stop;
 use crate::api::error::within;
 use crate::api::flow::Waiter;
 use crate::{Context, Error, State, StateKey, limits};
 use alloc::format;
-use selvedge_types::Bytes;
+use selvedge_types::{Bytes, MAX_CHUNK_BYTES};
 
 /// An async method that has passed a limit on its turn gets this part of it again, to undo its steps.
 const RESERVE_PART: usize = 16;
@@ -21,26 +22,37 @@ pub(crate) const GROWTH_AFTER_SHRINKING: u64 = 1024;
 /// A call whose journal has more than this may be what fills its role, and so wait for itself.
 pub(crate) const LARGE_JOURNAL: usize = 64 << 10;
 
+/// One with this much may be what keeps the roles that it calls from growing, too.
+const HUGE_JOURNAL: usize = 2 * MAX_CHUNK_BYTES;
+
 /// A call's other effects are looked for among so many on each side of one.
 const NEIGHBOURS: u64 = 256;
 
-/// Whether such a call waits for this effect, and for two or more others. One that it waits for
-/// alone may be what undoes its work.
-pub(crate) fn is_one_of_many(state: &State, effect: u64) -> bool {
+/// How such a call waits for an effect.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Awaited {
+    /// It may be what undoes the call's work.
+    Alone,
+    /// It is one of three or more, or the call is huge, or it goes on although it was refused twice.
+    Refusably,
+}
+
+/// `None` if no call with a large journal waits for `effect`.
+pub(crate) fn awaited_by_large_call(state: &State, effect: u64) -> Option<Awaited> {
     let key = |effect| StateKey::from_slice(&Space::Waiters.key(&[effect], &[]));
     let flow_of = |it: &Bytes| layout::decode(it).map(|it: Waiter| it.flow);
-    state.get(&key(effect)).and_then(flow_of).is_some_and(|flow| {
-        let near = key(effect.saturating_sub(NEIGHBOURS))..key(effect.saturating_add(NEIGHBOURS));
-        let mut open = state.range(near).filter(|(_, it)| flow_of(it) == Some(flow));
-        let [first, end] =
-            [0, u64::MAX].map(|at| StateKey::from_slice(&Space::Flows.key(&[flow, at], &[])));
-        let mut bytes = 0;
-        open.nth(2).is_some()
-            && state.range(first..end).any(|(_, entry)| {
-                bytes += entry.len();
-                bytes > LARGE_JOURNAL
-            })
-    })
+    let flow = state.get(&key(effect)).and_then(flow_of)?;
+    let [first, end] =
+        [0, u64::MAX].map(|at| StateKey::from_slice(&Space::Flows.key(&[flow, at], &[])));
+    let journal = || state.range(first.clone()..end.clone()).map(|(_, entry)| entry);
+    let bytes = Some(journal().map(Bytes::len).sum::<usize>()).filter(|it| *it > LARGE_JOURNAL)?;
+    let near = key(effect.saturating_sub(NEIGHBOURS))..key(effect.saturating_add(NEIGHBOURS));
+    let mut open = state.range(near).filter(|(_, it)| flow_of(it) == Some(flow));
+    let mut refusals = journal().filter(|entry| {
+        matches!(layout::unpack::<Event>(entry), Some((_, Err(Error::TooLarge(_)))))
+    });
+    let is_refusable = bytes > HUGE_JOURNAL || open.nth(2).is_some() || refusals.nth(1).is_some();
+    Some(if is_refusable { Awaited::Refusably } else { Awaited::Alone })
 }
 
 /// The result that a turn brings an async call.
@@ -67,11 +79,19 @@ pub(crate) struct Allowance {
     pub brought: Brought,
     /// Whether the call has been told that there is no room for another such reply.
     pub is_cut_short: bool,
+    /// What the turn has written for a reply that it [must take](Self::must_take_reply).
+    pub forced: u64,
 }
 
 impl Allowance {
     fn reply_bytes(self) -> u64 {
         if let Brought::Reply(bytes) = self.brought { bytes as u64 } else { 0 }
+    }
+
+    /// Whether the reply is recorded even if there is no room, with the errors and the small steps
+    /// that follow. Parking it would take as much, and the call may hold the room that it waits for.
+    pub(crate) fn must_take_reply(self) -> bool {
+        self.reply_bytes() > 0 && !self.waits_for_room()
     }
 
     pub(crate) fn waits_for_room(self) -> bool {
@@ -111,8 +131,7 @@ impl Context<'_> {
             return Err(Stop::Full(too_many(limits::TIMERS, "timers in one role")));
         }
         let must_go_on = self.allowance.held.is_some() || self.uses_reserve;
-        let last_reply = if self.allowance.is_cut_short { self.allowance.reply_bytes() } else { 0 };
-        let least = if must_go_on { GROWTH_UNDER_WAY + last_reply } else { 0 };
+        let least = if must_go_on { GROWTH_UNDER_WAY + self.allowance.forced } else { 0 };
         let outgrows = |room: u64| {
             self.store.bytes() as u64 > room.max(least) && self.store.growth() > room.max(least)
         };
