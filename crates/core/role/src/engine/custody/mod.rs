@@ -32,6 +32,8 @@ pub(crate) struct Custody {
     given: Vec<Shape>,
     /// The origins of the records there that it has yet to pass on.
     held: BTreeSet<usize>,
+    /// Those that the last step has kept or given up. They count as passed on once it stands.
+    settled: BTreeSet<usize>,
     /// It is `None` outside a method or a step, and in a client's read.
     unit: Option<Unit>,
 }
@@ -49,7 +51,7 @@ struct Unit {
     /// The origins of the records that its answer may hold without their unknown fields.
     shown: BTreeSet<usize>,
     has_answered: bool,
-    /// Entries that were removed unread. Setting one again overwrites it.
+    /// Entries that were removed unread, if `start` is not 0. Setting one again overwrites it.
     removed: BTreeMap<Vec<u8>, Bytes>,
     clean: Clean,
 }
@@ -68,11 +70,14 @@ impl Clean {
     }
 
     fn has(&mut self, json: &Bytes) -> bool {
-        if self.recent.len() > self.recent.inline_size() {
-            self.sorted.extend(self.recent.drain(..));
-        }
         let address = json.as_ptr().addr();
-        self.recent.contains(&address) || self.sorted.contains(&address)
+        self.recent.iter().rev().take(4).any(|it| *it == address) || {
+            match self.sorted.is_empty() {
+                true => self.sorted = self.recent.drain(..).collect(),
+                false => self.sorted.extend(self.recent.drain(..)),
+            }
+            self.sorted.contains(&address)
+        }
     }
 }
 
@@ -154,7 +159,11 @@ impl Context<'_> {
     fn unread(&mut self, key: &[u8]) -> Option<Bytes> {
         let unit =
             self.custody.get_mut().unit.as_mut().filter(|unit| !unit.places.contains_key(key))?;
-        let old = self.store.get(key).or_else(|| unit.removed.get(key))?;
+        let old = match unit.start {
+            // What the unit has written itself is in `places`, or clean.
+            0 => self.store.base.get(key)?,
+            _ => self.store.get(key).or_else(|| unit.removed.get(key))?,
+        };
         (!unit.clean.has(old)).then(|| old.clone())
     }
 
@@ -175,6 +184,7 @@ impl Context<'_> {
         let Some(unit) = &mut self.custody.get_mut().unit else { return };
         match unit.places.get_mut(&key) {
             Some(place) => place.now = None,
+            None if unit.start == 0 => {}
             None => drop(unit.removed.insert(key, old)),
         }
     }
@@ -185,7 +195,10 @@ impl Context<'_> {
     /// A call begins, or is replayed.
     pub(crate) fn note_arguments(&self, arguments: &impl Stored) {
         let custody = &mut *self.custody.borrow_mut();
-        (custody.given, custody.held, custody.unit) = Default::default();
+        custody.unit = None;
+        if !custody.given.is_empty() {
+            (custody.given, custody.held) = Default::default();
+        }
         custody.hold(Shape::of(arguments));
     }
 
@@ -248,8 +261,12 @@ impl Context<'_> {
 
     /// What the journal gets of a step with this input and result.
     pub(crate) fn record_of_step(&mut self, input: Option<&Shape>, result: Bytes) -> Bytes {
-        let held = &self.custody.get_mut().held;
-        match input.into_iter().flat_map(Shape::origins).any(|it| held.contains(&it)) {
+        let Custody { held, settled, .. } = self.custody.get_mut();
+        match input
+            .into_iter()
+            .flat_map(Shape::origins)
+            .any(|it| held.contains(&it) && !settled.contains(&it))
+        {
             true => [&[STILL_HELD], &result[..]].concat().into(),
             false => result,
         }
@@ -306,7 +323,7 @@ impl Context<'_> {
 
     fn judge(&self, custody: &mut Custody) {
         let dropped = &custody.dropped();
-        let Custody { given, held, unit: Some(unit), .. } = custody else { return };
+        let Custody { given, held, settled, unit: Some(unit), .. } = custody else { return };
         let (mut changes, mut has_spoken) = (Vec::new(), unit.has_answered);
         for (key, [before, after]) in self.store.changes_since(unit.start) {
             if ![Space::Value, Space::Maps].iter().any(|it| key.starts_with(it.prefix())) {
@@ -337,7 +354,7 @@ impl Context<'_> {
                  `#[stored(removed = \"{name:.80}\")]` on its struct"
             )));
         }
-        held.retain(|it| !kept.contains(it) && !dropped.contains(it));
+        *settled = kept | dropped;
     }
 }
 

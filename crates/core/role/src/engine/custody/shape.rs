@@ -46,20 +46,19 @@ impl Shape {
     /// For a value that has just been read. It is `None` if that has no unknown field, which costs
     /// one walk and no allocation.
     pub(crate) fn of<T: Stored>(value: &T) -> Option<Shape> {
-        let found = fields_in(value);
-        (!found.is_empty()).then(|| Shape::locate(&found, &|| write(value)))
+        Some(Shape::locate(&fields_in(value)?, &|| write(value)))
     }
 
     /// The same for one that a program writes. If the engine has not read a record, it has just that.
     pub(crate) fn of_written<T: Stored>(value: &T) -> Option<Shape> {
-        let found = fields_in(value);
+        let found = fields_in(value)?;
         let strays = found.values().filter(|it| it.origin().is_none());
         // A client's threads may share that record, so it is not marked.
         if let Some(fields) = strays.min_by_key(|it| it.name()).cloned() {
             let stray = Record { fields, offset: 0, path: 0, likeness: None };
             return Some(Shape { text: String::new(), records: alloc::vec![stray] });
         }
-        (!found.is_empty()).then(|| Shape::locate(&found, &|| write(value)))
+        Some(Shape::locate(&found, &|| write(value)))
     }
 
     /// Writes the value once as it is, and once with a mark in each record.
@@ -114,9 +113,9 @@ impl Shape {
     }
 }
 
-fn fields_in(value: &impl Stored) -> BTreeMap<usize, Arc<Fields>> {
-    let mut found = BTreeMap::new();
-    value.each_rest(&mut |it| drop(found.insert(it.id(), it.clone())));
+fn fields_in(value: &impl Stored) -> Option<BTreeMap<usize, Arc<Fields>>> {
+    let mut found = None::<BTreeMap<_, _>>;
+    value.each_rest(&mut |it| drop(found.get_or_insert_default().insert(it.id(), it.clone())));
     found
 }
 
