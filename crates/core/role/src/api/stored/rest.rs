@@ -237,8 +237,6 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Sieve<'_, A> {
                 return seed.deserialize(StrDeserializer::new(&name)).map(Some);
             }
             self.rest.0.push((name, self.inner.next_value::<Text>()?.0));
-            let (name, _) = &self.rest.0[0];
-            return Err(serde::de::Error::unknown_field(name, self.known));
         }
         Ok(None)
     }
