@@ -18,6 +18,8 @@ Dropping such a field instead would let a client erase a record's real one, by n
 
 ## What no rule can do
 
+Such turns now [wait](../../decisions/roles/turns-that-would-lose-fields-wait.md), which is the third answer below.
+
 The engine sees the running build, its state and its input. In each case below, two histories agree in all three, and need opposite results.
 
 **Raw JSON that is used later.** A role gets `{"guest":{"name":"a","is_admin":true}}` as `Json` in a message, and makes an untyped call of it. In one history its sender made that of a stored record, with `json!`, so the field must be kept. In the other its sender copied it from a client's stored text, so it must go. One turn of the sender may read both, and plain Rust builds the text, so no mark follows it.

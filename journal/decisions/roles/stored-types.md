@@ -47,6 +47,6 @@ Only the edit's gain is clear of the noise. A large reply of types with other at
 ## What stays
 
 Old code that builds a record anew with `Rest::NONE`, where the new code copies the new field, loses that field. Only the new source knows better.
-It is an easy slip: the compiler asks for `rest`, and the first port of the project's own upgrade test answered `Rest::NONE` where `..old` was right.
+It is an easy slip: the compiler asks for `rest`, and the first port of the project's own upgrade test answered `Rest::NONE` where `..old` was right. Such a turn now [waits](turns-that-would-lose-fields-wait.md).
 
 A value that would read back as another used to wait for a mended build if only `PartialEq` showed it. Now all such values fail their turn, as a panic does.
