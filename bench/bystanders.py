@@ -67,6 +67,10 @@ class Fabric:
         subprocess.run(init, stdout=subprocess.DEVNULL, check=True)
         self.token = tomllib.loads((folder / "admin.toml").read_text())["token"]
         self.processes = [self.start(peer) for peer in range(peers)]
+        # An earlier release needs no order.
+        if (folder / "founding.plan").exists():
+            found = [program, "found", f"--dir={folder}"]
+            subprocess.run(found, stdout=subprocess.DEVNULL, check=True)
 
     def start(self, peer: int) -> subprocess.Popen[bytes]:
         host = self.folder / f"hosts/h{peer}"

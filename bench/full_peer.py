@@ -10,7 +10,7 @@ import time
 import tomllib
 import urllib.request
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from one_machine import fields
@@ -70,6 +70,13 @@ def fabric(program: str, folder: Path, count: int = 1, slots: int = 49) -> list[
     peers = [Peer(program, folder, host, links) for host, links in hosts.items()]
     for peer in peers:
         peer.command += [f"--seed={it.links}" for it in peers if it is not peer]
+    # An earlier release needs no order.
+    if (folder / "founding.plan").exists():
+        with ExitStack() as running:
+            for peer in peers:
+                running.enter_context(peer.running())
+            found = [program, "found", f"--dir={folder}"]
+            subprocess.run(found, stdout=subprocess.DEVNULL, check=True)
     return peers
 
 

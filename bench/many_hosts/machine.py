@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import subprocess
 import threading
 from dataclasses import dataclass
@@ -41,6 +42,16 @@ class Machine:
         with (self.records / f"peers-{self.index}.log").open("a") as log:
             subprocess.Popen(command, stdout=log, stderr=log)
 
+    def found(self, wait_s: int) -> None:
+        """Each run has new disks, and so needs an order of its own."""
+        papers = self.data / "papers"
+        papers.mkdir()
+        for name in plan.PAPERS:
+            shutil.copy(self.fabric / name, papers)
+        with (self.records / "found.log").open("w") as log:
+            command = [self.selvedge, "found", f"--dir={papers}", f"--wait={wait_s}s"]
+            subprocess.Popen(command, stdout=log, stderr=log)
+
     def start_load(self, number: int, of: int, more: list[str]) -> subprocess.Popen[bytes]:
         """HTTP requests go to this machine's peers, or to some of its site's if it has none."""
         site = [host for host in self.hosts if host.site == self.me.site]
@@ -65,6 +76,9 @@ class Machine:
             subprocess.run(["sync", "-f", self.data], check=True)
             faults.sleep_until(self.start - lead)
             self.start_peers()
+        if self.index == 0:
+            faults.sleep_until(self.start - lead)
+            self.found(lead)
         faults.sleep_until(self.start - lead + founding)
         # A client has one thread, so a machine without peers runs one on each core.
         clients = min(self.me.parts, 1) if self.me.peers else len(os.sched_getaffinity(0))

@@ -9,6 +9,8 @@ from pathlib import Path
 from typing import Any
 
 # Peer N takes each of these plus N.
+# The files from which the fabric is founded.
+PAPERS = ("authority.toml", "founding.plan")
 PORT, HTTP_PORT = 4000, 9000
 
 
@@ -60,7 +62,7 @@ def lay_out(sizes: list[int], machines: int, apart: float) -> list[Host]:
 
 
 def found(selvedge: str, scenario: Path, hosts: list[Host], folder: Path) -> None:
-    """Writes the plan, and one archive of every host's folder. Their views compress to one."""
+    """Writes the plan, what `selvedge found` needs, and one archive of every host's folder."""
     folder.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as fabric:
         command = [selvedge, "init", "--dir", fabric, "--scenario", str(scenario)]
@@ -82,7 +84,7 @@ def found(selvedge: str, scenario: Path, hosts: list[Host], folder: Path) -> Non
             "hosts",
         ]
         subprocess.run(archive, check=True)
-        for name in "read.toml", "write.toml":
+        for name in "read.toml", "write.toml", *PAPERS:
             (folder / name).touch(mode=0o600)
             (folder / name).write_bytes(Path(fabric, name).read_bytes())
     (folder / "plan.json").write_text(json.dumps([asdict(host) for host in hosts]))

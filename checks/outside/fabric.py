@@ -101,7 +101,9 @@ class Fabric:
         options += [f"--roles=courier={_COURIERS}"] * couriers
         command(str(founding.program or binary), "init", *options, *founders)
         self._identities = {n: self._identity(f"p{n}", n) for n in self.peers}
-        for n, founder in self._identities.items():
+        self._is_founded = not (folder / "fabric/founding.plan").exists()
+        # An earlier release's `init` founds the fabric by itself, in folders that it makes.
+        for n, founder in self._identities.items() if self._is_founded else ():
             shutil.move(folder / f"fabric/hosts/p{n}/data/{founder.name}", founder.data)
         self.admin_file = folder / "fabric/admin.toml"
         self.take_token()
@@ -141,7 +143,7 @@ class Fabric:
         self._history.log.append(f"{time.monotonic():.3f} {wall} {text}")
 
     def start(self, *peers: int, under: Sequence[str] = ()) -> None:
-        """Starts peers that are not running."""
+        """Starts peers that are not running. The first call founds the fabric."""
         self.note(f"start {peers}")
         # Couriers panic on purpose, and a backtrace would hold up the event loop.
         environment = os.environ | {"RUST_BACKTRACE": "0"}
@@ -170,6 +172,9 @@ class Fabric:
                     env=environment,
                     start_new_session=True,
                 )
+        if not self._is_founded:
+            self._is_founded = True
+            self.authority("found")
 
     def start_hindered(
         self, peer: int, calls: str, how: str, kinds: Sequence[str] = ("roles", "chunks")

@@ -34,6 +34,7 @@ class Founder:
         init = [PROGRAM, "init", f"--dir={home}/f", "--slots=64", f"--host=a,one,{address}"]
         subprocess.run(init, check=True)
         self.folder, self.log = home / "f/hosts/a", home / "log"
+        (self.folder / "data/a-0").mkdir(parents=True)
         shared = ["--site=one", f"--advertise={address}", f"--seed={address}"]
         shared += [f"--http={self.host.address}:{self.host.http}"]
         self.as_host = ["host", f"--dir={self.folder}", *shared]

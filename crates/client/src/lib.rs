@@ -28,7 +28,7 @@ use event_loop::{Connecting, State};
 use selvedge_links::{Handle, Limits};
 use selvedge_role::{Call, CallError, listing};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, RoleError};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, RoleError, Topic};
 use selvedge_types::{Bytes, Duration, Generation, Hash, RoleId, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use serde::de::DeserializeOwned;
@@ -121,8 +121,31 @@ impl Client {
         match rejections.first_key_value() {
             _ if view.is_some() => Ok(client),
             Some((seed, cause)) => bail!("can't use the peer at {seed}: {cause}"),
-            None => bail!("no peer answered within {timeout:?}; the first seed is {}", seeds[0]),
+            None => match client.find_unfounded(&seeds).await {
+                Some((seed, cause)) => bail!("can't use the peer at {seed}: {cause}"),
+                None => {
+                    bail!("no peer answered within {timeout:?}; the first seed is {}", seeds[0])
+                }
+            },
         }
+    }
+
+    /// A seed that answers but has no view to give, with its word on that.
+    async fn find_unfounded(&self, seeds: &[SocketAddr]) -> Option<(SocketAddr, String)> {
+        #[derive(serde::Deserialize)]
+        struct Status {
+            view: u64,
+            not_ready_because: String,
+        }
+        let ask = |&address: &SocketAddr| {
+            let asked = self.execute(Operation::InspectAt { address, topic: Topic::Status });
+            Box::pin(async move {
+                let Ok(Done::Report(json)) = asked.await else { return Err(()) };
+                let status = serde_json::from_slice::<Status>(&json).ok().filter(|it| it.view == 0);
+                Ok((address, status.ok_or(())?.not_ready_because))
+            })
+        };
+        Some(futures_util::future::select_ok(seeds.iter().map(ask)).await.ok()?.0)
     }
 
     /// Starts the client without waiting. Operations wait for a view, within their time.

@@ -2,7 +2,7 @@
 
 use crate::durable;
 use anyhow::{Context, Result, bail, ensure};
-use selvedge_types::{Bytes, FabricId};
+use selvedge_types::{Bytes, FabricId, History};
 use selvedge_view::{RULES, View};
 use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
 use std::io::{ErrorKind, Write};
@@ -172,13 +172,19 @@ fn read_label(label: &[u8]) -> Option<(FabricId, &str, u16)> {
     (sealed(text).as_bytes() == label).then_some((fabric, name, rules.parse().ok()?))
 }
 
-/// Durably makes the first data folder of the founder `name`, from the founding view.
-pub fn found_folder(path: impl AsRef<Path>, view: &View, name: &str) -> Result<()> {
+/// Durably makes the data folder of the founder `name`, as the order to found `history` leaves it.
+/// It is for a launcher that starts the peer at once: a copy that is kept would found the fabric again.
+pub fn found_folder(
+    path: impl AsRef<Path>,
+    view: &View,
+    history: History,
+    name: &str,
+) -> Result<()> {
     let path = path.as_ref();
     let _locked = DataFolder::open(path, view.fabric(), name)?;
     let write = || {
         ensure!(fs::read_dir(path)?.count() == 1, "it is not empty");
-        for (file, parts) in selvedge_peer::founding_files(view, name) {
+        for (file, parts) in selvedge_peer::founding_files(view, history, name) {
             write_synced(&path.join(file.as_str()), &parts)?;
         }
         Ok(File::open(path)?.sync_all()?)

@@ -22,7 +22,7 @@ mod voter;
 mod wire;
 
 pub use addresses::Sighting;
-pub use machine::{Admission, Membership};
+pub use machine::{AWAITS_VIEW, Admission, Membership};
 pub use requests::{Began, ChangeRequest, DatedRequest};
 pub use selvedge_view::MemberRequest;
 pub use tuning::Tuning;

@@ -5,6 +5,7 @@ use crate::paxos::{Ballot, Phase, Votes};
 use crate::requests::DatedRequest;
 use alloc::{boxed::Box, string::String, vec::Vec};
 use selvedge_types::dating::Stamp;
+use selvedge_types::directive::Founder;
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
 use selvedge_types::{Bytes, Cx, Duration, FabricId, Incarnation, PeerId, ViewVersion};
 use selvedge_types::{History, SmolStr};
@@ -92,6 +93,8 @@ pub enum MembershipMessage {
     AskForMajority(PeerId),
     /// The sender has reached one since it was asked.
     HasMajority,
+    /// Goes with a greeting, for the order that founds the fabric.
+    Waiting(Founder),
     /// The receiver's views are no part of the sender's past, which may have several peers for good.
     Forked { has_grown: bool },
     /// Between the peers of a take-over. It is read whatever the sender's history.

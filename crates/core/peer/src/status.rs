@@ -7,6 +7,7 @@ use alloc::{format, string::String, vec::Vec};
 use selvedge_chunks::{Known, Loading, Presence, Span};
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Pos, Slot};
+use selvedge_membership::AWAITS_VIEW;
 use selvedge_repair::health::{self, Cause, Verdict};
 use selvedge_types::disk::{DiskOp, DiskState};
 use selvedge_types::net::Lane;
@@ -386,7 +387,9 @@ impl PeerState {
             gap_ms: self.ingress_pacer.send_interval(Duration::ZERO).as_millis() as u32,
             shedding_percent: (u32::from(self.admission.shed_below()) * 100).div_ceil(1 << 16),
             counters: self.counters,
-            not_ready_because: Some(NO_MAJORITY.into()),
+            not_ready_because: Some(
+                if membership.has_read_folder() { AWAITS_VIEW } else { NO_MAJORITY }.into(),
+            ),
             ..Status::default()
         };
         let Some(data_plane) = &self.data_plane else { return status };

@@ -2,7 +2,7 @@
 
 use crate::dating::Stamp;
 use crate::net::SocketAddr;
-use crate::{Hash, SmolStr};
+use crate::{Bytes, Hash, History, Incarnation, SmolStr};
 use alloc::{string::String, vec::Vec};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,36 @@ pub enum Directive {
     Record(u64),
     /// Ends the halt. It reports what it has ended.
     Resume(u64),
+    /// Asks whether it waits for the fabric to be founded. This and the next report a [`Meeting`].
+    Meet,
+    /// Gives the first view of the founding that has drawn `id`. Only a disk that it names takes it,
+    /// so it needs no deadline.
+    Found { id: u64, view: Bytes },
+}
+
+/// A process that has neither a view nor data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founder {
+    /// Its peer.
+    pub name: SmolStr,
+    /// Its start, which is on its disk, and so stands for that.
+    pub disk: Incarnation,
+    /// Where others reach it.
+    pub address: SocketAddr,
+    /// What stands for its machine alone, if anything does.
+    pub anchor: Option<SmolStr>,
+}
+
+/// What the order to found a fabric finds at one address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Meeting {
+    /// The process has yet to read or write its disk.
+    Starting,
+    /// It waits for a view, as do these others, which have lately greeted it.
+    Waiting(Founder, Vec<Founder>),
+    /// Its folder belongs to a history.
+    #[allow(missing_docs)]
+    Bound { name: SmolStr, history: History, has_majority: bool },
 }
 
 /// The order to take a fabric over.

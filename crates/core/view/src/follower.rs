@@ -142,6 +142,15 @@ impl Follower {
         }
     }
 
+    /// Takes a fabric's first view from the order that founds it, if it has none.
+    pub fn found(&mut self, cx: &mut Cx, view: Arc<View>, history: History) {
+        if self.view.is_none() {
+            self.set_history(history);
+            self.start_from(view.clone());
+            self.announce(cx, view, None);
+        }
+    }
+
     /// Notes that `to` waits for a view. Nothing is sent now.
     pub fn add_subscriber(&mut self, to: Endpoint) {
         if self.subscribers.len() < MAX_SUBSCRIBERS {

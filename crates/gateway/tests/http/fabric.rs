@@ -74,7 +74,7 @@ impl Fabric {
         let founding = Founding { fabric: authority.fabric(), slots: 64, members, declared, grace };
         let view = View::found(founding).unwrap();
         let peers = Vec::from_iter(settings.iter().map(|peer| {
-            found_folder(&peer.dir, &view, &peer.credentials.name).unwrap();
+            found_folder(&peer.dir, &view, Default::default(), &peer.credentials.name).unwrap();
             start(peer.clone()).unwrap()
         }));
         let (http, servers) = (any_port(), Vec::new());

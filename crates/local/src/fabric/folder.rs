@@ -2,10 +2,10 @@
 
 use super::ports::Ports;
 use anyhow::{Context, Result, bail, ensure};
-use selvedge_live::{Authority, Credentials, found_folder};
+use selvedge_live::{Authority, Credentials, found_folder, random};
 use selvedge_scenario::{Fabric, Scenario, Topology, peer_name, site_name};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Duration, Rng, SmolStr};
+use selvedge_types::{Duration, History, Incarnation, Rng, SmolStr};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
@@ -203,7 +203,7 @@ fn renew(content: &Path, authority: &Authority, founders: usize) -> Result<()> {
     Ok(())
 }
 
-/// Makes the credentials of everyone who will ever run, and the founders' first data.
+/// Makes the credentials of everyone who will ever run, and gives the order to found to the disks that it makes.
 fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports> {
     scenario.fabric.sizes.iter().try_for_each(|size| selvedge_live::check_size(size.0))?;
     let parent = content.parent().context("it has no parent")?;
@@ -215,6 +215,8 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
     };
     let founding = scenario.founding(authority.fabric(), kinds, |peer| ports.links(peer));
     let view = View::found_with_sizes(founding, |peer| scenario.fabric.size_of(peer))?;
+    let view = view.founded_on(|_, founder| founder.on_disk(Incarnation(random())));
+    let history = History::founded(random());
 
     // Clients keep the first tokens, which peers accept for as long as a growth is not finished.
     let mut grown = authority.clone();
@@ -233,7 +235,7 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
             grown.issue(&name)?.save(home.join(GROWN))?;
         }
         if peer < scenario.fabric.peers {
-            found_folder(home.join("data"), &view, &name)?;
+            found_folder(home.join("data"), &view, history, &name)?;
         }
         Ok(())
     };

@@ -1,11 +1,12 @@
-//! `selvedge init`: founds a fabric for several hosts.
+//! `selvedge init`: makes the credentials and the plan of a fabric for several hosts.
 
+use super::found::Papers;
 use super::issue::Bundle;
 use super::scenario_file;
 use crate::Program;
-use crate::cli::resolve_peer;
+use crate::cli::{is_name, resolve_peer};
 use anyhow::{Context, Result, bail, ensure};
-use selvedge_live::{Authority, check_size, found_folder};
+use selvedge_live::{Authority, check_size};
 use selvedge_scenario::{Capacity, Scenario, peer_name};
 use selvedge_types::{Duration, SmolStr};
 use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace, View};
@@ -15,7 +16,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-/// Found a fabric: make its authority, its tokens and a folder to copy to each founding host.
+/// Plan a fabric: make its authority, its tokens and credentials for each founding host.
+///
+/// Start the hosts, and then give `found`.
 #[derive(clap::Args)]
 pub struct Args {
     /// A new folder for the results.
@@ -34,7 +37,7 @@ pub struct Args {
     /// [default: 10m, and 1h when most of its site is down]
     #[arg(long, value_parser = humantime::parse_duration)]
     grace: Option<Duration>,
-    /// Founds this scenario's fabric, for `load` and `report`. Give the hosts site by site.
+    /// Plans this scenario's fabric, for `load` and `report`. Give the hosts site by site.
     /// Their peers are named peer-0, peer-1 and so on, and peer-N takes PORT + N.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["roles", "slots", "grace"], help_heading = "Testing")]
     scenario: Option<PathBuf>,
@@ -45,8 +48,17 @@ struct FoundingHost {
     name: String,
     site: SmolStr,
     address: SocketAddr,
+    /// The host of that address, if it was given as a name.
+    dns_name: Option<String>,
     peers: u16,
     size: Option<Capacity>,
+}
+
+impl FoundingHost {
+    /// How to write one of its addresses. A name may come to stand for another.
+    fn at(&self, address: SocketAddr) -> String {
+        self.dns_name.as_ref().map_or(address.to_string(), |it| format!("{it}:{}", address.port()))
+    }
 }
 
 fn parse_host(text: &str) -> Result<FoundingHost> {
@@ -59,9 +71,10 @@ fn parse_host(text: &str) -> Result<FoundingHost> {
     let size: Option<Capacity> = size.map(str::parse).transpose().map_err(anyhow::Error::msg)?;
     size.map(|size| check_size(size.0)).transpose()?;
     ensure!(peers > 0, "a host has at least one peer");
+    let dns_name = address.rsplit_once(':').filter(|_| is_name(address)).map(|it| it.0.into());
     let address = resolve_peer(address)?[0];
     ensure!(!address.ip().is_unspecified() && address.port() != 0, "others can't dial {address}");
-    Ok(FoundingHost { name: name.into(), site: site.into(), address, peers, size })
+    Ok(FoundingHost { name: name.into(), site: site.into(), address, dns_name, peers, size })
 }
 
 fn parse_roles(text: &str) -> Result<(SmolStr, u32)> {
@@ -141,14 +154,16 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
         *sole = authority.issue(&sole.name)?;
     }
     authority.save_in(dir)?;
+    let hosts = args.hosts.iter().flat_map(|host| vec![host; host.peers.into()]);
+    let dialled = hosts.zip(view.members()).map(|(host, (_, member))| host.at(member.address));
+    Papers(dir).save_plan(&view, dialled.collect())?;
     for (bundle, credentials) in &founders {
         credentials.save(bundle.credentials(&credentials.name))?;
-        found_folder(bundle.data(&credentials.name), &view, &credentials.name)?;
     }
 
     writeln!(
         stdout(),
-        "Founded fabric {fabric} with {} peers in {}.",
+        "Planned fabric {fabric} with {} peers in {}.",
         founders.len(),
         dir.display()
     )?;
@@ -159,12 +174,14 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     )?;
     writeln!(stdout(), "Move each folder under hosts/ to its host, and start it there:")?;
     let program = crate::cli::wording::program();
-    let mut seeds: Vec<_> = firsts.iter().take(5).map(SocketAddr::to_string).collect();
+    let each = args.hosts.iter().zip(&firsts).map(|(host, &first)| host.at(first));
+    let mut seeds: Vec<_> = each.take(5).collect();
     // On an empty folder, the first peer needs a seed besides itself.
     if matches!(&args.hosts[..], [only] if only.peers > 1) {
-        seeds.push(Bundle::peer_address(firsts[0], 1)?.to_string());
+        seeds.push(args.hosts[0].at(Bundle::peer_address(firsts[0], 1)?));
     }
-    for FoundingHost { name, site, address, size, .. } in &args.hosts {
+    for host @ FoundingHost { name, site, size, .. } in &args.hosts {
+        let address = host.at(host.address);
         let (site, seeds) = (shlex::try_quote(site)?, seeds.join(","));
         let size = size.map_or(String::new(), |size| format!(" --size {size}"));
         writeln!(
@@ -172,5 +189,7 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
             "  {program} host --dir {name} --site {site} --advertise {address} --seed {seeds}{size}"
         )?;
     }
+    let dir = dir.to_string_lossy();
+    writeln!(stdout(), "Then, from here:\n  {program} found --dir {}", shlex::try_quote(&dir)?)?;
     Ok(ExitCode::SUCCESS)
 }

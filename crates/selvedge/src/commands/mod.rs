@@ -7,6 +7,7 @@ mod completions;
 mod dataset;
 mod explain;
 mod faults;
+mod found;
 mod get;
 mod host;
 mod init;
@@ -76,6 +77,7 @@ commands! {
     Up => up,
     Run => run,
     Init => init,
+    Found => found,
     Issue => issue,
     Rotate => rotate,
     Backup => backup,

@@ -14,6 +14,8 @@ const INSIDE: &str = "ADDRESS_TEST_FOLDER";
 struct Lab {
     dir: PathBuf,
     peers: Vec<Option<Child>>,
+    /// The order, which waits for the founders.
+    found: Option<Child>,
 }
 
 fn shell(line: &str) {
@@ -35,7 +37,7 @@ impl Lab {
             assert!(test.args(["--exact", thread.name().unwrap()]).status().unwrap().success());
             return None;
         };
-        let lab = Lab { dir, peers: founders.iter().map(|_| None).collect() };
+        let mut lab = Lab { dir, peers: founders.iter().map(|_| None).collect(), found: None };
         lab.set_hosts(hosts);
         shell(&format!(
             "mount --bind {}/hosts /etc/hosts; ip link set lo up
@@ -46,6 +48,7 @@ impl Lab {
         let hosts = founders.iter().enumerate().map(|(n, at)| format!(" --host p{n},s{n},{at}"));
         let line = format!("init --dir f --slots 64 --roles 1{}", String::from_iter(hosts));
         assert!(lab.command(&line).status().unwrap().success());
+        lab.found = Some(lab.command("found --dir f --wait 5m").spawn().unwrap());
         Some(lab)
     }
 
@@ -121,6 +124,7 @@ impl Lab {
 
 impl Drop for Lab {
     fn drop(&mut self) {
+        self.peers.push(self.found.take());
         self.stop_all(Signal::KILL);
     }
 }

@@ -171,6 +171,8 @@ fn a_command_whose_output_is_lost_exits_with_1() {
     let stored = fabric.json(&["put", "in"]);
     let hash = stored["hash"].as_str().unwrap();
     let closed = || std::io::pipe().unwrap().1;
+    fs::create_dir(fabric.path("archive")).unwrap();
+    fs::copy(fabric.path("fabric/fabric/peer-0/data/OWNER"), fabric.path("archive/OWNER")).unwrap();
     for arguments in [
         &["put", "in", "--json"][..],
         &["get", hash],
@@ -178,7 +180,7 @@ fn a_command_whose_output_is_lost_exits_with_1() {
         &["init", "--dir", "other", "--slots", "64", "--host", "a,one,127.0.0.1:1"],
         &["issue", "--dir", "other", "--host", "b"],
         &["rotate", "--dir", "other"],
-        &["restore", "--dir", "other", "--for-take-over"],
+        &["restore", "--dir", "archive", "--for-take-over"],
     ] {
         let status = fabric.command(arguments).stdout(closed()).stderr(closed()).status();
         assert_eq!(status.unwrap().code(), Some(1), "{arguments:?}");

@@ -57,6 +57,7 @@ fn a_second_host_joins_a_founded_fabric_and_both_stop_in_order() {
         let line = format!("host --dir f/hosts/{name} {place} --records r -- --log warn");
         (name, Host(selvedge(dir, &line).spawn().unwrap()))
     });
+    succeed(dir, "found --dir f");
     let has = |name: &str, what: Happened| {
         let records = read_records(dir.join(format!("r/{name}-0.jsonl")), &mut 0).unwrap();
         records.iter().any(|record| record.what == what)
@@ -87,6 +88,7 @@ fn a_running_fabric_of_one_grows_and_an_old_copy_of_it_serves_no_current_client(
     };
     succeed(dir, &format!("init --dir f --slots 4 --roles 1 --host a,s,{a}"));
     let mut founder = start("f/hosts/a", a, a);
+    succeed(dir, "found --dir f");
     eventually("a call", || append("f/admin.toml", a));
     assert!(founder.stop());
     copy("f/hosts/a", "old");
@@ -146,6 +148,8 @@ fn a_fabric_of_one_from_an_earlier_release_starts_once_its_credentials_say_so() 
     );
     let log = std::fs::File::create(dir.join("log")).unwrap();
     let mut peer = Host(selvedge(dir, &line).stderr(log).spawn().unwrap());
+    // The order gives it a view, and ends only once it serves.
+    let _order = Host(selvedge(dir, "found --dir f --wait 5m").spawn().unwrap());
     let has_said = |words| std::fs::read_to_string(dir.join("log")).unwrap().contains(words);
     eventually("the advice", || has_said("run `issue --alone`"));
     peer.stop();
@@ -224,6 +228,7 @@ fn a_rotation_fails_no_call_and_shuts_out_the_old_credentials() {
     };
     let append = |client: &str| format!(r#"call list/0 append {{"value":1}} --client {client}"#);
     let mut hosts = [0, 1, 2].map(start);
+    succeed(dir, "found --dir f");
     (0..3).for_each(await_ready);
     let mut renew_under_load = |client: &str| {
         std::thread::scope(|threads| {

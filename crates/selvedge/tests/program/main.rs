@@ -10,6 +10,7 @@ mod datasets_over_http;
 mod deploy;
 mod fetches_drawn;
 mod formats;
+mod founding;
 mod histories;
 mod internet;
 mod live;

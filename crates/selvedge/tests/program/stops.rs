@@ -21,16 +21,25 @@ fn shell(dir: &Path, script: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// Makes the folder `f/hosts/HOST`, with two peers' credentials and data.
+fn lay_out(home: &Path, host: &str) {
+    shell(home, &format!("selvedge init --dir f --slots 64 --host {host},s,127.0.0.1:1,2"));
+    let plan = fs::read(home.join("f/founding.plan")).unwrap();
+    let snapshot = plan.splitn(2, |&byte| byte == b'\n').last().unwrap().to_vec();
+    let view = selvedge_view::View::decode(snapshot.into()).unwrap();
+    for (_, member) in view.members() {
+        let folder = home.join(format!("f/hosts/{host}/data/{}", member.name));
+        selvedge_live::found_folder(folder, &view, Default::default(), &member.name).unwrap();
+    }
+}
+
 #[test]
 fn the_manuals_archive_has_everything_but_the_cache_whatever_the_host_is_called() {
     let mut manual = include_str!("../../../../docs/backup.md").lines();
     let line = manual.find(|line| line.trim().starts_with("tar czf")).unwrap();
     for host in ["north", "cache", "cache-eu", "data"] {
         let home = tempfile::tempdir().unwrap();
-        shell(
-            home.path(),
-            &format!("selvedge init --dir f --slots 64 --host {host},s,127.0.0.1:1,2"),
-        );
+        lay_out(home.path(), host);
         let hosts = home.path().join("f/hosts");
         let files = shell(&hosts, &format!("find {host}/credentials {host}/data | sort"));
         fs::write(hosts.join(format!("{host}/data/{host}-0/cache-m00000001.index")), "").unwrap();
@@ -46,7 +55,7 @@ fn the_manuals_backups_have_the_data_of_folders_that_are_links() {
     let line = |start: &str| manual().find(|line| line.starts_with(start)).unwrap();
     for linked in ["north/data", "north/data/north-0"] {
         let home = tempfile::tempdir().unwrap();
-        shell(home.path(), "selvedge init --dir f --slots 64 --host north,s,127.0.0.1:1,2");
+        lay_out(home.path(), "north");
         let hosts = home.path().join("f/hosts");
         let list = |host: &str| shell(&hosts.join(host), "find data -type f | sort");
         let files = list("north");
@@ -60,7 +69,7 @@ fn the_manuals_backups_have_the_data_of_folders_that_are_links() {
 #[test]
 fn a_restores_mark_belongs_to_the_folders_owner_under_any_umask() {
     let home = tempfile::tempdir().unwrap();
-    shell(home.path(), "selvedge init --dir f --slots 64 --host a,s,127.0.0.1:1");
+    lay_out(home.path(), "a");
     let (folder, other) = (home.path().join("f/hosts/a/data/a-0"), home.path().join("other"));
     let _only_as_root = chown(&folder, Some(65534), Some(65534));
     fs::write(&other, "kept").unwrap();
@@ -286,7 +295,7 @@ fn a_host_starts_no_peer_for_a_copy_of_credentials_and_each_has_another_for_a_se
     let [address, http] = [1, 2].map(|n| support::free_address([127, 78, 5, n]));
     let said =
         shell(home.path(), &format!("selvedge init --dir f --slots 64 --host a,s,{address},2"));
-    let (hosts, line) = (home.path().join("f/hosts"), said.lines().last().unwrap());
+    let (hosts, line) = (home.path().join("f/hosts"), said.lines().nth_back(2).unwrap());
     shell(&hosts.join("a/credentials"), "cp a-0.toml a-0-2027-01-02.toml; echo >._a-1.toml");
     let mut host = Command::new(SELVEDGE);
     host.current_dir(&hosts).args(line.split_whitespace().skip(1)).arg(format!("--http={http}"));
@@ -318,6 +327,7 @@ fn status_names_the_order_that_ends_the_wait_for_a_late_host_without_an_archive(
     let status = || ask("selvedge status || true");
     let is_healthy = || status().contains("everything has three durable copies");
     let mut peers = Vec::from_iter((0..7).map(start));
+    shell(dir, "selvedge found --dir f");
     eventually("health", is_healthy);
     ask("for n in $(seq 30); do selvedge call list/x$n append '{\"value\":1}'; done");
     ask("selvedge backup");

@@ -12,7 +12,8 @@ use selvedge_peer::{Config, Identity, Peer, SoleRights, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
 use selvedge_scenario::{Fabric, FaultKind, Internet, Workload, peer_name, site_name};
-use selvedge_types::{Duration, FabricId, Probe, Rng, Scale, SmolStr};
+use selvedge_types::directive::Founder;
+use selvedge_types::{Duration, FabricId, History, Incarnation, Probe, Rng, Scale, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
 
@@ -110,7 +111,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Founds the fabric, and gives each founder its first data folder.
+    /// Founds the fabric, on disks that have taken the order.
     pub fn found(
         world: &mut World,
         workload: &Workload,
@@ -139,8 +140,11 @@ impl Fleet {
         let founding = View::found_with_sizes(founding, |peer| fabric.size_of(peer))?;
         let moves = workload.scenario().faults.iter().any(|it| it.kind == FaultKind::NewAddress);
         let has_names = settings.dns_names.unwrap_or(moves);
-        let founding = founding.with_places(|peer| (has_names.then(|| anchor(peer.0)), None));
-        let folder = |peer| founding_files(&founding, &peer_name(peer));
+        let founding = founding.founded_on(|peer, founder| Founder {
+            anchor: has_names.then(|| anchor(peer.0)),
+            ..founder.on_disk(Incarnation(peer.0.into()))
+        });
+        let folder = |peer| founding_files(&founding, History::founded(id.0), &peer_name(peer));
         for (peer, files) in (0..).zip(world.make_each(fabric.peers, folder)) {
             world.with(peer, |node, _, _| node.disk.files = files.into_iter().collect());
         }

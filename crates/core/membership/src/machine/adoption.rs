@@ -17,11 +17,10 @@ impl Membership {
         self.clocks = recovered.clocks;
         self.clocks.run_until(cx.now, cx.now);
         let Some(view) = recovered.view else {
-            if self.presence.identity.seeds.is_empty() {
-                let cause = "the data folder holds no view, and there is no seed to get one from";
-                self.halt(cx, cause.into());
-            }
-            return;
+            return match self.presence.identity.seeds.is_empty() {
+                true => cx.warn(format!("{}. It has no seed", super::AWAITS_VIEW)),
+                false => cx.info(super::AWAITS_VIEW.into()),
+            };
         };
         self.follower.start_from(view.clone());
         self.follower.set_history(self.history());
@@ -107,6 +106,7 @@ impl Membership {
         (self.voter, self.delegate, self.lead) =
             (Voter::default(), Delegate::default(), Lead::default());
         self.help_until = Time(0);
+        self.greeters.clear();
         self.proposer_client.on_view();
         self.duplicate_checks.tidy(cx.now, &self.tuning);
         // Others have decided without this process, so it may have been the one that was cut off.

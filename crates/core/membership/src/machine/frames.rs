@@ -91,6 +91,7 @@ impl Membership {
         body: Bytes,
     ) {
         match message {
+            Message::Waiting(founder) => self.on_waiting(cx.now, founder),
             Message::Hello => self.welcome(cx, from),
             Message::Welcome { fabric, source } => {
                 self.on_welcome(cx, from, sender, fabric, source)

@@ -52,15 +52,17 @@ impl Membership {
         let (seeds, Greetings { next, sent, .. }) =
             (&self.presence.identity.seeds, &mut self.greetings);
         if *next <= cx.now {
-            Message::Hello.send(cx, seeds[*sent % seeds.len()]);
+            let seed = seeds[*sent % seeds.len()];
+            Message::Hello.send(cx, seed);
             *sent += 1;
             let is_early = self.view.is_none() && *sent < GREETINGS_BEFORE_WARNING;
             *next = cx.now + if is_early { self.tuning.timeout / 2 } else { self.tuning.repeat };
             if self.view.is_none() && !is_early && sent.is_power_of_two() {
-                cx.warn(format!("still waiting for a view from the seeds {seeds:?}"));
+                cx.warn(format!("{}. Its seeds are {seeds:?}", super::AWAITS_VIEW));
             }
+            self.offer_to_found(cx, seed);
         }
-        *next
+        self.greetings.next
     }
 
     /// From when the view's addresses are in doubt. The first in rank submits to nobody, and would

@@ -52,7 +52,7 @@ impl Membership {
     }
 
     /// Whether the folder has neither views nor data, and so may join any history.
-    fn is_unbound(&self) -> bool {
+    pub(super) fn is_unbound(&self) -> bool {
         self.view.is_none() && (self.view_log.lineage.of_data.is_none() || !self.view_log.is_open())
     }
 

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod forgetting;
+mod founding;
 mod frames;
 mod grace;
 mod greeting;
@@ -31,6 +32,8 @@ use crate::voter::{PaxosCall, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use forgetting::Forgetting;
+pub use founding::AWAITS_VIEW;
+use founding::Greeters;
 use greeting::Greetings;
 pub use histories::Admission;
 use own_address::OwnAddress;
@@ -96,6 +99,7 @@ pub struct Membership {
     /// How long a quorum took when this peer last called all groups at once.
     brisk_time: Option<Duration>,
     greetings: Greetings,
+    greeters: Greeters,
     strangers: Strangers,
     take_overs: TakeOvers,
     search: Search,
@@ -119,7 +123,8 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Starts to read the data folder. A start never founds a fabric: an empty folder joins one.
+    /// Starts to read the data folder. A start never founds a fabric: an empty folder joins one,
+    /// or waits for [`Membership::found`].
     pub fn boot(cx: &mut Cx, identity: Identity, views: Arc<dyn Views>, tuning: Tuning) -> Self {
         let presence = Presence::new(cx, identity);
         let identity = &presence.identity;
@@ -158,6 +163,7 @@ impl Membership {
             laggard_at: None,
             brisk_time: None,
             greetings: Greetings::NOT_BEGUN,
+            greeters: Greeters::new(),
             strangers: Strangers::default(),
             take_overs: TakeOvers::default(),
             search: Search::default(),

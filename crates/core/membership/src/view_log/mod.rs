@@ -27,6 +27,11 @@ const STARTS_KEPT: usize = 1024;
 /// A larger change is written at once, so that it does not add to the time of the next vote.
 const RIDING_BYTES: usize = 32 << 10;
 
+/// Any number of copies of such a folder may exist, and its fabric may have run long since.
+const FIRST_FOLDER: &str = "an earlier release's `init` made this data folder, and no peer has run on \
+    it. If that fabric runs, empty the folder, and this peer will join. If it never has, run \
+    `selvedge init` again";
+
 /// How far a process has written its votes and views.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
@@ -142,6 +147,13 @@ impl ViewLog {
             match notice {
                 JournalNotice::Record(bytes) => self.replay(views, bytes)?,
                 JournalNotice::Opened { empty, damaged, .. } => {
+                    let view = self.recovered.as_ref().and_then(|it| it.view.as_ref());
+                    if view.is_some_and(|it| it.version().0 == 1)
+                        && self.starts.is_empty()
+                        && !damaged
+                    {
+                        return Err(FIRST_FOLDER.into());
+                    }
                     let refusal = self.recovered.as_mut().and_then(|it| it.refusal.take());
                     return match refusal.filter(|_| !damaged) {
                         Some(why) => Err(format!("another release wrote the data folder: {why}")),
@@ -357,6 +369,9 @@ impl ViewLog {
     pub fn unlisted_trust_level(&self, cx: &Cx, member: &Member) -> TrustLevel {
         if self.resumes(member) {
             return TrustLevel::Trusted;
+        }
+        if let Some(disk) = member.first_disk {
+            return if self.was_used_by(disk) { TrustLevel::Doubted } else { TrustLevel::Blank };
         }
         let ceiling = if self.is_blank { TrustLevel::Blank } else { TrustLevel::Doubted };
         self.trust_level(cx, Some(member)).min(ceiling)

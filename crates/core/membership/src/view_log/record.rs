@@ -6,7 +6,7 @@ use crate::wire::encode;
 use alloc::{format, string::String, vec, vec::Vec};
 use core::ops::Range;
 use selvedge_store::Journal;
-use selvedge_types::{Bytes, FabricId, Incarnation, SmolStr, ViewVersion};
+use selvedge_types::{Bytes, FabricId, History, Incarnation, SmolStr, ViewVersion};
 use selvedge_view::{Clocks, OldAddress, View};
 use serde::{Deserialize, Serialize};
 
@@ -59,8 +59,15 @@ impl Record {
     }
 }
 
-/// The files of a founder's first data folder.
-pub fn founding_files(view: &View, name: &str) -> Vec<(SmolStr, Vec<Bytes>)> {
+/// A founder's files once it has taken `view` from the order that founds `history`, for a caller that
+/// gives that order to disks which it makes itself.
+pub fn founding_files(view: &View, history: History, name: &str) -> Vec<(SmolStr, Vec<Bytes>)> {
     let owner = Record::Owner { fabric: view.fabric(), name: name.into() };
-    vec![Journal::file_of(PREFIX, &[owner.encode(), view.snapshot()])]
+    let disk = view.find(name).and_then(|peer| view.member(peer)?.first_disk);
+    let (start, mut lineage) =
+        (Record::Started(disk.unwrap_or(Incarnation(0))), Lineage::default());
+    lineage.history = history;
+    let records =
+        [Some(owner.encode()), Some(start.encode()), lineage.record(), Some(view.snapshot())];
+    vec![Journal::file_of(PREFIX, &Vec::from_iter(records.into_iter().flatten()))]
 }

@@ -45,7 +45,7 @@ fn an_empty_folder_never_founds_a_fabric() {
     world.hosts[0].identity.seeds.truncate(1);
     world.restart_from(0, Disk::new(0));
     world.run(ms(1000));
-    assert!(world.hosts[0].fatal.as_ref().unwrap().contains("no seed"));
+    assert!(world.hosts[0].machine.as_ref().is_some_and(|it| it.view().is_none()));
     assert!(world.chain.is_empty());
 }
 

@@ -5,6 +5,7 @@ mod bad_input;
 mod chaos;
 mod failures;
 mod folders;
+mod founding;
 mod grace;
 mod lifecycle;
 mod measure;

@@ -125,16 +125,6 @@ fn images_of_two_machines_fork_nothing_behind_a_cut() {
 }
 
 #[test]
-#[should_panic(expected = "the chain forks")]
-fn known_issue_copies_of_all_first_folders_found_the_fabric_again() {
-    let mut world = World::running(1, 3, 3);
-    for (at, first) in World::founded(1, 3, 3).hosts.into_iter().enumerate() {
-        world.restart_from(at, first.bench.disk);
-    }
-    world.run(ms(10_000));
-}
-
-#[test]
 fn copies_of_a_whole_fabric_decide_nothing_and_end_no_original() {
     for (seed, peers) in (0..64).flat_map(|seed| [1, 2, 3, 5].map(|peers| (seed, peers))) {
         let [has_stopped, is_cut, copies_restart] = [1, 2, 4].map(|bit| seed & bit != 0);

@@ -56,6 +56,17 @@ impl World {
     }
 
     pub fn founded_with(seed: u64, peers: usize, sites: usize, grace: Grace) -> World {
+        let (mut world, view) = World::planned(seed, peers, sites, grace);
+        for host in &mut world.hosts {
+            for (name, parts) in founding_files(&view, Default::default(), &host.identity.name) {
+                host.bench.disk.insert(&name, &parts);
+            }
+        }
+        world
+    }
+
+    /// Founders with empty disks, and a first view that names no disks.
+    pub fn planned(seed: u64, peers: usize, sites: usize, grace: Grace) -> (World, View) {
         let mut world = World {
             net: Network::new(0, Time(0)),
             hosts: Vec::new(),
@@ -74,13 +85,7 @@ impl World {
         world.hosts[0].identity.sole.may_act_alone = peers == 1;
         let members = world.hosts.iter().map(|host| host.identity.applicant()).collect();
         let founding = Founding { fabric: FABRIC, slots: 16, members, declared: vec![], grace };
-        let view = View::found(founding).unwrap();
-        for host in &mut world.hosts {
-            for (name, parts) in founding_files(&view, &host.identity.name) {
-                host.bench.disk.insert(&name, &parts);
-            }
-        }
-        world
+        (world, View::found(founding).unwrap())
     }
 
     /// A fabric whose founders are all up.

@@ -56,6 +56,13 @@ impl PeerState {
     pub(super) fn on_directive(&mut self, cx: &mut Cx, directive: Directive) -> Vec<u8> {
         let (now, may_halt) = (self.membership.stamp(cx.now), self.may_halt());
         let report = match (directive, &mut self.halt) {
+            (directive @ (Directive::Meet | Directive::Found { .. }), _) => {
+                if let Directive::Found { id, view } = directive {
+                    self.membership.found(cx, id, view);
+                }
+                let meeting = self.membership.meet_founding(cx.now);
+                return serde_json::to_vec(&meeting).unwrap_or_default();
+            }
             (Directive::TakeOver(order), None) => {
                 return serde_json::to_vec(&self.membership.take_over(cx, order))
                     .unwrap_or_default();

@@ -164,7 +164,9 @@ impl Fabric {
             renamed: None,
         };
         for node in 0..founders {
-            for (name, parts) in founding_files(&view, &identity(node, sites).name) {
+            for (name, parts) in
+                founding_files(&view, Default::default(), &identity(node, sites).name)
+            {
                 fabric.disks[node].insert(&name, &parts);
             }
             fabric.start(node);

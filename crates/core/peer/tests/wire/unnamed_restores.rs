@@ -73,7 +73,7 @@ impl Old {
 
     fn folder(&self, node: usize) -> Disk {
         let mut disk = Disk::new(0);
-        let (name, _) = &founding_files(&self.view, "")[0];
+        let (name, _) = &founding_files(&self.view, Default::default(), "")[0];
         let record = |bytes: Vec<u8>| Bytes::from([b"member\x01", &bytes[..]].concat());
         let started = |it: &Incarnation| record(postcard::to_allocvec(&(1u8, it)).unwrap());
         let mut records = Vec::from_iter(self.starts[node].iter().map(started));

@@ -4,7 +4,8 @@ use super::snapshot::member_term;
 use super::{Body, Declared, Fields, Header, Row, View};
 use crate::{Applicant, MAX_SLOTS, Member, RULES, target};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
-use selvedge_types::{Duration, FabricId, Hash, Incarnation, PeerId, SiteId, SmolStr, ViewVersion};
+use selvedge_types::directive::Founder;
+use selvedge_types::{Duration, FabricId, Hash, PeerId, SiteId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How long a peer may be down before others take its place.
@@ -66,17 +67,15 @@ impl View {
         found(founding, &size_of).map_err(FoundingError)
     }
 
-    /// This first view, with the anchor and the first disk that `place_of` gives for each founder.
+    /// This first view as the order to found gives it, having met each founder as `founder_of` says.
     #[must_use]
-    pub fn with_places(
-        &self,
-        place_of: impl Fn(PeerId) -> (Option<SmolStr>, Option<Incarnation>),
-    ) -> View {
+    pub fn founded_on(&self, founder_of: impl Fn(PeerId, &Member) -> Founder) -> View {
         let (mut body, scratch) = (self.body.clone(), &mut Vec::new());
         for id in 0..body.members.len() as u32 {
             let member = body.members.get_mut(id);
             body.sum = body.sum.wrapping_sub(member_term(id, member, scratch));
-            (member.anchor, member.first_disk) = place_of(PeerId(id));
+            let Founder { disk, address, anchor, .. } = founder_of(PeerId(id), member);
+            (member.first_disk, member.address, member.anchor) = (Some(disk), address, anchor);
             body.sum = body.sum.wrapping_add(member_term(id, member, scratch));
         }
         body.seal(None)
