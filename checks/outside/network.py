@@ -74,7 +74,7 @@ class Router:
         self.cut([])
 
     def _publish_names(self) -> None:
-        # The file keeps its length, so that no look-up finds it cut short.
+        # The file never shrinks, so that no look-up finds it cut short.
         lines = "".join(f"{host.address:15} {host.dns_name}\n" for host in self.hosts)
         with _HOSTS.open("r+") as names:
             names.write(lines + self._other_names)
@@ -121,6 +121,11 @@ class Router:
         lines = Path("/proc/self/net/dev").read_text().splitlines()
         [counts] = [it.split(":")[1].split() for it in lines if it.strip().startswith(f"peer{n}:")]
         return int(counts[0]), int(counts[8])
+
+    def rename(self, n: int) -> None:
+        """Gives a host a DNS name that no view lists."""
+        self.hosts[n].dns_name = f"n{self.hosts[n].dns_name}"
+        self._publish_names()
 
     def readdress(self, n: int) -> None:
         """Takes a host's address away, and gives it the next of its subnet."""

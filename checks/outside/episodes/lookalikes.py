@@ -122,6 +122,21 @@ def _all_move(on: Stage) -> None:
     on.fabric.start(*on.peers)
 
 
+def _taken_over(on: Stage) -> None:
+    """Every peer comes back where no view lists it, and waits for the order that `status` names."""
+    assert on.router
+    for peer in on.peers:
+        on.end(peer)
+        on.router.rename(peer)
+        on.readdress(peer)
+    on.fabric.start(*on.peers)
+    on.sleep(5, 6)
+    said = on.fabric.run(on.peers[0], "status").stdout
+    on.expect(b"selvedge take-over" in said, f"`status` names no order: {said!r}")
+    order = on.fabric.run(on.peers[0], "take-over")
+    on.expect(order.returncode == 0, f"`take-over` failed: {order.stderr!r}")
+
+
 def _nat(on: Stage) -> None:
     """Some peers can only dial out. They serve like any other, and through crashes and pauses."""
     assert on.router
@@ -159,6 +174,7 @@ WITH_CUTS: dict[str, Episode] = {
     "third-copy": _third_copy,
     "new-address": _new_address,
     "all-move": _all_move,
+    "taken-over": _taken_over,
     "nat": _nat,
     "slow-body": _slow_body,
 }

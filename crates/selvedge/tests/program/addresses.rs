@@ -109,6 +109,14 @@ impl Lab {
         assert_eq!(self.ask(r#"call list/0 append {"value":1}"#, &seeds), None);
     }
 
+    /// Waits at these addresses, gives the order, and then serves there.
+    #[track_caller]
+    fn is_taken_over_at(&self, addresses: &[&str]) {
+        self.waits_at(addresses);
+        assert!(self.ask("take-over", &addresses.join(",")).is_some());
+        self.serves_at(addresses);
+    }
+
     /// Waits until exactly these addresses are listed as up, in this order, and a role takes a call.
     #[track_caller]
     fn serves_at(&self, addresses: &[&str]) {
@@ -131,6 +139,20 @@ impl Drop for Lab {
 
 const FIRST: [&str; 3] = ["10.9.0.1:7000", "10.9.0.1:7001", "10.9.0.1:7002"];
 const SECOND: [&str; 3] = ["10.8.0.1:7000", "10.8.0.1:7001", "10.8.0.1:7002"];
+
+#[test]
+fn peers_come_back_at_new_addresses_and_then_at_each_others_each_time_by_a_take_over() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    let elsewhere = ["10.8.0.1:7100", "10.8.0.1:7101", "10.8.0.1:7102"];
+    let rotated = [elsewhere[1], elsewhere[2], elsewhere[0]];
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    for (end, addresses) in [(Signal::TERM, elsewhere), (Signal::KILL, rotated)] {
+        lab.stop_all(end);
+        lab.start_all(&addresses);
+        lab.is_taken_over_at(&addresses);
+    }
+}
 
 #[test]
 fn peers_come_back_at_new_addresses_by_their_names_and_then_at_each_others() {
@@ -341,14 +363,14 @@ fn a_peer_that_was_admitted_at_a_paused_peers_address_gives_it_back() {
 }
 
 #[test]
-fn two_peers_that_advertise_each_others_addresses_have_no_votes() {
+fn two_peers_that_advertise_each_others_addresses_both_serve_after_a_take_over() {
     let Some(mut lab) = Lab::enter("", &FIRST) else { return };
     lab.start_all(&FIRST);
     lab.serves_at(&FIRST);
     lab.stop_all(Signal::KILL);
     let crossed = [FIRST[0], FIRST[2], FIRST[1]];
     (0..3).for_each(|n| lab.start(n, 7000 + n as u16, crossed[n], FIRST[0]));
-    lab.waits_at(&crossed);
+    lab.is_taken_over_at(&crossed);
 }
 
 #[test]

@@ -85,6 +85,26 @@ fn copies_of_a_whole_fabric_decide_and_acknowledge_nothing_and_its_own_folders_g
 }
 
 #[test]
+fn a_whole_fabric_moves_at_once_by_a_take_over_and_its_vacated_folders_never_start() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    (0..3).for_each(|peer| fabric.stop(peer));
+    let script = "$0 vacate --dir $1; cp -a $1 $1.was; cp -a $1 $1.new; rm $1.new/VACATED";
+    (0..3).for_each(|peer| shell(&fabric, peer, script));
+    use_copies(&mut fabric, true);
+    (0..3).for_each(|peer| fabric.restart(peer));
+    let is_stray = |peer| fabric.status(peer).is_some_and(|it| it["listed_at"].is_string());
+    eventually("their starts", || (0..3).all(is_stray));
+    let seeds = [0, 1, 2].map(|peer| fabric.peer(peer)["address"].as_str().unwrap()).join(",");
+    fabric.json(&["take-over", "--seed", &seeds]);
+    await_ready(&fabric, 0..3);
+    use_copies(&mut fabric, false);
+    for peer in 0..3 {
+        assert_refused(&mut command_of(&fabric, peer), "has moved away");
+        shell(&fabric, peer, "diff -r $1 $1.was");
+    }
+}
+
+#[test]
 fn a_rehearsed_restore_leaves_the_real_boot_records_valid() {
     let mut fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
     back_up(&fabric, 0..3);

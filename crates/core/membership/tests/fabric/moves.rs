@@ -4,6 +4,7 @@ use crate::world::World;
 use selvedge_membership::Membership;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::{address, ms};
+use selvedge_types::directive::{TakeOver, TakingOver};
 use selvedge_types::operation::Order;
 
 /// The folders stay on their machines, with their boot records.
@@ -264,6 +265,34 @@ fn assert_waiting(world: &mut World, strays: &[usize]) {
     }
 }
 
+/// Gives the order at `at`, and waits until all that run are up.
+#[track_caller]
+fn take_over(world: &mut World, at: usize) {
+    let until = world.hosts[at].machine.as_ref().unwrap().stamp(world.net.now() + ms(20_000));
+    let addresses = (0..world.hosts.len()).map(address).collect();
+    let (order, mut progress) = (TakeOver { id: 1, until, accepts_loss: false, addresses }, None);
+    while progress.as_ref().is_none_or(|it| *it == TakingOver::UnderWay) {
+        world.with(at, |machine, cx| progress = Some(machine.take_over(cx, order.clone())));
+        world.run(ms(100));
+    }
+    assert!(matches!(progress, Some(TakingOver::Begun { .. })), "{progress:?}");
+    world.converge(ms(30_000));
+}
+
+#[test]
+fn a_whole_fabric_waits_at_new_addresses_until_it_is_taken_over_and_then_restarts_there() {
+    for (seed, peers) in (0..10).flat_map(|seed| [1, 2, 3, 5].map(|peers| (seed, peers))) {
+        let mut world = World::running(seed, peers, 3);
+        let images = make_images(&mut world, peers);
+        start_copies(&mut world, &images);
+        assert_waiting(&mut world, &images);
+        take_over(&mut world, images[seed as usize % peers]);
+        world.run(ms(3000));
+        start_copies(&mut world, &images);
+        world.converge(ms(10_000));
+    }
+}
+
 #[test]
 fn images_wait_though_their_originals_are_down_and_those_go_on_when_they_return() {
     for (seed, peers) in (0..10).flat_map(|seed| [1, 2, 3, 5].map(|peers| (seed, peers))) {
@@ -292,11 +321,13 @@ fn images_wait_beside_empty_folders_at_the_listed_addresses() {
     }
     start_copies(&mut world, &images);
     assert_waiting(&mut world, &images);
+    (0..3).for_each(|at| world.kill(at));
+    take_over(&mut world, images[0]);
 }
 
 #[test]
 fn one_move_waits_beside_a_dead_peer_of_three_even_on_an_empty_folder() {
-    for is_empty in [false, true] {
+    for (is_empty, third_returns) in [(false, false), (false, true), (true, true)] {
         let mut world = World::running(1, 3, 3);
         let resume_third = leave_behind(&mut world, [2]);
         (1..3).for_each(|at| world.kill(at));
@@ -308,7 +339,11 @@ fn one_move_waits_beside_a_dead_peer_of_three_even_on_an_empty_folder() {
         world.run(ms(5000));
         world.with(0, |it, cx| _ = it.take_order(cx, Order::DeclareLost("p2".into()), cx.now));
         assert_waiting(&mut world, &moved);
-        resume_third(&mut world);
+        if third_returns {
+            resume_third(&mut world)
+        } else {
+            take_over(&mut world, 0)
+        }
         world.converge(ms(20_000));
     }
 }
