@@ -87,6 +87,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A step takes its input, and a replay that differs parks](decisions/roles/steps-take-their-input.md)
 - [Stored types carry other builds' fields themselves](decisions/roles/stored-types.md)
 - [Values that read back as they were stored](decisions/roles/stored-values.md)
+- [A turn that would lose a newer build's field waits](decisions/roles/turns-that-would-lose-fields-wait.md)
 
 ### Tools
 
@@ -115,6 +116,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Small frames go direct, as authenticated datagrams](decisions/views/direct-datagrams.md)
 - [Releases no longer work together](decisions/views/ending-mixed-operation.md)
 - [Failure detection: a site in 0.3 s, a pause never](decisions/views/failure-detection.md)
+- [Founding is one order, bound to the disks that it met](decisions/views/founding-is-an-order.md)
 - [Majority contact: relays, not gossip](decisions/views/majority-contact.md)
 - [Naming cold starts](decisions/views/naming-cold-starts.md)
 - [Native clients send datagrams, with passes](decisions/views/passes.md)
@@ -551,6 +553,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [JSON that a role had accepted failed any migration](bugs/roles/accepted-json-failed-migrations.md)
 - [A limit on addresses aborted peers](bugs/roles/address-limit-aborted-peers.md)
 - [A deposed owner denied a deletion or a method](bugs/roles/calls-denied-by-a-deposed-owner.md)
+- [Async calls waited for the room that they held](bugs/roles/calls-waited-for-room-that-they-held.md)
 - [Checking shelves, batches, reloads and floors](bugs/roles/checking-shelves-and-batches.md)
 - [Chunks that an async method read passed the memory budget](bugs/roles/chunks-past-the-memory-budget.md)
 - [Copying many small roles](bugs/roles/copying-many-small-roles.md)
