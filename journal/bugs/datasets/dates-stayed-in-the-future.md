@@ -18,6 +18,7 @@
 **Fix.**
 
 - While changed files have later times of their own, the ceiling is the newest of those, and the clock only bounds it. A fast catalog then leaves nothing behind. The floor also stays more often, since a change need only be newer than the other files, not than the last publication.
+- Files whose own times are in the future had the ceiling as their date, and so a new one with each version. They now share a date that rises only when one of them changes.
 - A version has up to four sets of dates. One follows the commit's clock. The others are the last version's, raised by one second, which no clock touches. A gateway states the highest set into which no clock has put a time over two minutes ahead of its own.
 - It states no date later than its clock. If a set is just ahead, as after two publications in a second, it waits for the next second and states that, since the version before may have been given this one. Readers of JSON don't wait.
 - A mirror that has synced through a fast gateway holds a date that no later change can pass. So an `If-Modified-Since` in the future gets the file, with no `Last-Modified`. With one, wget would compare the two itself, and keep the old bytes.
@@ -26,7 +27,7 @@
 **Wrong guesses.** The wait was first only for a version that was under 3 s old by its own record, which a catalog that is 30 s off makes false. And a burst of 130 publications pushed the set that was in use so far ahead that it passed for a fast clock's, so readers fell back to older dates. Capping it, and dropping near neighbours, still failed 164 of 6,000 drawn histories in a model.
 A set now records how much of its ceiling was only counted, and is judged by the rest. None of the 6,000 fails.
 
-**Cost.** A version's record has up to 150 bytes more. A mirror's request can wait for up to a second, until the clock has caught up with a burst. A file whose own time is in the future, and a path through a link, still get a new date with each version.
+**Cost.** A version's record has up to 300 bytes more. A mirror's request can wait for up to a second, until the clock has caught up with a burst. A path through a link still gets a new date with each version.
 A version that an earlier release dated in the future has no other set, so its dates follow the gateway's clock.
 
 **Other stored times.** Pins have none. Receipts and the keys of calls age by steady clocks, a change's basis by the larger of two ages, and a request for freeing by a difference without a sign.

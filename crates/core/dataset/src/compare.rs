@@ -12,12 +12,14 @@ const AT_ONCE: usize = 16;
 pub(crate) struct Difference {
     /// The earliest time of a file that the old tree does not have just so.
     pub oldest: i64,
+    /// The latest.
+    pub newest: i64,
     /// Whether nothing but times differs.
     pub is_only_times: bool,
 }
 
 impl Difference {
-    const NONE: Difference = Difference { oldest: i64::MAX, is_only_times: true };
+    const NONE: Difference = Difference { oldest: i64::MAX, newest: i64::MIN, is_only_times: true };
 }
 
 /// A folder, and the one that the old tree has at its path.
@@ -45,6 +47,7 @@ impl<S: Store> Datasets<S> {
             let folders = batch.into_iter().map(|it| self.compare_folder(it));
             for (found, inner) in try_join_all(folders).await? {
                 all.oldest = all.oldest.min(found.oldest);
+                all.newest = all.newest.max(found.newest);
                 all.is_only_times &= found.is_only_times;
                 pairs.extend(inner);
             }
@@ -71,7 +74,8 @@ impl<S: Store> Datasets<S> {
                 }
                 (Kind::Folder(new), _) => inner.push((*new, None)),
                 (Kind::File(_), _) if before.as_ref() != Some(&entry) => {
-                    found.oldest = found.oldest.min(entry.modified.seconds)
+                    found.oldest = found.oldest.min(entry.modified.seconds);
+                    found.newest = found.newest.max(entry.modified.seconds);
                 }
                 _ => {}
             }

@@ -25,6 +25,9 @@ pub struct Dates {
     /// How far versions that came quicker than seconds have pushed the ceiling past any clock's time.
     #[serde(default)]
     pub counted: i64,
+    /// The date of files whose own times are above the ceiling, if none of them has changed since that was it.
+    #[serde(default)]
+    pub of_later: Option<i64>,
 }
 
 /// Lower dates, from the highest, for a reader to whom the first lie in the future.
@@ -35,10 +38,16 @@ pub type Fallbacks = [Option<Dates>; 3];
 pub(crate) struct Times {
     /// The earliest of a file that differs from the last version's.
     pub oldest_change: Option<i64>,
+    /// The latest of such a file, or else of any.
     pub newest: Option<i64>,
 }
 
 impl Dates {
+    /// One date for all files.
+    fn only(date: i64) -> Dates {
+        Dates { floor: date, ceiling: date, counted: 0, of_later: None }
+    }
+
     /// The latest time that a clock has put into them.
     fn clocked(self) -> i64 {
         self.ceiling - self.counted
@@ -51,7 +60,9 @@ impl Dates {
         let time = times.newest.filter(|_| stays).map_or(now, |it| it.min(now));
         let ceiling = time.max(self.ceiling + 1);
         let floor = if stays { self.floor } else { ceiling };
-        Dates { floor, ceiling, counted: ceiling - time.max(self.clocked()) }
+        let of_later = Some(self.of_later.unwrap_or(self.ceiling))
+            .filter(|_| stays && times.newest.is_some_and(|it| it <= ceiling));
+        Dates { floor, ceiling, counted: ceiling - time.max(self.clocked()), of_later }
     }
 
     /// Those of version `number`, after the `last`.
@@ -64,13 +75,13 @@ impl Dates {
         let mut last = Vec::from_iter([last.0].into_iter().chain(last.1).flatten());
         if number == 1 && last.is_empty() {
             // No mirror has anything yet.
-            last.push(Dates { floor: 0, ceiling: -1, counted: 0 });
+            last.push(Dates { floor: 0, ..Dates::only(-1) });
             times.oldest_change = Some(0);
         }
         let mut all = Vec::from([match last.iter().find(|it| it.clocked() <= now + SKEW) {
             Some(in_use) => in_use.after(times, now),
             // A reader may have been told any date up to now.
-            None => Dates { floor: now + 1, ceiling: now + 1, counted: 0 },
+            None => Dates::only(now + 1),
         }]);
         // Each also rises by the least step, which no wrong clock touches.
         for other in last.iter().map(|it| it.after(times, i64::MIN)) {
@@ -89,8 +100,13 @@ impl Dates {
 impl Version {
     /// The date to state for a file that has this time.
     pub fn date_of(&self, time: Modified) -> Modified {
-        let floor = self.dates.map_or(i64::MAX, |it| it.floor);
-        Modified { seconds: time.seconds.max(floor).min(self.date().seconds), nanos: 0 }
+        let Dates { floor, ceiling, of_later, .. } =
+            self.dates.unwrap_or(Dates::only(self.date().seconds));
+        let seconds = match time.seconds > ceiling {
+            true => of_later.unwrap_or(ceiling),
+            false => time.seconds.max(floor),
+        };
+        Modified { seconds, nanos: 0 }
     }
 
     /// A date above all those of earlier versions.
@@ -103,7 +119,7 @@ impl Version {
     /// lowered get the next second, since the version before may have been stated with this one.
     pub fn as_of(mut self, now_ms: u64, may_wait: bool) -> (Version, Duration) {
         let (mut now, mut wait) = (Modified::from_ms(now_ms).seconds, Duration::ZERO);
-        let only = Dates { floor: self.date().seconds, ceiling: self.date().seconds, counted: 0 };
+        let only = Dates::only(self.date().seconds);
         let all =
             || [self.dates.unwrap_or(only)].into_iter().chain(self.fallbacks.into_iter().flatten());
         // An earlier release's one set may be years ahead, and each request would wait until then.
@@ -111,8 +127,10 @@ impl Version {
         if may_wait && found.is_some_and(|it| it.ceiling > now) {
             (now, wait) = (now + 1, Duration::from_millis(1000 - now_ms % 1000));
         }
-        let Dates { floor, ceiling, .. } = found.or(self.dates).unwrap_or(only);
-        self.dates = Some(Dates { floor: floor.min(now), ceiling: ceiling.min(now), counted: 0 });
+        self.dates = Some(match found.or(self.dates).unwrap_or(only) {
+            dates if dates.ceiling <= now => dates,
+            dates => Dates { floor: dates.floor.min(now), ..Dates::only(now) },
+        });
         self.fallbacks = Fallbacks::default();
         self.published_ms = self.published_ms.min(now_ms + wait.as_millis() as u64);
         (self, wait)

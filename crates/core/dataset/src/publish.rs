@@ -289,7 +289,10 @@ impl<S: Store> Datasets<S> {
             // The base may have been freed or lost, which must not stop a publication.
             && let Ok(difference) = self.compare(root, Node { hash: base.root, ..root }, T::IS_DATED).await
         {
-            commit.oldest_change = Some(difference.oldest).filter(|_| T::IS_DATED);
+            if T::IS_DATED {
+                commit.oldest_change = Some(difference.oldest);
+                commit.newest_time = Some(difference.newest);
+            }
             commit.same_as = Some(base.root).filter(|_| difference.is_only_times);
         }
         Ok(commit)

@@ -131,7 +131,7 @@ pub struct Commit {
     /// The earliest time of a file that differs from the base's, in seconds, if it is known.
     #[serde(default)]
     pub oldest_change: Option<i64>,
-    /// The latest time of any file, in the same way.
+    /// The latest time of such a file, or else of any.
     #[serde(default)]
     pub newest_time: Option<i64>,
     /// A root whose tree differs from this one in nothing but times.

@@ -7,7 +7,6 @@ use selvedge_types::Rng;
 const START_MS: u64 = 1_800_000_000_000;
 const YEAR_MS: u64 = 365 * 86_400_000;
 
-/// The time of a file that never changes.
 const OLD: Modified = Modified { seconds: 1_700_000_000, nanos: 0 };
 
 struct Dated(Files);
@@ -24,13 +23,15 @@ impl Source for Dated {
 struct Gauge {
     fabric: Memory,
     true_ms: u64,
+    /// The time of the file that stays.
+    same: Modified,
     /// The changing file's time in each version.
     times: Vec<Modified>,
 }
 
 impl Gauge {
     fn new() -> Gauge {
-        Gauge { fabric: Memory::default(), true_ms: START_MS, times: Vec::new() }
+        Gauge { fabric: Memory::default(), true_ms: START_MS, same: OLD, times: Vec::new() }
     }
 
     fn set_catalogs_clock(&self, error_ms: i64) {
@@ -40,7 +41,7 @@ impl Gauge {
     fn publish(&mut self, error_ms: i64, time: Modified) {
         self.set_catalogs_clock(error_ms);
         let mut files = Files::default();
-        files.modified = OLD;
+        files.modified = self.same;
         files.file("same", "same").unwrap();
         files.modified = time;
         files.file("new", self.times.len().to_string()).unwrap();
@@ -61,7 +62,7 @@ impl Gauge {
     /// The latest version's dates of the file that stays, and of the one that changes.
     fn dates(&mut self) -> [i64; 2] {
         let (version, time) = (self.stated(self.times.len()), *self.times.last().unwrap());
-        [OLD, time].map(|it| version.date_of(it).seconds)
+        [self.same, time].map(|it| version.date_of(it).seconds)
     }
 }
 
@@ -73,6 +74,17 @@ fn a_file_keeps_its_date_through_a_clock_that_was_a_year_ahead() {
         let time = Modified::from_ms(gauge.true_ms);
         gauge.publish(error_ms, time);
         assert_eq!(gauge.dates(), [OLD.seconds, time.seconds]);
+    }
+}
+
+#[test]
+fn a_file_that_a_fast_clock_has_written_keeps_its_date_while_others_change() {
+    let mut gauge = Gauge { same: Modified::from_ms(START_MS + YEAR_MS), ..Gauge::new() };
+    for _ in 0..4 {
+        let time = Modified::from_ms(gauge.true_ms);
+        gauge.publish(0, time);
+        assert_eq!(gauge.dates(), [Modified::from_ms(START_MS).seconds, time.seconds]);
+        gauge.true_ms += 100_000;
     }
 }
 
