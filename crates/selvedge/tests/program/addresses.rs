@@ -377,7 +377,8 @@ fn two_peers_that_advertise_each_others_addresses_both_serve_after_a_take_over()
 fn peers_that_cannot_be_dialled_are_shown_and_serve_a_new_client() {
     let addresses = [FIRST[0], "10.9.0.99:7001", "10.9.0.99:7002"];
     let Some(mut lab) = Lab::enter("", &addresses) else { return };
-    shell("ip neighbour add 10.9.0.99 lladdr 02:00:00:00:00:09 dev near");
+    // The order to found may have dialled it already.
+    shell("ip neighbour replace 10.9.0.99 lladdr 02:00:00:00:00:09 dev near");
     lab.start_all(&addresses);
     eventually("two peers behind NAT", || {
         let Some(roster) = lab.ask("peers", FIRST[0]) else { return false };
