@@ -12,6 +12,8 @@
 | A new number whenever an unadmitted process proposes | The restart of one proposer would be a cold start, which every running peer must cross by a snapshot |
 | The whole history in every frame | 11 to 36 bytes on each, in place of 4 |
 
+The four bytes cost nothing, since the envelope now leaves out fields that have their defaults and packs three into one byte. A peer's usual one has at most the 10 bytes that it had, and a client's five fewer.
+
 **What the list alone misses.** Originals that run on and make no view look just like peers that are behind. Only they can know better. So a process that has served crosses a cold start by a snapshot, unless it voted for it, and refuses one that lists another process at its own address. While it has a majority that the snapshot has replaced, it waits and asks for a view of its own. That view makes the fork plain to both sides for good.
 
 **A wrong guess.** The first version left it at that, and in the test one original among three clones knew of the fork while no clone did. It now tells them.

@@ -219,6 +219,12 @@ pub enum Protocol {
     Health,
 }
 
+impl Protocol {
+    pub(crate) fn names_history(self) -> bool {
+        matches!(self, Protocol::Follow | Protocol::Membership)
+    }
+}
+
 /// The messages of one protocol.
 pub trait Message: Serialize + DeserializeOwned {
     /// Whose they are.
@@ -266,17 +272,15 @@ impl<M: Message> Message for Mannered<M> {
 }
 
 /// Who sent a frame.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Sender {
     /// `None` for a client, and for a process that its own view does not list.
     pub peer: Option<PeerId>,
     /// The newest view that the sender has adopted, or 0.
     pub view: ViewVersion,
     /// The history of that view, if the envelope [names it](Envelope::names_history). A client's is not read.
-    #[serde(skip)]
     pub history: History,
     /// Stands for that history together with the view's last cold start.
-    #[serde(skip)]
     pub strand: u32,
     /// The least priority of a request that the sender serves. It is 0 unless it is overloaded.
     pub shed_below: u16,
@@ -335,65 +339,10 @@ pub struct Envelope<'a> {
     pub is_urgent: bool,
     /// For how long a [quiet](Manner::Quiet) one lay on this machine, if the receiver has said.
     pub unread_for: Duration,
-    message: &'a [u8],
-}
-
-/// Ends an envelope, in one byte for a client and as a rule in five for a peer.
-#[derive(Serialize, Deserialize)]
-enum Tail {
-    Ordinary,
-    Urgent,
-    OrdinaryIn([u8; 4]),
-    UrgentIn([u8; 4]),
-    Named { is_urgent: bool, strand: [u8; 4], history: History },
-}
-
-fn names_history(protocol: Protocol) -> bool {
-    matches!(protocol, Protocol::Follow | Protocol::Membership)
+    pub(crate) message: &'a [u8],
 }
 
 impl Frame {
-    /// Encodes `message`.
-    pub fn new<M: Message>(sender: Sender, message: &M, body: Bytes) -> Frame {
-        let (Sender { history, .. }, strand) = (sender, sender.strand.to_le_bytes());
-        let tail = match (message.is_urgent(), sender.strand) {
-            (is_urgent, _) if names_history(M::PROTOCOL) && history != History::default() => {
-                Tail::Named { is_urgent, strand, history }
-            }
-            (false, 0) => Tail::Ordinary,
-            (true, 0) => Tail::Urgent,
-            (false, _) => Tail::OrdinaryIn(strand),
-            (true, _) => Tail::UrgentIn(strand),
-        };
-        let envelope = (WIRE_VERSION, M::PROTOCOL, sender, message.manner(), tail, message);
-        // A buffer of the exact size takes one allocation, and one with room to spare takes two.
-        let head = match postcard::to_slice(&envelope, &mut [0; 512]) {
-            Ok(short) => Ok(Bytes::copy_from_slice(short)),
-            Err(_) => postcard::to_extend(&envelope, Vec::with_capacity(2048)).map(Bytes::from),
-        };
-        Frame { head: head.expect("messages have only encodable fields"), body }
-    }
-
-    /// Reads the envelope.
-    pub fn open(&self) -> Result<Envelope<'_>, WireError> {
-        let (version, rest) =
-            postcard::take_from_bytes(&self.head).map_err(WireError::Malformed)?;
-        if version != WIRE_VERSION {
-            return Err(WireError::Version(version));
-        }
-        let ((protocol, sender, manner, tail), message) =
-            postcard::take_from_bytes(rest).map_err(WireError::Malformed)?;
-        let (is_urgent, strand, history) = match tail {
-            Tail::Ordinary => (false, [0; 4], History::default()),
-            Tail::Urgent => (true, [0; 4], History::default()),
-            Tail::OrdinaryIn(strand) => (false, strand, History::default()),
-            Tail::UrgentIn(strand) => (true, strand, History::default()),
-            Tail::Named { is_urgent, strand, history } => (is_urgent, strand, history),
-        };
-        let sender = Sender { history, strand: u32::from_le_bytes(strand), ..sender };
-        Ok(Envelope { protocol, sender, manner, is_urgent, unread_for: Duration::ZERO, message })
-    }
-
     /// The bytes in the head and body.
     pub fn size(&self) -> usize {
         self.head.len() + self.body.len()
@@ -403,7 +352,7 @@ impl Frame {
 impl Envelope<'_> {
     /// Whether it has its sender's history in full, as only the frames about views do.
     pub fn names_history(&self) -> bool {
-        names_history(self.protocol)
+        self.protocol.names_history()
     }
 
     /// Decodes only the start of the message.

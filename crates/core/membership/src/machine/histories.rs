@@ -61,6 +61,12 @@ impl Membership {
         self.view_log.is_open() && (self.is_unbound() || history == self.history())
     }
 
+    /// Whether the view of `sender` is known to be on this peer's own chain.
+    #[inline]
+    pub fn is_kin(&self, sender: Sender) -> bool {
+        self.view.as_ref().is_some_and(|it| it.kinship(self.history(), sender) == Kinship::Same)
+    }
+
     pub(super) fn history(&self) -> History {
         self.view_log.lineage.history
     }

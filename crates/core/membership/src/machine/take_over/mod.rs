@@ -59,7 +59,9 @@ impl Membership {
         let (history, is_warranted) = (self.history(), self.take_overs.warrant.is_some());
         // Once a restore has admitted a process of this name, its address counts again.
         let member = view.find(&self.presence.identity.name).and_then(|peer| view.member(peer));
-        let is_unclaimed = member.is_some_and(|it| it.admitted <= self.view_log.lineage.backed_up);
+        let lineage = &self.view_log.lineage;
+        let restored = lineage.backed_up.max(lineage.borrowed.unwrap_or_default());
+        let is_unclaimed = member.is_some_and(|it| it.admitted <= restored);
         let is_restored = matches!(history.source(), Source::Backup(_))
             && (history.is_pending() || self.presence.is_warranted && is_unclaimed);
         self.presence.is_warranted = is_warranted || is_restored;
