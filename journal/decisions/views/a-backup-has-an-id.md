@@ -8,11 +8,11 @@ That replaced the comparison of the processes which two folders' views list, and
 **Choices.**
 
 - *Lengths, not hashes.* The core only appends to files and removes them, so names and lengths show any write. Hashing would make the outage grow with the data. Times of change don't survive `cp -r`.
-- *A pause, not a stop.* A service manager would start a stopped peer again at once, and its start writes. A halted peer drops its fellows' frames and keeps its disk's results for later, which to the fabric is a pause that it already survives. After 300 s of it, the test saw no new view.
+- *A pause, not a stop.* A service manager would start a stopped peer again at once, and its start writes. A halted peer drops its fellows' frames and keeps its disk's results for later, which to the fabric is a pause that it already survives. After 300 s of it, the test saw nobody marked down.
 - *Not a gate on the disk alone.* Reads could then go on, but every peer would count its disk as stalled after 3 s, and give up its roles as the halt ends.
 - *`syncfs` before the record.* A snapshot of the disk has only what is synced, and would otherwise differ from the lengths.
 - *A recorded halt never ends by itself.* Any limit would be too short for some archive, and the operator would learn of it only at the restore. For the same reason `--resume` fails if a peer has restarted meanwhile. Before the record, a halt ends after 20 s.
-- *Peers that are down are left out.* To refuse would deny a backup just when it is wanted. Their folders have no record, so they refill, and the command refuses only if a slot lacks a quorum.
+- *Peers that are down are left out.* To refuse would deny a backup just when it is wanted. Their folders have no record, so they refill, and the command refuses only if they may have the last copy of a write.
 
 **Other archives.** At their own addresses they would start as after a loss of power, with no skip, and a fabric with a majority refuses `take-over`. So `restore --for-take-over` gives them a pending history with no id, in which nobody votes until that order. An earlier release's mark counts as the same.
 

@@ -20,6 +20,9 @@ The four bytes cost nothing, since the envelope now leaves out fields that have 
 
 **Clients.** Both sides may have the same epochs, so a client could have made a quorum of one answer from each. It drops answers from a fork of its view.
 
-**What stays.** A folder that crashed on one side before that side made any view, and is started on the other, is taken for an old copy. Nothing in it differs from one.
+**What stays.** An independent test copied paused peers, let the originals write on with no view until they crashed, ran the clones, and then started one original folder among them. It was admitted as an old copy, and the others took the chunks that only it had.
+There is one chain of views in that run, and the clones are to the originals' writes what [two unseen rollbacks](../../bugs/repair/two-unseen-rollbacks.md) are. If the returning peer was never cloned, its folder is byte for byte that of a peer which alone received writes that nobody acknowledged, and must be admitted.
+If it was cloned, views could keep how far its clone's journal went, and refuse a folder that goes further. That covers only some of the folders, and needs the role journal read before admission, so it was not built. Refusing every old copy from before a cold start would end the promise that one peer may start on an old folder.
+The likeliest such copies are a backup's, started with no mark. So the end of a halt makes a view.
 
 **Tests.** `forks.rs` swaps machines between two such fabrics and back, with either side ahead.

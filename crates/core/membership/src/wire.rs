@@ -5,7 +5,7 @@ use crate::paxos::{Ballot, Phase, Votes};
 use crate::requests::DatedRequest;
 use alloc::{boxed::Box, string::String, vec::Vec};
 use selvedge_types::dating::Stamp;
-use selvedge_types::directive::Founder;
+use selvedge_types::directive::{Founder, Lacks};
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
 use selvedge_types::{Bytes, Cx, Duration, FabricId, Incarnation, PeerId, ViewVersion};
 use selvedge_types::{History, SmolStr};
@@ -126,6 +126,7 @@ pub struct Standing {
     pub(crate) is_stuck: bool,
     /// Whether its folder is empty, damaged or old.
     pub(crate) is_blank: bool,
+    pub(crate) lacks: Lacks,
     pub(crate) is_warranted: bool,
     pub(crate) has_stored_history: bool,
     /// Where other peers may be.

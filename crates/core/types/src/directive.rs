@@ -2,7 +2,7 @@
 
 use crate::dating::Stamp;
 use crate::net::SocketAddr;
-use crate::{Bytes, Hash, History, Incarnation, SmolStr};
+use crate::{Bytes, Hash, History, Incarnation, SlotId, SmolStr};
 use alloc::{string::String, vec::Vec};
 use serde::{Deserialize, Serialize};
 
@@ -88,4 +88,42 @@ pub struct Halted {
     pub is_recorded: bool,
     /// Stands for the processes that its view lists as up.
     pub processes: Hash,
+    /// What its folder had yet to get.
+    pub lacks: Lacks,
+}
+
+/// The slots for which a folder can't stand in, since it is known to lack some of their data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lacks {
+    /// None.
+    #[default]
+    Nothing,
+    /// These, in order.
+    Slots(Vec<SlotId>),
+    /// Too many to list.
+    Many,
+    /// The folder has yet to be read.
+    Unknown,
+}
+
+impl Lacks {
+    const MOST_LISTED: usize = 1024;
+
+    /// Those that come in order.
+    pub fn of(slots: impl Iterator<Item = SlotId>) -> Lacks {
+        match Vec::from_iter(slots.take(Lacks::MOST_LISTED + 1)) {
+            slots if slots.is_empty() => Lacks::Nothing,
+            slots if slots.len() > Lacks::MOST_LISTED => Lacks::Many,
+            slots => Lacks::Slots(slots),
+        }
+    }
+
+    /// Whether `slot` may be one of them.
+    pub fn covers(&self, slot: SlotId) -> bool {
+        match self {
+            Lacks::Nothing => false,
+            Lacks::Slots(slots) => slots.binary_search(&slot).is_ok(),
+            Lacks::Many | Lacks::Unknown => true,
+        }
+    }
 }

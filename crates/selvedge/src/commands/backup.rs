@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use selvedge_types::dating::Stamp;
 use selvedge_types::directive::{Directive, Halted};
 use selvedge_types::operation::{Done, Operation, Topic};
-use selvedge_types::{Duration, PeerId, SlotId};
+use selvedge_types::{Duration, PeerId};
 use selvedge_view::View;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -51,12 +51,6 @@ async fn begin(session: &Session) -> Result<()> {
     }
     let (view, id) = (session.client.current_view().await?, selvedge_live::random());
     let (up, down) = members(&view);
-    let is_short = |&slot: &u32| !view.slot(SlotId(slot)).is_quorum(|_| true);
-    let short = (0..view.slot_count()).filter(is_short).count();
-    if short > 0 {
-        let down = down.join(", ");
-        return Err(Session::failed(format!("{short} slots lack a quorum without {down}")));
-    }
     if let Err(error) = halt_all(session, &view, &up, id).await {
         for_each(&view, &up, async |peer| direct(session, peer, Directive::Resume(id)).await).await;
         return Err(Session::failed(format!("there is no backup, and the peers go on: {error:#}")));
@@ -79,9 +73,12 @@ async fn halt_all(session: &Session, view: &View, up: &[PeerId], id: u64) -> Res
         let until = Stamp { at: stamp.at + HALT, ..stamp };
         let halted = direct(session, peer, Directive::Halt { id, until }).await?;
         ensure!(halted.processes == view.processes(), "a peer has just gone or come, so try again");
-        Ok(())
+        Ok(halted.lacks)
     };
-    for_each(view, up, halt).await.into_iter().collect::<Result<()>>()?;
+    let lacks = for_each(view, up, halt).await.into_iter().collect::<Result<Vec<_>>>()?;
+    let short = view.slots_left_short(|peer| lacks.get(up.binary_search(&peer).ok()?));
+    let down = members(view).1.join(", ");
+    ensure!(short == 0, "the writes of {short} slots may be only with peers that are down: {down}");
     let began = Instant::now();
     let record = async |peer| {
         loop {

@@ -47,7 +47,8 @@ pub fn run(Args { accept_data_loss, fabric }: Args, _: &Program) -> Result<ExitC
             [] => format!("Taken over, in view {view}."),
             names => {
                 format!(
-                    "Taken over, in view {view}. Start these on empty folders: {}",
+                    "Taken over, in view {view}. It has left out {}. Start those on empty folders, and \
+                    keep their old ones until `status` says healthy.",
                     names.join(", ")
                 )
             }

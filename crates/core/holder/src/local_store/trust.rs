@@ -5,7 +5,8 @@ use super::{LocalStore, Slot, Slots};
 use alloc::vec::Vec;
 use selvedge_chunks::Chunks;
 use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
-use selvedge_types::{Cx, Duration, SlotId, Time, TrustLevel, ViewVersion};
+use selvedge_types::directive::Lacks;
+use selvedge_types::{Cx, Duration, PeerId, SlotId, Time, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// Listing the trusted slots visits them all, so it is done at most this often.
@@ -140,6 +141,27 @@ impl Trust {
 }
 
 impl LocalStore {
+    /// The slots of which the folder of `peer` is known to lack data, whether or not it has been admitted.
+    pub fn lacks(&self, peer: PeerId) -> Lacks {
+        if !self.is_open() {
+            return Lacks::Unknown;
+        }
+        let wiped = self.view.member(peer).map(|it| it.wiped).unwrap_or_default();
+        let has_lost_files = self.me.is_none()
+            && (self.roles_opened == Some(TrustLevel::Blank)
+                || self.chunks.store().missed_segments());
+        Lacks::of(self.view.slots_of(peer).filter(|&slot| {
+            let is_blank = match self.slots.get(slot) {
+                Some(held) => held.trust_level == TrustLevel::Blank,
+                None => self.replicas.is_blank(slot) || self.replicas.caught_up_in(slot) < wiped,
+            };
+            has_lost_files
+                || is_blank
+                || self.replicas.is_bereft(slot)
+                || !self.chunks.is_filled(slot)
+        }))
+    }
+
     /// Where the files end now.
     pub fn ends(&self) -> Ends {
         let mut segments = self.chunks.store().ends();

@@ -51,6 +51,11 @@ impl Membership {
         self.view_log.lineage.of_data = Some(history);
     }
 
+    /// Asks for one more view, even if it changes nothing.
+    pub fn ask_for_view(&mut self, cx: &mut Cx) {
+        self.request(cx, ChangeRequest::Conclude(self.presence.incarnation), Origin::Own);
+    }
+
     /// Whether the folder has neither views nor data, and so may join any history.
     pub(super) fn is_unbound(&self) -> bool {
         self.view.is_none() && (self.view_log.lineage.of_data.is_none() || !self.view_log.is_open())
@@ -230,7 +235,7 @@ impl Membership {
         if self.presence.was_admitted
             && !core::mem::replace(&mut self.strangers.has_concluded, true)
         {
-            self.request(cx, ChangeRequest::Conclude(self.presence.incarnation), Origin::Own);
+            self.ask_for_view(cx);
         }
     }
 }

@@ -88,7 +88,7 @@ impl Membership {
                 format!("this folder belongs to {own}, and the peer at {address} to {theirs}")
             }
             Difference::Fork => format!(
-                "the peer at {address} is of a fork: clones of this fabric have run apart from it"
+                "the peer at {address} is of a fork: its views have gone on apart from this peer's, as those of clones do"
             ),
             Difference::Unnamed { .. } => format!(
                 "a restore by an earlier release may lie between this folder and the peer at {address}"

@@ -104,6 +104,7 @@ impl Membership {
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             due = due.min(self.check_address(cx, &view)).min(self.seek_fabric(cx, &view));
+            self.answer_take_overs(cx, &view);
             due = due.min(self.campaign(cx, &view));
             let id = self.presence.id.filter(|_| !self.presence.is_stray(&view));
             let timeout_slack = self.detector.timeout_slack();

@@ -7,7 +7,7 @@ use super::{Input, PeerState};
 use crate::parking::Arrival;
 use alloc::{string::String, vec::Vec};
 use selvedge_holder::caller::Caller;
-use selvedge_types::directive::{Directive, Halted, TakingOver};
+use selvedge_types::directive::{Directive, Halted, Lacks, TakingOver};
 use selvedge_types::net::{Access, Envelope, Protocol, WireError};
 use selvedge_types::operation::{Failure, Outcome};
 use selvedge_types::request::{Refusal, Request, RequestKind};
@@ -19,6 +19,7 @@ pub(crate) const HALTED: &str = "the peer is halted for a backup, until `selvedg
 pub(crate) struct Halt {
     id: u64,
     stage: Stage,
+    lacks: Lacks,
     /// The inputs and the outcomes of its own operations that wait for its end.
     inputs: Vec<Input>,
     outcomes: Vec<(OpId, Outcome)>,
@@ -49,7 +50,19 @@ impl PeerState {
     pub(crate) fn halted(&self) -> Option<Halted> {
         let (halt, view) = self.halt.as_ref().zip(self.membership.view())?;
         let is_recorded = halt.stage == Stage::Recorded;
-        Some(Halted { id: halt.id, is_recorded, processes: view.processes() })
+        Some(Halted {
+            id: halt.id,
+            is_recorded,
+            processes: view.processes(),
+            lacks: halt.lacks.clone(),
+        })
+    }
+
+    pub(super) fn lacks(&self) -> Lacks {
+        let store = self.data_plane.as_ref().map(|it| &it.store);
+        store
+            .and_then(|it| Some(it.lacks(it.view.find(&self.identity.name)?)))
+            .unwrap_or(Lacks::Unknown)
     }
 
     /// Carries out a directive, and gives its report.
@@ -80,7 +93,13 @@ impl PeerState {
             (Directive::Halt { id, until }, None) => {
                 cx.info("halted for a backup".into());
                 let (inputs, outcomes) = Default::default();
-                self.halt = Some(Halt { id, stage: Stage::Until(until.at), inputs, outcomes });
+                self.halt = Some(Halt {
+                    id,
+                    stage: Stage::Until(until.at),
+                    lacks: self.lacks(),
+                    inputs,
+                    outcomes,
+                });
                 Ok(self.halted())
             }
             (_, None) => Err("it is not halted, so it may have restarted".into()),
@@ -91,6 +110,8 @@ impl PeerState {
             (Directive::Resume(_), Some(_)) => {
                 let ended = self.halted();
                 self.resume(cx);
+                // Its copies must not pass for this fabric's past if they start with no mark.
+                self.membership.ask_for_view(cx);
                 Ok(ended)
             }
             (_, Some(Halt { stage: Stage::Failed(cause), .. })) => Err(cause.clone()),

@@ -3,7 +3,7 @@
 use super::fabric::{Fabric, list};
 use super::restores::{CHUNK, FOUNDERS, run, settled};
 use super::strays::{assert_whole, restore_as};
-use super::take_overs::{direct, in_seconds};
+use super::take_overs::{direct, in_seconds, with_one_copy};
 use selvedge_peer::Input;
 use selvedge_types::directive::{Directive, Halted};
 use selvedge_types::operation::{Done, Operation};
@@ -51,15 +51,16 @@ fn halted_peers_write_nothing_and_their_folders_have_every_acknowledged_write() 
     writes.retain(|(op, _)| fabric.outcome(*op).is_some_and(Result::is_ok));
     assert!((10..40).contains(&writes.len()), "{}", writes.len());
 
-    let version = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().version();
-    let before = version(&fabric);
+    let view = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().clone();
+    let before = view(&fabric);
     for node in FOUNDERS {
         assert!(direct::<Report>(&mut fabric, node, Directive::Resume(5)).unwrap().is_recorded);
         assert_eq!(fabric.peers[node].as_ref().unwrap().backup(), None);
     }
     fabric.wait(20);
     assert_whole(&mut fabric);
-    assert_eq!(version(&fabric), before, "nobody was taken for dead");
+    assert!(view(&fabric).members().eq(before.members()), "nobody was taken for dead");
+    assert!(view(&fabric).version() > before.version(), "the copies are of no later view");
 
     fabric.peers.fill_with(|| None);
     fabric.wait(1);
@@ -93,4 +94,15 @@ fn a_peer_that_has_crashed_between_the_phases_records_nothing_and_takes_no_old_o
     assert!(record(&mut fabric, 1, 5).is_err());
     assert!(direct::<Report>(&mut fabric, 1, late).unwrap_err().contains("too late"));
     assert_eq!(fabric.peers[1].as_ref().unwrap().backup(), None);
+}
+
+#[test]
+fn halted_holders_that_are_still_refilling_say_so() {
+    let (mut fabric, [only, ..]) = with_one_copy();
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap().clone();
+    let lacks = Vec::from_iter(FOUNDERS.map(|node| halt(&mut fabric, node, 5).unwrap().lacks));
+    let short_without = |down| {
+        view.slots_left_short(|peer| lacks.get(peer.0 as usize).filter(|_| peer.0 as usize != down))
+    };
+    assert_eq!([short_without(usize::MAX), short_without(only)], [0, 1]);
 }

@@ -53,7 +53,9 @@ pub fn restore_as(
 pub fn assert_whole(fabric: &mut Fabric) {
     fabric.start(CLIENT);
     assert_eq!(run(fabric, Operation::Get(Hash::of(&CHUNK))), Ok(Done::Chunk(CHUNK)));
-    assert!(fabric.peers.iter().flatten().all(|peer| peer.status(fabric.now()).ready));
+    for status in fabric.peers.iter().flatten().map(|peer| peer.status(fabric.now())) {
+        assert!(status.ready, "{}: {:?}, {:?}", status.id, status.not_ready_because, status.slots);
+    }
 }
 
 /// The stray is started again whenever it ends, as by a service manager.

@@ -304,3 +304,34 @@ fn only_an_admin_may_give_it() {
     let asked = Operation::InspectAt { address: address(1), topic: Topic::Status };
     assert!(matches!(run(&mut fabric, asked), Ok(Done::Report(_))));
 }
+
+/// The first holder has the only copy of the chunk. The second has a new disk, and the third was down.
+pub fn with_one_copy() -> (Fabric, [usize; 3]) {
+    let (mut fabric, [only, wiped, behind]) = settled();
+    fabric.peers[behind] = None;
+    fabric.wait(10);
+    run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
+    fabric.net.loses = Box::new(|it| it.frame.body.windows(CHUNK.len()).any(|it| it == CHUNK));
+    fabric.disks[wiped] = Disk::new(0);
+    [wiped, behind].into_iter().for_each(|node| fabric.start(node));
+    fabric.wait(15);
+    assert!([wiped, behind].iter().all(|&it| fabric.peers[it].as_ref().unwrap().is_listed()));
+    (fabric, [only, wiped, behind])
+}
+
+#[test]
+fn holders_that_are_still_refilling_dont_stand_in_for_an_absent_one() {
+    let (mut fabric, [only, wiped, _]) = with_one_copy();
+    move_all(&mut fabric);
+    fabric.net.loses = Box::new(|_| false);
+    (1..PEERS).filter(|&node| node != only + 1).for_each(|node| fabric.start(node));
+    fabric.wait(5);
+    assert_refused(give(&mut fabric, wiped + 1, false), "--accept-data-loss");
+    fabric.start(only + 1);
+    take_over(&mut fabric, wiped + 1);
+    // As after any loss of power during a refill, the slot waits for the disk that is gone.
+    fabric.start(CLIENT);
+    run(&mut fabric, Operation::Order(Order::DeclareLost(format!("p{wiped}").into()))).unwrap();
+    fabric.wait(20);
+    assert_one_new_history(&mut fabric);
+}

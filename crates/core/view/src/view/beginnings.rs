@@ -11,8 +11,9 @@ use super::View;
 use super::draft::{Applied, Draft, require};
 use crate::Member;
 use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::directive::Lacks;
 use selvedge_types::net::Sender;
-use selvedge_types::{Hash, History, Incarnation, ViewVersion};
+use selvedge_types::{Hash, History, Incarnation, PeerId, SlotId, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How many cold starts a view keeps. A folder from before those is taken for an old one.
@@ -127,6 +128,19 @@ impl View {
             self.member(peer).is_some_and(|it| it.incarnation == member.incarnation)
         };
         earlier.members().filter(is_kept).count() * 2 > earlier.roster_len()
+    }
+
+    /// How many slots may have acknowledged writes that only absent members have. `lacks_of` is `None` for those.
+    pub fn slots_left_short<'a>(&self, lacks_of: impl Fn(PeerId) -> Option<&'a Lacks>) -> usize {
+        let is_absent = |&peer: &PeerId| lacks_of(peer).is_none();
+        let is_short = |&slot: &SlotId| {
+            let config = self.slot(slot);
+            let has_all =
+                |peer| lacks_of(peer).filter(|it| !it.covers(slot)).map(|_| TrustLevel::Trusted);
+            config.missing.iter().any(is_absent)
+                || config.holders.iter().any(is_absent) && !config.is_enough(has_all)
+        };
+        (0..self.slot_count()).map(SlotId).filter(is_short).count()
     }
 
     /// Stands for the processes that are up.

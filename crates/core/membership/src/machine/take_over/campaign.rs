@@ -6,9 +6,9 @@ use crate::wire::{MembershipMessage as Message, Standing, TakeOverMessage};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::dating::Stamp;
-use selvedge_types::directive::{TakeOver, TakingOver};
+use selvedge_types::directive::{Lacks, TakeOver, TakingOver};
 use selvedge_types::net::{Sender, SocketAddr};
-use selvedge_types::{Cx, Duration, History, PeerId, SlotId, SmolStr, Source, Time, TrustLevel};
+use selvedge_types::{Cx, Duration, History, PeerId, SmolStr, Source, Time};
 use selvedge_view::{Kinship, View};
 
 const ROUND: Duration = Duration::from_millis(250);
@@ -89,12 +89,18 @@ impl Campaign {
         {
             return Err("no peer that runs is without a vote".into());
         }
-        let is_short = |slot| {
-            let config = view.slot(SlotId(slot));
-            !config.is_enough(|peer| has_data(peer).then_some(TrustLevel::Trusted))
-                || config.missing.iter().any(|&peer| standing(peer).is_none())
-        };
-        let short = (0..view.slot_count()).filter(|&slot| is_short(slot)).count();
+        // A peer on an empty folder counts as absent. Its own may be on a volume that is not mounted.
+        let lacks_of = |peer| standing(peer).filter(|it| !it.is_blank).map(|it| &it.lacks);
+        let short = view.slots_left_short(lacks_of);
+        let is_loading = |peer: &&PeerId| lacks_of(**peer) == Some(&Lacks::Unknown);
+        if let Some(standing) =
+            found.keys().find(is_loading).and_then(|&it| standing(it)).filter(|_| short > 0)
+        {
+            return Err(format!(
+                "{} is still reading its folder. Give the order again",
+                standing.name
+            ));
+        }
         match short > 0 || lacking.len() * 2 > roster {
             true if !self.order.accepts_loss => Err(format!(
                 "views, or the writes of {short} slots, may be only with peers that are absent, or have \

@@ -11,12 +11,16 @@
 mod campaign;
 
 use super::Membership;
-use crate::requests::{ChangeRequest, Origin};
+use crate::presence::Ending;
 use crate::wire::{MembershipMessage as Message, Standing, TakeOverMessage};
-use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{boxed::Box, vec::Vec};
 use campaign::Campaign;
+use selvedge_types::dating::Stamp;
+use selvedge_types::directive::Lacks;
 use selvedge_types::net::{Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, History, PeerId, Source, Time, TrustLevel};
+use selvedge_view::View;
 
 /// For so long, the peers that were left out are given up as by `declare-lost`, for votes alone.
 const WARRANT_LIFE: Duration = Duration::from_secs(60);
@@ -29,6 +33,9 @@ const MOST_CONTACTS: usize = 1 << 14;
 pub(super) struct TakeOvers {
     campaign: Option<Campaign>,
     warrant: Option<Warrant>,
+    /// Those who wait for its standing.
+    askers: BTreeSet<SocketAddr>,
+    lacks: Lacks,
     /// Where peers were lately, while this one had no majority.
     contacts: BTreeMap<SocketAddr, Time>,
 }
@@ -55,7 +62,7 @@ impl TakeOvers {
 
 impl Membership {
     /// Works out where the order that began this history lets the process vote.
-    pub(super) fn review_rights(&mut self, view: &selvedge_view::View) {
+    pub(super) fn review_rights(&mut self, view: &View) {
         let (history, is_warranted) = (self.history(), self.take_overs.warrant.is_some());
         // Once a restore has admitted a process of this name, its address counts again.
         let member = view.find(&self.presence.identity.name).and_then(|peer| view.member(peer));
@@ -71,8 +78,7 @@ impl Membership {
     /// Asks for the view that skips, while the history of a take-over has none.
     pub(super) fn ask_for_skip(&mut self, cx: &mut Cx) {
         if self.take_overs.warrant.is_some() && self.history().is_pending() {
-            let request = ChangeRequest::Conclude(self.presence.incarnation);
-            self.request(cx, request, Origin::Own);
+            self.ask_for_view(cx);
         }
     }
 
@@ -96,14 +102,12 @@ impl Membership {
         sender: Sender,
         message: TakeOverMessage,
     ) {
-        if self.view.is_none() || self.presence.ending != crate::presence::Ending::No {
+        if self.view.is_none() || self.presence.ending != Ending::No {
             return;
         }
         self.work_at = Time(0);
         let stamp = self.stamp(cx.now);
-        let is_in_time = |until: selvedge_types::dating::Stamp| {
-            until.clock == stamp.clock && stamp.at < until.at
-        };
+        let is_in_time = |until: Stamp| until.clock == stamp.clock && stamp.at < until.at;
         match message {
             TakeOverMessage::Standing(standing) => {
                 return self.on_standing(cx, from, sender, *standing);
@@ -120,14 +124,31 @@ impl Membership {
             }
             _ => {}
         }
-        let Some(view) = &self.view else { return };
+        self.take_overs.askers.insert(from);
+    }
+
+    /// Whether a take-over waits to hear what the folder lacks, which the next flush tells it.
+    pub fn is_asked_what_it_lacks(&self) -> bool {
+        !self.take_overs.askers.is_empty()
+    }
+
+    /// Takes that.
+    pub fn set_lacks(&mut self, lacks: Lacks) {
+        self.take_overs.lacks = lacks;
+    }
+
+    pub(super) fn answer_take_overs(&mut self, cx: &mut Cx, view: &View) {
+        if !self.is_asked_what_it_lacks() {
+            return;
+        }
         let is_recent =
             |(&address, &at): (_, &Time)| (cx.now - at < CONTACT_LIFE).then_some(address);
         let contacts = self.take_overs.contacts.iter().filter_map(is_recent);
         let trust_level = self.view_log.trust_level(cx, self.presence.member(view));
         let standing = Standing {
             name: self.presence.identity.name.clone(),
-            stamp,
+            stamp: self.stamp(cx.now),
+            lacks: self.take_overs.lacks.clone(),
             has_majority: self.has_majority(cx.now),
             is_stuck: self.presence.is_stray(view),
             is_blank: !self.presence.is_listed && trust_level == TrustLevel::Blank,
@@ -135,7 +156,8 @@ impl Membership {
             has_stored_history: self.view_log.has_stored_history(),
             contacts: contacts.chain(self.presence.identity.seeds.iter().copied()).collect(),
         };
-        Message::TakeOver(TakeOverMessage::Standing(Box::new(standing))).send(cx, from);
+        let answer = Message::TakeOver(TakeOverMessage::Standing(Box::new(standing)));
+        core::mem::take(&mut self.take_overs.askers).into_iter().for_each(|to| answer.send(cx, to));
     }
 
     /// A pending history with a warrant may have been named already, so it keeps its order.
