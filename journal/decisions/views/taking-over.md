@@ -20,7 +20,7 @@
 
 **A wrong guess.** The skip of a restore seemed fit as it was. But about eight in quick succession leave the version so far ahead of the clock that each later one skips 17 to 34 million, and 170 of those reach 2^32. Pods without stable names may need an order at every restart, so a take-over's blind skip is 64 times smaller.
 
-**Another.** The first version counted every folder that its view lists as a whole holder. An independent test gave one peer a new disk while another was behind, moved all three while those two were refilling, and let the third come late. It was left out with the only copy of 40 chunks. Each peer now names the slots that its folder is known to lack, and counts only for the others. `backup` had the same flaw, and uses the same rule.
+**Another.** The first version counted every folder that its view lists as a whole holder. An independent test gave one peer a new disk while another was behind, moved all three while those two were refilling, and let the third come late. It was left out with the only copy of 40 chunks. Each peer now names the slots that its folder is known to lack, and counts only for the others. A folder that no stop token or boot record vouches for counts for none, or its slots would wait for the very peer that the order has shut out. `backup` had the same flaw, and uses the same rule.
 
 **The price of storing first.** If the order dies after a minority has stored the pending history, and the old one then regains its majority, that minority stays out. It refills, or a later take-over joins both.
 

@@ -92,7 +92,7 @@ pub struct Halted {
     pub lacks: Lacks,
 }
 
-/// The slots for which a folder can't stand in, since it is known to lack some of their data.
+/// The slots for which a folder can't stand in, since it may lack some of their data.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lacks {
     /// None.
@@ -100,7 +100,7 @@ pub enum Lacks {
     Nothing,
     /// These, in order.
     Slots(Vec<SlotId>),
-    /// Too many to list.
+    /// Too many to list, or any.
     Many,
     /// The folder has yet to be read.
     Unknown,

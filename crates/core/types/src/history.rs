@@ -133,7 +133,17 @@ impl History {
 
     /// Whether it began after `other`, as far as the clocks that sized their skips tell.
     pub fn is_later_than(self, other: History) -> bool {
-        self.skipped_to > other.skipped_to && !self.may_become(other)
+        match (self.source, other.source) {
+            // Of two take-overs of one history, the one that has not skipped has lost.
+            (Source::TakeOver(own), Source::TakeOver(theirs))
+                if own != theirs
+                    && self.parent == other.parent
+                    && self.is_pending() != other.is_pending() =>
+            {
+                other.is_pending()
+            }
+            _ => self.skipped_to > other.skipped_to && !self.may_become(other),
+        }
     }
 
     /// Stands for it in a frame. The default's is 0.

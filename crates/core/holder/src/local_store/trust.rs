@@ -141,7 +141,7 @@ impl Trust {
 }
 
 impl LocalStore {
-    /// The slots of which the folder of `peer` is known to lack data, whether or not it has been admitted.
+    /// The slots of which the folder of `peer` may lack data, whether or not it has been admitted.
     pub fn lacks(&self, peer: PeerId) -> Lacks {
         if !self.is_open() {
             return Lacks::Unknown;
@@ -152,7 +152,8 @@ impl LocalStore {
                 || self.chunks.store().missed_segments());
         Lacks::of(self.view.slots_of(peer).filter(|&slot| {
             let is_blank = match self.slots.get(slot) {
-                Some(held) => held.trust_level == TrustLevel::Blank,
+                Some(held) if self.is_restored => held.trust_level == TrustLevel::Blank,
+                Some(held) => !held.is_wholly_trusted(),
                 None => self.replicas.is_blank(slot) || self.replicas.caught_up_in(slot) < wiped,
             };
             has_lost_files

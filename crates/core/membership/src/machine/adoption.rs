@@ -87,7 +87,7 @@ impl Membership {
         assert!(self.view.is_none() || view.version() > self.version(), "views only go forward");
         assert!(skipped || view.version() == self.next_version(), "a change makes the next view");
         self.review_rights(&view);
-        self.strangers.has_concluded = false;
+        self.strangers.on_view();
         if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
             return self.halt(cx, cause);
         }

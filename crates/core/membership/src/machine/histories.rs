@@ -14,7 +14,7 @@ use crate::wire::MembershipMessage as Message;
 use alloc::format;
 use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
 use selvedge_types::{Bytes, Cx, History, Source};
-use selvedge_view::{Kinship, View};
+use selvedge_view::{Edit, Kinship, View};
 
 /// What becomes of a peer's frame. No machine may see one that is not to be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +113,9 @@ impl Membership {
     ) -> Admission {
         let (from, sender, protocol) =
             (Endpoint::Peer(address), envelope.sender, envelope.protocol);
+        if kinship == Some(Kinship::Ahead) {
+            self.note_ahead(cx.now, address, sender);
+        }
         let is_refused = self.strangers.has_refused(cx.now, sender);
         let read_if = |holds| if holds { Admission::Read } else { Admission::Ignore };
         if !envelope.names_history() {
@@ -185,6 +188,15 @@ impl Membership {
             || self.voter.acceptor.value() == Some(change)
     }
 
+    /// Whether `change` admits a process of this peer that its folder never had.
+    fn is_supplanted_by(&self, change: &Bytes) -> bool {
+        let supplants = |edit: &Edit| {
+            matches!(edit, Edit::Admit { applicant, incarnation, .. }
+                if applicant.name == self.presence.identity.name && !self.view_log.was_used_by(*incarnation))
+        };
+        self.views.change(change.clone()).is_some_and(|it| it.edits.iter().any(supplants))
+    }
+
     /// Takes a frame of the Follow protocol.
     pub(super) fn on_follow(
         &mut self,
@@ -195,13 +207,17 @@ impl Membership {
     ) -> Result<(), WireError> {
         let (own, sender, id) = (self.history(), envelope.sender, cx.sender.peer);
         let has_majority = self.has_majority(cx.now);
-        // To a peer that has yet to skip, an id in the envelope stands for a majority.
-        if sender.history.may_become(own) && !has_majority {
+        // To a peer that has yet to skip or to cross a cold start, an id in the envelope stands for a majority.
+        let is_behind = matches!(from, Endpoint::Peer(_)) && sender.strand != cx.sender.strand;
+        if is_behind && !has_majority {
             cx.sender.peer = None;
         }
-        let takes_change = sender.history == own && self.takes_change(&body);
+        let is_backed = sender.peer.is_some() || self.is_backed(cx.now, sender);
+        let takes_change = sender.history == own
+            && self.takes_change(&body)
+            && (is_backed || self.strangers.crossing.is_none() || !self.is_supplanted_by(&body));
         let Membership { follower, view, view_log, presence, .. } = self;
-        let judge = Judge { view_log, presence, sender, has_majority };
+        let judge = Judge { view_log, presence, sender, has_majority, is_backed };
         let mut objection = None;
         let result = follower.on_vetted_frame(cx, from, envelope, body, &mut |offered| {
             let Some(offered) = offered else { return takes_change };
@@ -228,6 +244,10 @@ impl Membership {
                 );
                 return self.halt(cx, cause);
             }
+            Objection::Differs(Difference::Supplanted) => {
+                self.note_stranger(cx, address, sender, Difference::Supplanted);
+                return self.count_backers(cx);
+            }
             Objection::Differs(Difference::Fork) => self.on_fork(cx, address, sender),
             Objection::Differs(difference) => self.note_stranger(cx, address, sender, difference),
         }
@@ -246,6 +266,8 @@ struct Judge<'a> {
     presence: &'a crate::presence::Presence,
     sender: Sender,
     has_majority: bool,
+    /// Whether the sender has a majority, or half of the roster is on its side.
+    is_backed: bool,
 }
 
 impl Judge<'_> {
@@ -274,6 +296,20 @@ impl Judge<'_> {
         });
         if offered.has_branched_from(own) && own.roster_len() > 1 || has_crossed && has_clone {
             return Some(Objection::Differs(Difference::Fork));
+        }
+        // Taking it would make this folder an old one for good. One clone must not do that to a majority.
+        let has_other_folder = presence.member(offered).is_some_and(|it| {
+            presence.identity.is_at(it) && it.incarnation.is_some_and(|process| !has_used(process))
+        });
+        let is_first_seen = presence.member(own).map(|it| it.incarnation)
+            != presence.member(offered).map(|it| it.incarnation);
+        if has_other_folder
+            && is_first_seen
+            && offered.has_started_cold_since(own)
+            && !self.is_backed
+            && own.roster_len() > 1
+        {
+            return Some(Objection::Differs(Difference::Supplanted));
         }
         let is_contradicted = has_crossed && self.has_majority && !offered.keeps_most_of(own);
         is_contradicted.then_some(Objection::Contradicted)

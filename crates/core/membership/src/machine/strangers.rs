@@ -4,8 +4,8 @@ use super::Membership;
 use crate::presence::Ending;
 use crate::wire::MembershipMessage as Message;
 use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
-use selvedge_types::net::{Sender, SocketAddr};
-use selvedge_types::{Cx, Duration, History, RateLimit, Source, Time};
+use selvedge_types::net::{Endpoint, Sender, SocketAddr};
+use selvedge_types::{Cx, Duration, History, PeerId, RateLimit, Source, Time};
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Such processes are told of this one so often, and for up to a second's worth at once.
@@ -18,6 +18,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const TRIAL: Duration = Duration::from_secs(8);
 /// A view that was refused is fetched again after so long, since who has a majority may have changed.
 const REFUSAL: Duration = Duration::from_secs(2);
+/// A larger roster needs no vote of an old folder, so that waits until the others have a majority.
+const COUNTED: usize = 32;
 /// A status names at most so many, for so long after their last frame.
 const NAMED: usize = 16;
 const NAMED_FOR: Duration = Duration::from_secs(30);
@@ -28,6 +30,8 @@ pub(super) enum Difference {
     History(History),
     /// Its views have gone on apart from this one's, with no order.
     Fork,
+    /// Its view has started cold on another folder of this peer, and too few others have that view.
+    Supplanted,
     /// A restore that stored no history may lie between them. An upgrade has made that `is_final`.
     Unnamed {
         is_final: bool,
@@ -38,6 +42,8 @@ pub(super) enum Difference {
 #[derive(Default)]
 pub(super) struct Strangers {
     met: BTreeMap<SocketAddr, (Difference, Time)>,
+    /// The members that are past a cold start which this one has not crossed, with their strands.
+    ahead: BTreeMap<PeerId, (u32, Time)>,
     /// The strands that are ignored, and until when.
     refused: BTreeMap<u32, Time>,
     /// Since when it has had no majority, whenever it heard of a later history.
@@ -58,6 +64,12 @@ impl Strangers {
         if self.refused.len() < NAMED {
             self.refused.entry(sender.strand).or_insert(now + REFUSAL);
         }
+    }
+
+    /// A view has been adopted, so what waited for one is over.
+    pub fn on_view(&mut self) {
+        self.has_concluded = false;
+        self.met.retain(|_, (difference, _)| *difference != Difference::Supplanted);
     }
 
     pub fn has_met(&self, address: SocketAddr) -> bool {
@@ -89,6 +101,10 @@ impl Membership {
             }
             Difference::Fork => format!(
                 "the peer at {address} is of a fork: its views have gone on apart from this peer's, as those of clones do"
+            ),
+            Difference::Supplanted => format!(
+                "the peer at {address} has gone on with another folder of this peer, so this one is an \
+                 old copy or that one is of a fork, and too few peers have started to tell"
             ),
             Difference::Unnamed { .. } => format!(
                 "a restore by an earlier release may lie between this folder and the peer at {address}"
@@ -124,6 +140,32 @@ impl Membership {
         if !self.history().may_become(sender.history) {
             self.strangers.refuse(cx.now, sender);
         }
+    }
+
+    /// Counts a process that is past a cold start. Once they are enough, their view is judged anew.
+    pub(super) fn note_ahead(&mut self, now: Time, address: SocketAddr, sender: Sender) {
+        let Some(view) = self.view.as_ref().filter(|it| it.roster_len() <= COUNTED) else { return };
+        let Some(peer) = view.peer_at(Endpoint::Peer(address)).or(sender.peer) else { return };
+        let was_backed = self.is_backed(now, sender);
+        self.strangers.ahead.retain(|_, (_, at)| now - *at < PATIENCE);
+        self.strangers.ahead.insert(peer, (sender.strand, now));
+        if !was_backed && self.is_backed(now, sender) {
+            self.strangers.refused.remove(&sender.strand);
+        }
+    }
+
+    /// Whether half of the roster has lately shown the strand of `sender`.
+    pub(super) fn is_backed(&self, now: Time, sender: Sender) -> bool {
+        let is_backer =
+            |(strand, at): &&(u32, Time)| *strand == sender.strand && now - *at < PATIENCE;
+        let backers = self.strangers.ahead.values().filter(is_backer).count();
+        self.view.as_ref().is_some_and(|view| backers * 2 >= view.roster_len())
+    }
+
+    /// Has the members show their strands.
+    pub(super) fn count_backers(&mut self, cx: &mut Cx) {
+        let Some(view) = self.view.clone().filter(|it| it.roster_len() <= COUNTED) else { return };
+        view.members().for_each(|(_, member)| self.tell(cx, member.address, Message::Hello));
     }
 
     /// Sends a message whose envelope shows this history, unless too many have been sent.

@@ -304,20 +304,24 @@ impl ViewLog {
         else {
             return TrustLevel::Trusted;
         };
-        let left = self.closed.map(|(by, token)| (by, Some(Hash::of(&token))));
         if self.journal.has_skipped() {
             // Its votes are out of reach, but nothing shows that its slots have lost anything.
             TrustLevel::Doubted
         } else if !self.starts.contains(&listed) {
             TrustLevel::Blank
-        } else if left == Some((listed, member.stop_token))
-            || self.resumes(member)
-            || cx.bug("member-trusts-restart")
-        {
+        } else if self.is_vouched_for(member) || cx.bug("member-trusts-restart") {
             TrustLevel::Trusted
         } else {
             TrustLevel::Doubted
         }
+    }
+
+    /// Whether a stop token or a boot record shows that the folder is as the listed process left it.
+    pub fn is_vouched_for(&self, member: &Member) -> bool {
+        let left = self.closed.map(|(by, token)| (by, Some(Hash::of(&token))));
+        member
+            .incarnation
+            .is_none_or(|it| left == Some((it, member.stop_token)) || self.resumes(member))
     }
 
     /// Whether the folder is known to have all that the listed process wrote, and nothing since but

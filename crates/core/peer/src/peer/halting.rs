@@ -58,7 +58,11 @@ impl PeerState {
         })
     }
 
+    /// A folder in doubt stands in for nobody, unless an operator has vouched for it.
     pub(super) fn lacks(&self) -> Lacks {
+        if self.restore.is_none() && self.membership.starts_in_doubt() {
+            return Lacks::Many;
+        }
         let store = self.data_plane.as_ref().map(|it| &it.store);
         store
             .and_then(|it| Some(it.lacks(it.view.find(&self.identity.name)?)))

@@ -96,3 +96,39 @@ fn a_folder_of_the_other_side_that_starts_here_stays_out_and_keeps_its_data() {
         assert!(pins(0).iter().all(|it| it.starts_with('1')) && pins(1).len() == views[0]);
     }
 }
+
+#[test]
+fn one_clone_costs_originals_that_have_crashed_neither_their_votes_nor_their_data() {
+    for (is_first, has_restarted) in [(true, true), (true, false), (false, true)] {
+        let mut sides = apart([0, 0], false);
+        swap(&mut sides, &[3]);
+        let fabric = &mut sides[0];
+        fabric.peers[..3].fill_with(|| None);
+        if has_restarted {
+            fabric.start(3);
+        }
+        // Until then a clone that runs on has proof of its majority.
+        fabric.wait(10);
+        for node in 0..3 {
+            fabric.start(node);
+            fabric.wait(if is_first { 10 } else { 0 });
+        }
+        fabric.wait(20);
+        let met = fabric.peers[..3]
+            .iter()
+            .flatten()
+            .flat_map(|it| it.status(fabric.now()).other_histories);
+        assert!(met.into_iter().any(|it| it.contains("fork")), "{is_first}, {has_restarted}");
+        let end = fabric.net.now();
+        while sides[1].net.now() < end {
+            sides[1].step(&mut |_, _| {});
+        }
+        swap(&mut sides, &[3]);
+        let fabric = &mut sides[0];
+        [3, CLIENT].into_iter().for_each(|node| fabric.start(node));
+        fabric.wait(40);
+        let mut has =
+            |it: &Bytes| run(fabric, Operation::Get(Hash::of(it))) == Ok(Done::Chunk(it.clone()));
+        assert_eq!([&SIDES[0], &SIDES[1], &CHUNK].map(&mut has), [true, false, true]);
+    }
+}

@@ -123,7 +123,9 @@ fn peers_that_run_on_take_a_moved_one_in_beside_a_dead_one() {
         fabric.start(SPARE);
         fabric.wait(30);
         let absent = vec![format!("p{dead}").into()];
-        assert_eq!(give(&mut fabric, leader, false), TakingOver::Begun { absent });
+        // The mover has crashed, so its folder could be an old one.
+        assert_refused(give(&mut fabric, leader, false), "not stopped in order");
+        assert_eq!(give(&mut fabric, leader, true), TakingOver::Begun { absent });
         fabric.wait(20);
         run(&mut fabric, Operation::Order(Order::CreatePin { name: "a".into(), fence: None }))
             .unwrap();
@@ -177,7 +179,8 @@ fn it_needs_a_majority_and_enough_holders_of_every_slot_and_changes_nothing_with
     assert_refused(give(&mut fabric, 1, false), "--accept-data-loss");
     assert!(histories(&fabric).iter().all(|it| *it == before));
     fabric.start(4);
-    take_over(&mut fabric, 1);
+    assert_eq!(give(&mut fabric, 1, true), TakingOver::Begun { absent: Vec::new() });
+    fabric.wait(40);
     assert!(fabric.peers.iter().flatten().all(|peer| peer.has_majority(fabric.now().time)));
 }
 
@@ -334,4 +337,23 @@ fn holders_that_are_still_refilling_dont_stand_in_for_an_absent_one() {
     run(&mut fabric, Operation::Order(Order::DeclareLost(format!("p{wiped}").into()))).unwrap();
     fabric.wait(20);
     assert_one_new_history(&mut fabric);
+}
+
+#[test]
+fn a_peer_that_only_a_losing_order_has_enlisted_gives_way() {
+    let mut fabric = moved();
+    let first = order(&mut fabric, 4, true);
+    let is_others = |it: &Packet| it.to != 4 && describe(&it.frame).unwrap().contains("Enlist");
+    fabric.net.loses = Box::new(is_others);
+    direct::<TakingOver>(&mut fabric, 4, first);
+    fabric.wait(25);
+    assert!(fabric.peers[4].as_ref().unwrap().history().is_pending());
+    fabric.net.loses = Box::new(|it| (it.to == 4) != (it.from == 4));
+    assert_eq!(give(&mut fabric, 1, true), TakingOver::Begun { absent: vec!["p3".into()] });
+    fabric.wait(20);
+    fabric.net.loses = Box::new(|_| false);
+    fabric.wait(20);
+    assert!(
+        !fabric.fatal.is_empty() && fabric.fatal.iter().all(|it| it.contains("an empty folder"))
+    );
 }

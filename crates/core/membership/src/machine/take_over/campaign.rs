@@ -103,8 +103,8 @@ impl Campaign {
         }
         match short > 0 || lacking.len() * 2 > roster {
             true if !self.order.accepts_loss => Err(format!(
-                "views, or the writes of {short} slots, may be only with peers that are absent, or have \
-                 empty or older folders. {advice}. If those are gone for good, add --accept-data-loss"
+                "views, or the writes of {short} slots, may be only with peers that are absent or have \
+                 empty folders, since the other holders are too few, refilling, or were not stopped in order. {advice}. If those are gone for good, add --accept-data-loss"
             )),
             _ => Ok(()),
         }

@@ -132,7 +132,13 @@ impl Membership {
         !self.take_overs.askers.is_empty()
     }
 
-    /// Takes that.
+    /// Whether the process has yet to be admitted, and nothing shows that its folder is not an old one.
+    pub fn starts_in_doubt(&self) -> bool {
+        let member = self.view.as_ref().and_then(|view| self.presence.member(view));
+        !self.presence.is_listed && member.is_some_and(|it| !self.view_log.is_vouched_for(it))
+    }
+
+    /// Takes what the folder lacks.
     pub fn set_lacks(&mut self, lacks: Lacks) {
         self.take_overs.lacks = lacks;
     }
