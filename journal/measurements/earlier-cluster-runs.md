@@ -62,7 +62,7 @@ None of these runs gave a wrong answer or lost an acknowledged write. Failed req
 Several of these are over the 3 s set for a site's loss. A lone machine that falls silent is [waited for](../../docs/detection.md) for about 5 s, in case it
 has only paused. With a third of the sites cut off, many slots have no quorum on the majority's side, and their requests fail.
 
-In the three runs with a loss of 10 s, a 13th machine also ran the [outside check](../../docs/outside-check.md)'s HTTP load and judges, and read its own 10,827 acknowledged writes back.
+In the three runs with a loss of 10 s, a 13th machine also ran the [outside check](../../checks/outside/README.md)'s HTTP load and judges, and read its own 10,827 acknowledged writes back.
 Only `answers` objected, to 28 requests that got no answer. The 13 whose times were kept had been sent to a machine at most 0.3 s before it lost power.
 
 ## A rising rate

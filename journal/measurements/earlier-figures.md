@@ -248,7 +248,7 @@ The store takes 53 resident bytes a chunk with a million chunks and 50 with thre
 with `MIMALLOC_ALLOW_THP=0` as peers have it.
 
 The time grows with the number of chunks, so 2 s is enough for three or four million. A member of a larger fabric also waits for
-[the view that admits it](../../docs/membership.md#pace).
+[the view that admits it](../../crates/core/membership/README.md#pace).
 
 ### Catching up
 
