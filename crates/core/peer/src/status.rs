@@ -446,7 +446,9 @@ impl PeerState {
 
     fn health(&self, now: Time) -> Verdict {
         let Some(data_plane) = &self.data_plane else { return Verdict::unknown() };
-        data_plane.health.verdict(now, &data_plane.store, self.membership.has_majority(now))
+        // A halted peer's proof lasts for a few seconds, in which it serves nothing.
+        let has_majority = self.membership.has_majority(now) && self.halted().is_none();
+        data_plane.health.verdict(now, &data_plane.store, has_majority)
     }
 
     fn explain_role(&self, role: &RoleId) -> RoleStatus {

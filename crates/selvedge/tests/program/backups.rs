@@ -54,7 +54,8 @@ fn only_a_copy_from_within_the_halt_is_restored_and_at_any_addresses() {
     await_ready(&fabric, 0..3);
     eventually("three copies", || said(&mut fabric.command(&["status"])).contains("healthy"));
     fabric.json(&["backup"]);
-    assert!(said(&mut fabric.command(&["status"])).contains("backup --resume"));
+    let status = said(&mut fabric.command(&["status"]));
+    assert!(status.contains("backup --resume") && !status.contains("healthy"), "{status}");
     assert!(said(&mut fabric.command(&["backup"])).contains("End that first"));
     shell(&fabric, 0..3, "cp -a $1 $1.whole; cp -a $1 $1.late; cp $1/BACKUP $1.early/");
     fabric.json(&["backup", "--resume"]);
@@ -131,6 +132,8 @@ fn a_backup_names_a_peer_that_is_down_and_a_restart_during_the_halt_fails_it() {
     assert_refused(&mut fabric.command(&["restore", "--dir", "fabric"]), "no backup");
     shell(&fabric, [2], "rm -r $1");
     assert!(fabric.run(&["restore", "--dir", "fabric"]).status.success());
+    // The empty folder's vote is needed, wherever it starts.
+    fabric.reword(|text| text.replace("127.0.0.1:", "127.77.5.1:"));
     (0..3).for_each(|peer| fabric.restart(peer));
     await_ready(&fabric, 0..3);
     assert_eq!(length(&fabric, 3), 1);
