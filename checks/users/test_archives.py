@@ -48,3 +48,30 @@ def test_a_sparse_file_whose_map_is_wrong_is_refused(fabric: Fabric) -> None:
         with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
             tar.addfile(info, io.BytesIO(data))
         assert post(fabric, archive.getvalue()).status == 400, lines
+
+
+@pytest.mark.parametrize(
+    ("kind", "records"),
+    [
+        (tarfile.REGTYPE, {"GNU.sparse.major": "1", "GNU.sparse.minor": "0"}),
+        (tarfile.REGTYPE, {"SUN.holesdata": " 0 100 612"}),
+        (tarfile.DIRTYPE, {}),
+        (tarfile.SYMTYPE, {"linkpath": "last"}),
+    ],
+    ids=["no size", "Solaris", "folder", "link"],
+)
+def test_an_entry_that_others_read_otherwise_is_refused(
+    fabric: Fabric, kind: bytes, records: dict[str, str]
+) -> None:
+    info = tarfile.TarInfo("first")
+    info.type, info.size, info.pax_headers = kind, 512, records
+    empty_files = tarfile.TarInfo("first-hidden").tobuf() + tarfile.TarInfo("last").tobuf()
+    assert post(fabric, info.tobuf() + empty_files + bytes(1024)).status == 400
+
+
+@pytest.mark.parametrize("form", ["gnu", "pax"])
+def test_endless_holes_are_refused(fabric: Fabric, tmp_path: Path, form: str) -> None:
+    with open(tmp_path / "holes", "wb") as file:
+        file.truncate(2 << 40)
+    body = subprocess.check_output(["tar", "-ScH", form, "-f-", "holes"], cwd=tmp_path)
+    assert b"1 TiB" in post(fabric, body).data

@@ -61,6 +61,7 @@ impl Headers {
 
     fn apply(&mut self, mut records: &[u8]) -> Result<()> {
         let (malformed, mut sparse_path) = (|| Error::other("a pax record is malformed"), None);
+        let mut has_map = false;
         while !records.is_empty() {
             match record(&mut records).ok_or_else(malformed)? {
                 (b"path", path) => self.path = path.into(),
@@ -69,19 +70,31 @@ impl Headers {
                 (b"size", size) if number(size) != Some(self.size) => {
                     return Err(Error::other("a size is unclear; give tar --format=gnu"));
                 }
-                (b"GNU.sparse.major", b"1") | (b"GNU.sparse.minor", b"0") => {}
+                (b"GNU.sparse.major", b"1") | (b"GNU.sparse.minor", b"0") => has_map = true,
                 (b"GNU.sparse.name", path) => sparse_path = Some(path),
                 (b"GNU.sparse.realsize", size) => {
                     self.sparse_size = Some(number(size).ok_or_else(malformed)?)
                 }
-                (key, _) if key.starts_with(b"GNU.sparse") => {
+                (key, _) if key.starts_with(b"GNU.sparse") || key == b"SUN.holesdata" => {
                     return Err(Error::other("it has a sparse file in an old pax format"));
                 }
                 _ => {}
             }
         }
+        if has_map && self.sparse_size.is_none() {
+            return Err(Error::other("a sparse file has no size"));
+        }
         sparse_path.into_iter().for_each(|path| self.path = path.into());
         Ok(())
+    }
+
+    /// How many bytes of the file the archive leaves out. Its `own` header counts GNU's.
+    pub fn holes(&self, own: &Header) -> Result<u64> {
+        Ok(match own.entry_type() {
+            EntryType::GNUSparse => self.size.saturating_sub(own.entry_size()?),
+            _ => 0,
+        }
+        .saturating_add(self.sparse_size.unwrap_or(0).saturating_sub(self.size)))
     }
 
     /// The file, as the lengths of holes and of the data after each. Reads a sparse file's map.
