@@ -18,6 +18,7 @@ from .conftest import LIMIT_S, PROGRAM, Fabric, needs_root
 from .test_s3 import contents, run
 
 MINE = b"the user's edit"
+SHELF = ".selvedge-replaced"
 RENAMES = "rename,renameat,renameat2"
 
 
@@ -27,13 +28,17 @@ class Mirror:
 
     fabric: Fabric
     copy: Path
+    # What each fetch is given.
+    flags: tuple[str, ...] = ()
+    # How the names begin that a fetch may add on this disk.
+    added: tuple[str, ...] = (".selvedge-fetched",)
 
     def publish(self, tree: Mapping[str, bytes] | Path, keep: int = 1) -> None:
         Client.local(self.fabric.folder).datasets.publish("obs", tree, keep=keep)
 
     def words(self, *flags: str, path: str = "") -> list[str]:
         fetch = [PROGRAM, "dataset", "fetch", f"obs{path}", f"{self.copy}{path}"]
-        return [*fetch, *flags, f"--dir={self.fabric.folder}"]
+        return [*fetch, *{*flags, *self.flags}, f"--dir={self.fabric.folder}"]
 
     def update(self, files: Mapping[str, bytes], *flags: str) -> None:
         self.publish(files)
@@ -46,7 +51,9 @@ class Mirror:
         return ended.stderr
 
     def files(self) -> dict[str, bytes]:
-        return {key: it for key, it in contents(self.copy).items() if key != ".selvedge-fetched"}
+        return {
+            key: it for key, it in contents(self.copy).items() if not key.startswith(self.added)
+        }
 
     def held(self, *flags: str, crash: bool = False) -> subprocess.Popen[bytes]:
         """Starts a fetch, and returns while it is held before it takes out `notes`.
@@ -62,23 +69,52 @@ class Mirror:
             time.sleep(0.002)
         return fetch
 
+    def crash(self, is_saved: bool = False) -> None:
+        """Kills a fetch just after its exchange of `notes`."""
+        with self.held(crash=True) as strace:
+            if is_saved:
+                save(self.copy / "notes", "by rename")
+            while (self.copy / "notes").read_bytes() != b"2":
+                time.sleep(0.002)
+            os.kill(int(run("pgrep", "-P", str(strace.pid))), signal.SIGKILL)
+
 
 @pytest.fixture
 def mirror(fabric: Fabric, tmp_path: Path) -> Mirror:
     return Mirror(fabric, tmp_path / "copy")
 
 
-@pytest.fixture(params=["own", pytest.param("exfat", marks=needs_root)])
+def on(*disks: str) -> pytest.MarkDecorator:
+    marked = [pytest.param(it, marks=[needs_root] * (it != "own")) for it in disks]
+    return pytest.mark.parametrize("anywhere", marked, indirect=True)
+
+
+@pytest.fixture
 def anywhere(request: pytest.FixtureRequest, mirror: Mirror, tmp_path: Path) -> Iterator[Mirror]:
-    """exFAT has no exchange, no links, no extended attributes and no times of birth."""
+    """A mirror on some kind of disk.
+
+    ramfs has no extended attributes, and in some kernels no leases. mergerfs has no exchange, and
+    can be written from behind, as NFS can. exFAT has no attributes, no exchange and no links.
+    """
     with ExitStack() as undo:
-        if request.param == "exfat":
-            mirror.copy.mkdir()
-            run("truncate", "--size=16M", tmp_path / "disk")
-            run("mkfs.exfat", tmp_path / "disk")
-            device = run("losetup", "--find", "--show", tmp_path / "disk").strip()
-            undo.callback(run, "losetup", "--detach", device)
-            run("mount.exfat-fuse", device, mirror.copy)
+        mirror.copy.mkdir()
+        match request.param:
+            case "ramfs":
+                run("mount", "-t", "ramfs", "none", mirror.copy)
+            case "mergerfs":
+                (tmp_path / "behind").mkdir()
+                options = "minfreespace=1M,cache.attr=60"
+                run("mergerfs", "-o", options, tmp_path / "behind", mirror.copy)
+            case "exfat":
+                run("truncate", "--size=16M", tmp_path / "disk")
+                run("mkfs.exfat", tmp_path / "disk")
+                device = run("losetup", "--find", "--show", tmp_path / "disk").strip()
+                undo.callback(run, "losetup", "--detach", device)
+                run("mount.exfat-fuse", device, mirror.copy)
+                mirror.flags = ("--delete",)
+        if request.param in ("ramfs", "mergerfs"):
+            mirror.added += (SHELF,)
+        if request.param != "own":
             undo.callback(run, "umount", mirror.copy)
         yield mirror
 
@@ -93,6 +129,7 @@ def save(path: Path, how: str) -> None:
     path.with_name("saving").rename(path)
 
 
+@on("own", "ramfs", "mergerfs")
 @pytest.mark.parametrize("how", ["in place", "by rename", "as a copy"])
 def test_a_mirror_follows_its_dataset_and_keeps_an_edit(anywhere: Mirror, how: str) -> None:
     for number in b"123":
@@ -106,6 +143,7 @@ def test_a_mirror_follows_its_dataset_and_keeps_an_edit(anywhere: Mirror, how: s
     assert contents(anywhere.copy) == files
 
 
+@on("own", "mergerfs", "exfat")
 @pytest.mark.parametrize("flags", [[], ["--delete"]])
 @pytest.mark.parametrize("how", ["in place", "by rename"])
 @pytest.mark.parametrize("name", ["notes", "other"], ids=["replaced", "removed"])
@@ -125,12 +163,7 @@ def test_a_save_in_the_last_instant_is_kept(
 def test_the_next_fetch_judges_what_a_crash_has_left(mirror: Mirror, is_saved: bool) -> None:
     mirror.update({"notes": b"1"})
     mirror.publish({"notes": b"2"})
-    with mirror.held(crash=True) as strace:
-        if is_saved:
-            save(mirror.copy / "notes", "by rename")
-        while (mirror.copy / "notes").read_bytes() != b"2":
-            time.sleep(0.002)
-        os.kill(int(run("pgrep", "-P", str(strace.pid))), signal.SIGKILL)
+    mirror.crash(is_saved)
     assert len(mirror.files()) == 2
     if is_saved:
         assert "notes.saved-" in mirror.refusal()
@@ -138,6 +171,17 @@ def test_the_next_fetch_judges_what_a_crash_has_left(mirror: Mirror, is_saved: b
     assert sorted(mirror.files().values()) == [b"2", MINE][: 1 + is_saved]
 
 
+def test_a_crash_makes_no_edit_of_a_file_without_a_note(mirror: Mirror) -> None:
+    mirror.update({"notes": b"1"})
+    os.removexattr(mirror.copy, "user.selvedge.fetched.obs")
+    os.removexattr(mirror.copy / "notes", "user.selvedge.fetched")
+    mirror.publish({"notes": b"2"})
+    mirror.crash()
+    run(*mirror.words())
+    assert contents(mirror.copy) == {"notes": b"2", f"{SHELF}/notes": b"1"}
+
+
+@on("own", "mergerfs", "exfat")
 @pytest.mark.parametrize("name", ["log", "other"], ids=["replaced", "removed"])
 def test_an_open_writer_loses_nothing(anywhere: Mirror, name: str) -> None:
     anywhere.update({"log": b"1"})
@@ -146,6 +190,69 @@ def test_an_open_writer_loses_nothing(anywhere: Mirror, name: str) -> None:
         assert "still has open" in anywhere.refusal("--delete")
         log.write(MINE)
     assert sorted(anywhere.files().values()) == [b"1" + MINE, b"2"]
+
+
+@on("mergerfs")
+@pytest.mark.parametrize("name", ["sub/log", "other"], ids=["replaced", "removed"])
+def test_a_writer_behind_the_mount_loses_nothing(
+    anywhere: Mirror, tmp_path: Path, name: str
+) -> None:
+    anywhere.update({"sub/log": b"1"})
+    anywhere.publish({name: b"2"}, keep=2)
+    with open(tmp_path / "behind/sub/log", "ab") as log:
+        assert SHELF in subprocess.check_output(anywhere.words(), stderr=subprocess.STDOUT).decode()
+        run(*anywhere.words())
+        log.write(MINE)
+    assert contents(tmp_path / "behind") == {name: b"2", f"{SHELF}/sub/log": b"1" + MINE}
+    anywhere.update({name: b"3"}, "--delete")
+    assert contents(anywhere.copy) == {name: b"3"}
+
+
+@on("exfat")
+def test_a_disk_that_cannot_spare_a_save_needs_delete(anywhere: Mirror) -> None:
+    anywhere.update({"notes": b"1"})
+    anywhere.flags = ()
+    for files in [{"notes": b"2"}, {"notes": b"1", "new": b"3"}]:
+        anywhere.publish(files, keep=3)
+        assert "give --delete" in anywhere.refusal()
+        assert anywhere.files() == {"notes": b"1"}
+
+
+class RefusedError(Exception):
+    """A fetch has failed."""
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=RefusedError)
+def test_known_issue_a_fetch_fails_on_a_mount_that_has_yet_to_upload(
+    mirror: Mirror, tmp_path: Path
+) -> None:
+    (behind := tmp_path / "behind").mkdir()
+    mirror.copy.mkdir()
+    mount = ["rclone", "mount", str(behind), str(mirror.copy), f"--cache-dir={tmp_path}/cache"]
+    options = ["--config=/dev/null", "--vfs-cache-mode=writes", "--vfs-write-back=1h"]
+    with subprocess.Popen(mount + options) as rclone:
+        try:
+            while not mirror.copy.is_mount():
+                assert rclone.poll() is None
+                time.sleep(0.01)
+            mirror.update({"notes": b"1"}, "--delete")
+            mirror.publish({"notes": b"2"})
+            if subprocess.run(mirror.words("--delete"), check=False, timeout=LIMIT_S).returncode:
+                raise RefusedError
+        finally:
+            rclone.terminate()
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError)
+def test_known_issue_a_leftover_without_a_note_is_taken_for_an_edit(mirror: Mirror) -> None:
+    mirror.update({"returns": b"1"})
+    os.removexattr(mirror.copy, "user.selvedge.fetched.obs")
+    os.removexattr(mirror.copy / "returns", "user.selvedge.fetched")
+    mirror.update({"other": b"2"})
+    mirror.publish({"returns": b"3"})
+    if subprocess.run(mirror.words(), check=False, timeout=LIMIT_S).returncode:
+        raise RefusedError
 
 
 def test_a_watcher_hears_last_of_the_new_file(mirror: Mirror) -> None:
@@ -237,21 +344,31 @@ def fetch_as(mirror: Mirror, user: int) -> subprocess.CompletedProcess[bytes]:
     return subprocess.run([*become, *mirror.words()], umask=0o002, check=False, timeout=LIMIT_S)
 
 
-class LostError(Exception):
-    """What a program has written is in no file."""
+@needs_root
+@pytest.mark.parametrize("name", ["log", "other"], ids=["replaced", "removed"])
+def test_a_writer_of_another_users_file_loses_nothing(mirror: Mirror, name: str) -> None:
+    mirror.update({"log": b"1"})
+    mirror.copy.chmod(0o777)
+    mirror.publish({name: b"2"}, keep=2)
+    with open(mirror.copy / "log", "ab") as log:
+        for _ in range(2):
+            fetch_as(mirror, 1234).check_returncode()
+        log.write(MINE)
+    assert fetch_as(mirror, 1234).returncode
+    [(kept, data)] = [it for it in mirror.files().items() if it != (name, b"2")]
+    assert ".saved-" in kept and data == b"1" + MINE
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=LostError)
-def test_known_issue_a_fetch_sees_no_writer_of_another_users_file(mirror: Mirror) -> None:
-    mirror.update({"log": b"1"})
-    mirror.copy.chmod(0o777)
-    mirror.publish({"log": b"2"})
+def test_a_containers_root_sees_the_writers_of_others_files(mirror: Mirror) -> None:
+    mirror.update({"log": b"1", "idle": b"1"})
+    run("chown", "-R", "1234", mirror.copy)
+    mirror.publish({"log": b"2", "idle": b"2"})
     with open(mirror.copy / "log", "ab") as log:
-        fetch_as(mirror, 1234)
+        words = ["setpriv", "--bounding-set=-lease", *mirror.words()]
+        assert subprocess.run(words, check=False, timeout=LIMIT_S).returncode
         log.write(MINE)
-    if list(mirror.files().values()) == [b"2"]:
-        raise LostError
+    assert sorted(mirror.files().values()) == [b"1" + MINE, b"2", b"2"]
 
 
 @needs_root
@@ -261,9 +378,15 @@ def test_a_group_shares_a_mirror(mirror: Mirror, tmp_path: Path) -> None:
     mirror.copy.mkdir()
     os.chown(mirror.copy, 0, 5678)
     mirror.copy.chmod(0o2775)
-    for user in [1234, 1235, 1234]:
-        (tree / "changes").write_bytes(b"%d" % user)
+    for turn, user in enumerate([1234, 1235, 1234, 1235]):
+        (tree / "changes").write_bytes(b"%d" % turn)
         (tree / "touched").touch()
         mirror.publish(tree.parent)
         fetch_as(mirror, user).check_returncode()
-        assert contents(mirror.copy) == contents(tree.parent)
+        # What the other user had written waits for a fetch that can see its writers.
+        found = contents(mirror.copy)
+        waiting = [found.pop(key) for key in list(found) if "/.selvedge-swap-" in key]
+        assert found == contents(tree.parent)
+        assert sorted(waiting) == ([b"%d" % (turn - 1), b"same"] if turn else [])
+    fetch_as(mirror, 1234).check_returncode()
+    assert contents(mirror.copy) == contents(tree.parent)

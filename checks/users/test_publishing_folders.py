@@ -27,25 +27,46 @@ def publishing(fabric: Fabric, tool: str, tree: Path | str) -> list[str]:
     return [PROGRAM, "dataset", "publish", "obs", str(tree), f"--dir={fabric.folder}"]
 
 
+def change_meanwhile(tree: Path, script: str, words: list[str]) -> None:
+    """A lease holds the publication between `a` and `z`, as a large file would on a slow line."""
+    with open(tree / "held", "rb") as held:
+        fcntl.fcntl(held, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(held, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with subprocess.Popen(words) as publish:
+            while fcntl.fcntl(held, fcntl.F_GETLEASE) == fcntl.F_WRLCK:
+                assert publish.poll() is None
+                time.sleep(0.01)
+            subprocess.run(["sh", "-c", script], cwd=tree, check=False)
+            held.close()
+            assert publish.wait(LIMIT_S) == 0
+
+
 @by_both
 @pytest.mark.parametrize("meanwhile", ["echo 2 | tee a >z", "echo 2 >saved", "mv z b", "rm a"])
 def test_a_version_is_a_tree_that_existed(
     fabric: Fabric, tmp_path: Path, tool: str, meanwhile: str
 ) -> None:
-    """A lease holds the publication between `a` and `z`, as a large file would on a slow line."""
     (tree := tmp_path / "tree").mkdir()
     for name in ["a", "held", "z"]:
         (tree / name).write_bytes(b"1\n")
-    with open(tree / "held", "rb") as held:
-        fcntl.fcntl(held, fcntl.F_SETSIG, signal.SIGURG)
-        fcntl.fcntl(held, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        with subprocess.Popen(publishing(fabric, tool, tree)) as publish:
-            while fcntl.fcntl(held, fcntl.F_GETLEASE) == fcntl.F_WRLCK:
-                assert publish.poll() is None
-                time.sleep(0.01)
-            subprocess.run(["sh", "-c", meanwhile], cwd=tree, check=False)
-            held.close()
-            assert publish.wait(LIMIT_S) == 0
+    change_meanwhile(tree, meanwhile, publishing(fabric, tool, tree))
+    selvedge(fabric, "fetch", "obs@1", tmp_path / "copy")
+    assert contents(tmp_path / "copy") == contents(tree)
+
+
+@needs_root
+@by_both
+def test_a_change_behind_a_mount_is_seen(fabric: Fabric, tmp_path: Path, tool: str) -> None:
+    """The kernel remembers the files' times, as it does on NFS."""
+    tree, mount = tmp_path / "tree", tmp_path / "mount"
+    run("mkdir", tree, tree / "d", mount)
+    for name in ["d/a", "held", "z"]:
+        (tree / name).write_bytes(b"1\n")
+    run("mergerfs", "-o", "cache.attr=60,cache.entry=60", tree, mount)
+    try:
+        change_meanwhile(tree, "echo 2 | tee d/a >z", publishing(fabric, tool, mount))
+    finally:
+        run("umount", "--lazy", mount)
     selvedge(fabric, "fetch", "obs@1", tmp_path / "copy")
     assert contents(tmp_path / "copy") == contents(tree)
 

@@ -42,8 +42,19 @@ On FAT every file is executable, so no leftover had ever matched its version. On
 
 `get -o` is as it was. Its user names the one file to overwrite, as with `curl -o`, and it keeps the mode. Python fetches only into a new folder, and sets the notes.
 
-## What it can't see
+## Where no lease tells
 
-A writer that holds another user's file open, or any on NFS or SMB, where no lease tells. On a disk with neither a rename that spares its target nor hard links, such as exFAT through FUSE, a save in the instant between finding the name free and taking it.
+At first such a file was removed, so that a writer which had it open wrote on into nothing. Now "can't tell" is an answer of its own, and without `--delete` only "no writer" lets a file go.
 
-**Tests.** `test_fetching_folders.py`, which holds renames with strace, also on exFAT. The model of `fetches_drawn.rs` now keeps every edit.
+- **Another user's file** keeps its hidden name. Each later fetch judges it as it does after a crash: any reports it if it has changed, and its owner's or root's removes it. That is one copy for each change of owner. If its folder is to go, it moves to `.selvedge-replaced`.
+- **A container's root** lacks `CAP_LEASE`, and gives each new file to the old owner, so it would have kept a copy at every fetch. It asks again under the owner's `setfsuid`.
+- **NFS and SMB.** We hoped that a writer there gets an error. One on another NFSv3 client does, `ESTALE`. But for one on the same client the kernel renames the file to `.nfs…`, and removes it at the close, so every write succeeds. That comes from reading, since no such mount was at hand.
+- **FUSE** grants a lease and knows nothing of a writer behind the mount, which mergerfs showed. So a lease counts only on a disk with a device, or of a kind that is known to be local. Linux 7.3 has no leases on ramfs either.
+
+On these disks old files go to `.selvedge-replaced`, and each fetch says so. No later fetch can prove them idle, so the folder grows until its user empties it. A time limit would only make the loss rare. A refusal would stop every mirror on NFS, and send its user to `--delete`, which destroys more.
+
+**No safe rename.** With neither `RENAME_NOREPLACE` nor hard links, as on exfat-fuse and rclone's mounts, a save can come between finding a name free and taking it. Reserving the name with `O_EXCL` does not stop a save by rename. Copying the bytes into the reserved file would spare that, but writes all twice, and a kill leaves a torn file under the real name. So a fetch there is refused without `--delete`, before any old file has left. The price is that a first fetch needs the flag too.
+
+**`--delete`** is the order to destroy what the version lacks, edits included. It spares the writers that it can see, and removes the rest. Otherwise nothing could clear what was kept, or remove a file that is taken down.
+
+**Tests.** `test_fetching_folders.py`, which holds renames with strace, also on mergerfs and exFAT. The model of `fetches_drawn.rs` now keeps every edit.

@@ -36,6 +36,8 @@ pub struct Copy {
     pub unfinished: Vec<Vec<u8>>,
     pub notes: Notes,
     pub swaps: Swaps,
+    /// Whether it must destroy nothing that may be the user's.
+    pub is_sparing: bool,
     found: Found,
 }
 
@@ -236,7 +238,8 @@ impl Copy {
         let mut found = survey.found;
         found.facts.sort_unstable();
         found.pieces.sort_unstable_by_key(|piece| piece.hash);
-        Ok(Copy { path, root, unfinished, notes, swaps: Swaps::default(), found })
+        let (swaps, is_sparing) = (Swaps::default(), scope.is_sparing);
+        Ok(Copy { path, root, unfinished, notes, swaps, is_sparing, found })
     }
 
     pub fn item(&self, path: &[u8]) -> Option<&Item> {

@@ -44,8 +44,8 @@ pub struct Fetched {
     pub left: Vec<PathBuf>,
     /// The files that were taken down by its end.
     pub taken_down: Vec<PathBuf>,
-    /// Where it has moved replaced files that seem to be from a retired version, but had no note
-    /// to prove it. Earlier releases made none.
+    /// Where it has moved old files that may be the user's: those that may have a writer, and
+    /// those of a retired version with no note to prove it. Earlier releases made none.
     pub replaced: Option<PathBuf>,
 }
 
@@ -163,6 +163,10 @@ impl Client {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         let fetched = off_thread(move || conclude(&copy, fetched)).await;
+        if fetched.as_ref().is_err_and(|it| kind_of(it) == Some(ErrorKind::Unsupported)) {
+            drop(off_thread(move || remove_unfinished(&root, only.as_deref())).await);
+            return fetched;
+        }
         // The next try would copy their pieces, and so need yet more room.
         if fetched.as_ref().is_err_and(is_out_of_room)
             && off_thread(move || remove_unfinished(&root, only.as_deref())).await.is_ok()

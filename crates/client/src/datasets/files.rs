@@ -1,37 +1,11 @@
-//! What a fetch must know of an open file that it replaces.
+//! Passes on who may use a file that a fetch replaces.
 
-use rustix::fs::{Stat, XattrFlags, fgetxattr, fremovexattr, fsetxattr, fstatfs};
+use rustix::fs::{Stat, XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 use std::fs::{File, Permissions};
-use std::io::{Error, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{PermissionsExt, fchown};
 
 const ACL: &str = "system.posix_acl_access";
 const ACL_BYTES: usize = 64 << 10;
-
-/// NFS and SMB refuse a lease whenever their server has given none, so that says nothing.
-const SHARED_DISKS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
-
-/// Linux's number, which `libc` lacks.
-const F_SETSIG: libc::c_int = 10;
-
-/// Whether a program has `file` open for writing. Only a lease tells, which its owner may ask for.
-#[expect(unsafe_code, reason = "no library wraps leases")]
-pub fn has_writer(file: &File) -> bool {
-    // SAFETY: these commands take a number, and touch no memory.
-    let control = |command, value: libc::c_int| match unsafe {
-        libc::fcntl(file.as_raw_fd(), command, value)
-    } {
-        0 => Ok(()),
-        _ => Err(Error::last_os_error().kind()),
-    };
-    // A writer that comes during the lease sends a signal, and the usual one would be fatal.
-    let leased = control(F_SETSIG, libc::SIGURG)
-        .and_then(|()| control(libc::F_SETLEASE, libc::F_RDLCK))
-        .and_then(|()| control(libc::F_SETLEASE, libc::F_UNLCK));
-    leased == Err(ErrorKind::WouldBlock)
-        && !fstatfs(file).is_ok_and(|it| SHARED_DISKS.contains(&(it.f_type as u32)))
-}
 
 /// Opens `new` to those whom the old file was open to. What fails leaves it narrower. Its owner
 /// may write until it is given the mode that this returns.

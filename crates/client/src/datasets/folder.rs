@@ -7,7 +7,7 @@ use selvedge_dataset::{Entry, Modified};
 use selvedge_types::Hash;
 use std::cmp::Ordering;
 use std::fs::File;
-use std::io::{ErrorKind, Result};
+use std::io::{Error, ErrorKind, Result};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -21,6 +21,9 @@ pub const TAKEN_OUT: &str = ".selvedge-swap-";
 /// By default, Linux breaks a lease 45 s after another has asked for its file.
 const LEASE_WAIT: Duration = Duration::from_secs(60);
 const LEASE_PAUSE: Duration = Duration::from_millis(10);
+
+const RACY: &str = "this disk can't give a file its name and spare one that is saved there at that \
+    instant; use another disk, or give --delete, which also removes all that the version lacks";
 
 pub struct Folder(OwnedFd);
 
@@ -105,6 +108,7 @@ impl Folder {
     }
 
     pub fn own_stat(&self) -> Result<Stat> {
+        _ = self.refresh(b"");
         Ok(fs::fstat(&self.0)?)
     }
 
@@ -116,17 +120,22 @@ impl Folder {
         Ok(keys)
     }
 
-    pub fn stat(&self, name: &[u8]) -> Result<Stat> {
-        Ok(fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?)
+    /// On NFS and FUSE the kernel answers from memory, and where case is ignored it may remember a
+    /// name whose file went under another. So this asks the file system itself.
+    fn refresh(&self, name: &[u8]) -> rustix::io::Result<()> {
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH;
+        fs::statx(&self.0, name, flags, StatxFlags::BASIC_STATS).map(drop)
     }
 
-    /// What `name` leads to, if anything. Where case is ignored, the kernel may remember a name
-    /// whose file went under another, so this asks the file system itself.
+    pub fn stat(&self, name: &[u8]) -> Result<Stat> {
+        self.find(name)?.ok_or(Errno::NOENT.into())
+    }
+
+    /// What `name` leads to, if anything.
     pub fn find(&self, name: &[u8]) -> Result<Option<Stat>> {
-        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
-        match fs::statx(&self.0, name, flags, StatxFlags::TYPE) {
+        match self.refresh(name) {
             Err(Errno::NOENT) => Ok(None),
-            _ => self.stat(name).map(Some),
+            _ => Ok(Some(fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?)),
         }
     }
 
@@ -188,15 +197,26 @@ impl Folder {
     }
 
     /// Moves `old` to `new` in the folder `to`, unless something is there. Says whether it did.
-    pub fn move_to_free(&self, old: &[u8], to: &Folder, new: &[u8]) -> Result<bool> {
+    /// Some disks can only look first, and then replace what has come since. Unless that
+    /// `may_race`, it fails there with [`ErrorKind::Unsupported`].
+    pub fn move_to_free(
+        &self,
+        old: &[u8],
+        to: &Folder,
+        new: &[u8],
+        may_race: bool,
+    ) -> Result<bool> {
         // Network disks know no such rename, and FAT no links either.
         let moved = match fs::renameat_with(&self.0, old, &to.0, new, RenameFlags::NOREPLACE) {
             Ok(()) => true,
             Err(_) if to.find(new)?.is_some() => false,
-            Err(_) => match fs::linkat(&self.0, old, &to.0, new, AtFlags::empty()) {
+            Err(refusal) => match fs::linkat(&self.0, old, &to.0, new, AtFlags::empty()) {
                 Ok(()) => self.remove(old).map(|()| true)?,
                 Err(_) if to.find(new)?.is_some() => false,
-                Err(_) => fs::renameat(&self.0, old, &to.0, new).map(|()| true)?,
+                Err(_) if may_race => fs::renameat(&self.0, old, &to.0, new).map(|()| true)?,
+                Err(error @ (Errno::NOSPC | Errno::DQUOT)) => return Err(error.into()),
+                Err(_) if refusal != Errno::INVAL => return Err(refusal.into()),
+                Err(_) => return Err(Error::new(ErrorKind::Unsupported, RACY)),
             },
         };
         Ok(moved)

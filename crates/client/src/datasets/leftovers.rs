@@ -23,7 +23,8 @@ pub enum Leftovers {
     /// replaced only if it is from a fetch, or a kept version has it.
     #[default]
     RemovePublished,
-    /// All of them. Edits from before the fetch are replaced too.
+    /// All of them. Edits from before the fetch are replaced too, and so are files whose writers
+    /// can't be seen.
     RemoveAll,
 }
 
@@ -199,7 +200,7 @@ fn remove_all(copy: &Copy, path: &[u8], is_urgent: bool) -> io::Result<bool> {
     let (above, name) = split(name_in(path));
     let (folder, key) = (copy.root.at(above)?, &path[name_in(path).len() - name.len()..]);
     let removed = match path.ends_with(b"/") {
-        _ if is_taken_out(name) => copy.recover(above, name),
+        _ if is_taken_out(name) => copy.recover(above, name, is_urgent),
         _ if is_unfinished(key) => folder.remove(key),
         false => return remove_file(copy, path, None, is_urgent),
         // It could not be read, so nothing is known of what it had.

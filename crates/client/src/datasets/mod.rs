@@ -10,6 +10,7 @@ mod notes;
 mod scan;
 mod source;
 mod swaps;
+mod writers;
 
 pub use fetch::Fetched;
 pub use leftovers::Leftovers;

@@ -1,11 +1,13 @@
 //! Replaces and removes a copy's files. No rename or removal can depend on a file's bytes, so each
 //! is first taken out from under its name, where no save can reach it any more.
 //!
-//! **What was taken out is removed only if it is as it was found, and has no writer.**
+//! **What was taken out is removed only if it is as it was found, and has no writer.** If no
+//! lease tells of writers, it is kept, unless the copy is to be exact.
 
 use super::copy::{Copy, content_at, content_of};
-use super::files::{has_writer, pass_on_access};
+use super::files::pass_on_access;
 use super::folder::{Folder, TAKEN_OUT, name_in, split, stem};
+use super::writers::Writers;
 use selvedge_dataset::{Kind, join};
 use selvedge_types::Hash;
 use std::collections::{BTreeSet, VecDeque};
@@ -21,7 +23,7 @@ const GRACE: Duration = Duration::from_millis(50);
 /// A larger file is judged before its job ends, so that the next finds its room.
 const WAITING_BYTES: i64 = 1 << 20;
 
-/// The folder, in the copy's root, for files that were [`Fate::Shelved`].
+/// The folder, in the copy's root, for files that were [`Fate::Shelved`], or may have a writer.
 pub const SHELF: &[u8] = b".selvedge-replaced";
 
 /// What becomes of a replaced file that is as it was found.
@@ -36,11 +38,9 @@ pub enum Fate {
 struct Aside {
     /// Where it was.
     path: Vec<u8>,
-    /// Its name now, in the same folder. That names the contents which may go, so that the next
-    /// fetch can judge it after a crash.
+    /// Its name now, in the same folder. That names the contents which may go or be shelved, so
+    /// that a later fetch can judge it.
     name: Vec<u8>,
-    /// The content with which it is shelved.
-    shelved: Option<Hash>,
     since: Instant,
 }
 
@@ -48,12 +48,17 @@ impl Aside {
     fn new(path: &[u8], doomed: [Option<Hash>; 2], shelved: Option<Hash>) -> Aside {
         let [a, b] = doomed.map(|it| it.map_or("0".repeat(DIGITS), digits));
         let (stem, unique) = (stem(TAKEN_OUT, split(path).1), selvedge_links::random() >> 40);
-        let name = format!("{stem}{unique:06x}-{a}-{b}").into();
-        Aside { path: path.into(), name, shelved, since: Instant::now() }
+        let shelved = shelved.map_or(String::new(), |it| format!("-s{}", digits(it)));
+        let name = format!("{stem}{unique:06x}-{a}-{b}{shelved}").into();
+        Aside { path: path.into(), name, since: Instant::now() }
     }
 
     fn dooms(&self, content: Hash) -> bool {
         self.name.split(|&byte| byte == b'-').any(|it| it == digits(content).as_bytes())
+    }
+
+    fn shelves(&self, content: Hash) -> bool {
+        self.name.ends_with(format!("-s{}", digits(content)).as_bytes())
     }
 }
 
@@ -88,7 +93,7 @@ impl Copy {
 
     fn name_anew(&self, folder: &Folder, old: &[u8], new: &[u8]) -> Result<bool> {
         let _naming = self.swaps.naming.lock();
-        folder.move_to_free(old, folder, new)
+        folder.move_to_free(old, folder, new, !self.is_sparing)
     }
 
     /// Puts `draft`, which has `kind`, at `path`, unless that is seen to have changed. Both lie in
@@ -106,7 +111,10 @@ impl Copy {
         let old = |wanted| (fate == wanted).then_some(found.content);
         let doomed = [old(Fate::Removed), Some(content_of(kind))];
         let [new, mut out] = [(); 2].map(|()| Aside::new(path, doomed, old(Fate::Shelved)));
-        folder.rename(draft, &new.name)?;
+        // If the disk has no safe way to do this, that shows before the old file has left.
+        if !folder.move_to_free(draft, folder, &new.name, !self.is_sparing)? {
+            return Ok(false);
+        }
         let mut open = None;
         if let Kind::File(file) = kind {
             let (old, own) = (folder.read_regular(name), folder.read(&new.name)?);
@@ -147,13 +155,13 @@ impl Copy {
         let name = split(path).1;
         let Some(stat) = folder.find(name)? else { return Ok(true) };
         let found = self.unchanged(path, &stat).map(|it| it.content);
-        if found.or(fetched).is_none() || is_written(folder, name) {
+        if found.or(fetched).is_none() || Writers::of(folder, name) == Writers::Some {
             return Ok(false);
         }
         let out = Aside::new(path, [found, fetched], None);
         self.take_out(folder, &out)?;
         if is_urgent {
-            self.judge(&out)
+            self.judge(&out, true)
         } else {
             self.judge_later(out, stat.st_size).map(|()| true)
         }
@@ -165,7 +173,8 @@ impl Copy {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             // A full disk may have no room for another name, and a union may not move a file.
             Err(error) => twice(|| {
-                let is_doomed = !is_written(folder, name) && out.dooms(content_at(folder, name));
+                let is_doomed = self.may_destroy(Writers::of(folder, name))
+                    && out.dooms(content_at(folder, name));
                 is_doomed.then(|| folder.remove(name)).transpose()
             })?
             .ok_or(error),
@@ -173,27 +182,51 @@ impl Copy {
         }
     }
 
-    /// Judges what a fetch that was cut short has left as `name` in the folder at `above`.
-    pub fn recover(&self, above: &[u8], name: &[u8]) -> Result<()> {
+    /// Judges what an earlier fetch has left as `name` in the folder at `above`.
+    pub fn recover(&self, above: &[u8], name: &[u8], is_urgent: bool) -> Result<()> {
         let (folder, name) = (self.root.at(above)?, name_in(name).to_vec());
         let mut out = Aside { name, ..Aside::new(&join(above, b"file"), [None; 2], None) };
-        if !out.dooms(content_at(&folder, &out.name)) || is_written(&folder, &out.name) {
-            let is_its = |key: &Vec<u8>| out.name.starts_with(stem(TAKEN_OUT, key).as_bytes());
-            let own = folder.keys()?.into_iter().find(is_its);
-            out.path = own.map_or(out.path, |name| join(above, &name));
-            return self.save_beside(&folder, &out);
+        let (writers, content) = examine(&folder, &out);
+        if content.is_some_and(|it| out.dooms(it)) {
+            return self.discard(&folder, &out, writers, is_urgent).map(drop);
         }
-        ignore_absence(folder.remove(&out.name))
+        let is_its = |key: &Vec<u8>| out.name.starts_with(stem(TAKEN_OUT, key).as_bytes());
+        let own = folder.keys()?.into_iter().find(is_its);
+        out.path = own.map_or(out.path, |name| join(above, &name));
+        if content.is_some_and(|it| out.shelves(it)) && self.shelve(&folder, &out).unwrap_or(false)
+        {
+            return Ok(());
+        }
+        self.save_beside(&folder, &out)
+    }
+
+    fn may_destroy(&self, writers: Writers) -> bool {
+        writers == Writers::None || writers != Writers::Some && !self.is_sparing
+    }
+
+    /// Removes what is as it was found, unless it may have a writer. Another user's file then stays,
+    /// for a fetch that can tell. Says whether it has left its folder.
+    fn discard(
+        &self,
+        folder: &Folder,
+        out: &Aside,
+        writers: Writers,
+        is_urgent: bool,
+    ) -> Result<bool> {
+        if self.may_destroy(writers) {
+            return ignore_absence(folder.remove(&out.name)).map(|()| true);
+        }
+        Ok((is_urgent || writers == Writers::Unseen) && self.shelve(folder, out).unwrap_or(false))
     }
 
     fn judge_later(&self, out: Aside, bytes: i64) -> Result<()> {
         if bytes > WAITING_BYTES {
             std::thread::sleep(GRACE);
-            return self.judge(&out).map(drop);
+            return self.judge(&out, false).map(drop);
         }
         self.swaps.waiting.lock().unwrap().push_back(Aside { since: Instant::now(), ..out });
         while let Some(out) = self.next_waiting(GRACE) {
-            self.judge(&out)?;
+            self.judge(&out, false)?;
         }
         Ok(())
     }
@@ -206,7 +239,7 @@ impl Copy {
     pub fn settle(&self) -> Result<()> {
         while let Some(out) = self.next_waiting(Duration::ZERO) {
             std::thread::sleep(GRACE.saturating_sub(out.since.elapsed()));
-            self.judge(&out)?;
+            self.judge(&out, false)?;
         }
         Ok(())
     }
@@ -221,23 +254,20 @@ impl Copy {
     }
 
     /// Says whether it has left its folder.
-    fn judge(&self, out: &Aside) -> Result<bool> {
+    fn judge(&self, out: &Aside, is_urgent: bool) -> Result<bool> {
         let (above, name) = split(&out.path);
         let folder = self.root.at(above)?;
         if folder.find(&out.name)?.is_none() {
             return Ok(true);
         }
-        // With no writer first, the bytes are final.
-        let content = (!is_written(&folder, &out.name)).then(|| content_at(&folder, &out.name));
+        let (writers, content) = examine(&folder, out);
         if content.is_some_and(|it| out.dooms(it)) {
-            return ignore_absence(folder.remove(&out.name)).map(|()| true);
+            return self.discard(&folder, out, writers, is_urgent);
         }
-        if content.is_some() && content == out.shelved && self.shelve(&folder, out).unwrap_or(false)
-        {
-            self.swaps.spared.lock().unwrap().has_shelved = true;
+        if content.is_some_and(|it| out.shelves(it)) && self.shelve(&folder, out).unwrap_or(false) {
             return Ok(true);
         }
-        match self.name_anew(&folder, &out.name, name)? {
+        match self.name_anew(&folder, &out.name, name).unwrap_or(false) {
             true => self.spare(out.path.clone()),
             false => self.save_beside(&folder, out)?,
         }
@@ -261,9 +291,17 @@ impl Copy {
             _ = shelf.create_folder(inner, 0o700);
             shelf = shelf.at(inner)?;
         }
-        let move_to = |name: &[u8]| folder.move_to_free(&out.name, &shelf, name);
-        Ok(move_to(name)? || move_to(&saved_name(name))?)
+        let move_to = |name: &[u8]| folder.move_to_free(&out.name, &shelf, name, true);
+        let is_moved = move_to(name)? || move_to(&saved_name(name))?;
+        self.swaps.spared.lock().unwrap().has_shelved |= is_moved;
+        Ok(is_moved)
     }
+}
+
+/// Gives its content unless it has a writer. With no writer first, the bytes are final.
+fn examine(folder: &Folder, out: &Aside) -> (Writers, Option<Hash>) {
+    let writers = Writers::of(folder, &out.name);
+    (writers, (writers != Writers::Some).then(|| content_at(folder, &out.name)))
 }
 
 /// FUSE hears late that a file was closed. Until then it only hides one that is removed, or fails.
@@ -279,10 +317,6 @@ fn saved_name(name: &[u8]) -> Vec<u8> {
     let cut = name.utf8_chunks().next().map_or(0, |it| it.valid().floor_char_boundary(240));
     let start = if name.len() <= 240 { name } else { &name[..cut] };
     [start, format!(".saved-{:06x}", selvedge_links::random() >> 40).as_bytes()].concat()
-}
-
-fn is_written(folder: &Folder, name: &[u8]) -> bool {
-    folder.read_regular(name).is_some_and(|file| has_writer(&file))
 }
 
 fn ignore_absence(result: Result<()>) -> Result<()> {

@@ -324,7 +324,7 @@ async fn fetch(
     if let Some(shelf) = &fetched.replaced {
         let shelf = output::printable(&shelf.to_string_lossy());
         eprintln!(
-            "note: {shelf} has replaced files that no kept version has; remove it unless they are yours"
+            "note: {shelf} has old files that may be yours, or that a program may still write to; remove it once you are sure, or give --delete"
         );
     }
     if !fetched.taken_down.is_empty() {
