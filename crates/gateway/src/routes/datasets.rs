@@ -4,6 +4,7 @@ pub mod downloads;
 pub mod file;
 mod folder;
 mod latest;
+pub mod rclone;
 pub mod whole;
 
 use super::listing::{self, Row};

@@ -73,7 +73,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     if is_public {
         public::share(&mut reply);
     }
-    gateway.metrics.observe(exchange, &head.method, reply)
+    datasets::rclone::defer_failure(&head, gateway.metrics.observe(exchange, &head.method, reply))
 }
 
 /// Such a reader can't get past the site's cache, or any browser's reload would.
