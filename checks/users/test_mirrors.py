@@ -224,6 +224,8 @@ def test_a_file_keeps_its_date_while_changes_have_later_ones(fabric: Fabric) -> 
         selvedge(fabric, "publish", "obs", "tree", "--public")
         answer = urllib3.request("GET", f"{fabric.url(0)}/d/obs/latest/deep/old", timeout=LIMIT_S)
         assert answer.headers["Last-Modified"] == "Tue, 14 Nov 2023 22:13:20 GMT"
+    listed = urllib3.request("GET", f"{fabric.url(0)}/d/obs/2/deep/", timeout=LIMIT_S).data
+    assert b"2023-11-14T22:13:20Z" in listed and b"2096-" not in listed
 
 
 @pytest.fixture

@@ -24,7 +24,7 @@ pub struct Links<S> {
 #[derive(Clone)]
 pub struct Reached {
     /// It is never a link, and has the path's last name. If the path has a link, it has the
-    /// version's date, since that link may have led to something newer before.
+    /// version's date, since that link may have led to something newer before. Its time is never later.
     pub entry: Entry,
     /// Whether the path has a link.
     pub is_linked: bool,
@@ -123,7 +123,8 @@ impl<S: Store> Links<S> {
         };
         let Some((place, kind)) = found else { return Ok(None) };
         let passed = Some(Chain::after(folder.passed.as_ref(), from.id, from.node)?);
-        let modified = if is_linked { self.version.date() } else { modified };
+        let date = self.version.date();
+        let modified = if is_linked || modified.seconds > date.seconds { date } else { modified };
         Ok(Some(Reached { entry: Entry { name, modified, kind }, is_linked, place, passed }))
     }
 
