@@ -23,7 +23,6 @@ const PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone, Default)]
 pub struct Connecting {
     pub view: Option<Arc<View>>,
-    pub history: selvedge_types::History,
     /// Why each seed and the client would not accept each other.
     pub rejections: BTreeMap<SocketAddr, String>,
 }
@@ -136,9 +135,7 @@ impl State {
     fn publish_view(&mut self) {
         let Some(view) = self.core.view() else { return };
         if self.connecting.borrow().view.as_ref().is_none_or(|known| !Arc::ptr_eq(known, view)) {
-            self.connecting.send_modify(|connecting| {
-                (connecting.view, connecting.history) = (Some(view.clone()), self.core.history());
-            });
+            self.connecting.send_modify(|connecting| connecting.view = Some(view.clone()));
             let view = view.clone();
             self.links.locate(view.clone());
             self.links.ban(move |name| view.was_removed(name));

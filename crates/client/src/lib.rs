@@ -117,7 +117,7 @@ impl Client {
                 _ => break,
             }
         }
-        let Connecting { view, rejections, .. } = client.connecting.borrow().clone();
+        let Connecting { view, rejections } = client.connecting.borrow().clone();
         match rejections.first_key_value() {
             _ if view.is_some() => Ok(client),
             Some((seed, cause)) => bail!("can't use the peer at {seed}: {cause}"),

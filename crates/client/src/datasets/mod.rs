@@ -47,10 +47,6 @@ impl Fabric for Client {
         if self.has_recent_view() { None } else { Some(self.questions.acquire().await) }
     }
 
-    fn last_restore(&self) -> u64 {
-        self.connecting.borrow().history.restored_in().map_or(0, |it| it.0)
-    }
-
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
         let is_recent = self.has_recent_view();
         let is_listed = self.view()?.check_not_deleted(hash, PinId::PERMANENT).is_err();

@@ -1,6 +1,6 @@
 //! What the catalogs are asked.
 
-use crate::catalog::{Basis, CATALOGS, NUMBERS_PER_VIEW, OUTDATED, PAGE};
+use crate::catalog::{Basis, CATALOGS, OUTDATED, PAGE};
 use crate::{Catalog, Dataset, Error, Result, Settings, Store, Version, check_name};
 use alloc::{format, string::String, vec::Vec};
 use futures_util::future::{join_all, try_join_all};
@@ -22,17 +22,16 @@ impl<S: Store> Datasets<S> {
     /// A dataset at one version, or at its latest.
     pub async fn resolve(&self, name: &str, version: Option<u64>) -> Result<Dataset> {
         check_name(name)?;
-        let skipped = 1..=self.0.restored_in() * NUMBERS_PER_VIEW;
         match (self.0.call(Catalog::of(name).resolve(name.into(), version)).await, version) {
             (Ok(Some(found)), _) => {
                 Ok(Dataset { version: self.0.dated(found.version).await, ..found })
             }
             (Ok(None), None) => Err(no_dataset(name)),
-            (Ok(None), Some(number)) if !skipped.contains(&number) => {
+            (Ok(None), Some(number)) => {
                 Err(Error::NotFound(format!("{name}@{number} was never published")))
             }
             (Err(error), _) if !error.is_not_kept() => Err(error),
-            _ => Err(Error::retired(name, version)),
+            (Err(_), _) => Err(Error::retired(name, version)),
         }
     }
 
@@ -100,8 +99,12 @@ impl<S: Store> Datasets<S> {
             let page = self.0.call(Catalog::of(name).versions(name.into(), after)).await?;
             let is_last = page.len() < PAGE;
             all.extend(join_all(page.into_iter().map(|it| self.0.dated(it))).await);
+            if all.is_empty() {
+                // It says whether there ever was one, unless one has come since.
+                all.push(self.resolve(name, None).await?.version);
+            }
             if is_last {
-                return if all.is_empty() { Err(no_dataset(name)) } else { Ok(all) };
+                return Ok(all);
             }
         }
     }

@@ -22,10 +22,6 @@ pub trait Store: Clone {
     fn knows_ban(&self, _hash: &Hash) -> bool {
         false
     }
-    /// The view that the fabric's last restore skipped to, or 0 if none is known.
-    fn restored_in(&self) -> u64 {
-        0
-    }
     /// Runs a role's method once.
     fn call<T: Stored>(&self, call: Call<T>) -> impl Future<Output = Result<T>>;
     /// What a change to the dataset `name` is to rest on, unless its sender never gives up.
@@ -67,11 +63,6 @@ pub trait Fabric: Clone + Send + Sync {
         None
     }
 
-    /// The view that the fabric's last restore skipped to, or 0 if it knows of none.
-    fn last_restore(&self) -> u64 {
-        0
-    }
-
     /// Waits for a turn to ask the holders about a takedown, which lasts until it is dropped.
     fn turn_to_ask(&self) -> impl Future<Output = impl Send> + Send {
         async {}
@@ -111,10 +102,6 @@ impl<F: Fabric> Store for F {
 
     fn knows_ban(&self, hash: &Hash) -> bool {
         self.lists_takedown(hash) == Some(true)
-    }
-
-    fn restored_in(&self) -> u64 {
-        self.last_restore()
     }
 
     async fn call<T: Stored>(&self, call: Call<T>) -> Result<T> {

@@ -36,7 +36,6 @@ pub const PAGE: usize = 1000;
 pub struct Peer {
     pub handle: PeerHandle,
     view: Arc<View>,
-    last_restore: u64,
     /// The inner count is that of the requests.
     #[allow(clippy::redundant_allocation)]
     reads: Arc<Arc<Reads>>,
@@ -71,10 +70,6 @@ impl Fabric for Peer {
         self.transfer.waits_for_line()
     }
 
-    fn last_restore(&self) -> u64 {
-        self.last_restore
-    }
-
     async fn date(&self, version: Version) -> Version {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let (version, wait) = version.as_of(now.as_millis() as u64, self.may_be_mirror);
@@ -98,14 +93,12 @@ pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
 
 pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
     let (handle, view) = (gateway.caller(), gateway.view().await?);
-    let restored_in = gateway.visit(|host| host.peer().history().restored_in()).await?;
     let budget = gateway.connections.reply_budget();
     let reads = gateway.sharing.join(budget / 4);
     let is_crowded = Arc::strong_count(&reads) * reply::STREAM_BYTES as usize > budget / 8;
     Ok(Datasets(Peer {
         handle,
         view,
-        last_restore: restored_in.map_or(0, |it| it.0),
         reads: Arc::new(reads),
         read: Operation::Get,
         is_crowded,
@@ -239,14 +232,10 @@ async fn all(datasets: &Datasets<Peer>, head: &Parts) -> Answer {
 }
 
 async fn versions(datasets: &Datasets<Peer>, head: &Parts, dataset: &Dataset) -> Answer {
-    use selvedge_dataset::Error::{NotFound, Retired};
     if let Some(redirect) = listing::add_slash(head) {
         return Ok(redirect);
     }
-    let mut all = match datasets.versions(&dataset.name).await {
-        Err(NotFound(_)) => Err(Retired("its last version has just been retired".into()))?,
-        all => all?,
-    };
+    let mut all = datasets.versions(&dataset.name).await?;
     // What came since may have come after the dataset was made private.
     let is_new = |it: &Version| it.number > dataset.version.number;
     if all.last().is_some_and(is_new) && !downloads::has_access(datasets, &dataset.name).await? {

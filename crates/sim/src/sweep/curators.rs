@@ -177,7 +177,7 @@ impl Workload for Curators {
         let (datasets, mut kept) = (held(&user), Vec::new());
         for name in NAMES {
             let versions = match patiently(&user, || datasets.versions(name)).await {
-                Err(Error::NotFound(_)) => Vec::new(),
+                Err(Error::NotFound(_) | Error::Retired(_)) => Vec::new(),
                 versions => versions?,
             };
             check_versions(name, &versions, &records)?;

@@ -2,7 +2,7 @@
 //!
 //! A sender that still waits takes a new basis, and sends the change again.
 
-use super::{records::Record, versions::NUMBERS_PER_VIEW};
+use super::{records::Record, versions::last_skipped};
 use selvedge_role::{Context, Result, ensure, stored};
 use selvedge_types::Generation;
 
@@ -41,7 +41,7 @@ impl Record {
     /// Counts a change, unless another has come since its basis.
     pub fn revise(&mut self, cx: &mut Context, basis: Option<Basis>) -> Result {
         ensure!(basis.is_none_or(|it| it.revision == self.revision), "{OUTDATED}");
-        self.revision = self.revision.max(cx.restored_in() * NUMBERS_PER_VIEW) + 1;
+        self.revision = self.revision.max(last_skipped(cx)) + 1;
         Ok(())
     }
 }

@@ -17,7 +17,6 @@ pub use basis::{Basis, OUTDATED};
 pub(crate) use committing::TRY_AGAIN;
 pub use receipts::Receipt;
 pub use records::{Base, Commit, Dataset, Draft, Settings, Version};
-pub(crate) use versions::NUMBERS_PER_VIEW;
 
 use crate::error::NOT_KEPT;
 use alloc::{format, string::String, vec::Vec};
@@ -213,11 +212,11 @@ impl Catalog {
         basis: Option<Basis>,
     ) -> Result {
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
-        ensure!((1..=record.last).contains(&version), "{name}@{version} was never published");
         ensure!(
             !versions::is_skipped(cx, &name, version)?,
             "there is no {name}@{version} to retire, since a restore has passed that number by"
         );
+        ensure!((1..=record.last).contains(&version), "{name}@{version} was never published");
         if !VERSIONS.contains(cx, &(name.clone(), version)) {
             return Ok(());
         }
@@ -262,7 +261,8 @@ impl Catalog {
         receipts::find(cx, &name, &key)
     }
 
-    /// A dataset at one version, or at its latest. One that is no longer kept is an error.
+    /// A dataset at one version, or at its latest. One that is no longer kept is an error, and so is
+    /// a number that the history before a restore may have used.
     pub fn resolve(
         &self,
         cx: &Context,
@@ -274,8 +274,9 @@ impl Catalog {
             None => versions::latest(cx, &name)?,
         };
         let record = DATASETS.get(cx, &name)?;
+        let last = record.as_ref().map_or(0, |it| it.last);
         let was_given =
-            record.as_ref().is_some_and(|it| (1..=it.last).contains(&version.unwrap_or(1)));
+            version.map_or(last > 0, |it| (1..=last.max(versions::last_skipped(cx))).contains(&it));
         ensure!(held.is_some() || !was_given, "{NOT_KEPT}");
         let version = held.map(|it| versions::not_ahead(cx, &name, it.version)).transpose()?;
         Ok(record.zip(version).map(|(record, version)| record.at(name, version)))

@@ -8,7 +8,7 @@ use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
 
 /// A restore skips so many of a dataset's numbers and revisions with each view, and so thousands for each second.
-pub(crate) const NUMBERS_PER_VIEW: u64 = 1000;
+const NUMBERS_PER_VIEW: u64 = 1000;
 
 /// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
 const MOST_RETIRED: u64 = 4096;
@@ -32,8 +32,16 @@ fn first_after(cx: &Context, name: &str, number: u64) -> Result<Option<Held>> {
     Ok(later.next().transpose()?.map(|(_, held)| held))
 }
 
+/// The highest number or revision that may have been given before the last restore, or 0.
+pub(super) fn last_skipped(cx: &Context) -> u64 {
+    cx.restored_in() * NUMBERS_PER_VIEW
+}
+
 /// Whether a restore has passed a number by.
 pub(super) fn is_skipped(cx: &Context, name: &str, number: u64) -> Result<bool> {
+    if number > DATASETS.get(cx, &name.into())?.map_or(0, |it| it.last) {
+        return Ok(number <= last_skipped(cx));
+    }
     let mut later = SKIPPED.range(cx, (name.into(), number)..=(name.into(), u64::MAX));
     Ok(later.next().transpose()?.is_some_and(|(_, first)| first <= number))
 }
@@ -103,7 +111,7 @@ impl Catalog {
         record.versions += 1;
         record.take_terms(cx, commit)?;
         let added = commit.added.min(MOST_BYTES);
-        let passed = cx.restored_in() * NUMBERS_PER_VIEW;
+        let passed = last_skipped(cx);
         if passed > record.last {
             SKIPPED.insert(cx, &(name.clone(), passed), &(record.last + 1));
         }

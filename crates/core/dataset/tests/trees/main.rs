@@ -1,5 +1,6 @@
 //! Datasets on a fabric in memory, whose every step the test chooses.
 
+mod absence;
 mod catalog;
 mod dates;
 mod keys;

@@ -37,6 +37,8 @@ pub struct World {
     /// How far the wall clock is ahead of the steady one.
     pub lead_ms: u64,
     pub keeps_owners: bool,
+    /// The view that the last restore skipped to.
+    pub restored_in: u64,
     /// Each call has a new owner, who begins before the change's basis is read.
     has_given_basis: bool,
     generation: Generation,
@@ -91,6 +93,7 @@ impl World {
             wall_ms: self.now_ms + self.lead_ms,
             seed: 1,
             state_bytes: 0,
+            restored_in: self.restored_in,
             probe,
         }
     }
@@ -99,7 +102,7 @@ impl World {
         let probe = Probe::default();
         let (env, state) = (self.env(role, &probe), self.roles.entry(role.clone()).or_default());
         let process = Default::default();
-        let machine = Machine { steady_ms: self.now_ms, has_memory: true, restored_in: 0, process };
+        let machine = Machine { steady_ms: self.now_ms, has_memory: true, process };
         let turn = Registry::default().with_role::<Catalog>().turn_on(machine, state, &env, input);
         assert_eq!(turn.warning, None);
         for (key, value) in turn.writes.clone() {

@@ -466,6 +466,11 @@ impl LocalStore {
             && !cx.bug("sole-holder-acks")
     }
 
+    /// The view that the fabric's last restore skipped to, or 0.
+    pub fn restored_in(&self, cx: &Cx) -> u64 {
+        cx.sender.history.restored_in().or(self.view.unnamed_skip()).unwrap_or_default().0
+    }
+
     /// The slot that the role's name maps to.
     pub fn slot_of(&self, role: &RoleId) -> SlotId {
         role.slot(self.view.slot_count())

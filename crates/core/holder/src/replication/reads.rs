@@ -165,6 +165,7 @@ fn begin(
         wall_ms: cx.wall_ms,
         seed: cx.rng.u64(),
         state_bytes: log.map_or(0, |log| log.state_bytes()),
+        restored_in: store.restored_in(cx),
         probe: cx.probe,
     };
     registry.query_again(&log.map(|log| log.state()).unwrap_or_default(), &env, method, args)

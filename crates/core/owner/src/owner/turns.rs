@@ -57,7 +57,8 @@ pub fn query_unused(
         Some(held) if held.config.lacks_logs() => Response::Refused(Refusal::Incomplete),
         Some(_) => {
             let (wall_ms, seed, probe) = (cx.wall_ms, cx.rng.u64(), cx.probe);
-            let env = Env { role, generation, wall_ms, seed, state_bytes: 0, probe };
+            let restored_in = store.restored_in(cx);
+            let env = Env { role, generation, wall_ms, seed, state_bytes: 0, restored_in, probe };
             Response::Reading {
                 generation,
                 result: registry.query(&State::new(), &env, method, args),
@@ -263,6 +264,7 @@ impl Activation {
             wall_ms: cx.wall_ms,
             seed: cx.rng.u64(),
             state_bytes: log.state_bytes(),
+            restored_in: store.restored_in(cx),
             probe: cx.probe,
         };
         (log.state(), env)
@@ -290,9 +292,7 @@ impl Activation {
         if !has_memory {
             self.ask_about_memory(cx, store);
         }
-        let skipped = cx.sender.history.restored_in().or(store.view.unnamed_skip());
-        let (steady_ms, restored_in) = (steady_ms(cx), skipped.unwrap_or_default().0);
-        let machine = Machine { steady_ms, has_memory, restored_in, process: self.process };
+        let machine = Machine { steady_ms: steady_ms(cx), has_memory, process: self.process };
         let (state, env) = self.prepare(cx, store);
         shared.timed(|| shared.registry.turn_on(machine, &state, &env, input))
     }

@@ -189,6 +189,7 @@ fn nor_does_it_through_an_async_method_or_read_one_there_or_in_a_query() {
         wall_ms: 0,
         seed: 0,
         state_bytes: 0,
+        restored_in: 0,
         probe: &Default::default(),
     };
     let read = world.registry.query(&world.roles[env.role].state, &env, "get", &"".into());

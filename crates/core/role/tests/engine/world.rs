@@ -74,15 +74,12 @@ impl World {
             wall_ms: self.now.saturating_add_signed(self.clock_error),
             seed: self.rng.u64(),
             state_bytes: owned.ballast,
+            restored_in: 0,
             probe: &Probe::default(),
         };
         let World { now, has_memory, .. } = *self;
-        let machine = Machine {
-            steady_ms: now,
-            has_memory,
-            restored_in: 0,
-            process: selvedge_types::Incarnation(7),
-        };
+        let machine =
+            Machine { steady_ms: now, has_memory, process: selvedge_types::Incarnation(7) };
         let registry = self.builds.get(role).unwrap_or(&self.registry);
         let turn = registry.turn_on(machine, &owned.state, &env, input);
         for (key, value) in turn.writes.clone() {

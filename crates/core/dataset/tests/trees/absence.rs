@@ -1,0 +1,31 @@
+//! Only what never was there is not found. The catalog says so, whoever asks.
+
+use crate::memory::{Memory, draw, now};
+use selvedge_dataset::Error;
+
+#[test]
+fn a_number_from_before_a_restore_is_retired_even_before_the_next_publication() {
+    let (fabric, tree) = (Memory::default(), draw(1, 3));
+    fabric.publish("obs", &tree, None).unwrap();
+    fabric.world().restored_in = 7;
+    for name in ["obs", "lost"] {
+        let resolve = |number| now(fabric.datasets().resolve(name, Some(number)));
+        for number in [2, 7000] {
+            assert!(matches!(resolve(number), Err(Error::Retired(_))), "{name}@{number}");
+            let refusal = now(fabric.datasets().retire(name, number)).unwrap_err();
+            assert!(refusal.to_string().contains("passed that number by"), "{refusal}");
+        }
+        assert!(matches!(resolve(7001), Err(Error::NotFound(_))));
+    }
+    assert_eq!(fabric.read("obs@1").unwrap(), tree);
+}
+
+#[test]
+fn the_versions_of_a_dataset_that_has_retired_them_all_are_not_absent() {
+    let fabric = Memory::default();
+    let versions = || now(fabric.datasets().versions("obs"));
+    assert!(matches!(versions(), Err(Error::NotFound(_))));
+    fabric.publish("obs", &draw(1, 3), None).unwrap();
+    now(fabric.datasets().retire("obs", 1)).unwrap();
+    assert!(matches!(versions(), Err(Error::Retired(_))));
+}
