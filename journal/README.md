@@ -160,6 +160,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Checking uplinks, quiet proofs and stand-ins](reviews/checking-uplinks-and-quiet-proofs.md)
 - [What the fixes up to `936fb5a9` cost](reviews/cost-of-the-fixes-to-936fb5a9.md)
 - [What the fixes up to `aed7510a` cost](reviews/cost-of-the-fixes-to-aed7510a.md)
+- [Fetch and publish were tried](reviews/fetch-and-publish-were-tried.md)
 - [What was late in the check of cefdae6a](reviews/late-in-the-check-of-cefdae6a.md)
 - [Mutating the rules of views](reviews/mutating-the-rules-of-views.md)
 - [The main job on `f2522a34`](reviews/ordinary-internet-on-f2522a34.md)
@@ -343,6 +344,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Python's ranges of datasets were unchecked](bugs/datasets/python-ranges-were-unchecked.md)
 - [Python took names for text](bugs/datasets/python-took-names-for-text.md)
 - [Quotas were wrong in both directions](bugs/datasets/quotas-were-guessed.md)
+- [rclone emptied a mirror when a fault came amid its crawl](bugs/datasets/rclone-emptied-a-mirror-amid-a-crawl.md)
 - [A retired version listed as empty](bugs/datasets/retired-version-listed-as-empty.md)
 - [A role could not publish once its catalog's pin was dropped](bugs/datasets/role-kept-a-dropped-pin.md)
 - [S3's `latest/` was wrong behind nginx](bugs/datasets/s3-latest-behind-nginx.md)
