@@ -26,6 +26,7 @@ mod newer_fields;
 mod odd_json;
 mod outputs;
 mod panicking_arguments;
+mod races;
 mod read_back;
 mod released;
 mod repeating;

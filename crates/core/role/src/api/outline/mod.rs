@@ -45,6 +45,8 @@ enum Mark {
     Index = 6,
     Key = 7,
     Name = 8,
+    Flag = 9,
+    Letter = 10,
 }
 
 impl Mark {

@@ -91,6 +91,6 @@ fn the_sums_are_those_that_journals_have() {
     let digest = Digest { text: None, sums: of_json::<Read>(&json).sums() };
     assert_eq!(
         format!("{}", Hash::of(&postcard::to_allocvec(&digest).unwrap())),
-        "88127af777cead884788d1832feeea01ed57c76a069af39dda54259ef23443f9"
+        "491baac760f196ff319b7d43c9798293d37fc67631fbe24505e3e065f74d2b8a"
     );
 }
