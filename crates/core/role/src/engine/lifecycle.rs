@@ -77,6 +77,9 @@ pub struct Lifecycle {
     /// Those that were acted on before it. They follow the record, if there are any.
     #[serde(skip)]
     earlier_runaways: Vec<u64>,
+    /// Why the owner's build can't take `on_start`. It follows those, if that is so.
+    #[serde(skip)]
+    unstarted: Option<String>,
 }
 
 impl Lifecycle {
@@ -86,7 +89,8 @@ impl Lifecycle {
             state.iter().nth_back(1).filter(|(key, _)| &key[..] == Space::Lifecycle.prefix());
         let record = record.and_then(|(_, record)| postcard::take_from_bytes(record).ok());
         let (lifecycle, rest) = record.unwrap_or_default();
-        Lifecycle { earlier_runaways: layout::decode(rest).unwrap_or_default(), ..lifecycle }
+        let (earlier_runaways, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Lifecycle { earlier_runaways, unstarted: layout::decode(rest), ..lifecycle }
     }
 
     /// Whether it was deleted, and no call has created it again.
@@ -102,6 +106,11 @@ impl Lifecycle {
     /// The methods that are set aside, and why.
     pub fn set_aside(&self) -> &[(SmolStr, String)] {
         &self.set_aside
+    }
+
+    /// Whether none of its code may run.
+    pub(crate) fn is_halted(&self) -> bool {
+        self.is_suspended || self.unstarted.is_some()
     }
 
     pub(crate) fn is_sweeping(&self) -> bool {
@@ -128,6 +137,9 @@ impl Context<'_> {
     /// Says why `method` may not run, if it may not.
     pub(crate) fn may_run(&self, method: &str) -> Result {
         let (role, lifecycle) = (self.env.role, &self.lifecycle);
+        if let Some(why) = lifecycle.unstarted.as_ref().filter(|_| !lifecycle.is_suspended) {
+            return Err(Error::Suspended(format!("{role} waits for its `on_start`: {why}")));
+        }
         let why = match lifecycle.set_aside.iter().find(|(name, _)| name == method) {
             _ if lifecycle.is_suspended => format!("{role} is suspended"),
             Some((_, cause)) => format!("the method {method:?} of {role} is set aside: {cause}"),
@@ -142,18 +154,23 @@ impl Context<'_> {
         if self.lifecycle.is_sweeping() { Err(BUSY) } else { Ok(()) }
     }
 
-    fn save_lifecycle(&mut self) {
-        let key = Bytes::from_static(Space::Lifecycle.prefix());
-        match self.lifecycle == Lifecycle::default() {
-            true => self.store.remove(key),
-            false if self.lifecycle.earlier_runaways.is_empty() => {
-                self.store.set(key, layout::encode(&self.lifecycle))
-            }
-            false => {
-                let record = (&self.lifecycle, &self.lifecycle.earlier_runaways);
-                self.store.set(key, layout::encode(&record))
-            }
+    /// Halts the role until its next start, or ends that.
+    pub(crate) fn note_unstarted(&mut self, why: Option<String>) {
+        if self.lifecycle.unstarted != why {
+            self.lifecycle.unstarted = why;
+            self.save_lifecycle();
         }
+    }
+
+    fn save_lifecycle(&mut self) {
+        let (key, it) = (Bytes::from_static(Space::Lifecycle.prefix()), &self.lifecycle);
+        let record = match &it.unstarted {
+            _ if *it == Lifecycle::default() => return self.store.remove(key),
+            Some(why) => layout::encode(&(it, &it.earlier_runaways, why)),
+            None if it.earlier_runaways.is_empty() => layout::encode(it),
+            None => layout::encode(&(it, &it.earlier_runaways)),
+        };
+        self.store.set(key, record);
     }
 
     fn first_keys(&self, space: Space) -> Vec<Bytes> {
@@ -166,7 +183,8 @@ impl Runner<'_> {
     /// `stamp` is that of the call that asks for it.
     pub(crate) fn control(&mut self, control: Control, args: &[u8], stamp: u64) -> Result {
         let before = self.cx.lifecycle.clone();
-        let resumed = Lifecycle { is_suspended: false, set_aside: Vec::new(), ..before.clone() };
+        let (set_aside, unstarted) = Default::default();
+        let resumed = Lifecycle { is_suspended: false, set_aside, unstarted, ..before.clone() };
         self.cx.lifecycle = match control {
             Control::Suspend => Lifecycle { is_suspended: true, ..before.clone() },
             Control::Resume => resumed,

@@ -36,6 +36,7 @@ mod shuffled;
 mod skew;
 mod slips;
 mod standing;
+mod starts;
 mod timers;
 mod under_way;
 mod upgrades;
