@@ -21,6 +21,7 @@ mod lost_replies;
 mod maps;
 mod messages;
 mod mixed_builds;
+mod moves;
 mod new_builds;
 mod newer_fields;
 mod odd_json;

@@ -259,14 +259,21 @@ impl Context<'_> {
         unit.read.extend(copy.records);
     }
 
-    /// What the journal gets of a step with this input and result.
-    pub(crate) fn record_of_step(&mut self, input: Option<&Shape>, result: Bytes) -> Bytes {
+    /// What the journal gets of a step with this input and result. `only_looks` if it has an input,
+    /// and has written nothing.
+    pub(crate) fn record_of_step(
+        &mut self,
+        input: Option<&Shape>,
+        only_looks: bool,
+        result: Bytes,
+    ) -> Bytes {
         let Custody { held, settled, .. } = self.custody.get_mut();
-        match input
-            .into_iter()
-            .flat_map(Shape::origins)
-            .any(|it| held.contains(&it) && !settled.contains(&it))
-        {
+        let is_held = match input {
+            Some(input) => input.origins().any(|it| held.contains(&it) && !settled.contains(&it)),
+            // This build knows all fields, but an older one may replay the call.
+            None => only_looks && !result.contains(&b'{'),
+        };
+        match is_held {
             true => [&[STILL_HELD], &result[..]].concat().into(),
             false => result,
         }

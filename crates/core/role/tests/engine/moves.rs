@@ -1,0 +1,125 @@
+//! A record that is moved in several steps, some of which an older build takes.
+
+use crate::world::World;
+use selvedge_role::{Registry, Result};
+use selvedge_types::Duration;
+
+macro_rules! build {
+    ($build:ident $($field:ident)?) => {
+        mod $build {
+            use super::*;
+            use selvedge_role::{Context, Flow, Map, Rest, role, stored};
+
+            #[stored]
+            #[derive(Clone)]
+            pub struct Guest {
+                name: String,
+                floor: u8,
+                $(#[serde(default)] $field: bool,)?
+            }
+
+            const GUESTS: Map<u8, Guest> = Map::new("guests");
+
+            #[stored]
+            #[derive(Default)]
+            pub struct Inn;
+
+            #[role(kind = "inn", crate = selvedge_role)]
+            impl Inn {
+                pub fn admit(&mut self, cx: &mut Context, name: String, $($field: Option<bool>)?) {
+                    let guest = Guest { name, floor: 1, $($field: $field == Some(true),)? rest: Rest::NONE };
+                    GUESTS.insert(cx, &0, &guest);
+                }
+
+                /// Takes the guest out, and looks at it or puts it back, before it tells `inn/1`.
+                pub async fn hand_over(cx: Flow<'_, Self>, puts_back: bool) -> Result {
+                    let guest = cx.step("take", |_, cx| {
+                        let guest = GUESTS.get(cx, &0)?.unwrap();
+                        GUESTS.remove(cx, &0);
+                        Ok(guest)
+                    })?;
+                    cx.step_with("look", (guest.clone(), puts_back), |_, cx, (guest, puts_back)| {
+                        if puts_back {
+                            GUESTS.insert(cx, &0, &guest);
+                        }
+                        Ok(guest.name.len())
+                    })?;
+                    cx.sleep(Duration::from_secs(1)).await?;
+                    cx.call(Inn::at(1).admit(guest.name, $(Some(guest.$field))?)).await
+                }
+
+                fn welcome(&mut self, cx: &mut Context, guest: Guest) {
+                    GUESTS.insert(cx, &0, &guest);
+                }
+
+                pub async fn copy_whole_and_delete(cx: Flow<'_, Self>) -> Result {
+                    let guest = cx.step("read", |_, cx| Ok(GUESTS.get(cx, &0)?.unwrap()))?;
+                    cx.call(Inn::at(1).welcome(guest)).await?;
+                    cx.step("delete", |_, cx| Ok(GUESTS.remove(cx, &0))).map(drop)
+                }
+
+                pub async fn copy_and_delete(cx: Flow<'_, Self>) -> Result {
+                    let (name, $($field)?) = cx.step("read", |_, cx| {
+                        let guest = GUESTS.get(cx, &0)?.unwrap();
+                        Ok((guest.name, $(guest.$field)?))
+                    })?;
+                    cx.call(Inn::at(1).admit(name, $(Some($field))?)).await?;
+                    cx.step("delete", |_, cx| Ok(GUESTS.remove(cx, &0))).map(drop)
+                }
+            }
+
+            pub fn registry() -> Registry {
+                Registry::default().with_role::<Inn>()
+            }
+        }
+    };
+}
+
+build!(old);
+build!(new is_vip);
+
+fn inn() -> World {
+    let mut world = World::new(new::registry());
+    world.call(new::Inn::at(0).admit("ann".into(), Some(true))).unwrap();
+    world
+}
+
+fn has_vip(world: &World) -> bool {
+    let mut values = world.roles.values().flat_map(|it| it.state.values());
+    values.any(|it| String::from_utf8_lossy(it).contains(r#""is_vip":true"#))
+}
+
+#[test]
+fn a_record_that_a_newer_builds_step_only_looked_at_is_still_held_after_a_rollback() {
+    for puts_back in [false, true] {
+        let mut world = inn();
+        let call = world.fresh_id();
+        assert_eq!(world.send(&call, new::Inn::at(0).hand_over(puts_back)), None);
+        world.deploy(old::registry());
+        world.run(60_000);
+        assert_eq!(world.result::<()>(&call).is_some(), puts_back);
+        world.deploy(new::registry());
+        world.run(60_000);
+        assert_eq!(world.result(&call), Some(Ok(())));
+        assert!(has_vip(&world));
+    }
+}
+
+#[test]
+fn a_call_that_has_passed_a_record_on_whole_may_delete_it() {
+    let mut world = inn();
+    world.deploy(old::registry());
+    assert_eq!(world.call(old::Inn::at(0).copy_whole_and_delete()), Ok(()));
+    assert!(has_vip(&world));
+}
+
+#[test]
+#[should_panic(expected = "the field is lost")]
+fn known_issue_an_old_build_copies_a_records_values_and_a_later_step_deletes_it() {
+    let mut world = inn();
+    world.deploy(old::registry());
+    let call = world.fresh_id();
+    world.send(&call, old::Inn::at(0).copy_and_delete());
+    world.run(60_000);
+    assert!(has_vip(&world), "the field is lost");
+}
