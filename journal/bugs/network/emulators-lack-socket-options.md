@@ -6,4 +6,6 @@ qemu-user 7.2 refuses `SO_TIMESTAMPNS` and `SO_ATTACH_REUSEPORT_CBPF`, and gives
 
 Going on would take three fallbacks. The one for `TCP_INFO` would have to make up round trips, windows and silences, on which failure detection rests, for a mode that CI never runs. So peers and clients try the first option as they start, and exit with its name and the remedy.
 
+The first mend reached only clients. A peer's "Invalid argument" came earlier, from the `prctl` that turns huge pages off, as `qemu -strace` showed. That only saves memory, so its failure is now ignored.
+
 Test: `test_emulator.py` in `checks/users`.

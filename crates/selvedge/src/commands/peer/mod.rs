@@ -74,7 +74,7 @@ pub fn run(mut args: Args, program: &Program) -> Result<ExitCode> {
     }
     let _unwritten_lines = start_logging(&args.options)?;
     // Huge pages would multiply the memory of an idle peer, and a machine may run thousands.
-    rustix::thread::disable_transparent_huge_pages(true)?;
+    let _an_emulator_refuses = rustix::thread::disable_transparent_huge_pages(true);
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let runtime = tokio::runtime::Builder::new_current_thread()
