@@ -49,8 +49,9 @@ fn a_lost_chunk_is_recovered_from_a_folder_that_is_no_longer_in_use() {
 
 #[test]
 fn so_is_one_that_nobody_can_name() {
-    let (mut fabric, body) =
-        (Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]), noise(5000));
+    // The default, since the list of losses grows with the slots.
+    let flags = ["--peers", "3", "--slots", "65536"];
+    let (mut fabric, body) = (Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &flags), noise(5000));
     fs::write(fabric.path("file"), &body).unwrap();
     fabric.json(&["pin", "create", "early"]);
     let hash = fabric.json(&["put", "file", "--pin", "early"])["hash"].as_str().unwrap().to_owned();

@@ -1,6 +1,6 @@
 //! Peers with a fixed quota of CPU. See journal/decisions/tools/steady-ci.md.
 
-use crate::support::{Fabric, eventually, noise};
+use crate::support::{Fabric, noise};
 use rustix::process::{Pid, Signal, kill_process};
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -23,7 +23,7 @@ fn starve(fabric: &Fabric, is_over: impl Fn() -> bool) {
 }
 
 /// Their lateness makes the peers refuse nearly everything, though they have nothing else to do.
-/// How long a command takes is the machine's matter, so only a refusal fails the test.
+/// How long a command takes is the machine's matter, so only a refusal or a wrong answer fails the test.
 #[test]
 fn starved_peers_refuse_no_lone_command_and_keep_what_they_took() {
     let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
@@ -34,7 +34,9 @@ fn starved_peers_refuse_no_lone_command_and_keep_what_they_took() {
         let run = |words: &[&str]| {
             let output = fabric.run(words);
             let error = String::from_utf8_lossy(&output.stderr);
-            assert!(!error.contains("overloaded"), "{words:?}: {error}");
+            let is_wrong =
+                error.contains("overloaded") || error.contains(&format!("has no {}", words[1]));
+            assert!(!is_wrong, "{words:?}: {error}");
             output.status.success().then_some(output.stdout)
         };
         let hash = String::from_utf8(run(&["put", &name, "--pin", "kept"])?).unwrap();
@@ -50,6 +52,7 @@ fn starved_peers_refuse_no_lone_command_and_keep_what_they_took() {
     });
     assert!(!stored.is_empty());
     for (hash, bytes) in stored {
-        eventually("the file", || fabric.run(&["get", &hash]).stdout == noise(bytes));
+        let read = fabric.run(&["get", &hash]);
+        assert!(read.stdout == noise(bytes), "{}", String::from_utf8_lossy(&read.stderr));
     }
 }

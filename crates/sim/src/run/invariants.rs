@@ -129,15 +129,15 @@ impl Runner<'_> {
     /// Work rightly waits for a newer build for as long as an older one runs. And the simulator's
     /// own upgrade parks a call on purpose.
     fn waits(&self, mark: &'static str) -> u64 {
-        if self.may_lack_a_build() { 0 } else { self.times_marked(mark) }
+        let may_wait = self.runs_two_builds() || self.world.shared.settings.upgrade;
+        if may_wait { 0 } else { self.times_marked(mark) }
     }
 
-    /// Whether work may rightly wait for a build that some peers don't run.
-    pub(super) fn may_lack_a_build(&self) -> bool {
+    /// Whether a founder still runs the build that the others are upgraded from.
+    pub(super) fn runs_two_builds(&self) -> bool {
         let founders = 0..self.fleet.founding.roster_len() as NodeId;
         let mut running = founders.map(|id| self.world.node(id)).filter(|it| it.process.is_some());
-        let is_mixed = self.is_upgrade && running.any(|node| self.fleet.has_first_build(node.boot));
-        is_mixed || self.world.shared.settings.upgrade
+        self.is_upgrade && running.any(|node| self.fleet.has_first_build(node.boot))
     }
 
     pub(super) fn times_marked(&self, mark: &'static str) -> u64 {

@@ -222,6 +222,13 @@ fn check_versions(name: &str, kept: &[Version], records: &[Record]) -> Verdict {
     if let Some((_, number, _)) = retired().find(|it| it.2 && find(it.1).is_some()) {
         return Err(format!("{name}@{number} was retired, and is kept"));
     }
+    // One number may answer two publications of a tree, but only while it is the latest.
+    for record in records {
+        let own = record.published.iter().filter(|it| it.0 == name);
+        if !own.is_sorted_by_key(|it| it.1) {
+            return Err(format!("a publisher of {name} was given a number that it had passed"));
+        }
+    }
     let mut numbers = BTreeMap::new();
     for &(_, number, recipe) in
         records.iter().flat_map(|it| &it.published).filter(|it| it.0 == name)

@@ -2,7 +2,7 @@
 
 use crate::support::{each_seed, passing_runs};
 use selvedge_role::Registry;
-use selvedge_scenario::Report;
+use selvedge_scenario::{Promise, Report};
 use selvedge_sim::{Scenario, Simulator};
 
 /// A run ends well only if every peer is up again, and every role and chunk is read back.
@@ -48,8 +48,12 @@ fn without_names_a_minority_comes_back_at_new_addresses_and_a_majority_waits() {
     };
     passing_runs(&scenario("peers:2"));
     let waiting = Scenario::parse(&scenario("peers:3")).unwrap();
-    let report = Simulator::new(Registry::stock()).run(&waiting, 1).unwrap().report;
-    assert!(!report.ok && report.views <= 3, "{report}");
+    each_seed(1..=4, |seed| {
+        let report = Simulator::new(Registry::stock()).run(&waiting, seed).unwrap().report;
+        assert!(!report.ok && report.views <= 3, "seed {seed}: {report}");
+        let only_waits = report.violations.iter().all(|it| it.promise == Promise::Liveness);
+        assert!(only_waits, "seed {seed}: {report}");
+    });
 }
 
 #[test]

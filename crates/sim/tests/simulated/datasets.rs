@@ -74,6 +74,9 @@ impl Workload for Mirrored {
     async fn check(&self, user: User, sites: Vec<()>) -> Verdict {
         user.sleep(Duration::from_secs(30)).await;
         assert_eq!(user.datasets().versions("reversed").await?.len(), sites.len());
+        // A repeat of the latest tree makes no version, but it does make a revision.
+        let revision = user.call(Catalog::of("reversed").revision("reversed".into())).await?;
+        assert_eq!(revision, sites.len() as u64);
         let read = user.datasets().read_all(&"reversed/data".parse()?).await?;
         assert!(read.into_iter().rev().eq(noise(1, 20_000)));
         Ok(())

@@ -118,8 +118,10 @@ fn a_key_outlasts_a_freed_draft_and_gives_the_first_answer_for_a_day() {
     fabric.world().pass(2 * 3600);
     assert_eq!(publish_once(&fabric, "wednesday", 3), Ok(3));
     assert_eq!(publish_once(&fabric, "monday", 1), Ok(1), "a clock alone has ended a key");
-    let last =
-        (0..4096).map(|it| publish_once(&fabric, &it.to_string(), 3).unwrap()).max().unwrap();
+    // Each makes a version, so that only its key can give Wednesday's number again.
+    let others = (0..4096).map(|it| publish_once(&fabric, &it.to_string(), 5 + it % 2).unwrap());
+    let last = others.max().unwrap();
+    assert_eq!(last, 3 + 4096);
     assert_eq!(publish_once(&fabric, "tuesday", 2), Ok(2));
     fabric.world().keeps_owners = true;
     fabric.world().pass(23 * 3600);

@@ -359,6 +359,96 @@ fn the_folders_that_a_fabric_has_left_one_by_one_decide_nothing_at_any_time() {
     }
 }
 
+/// Against the order's condition, the folders at the old addresses run again, with the new for seeds.
+fn taken_over_beside_old_folders(seed: u64, peers: usize) -> World {
+    let mut world = World::running(seed, peers, 3);
+    let new = make_images(&mut world, peers);
+    start_copies(&mut world, &new);
+    world.run(ms(5000));
+    take_over(&mut world, new[0]);
+    world.run(ms(3000));
+    let before = world.view(new[0]).digest();
+    for (at, &seed) in new.iter().enumerate() {
+        world.hosts[at].identity.seeds = vec![address(seed)];
+        world.start(at);
+    }
+    world.run(ms(30_000));
+    assert_eq!(world.view(new[0]).digest(), before, "seed {seed}, {peers} peers");
+    world
+}
+
+#[test]
+fn an_old_folder_changes_nothing_in_a_fabric_that_was_taken_over_and_exits_without_its_fellows() {
+    for (seed, peers) in (0..10).flat_map(|seed| [2, 3, 5].map(|peers| (seed, peers))) {
+        let mut world = taken_over_beside_old_folders(seed, peers);
+        let before = world.view(peers).digest();
+        (1..peers).for_each(|at| world.kill(at));
+        world.until(ms(60_000), |world| world.hosts[0].fatal.is_some());
+        assert!(world.hosts[0].fatal.as_ref().unwrap().contains("was taken over"));
+        assert!((peers..2 * peers).all(|at| world.serves(at)), "seed {seed}, {peers} peers");
+        assert_eq!(world.view(peers).digest(), before, "seed {seed}, {peers} peers");
+    }
+}
+
+/// Peers that have a majority greet no seed, so the two sides never meet.
+#[test]
+#[should_panic(expected = "both sides serve")]
+fn outside_the_assumptions_most_old_folders_go_on_beside_a_fabric_that_was_taken_over() {
+    let world = taken_over_beside_old_folders(1, 3);
+    assert!(!(0..6).all(|at| world.serves(at)), "both sides serve");
+}
+
+#[test]
+fn old_folders_decide_nothing_though_all_movers_have_new_disks() {
+    for (seed, peers) in (0..10).flat_map(|seed| [3, 4, 5].map(|peers| (seed, peers))) {
+        let mut world = moved_one_by_one(seed, peers);
+        let movers = Vec::from_iter(peers..2 * peers);
+        for &at in &movers {
+            world.restart_from(at, Disk::new(0));
+            world.converge(ms(20_000));
+        }
+        if seed % 2 == 1 {
+            start_copies(&mut world, &movers);
+            world.converge(ms(20_000));
+        }
+        world.run(ms(3000));
+        (0..peers).for_each(|at| world.start(at));
+        assert_waiting(&mut world, &[]);
+        assert!((0..peers).all(|at| world.hosts[at].trust_level.is_none()), "seed {seed}");
+        assert!(movers.iter().all(|&at| world.serves(at)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_mover_with_a_new_disk_may_return_to_its_old_address() {
+    for seed in 0..10 {
+        let mut world = moved_one_by_one(seed, 3);
+        for old in 0..3 {
+            world.kill(old + 3);
+            world.run(ms(500 * seed));
+            world.hosts[old].identity.seeds = (0..6).map(address).collect();
+            world.restart_from(old, Disk::new(0));
+            world.converge(ms(20_000));
+        }
+        start_copies(&mut world, &[0, 1, 2]);
+        world.run(ms(10_000));
+        assert!((0..3).all(|at| world.serves(at)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_mover_that_was_replaced_at_its_old_address_does_not_end_its_successor() {
+    let mut world = moved_one_by_one(1, 3);
+    world.net.partition(&[3]);
+    world.hosts[0].identity.seeds = vec![address(4)];
+    world.restart_from(0, Disk::new(0));
+    world.until(ms(20_000), |world| world.hosts[0].trust_level.is_some());
+    world.net.heal();
+    (4..6).for_each(|other| world.net.cut(3, other));
+    world.run(ms(20_000));
+    assert!(world.hosts[0].fatal.is_none() && world.serves(0));
+}
+
 /// Every peer goes on from a copy on a new machine, to which its name leads from now on.
 fn move_all_with_their_names(world: &mut World, peers: usize) -> Vec<usize> {
     let moved = make_images(world, peers);
@@ -426,7 +516,39 @@ fn crashes_before_an_admission_leave_a_boot_record() {
             world.run(ms(100 + 80 * seed));
         }
         world.net.heal();
-        world.converge(ms(10_000));
+        world.converge(ms(5000));
+    }
+}
+
+#[test]
+fn a_stop_just_after_a_start_beside_a_dead_peer_leaves_a_boot_record() {
+    for (seed, lag_ms) in (0..10).flat_map(|seed| [0, 1200, 4000].map(|lag| (seed, lag))) {
+        let mut world = World::running(seed, 3, 3);
+        world.kill(2);
+        world.run(ms(5000));
+        let (first, second) = (leave_behind(&mut world, [0]), leave_behind(&mut world, [1]));
+        first(&mut world);
+        if lag_ms > 0 {
+            world.kill(1);
+            world.run(ms(lag_ms));
+        }
+        second(&mut world);
+        world.run(ms(100 + 80 * seed));
+        (0..2).for_each(|at| world.with(at, Membership::stop));
+        let mut records = [None; 2];
+        for _ in 0..5000 {
+            for (host, record) in world.hosts.iter().zip(&mut records) {
+                let machine = host.machine.iter().filter(|it| it.has_read_folder());
+                machine.for_each(|it| *record = it.bookmark());
+            }
+            world.run(ms(1));
+        }
+        assert!(world.hosts.iter().all(|host| host.machine.is_none()));
+        for (at, record) in records.into_iter().enumerate() {
+            world.start(at);
+            world.with(at, |machine, _| machine.resume(record.expect("the stop has spent it")));
+        }
+        world.converge(ms(5000));
     }
 }
 
@@ -476,10 +598,14 @@ fn kills_at_any_moments_of_a_peers_starts_cost_it_no_vote_beside_a_dead_one() {
 }
 
 #[test]
-fn a_whole_fabrics_start_waits_for_nothing() {
-    for seed in 0..10 {
+fn a_whole_fabrics_start_waits_for_nothing_and_nor_does_one_beside_a_dead_peer() {
+    for (seed, first) in (0..10).flat_map(|seed| [0, 1, 2].map(|first| (seed, first))) {
         let mut world = World::running(seed, 3, 3);
         leave_behind(&mut world, [0, 1, 2])(&mut world);
+        world.converge(ms(900));
+        world.kill((first + 1) % 3);
+        world.run(ms(5000));
+        leave_behind(&mut world, [first])(&mut world);
         world.converge(ms(900));
     }
 }

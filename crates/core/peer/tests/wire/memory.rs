@@ -114,15 +114,18 @@ impl Depot {
         }
     }
 
-    /// Says how many pages it got.
-    pub async fn spread(cx: Flow<'_, Self>, at_once: usize) -> usize {
+    /// Says how many pages it got. Any other must have been too large.
+    pub async fn spread(cx: Flow<'_, Self>, at_once: usize) -> Result<usize> {
         let mut got = 0;
         for roles in Vec::from_iter(0..200).chunks(at_once) {
             let pages = roles.iter().map(|it| cx.call(Depot::at(it).take_page(70_000)));
-            let pages = futures_util::future::join_all(Vec::from_iter(pages)).await;
-            got += pages.iter().flatten().count();
+            for page in futures_util::future::join_all(Vec::from_iter(pages)).await {
+                if !matches!(page, Err(selvedge_role::Error::TooLarge(_))) {
+                    got += page.map(|_| 1)?;
+                }
+            }
         }
-        got
+        Ok(got)
     }
 
     /// Holds 14 MB of replies, and then writes alone, up to twice.
@@ -212,14 +215,14 @@ fn call<T>(fabric: &mut Fabric, call: Call<T>) -> Outcome {
     run(fabric, call.into_operation().unwrap())
 }
 
-/// Asks again for five minutes, under one key.
+/// Asks again for 100 s, under one key.
 fn call_patiently<T>(fabric: &mut Fabric, call: Call<T>) -> Result<T, CallError>
 where
     T: serde::de::DeserializeOwned,
 {
     let invocation = call.into_invocation().unwrap();
     let operation = Operation::Call { invocation, key: Some("once".into()) };
-    let mut outcomes = (0..30).map(|_| Call::decode_outcome(run(fabric, operation.clone())));
+    let mut outcomes = (0..10).map(|_| Call::decode_outcome(run(fabric, operation.clone())));
     let ended = outcomes.find(|it| !it.as_ref().is_err_and(CallError::may_have_run));
     ended.unwrap_or_else(|| panic!("it waits for itself: {}", undelivered(fabric)))
 }
@@ -365,11 +368,24 @@ fn writes_to_many_roles_do_not_wait_for_the_room_that_their_replies_take() {
 }
 
 #[test]
+#[should_panic(expected = "a call has outlasted its client")]
+fn known_issue_writes_to_many_roles_can_take_a_minute_in_a_full_memory() {
+    for seed in 1..=9 {
+        let mut fabric = fabric_of(seed);
+        fabric.most_deliveries = usize::MAX;
+        let outcome = call(&mut fabric, Depot::at("a").spread(1));
+        assert!(!matches!(outcome, Err(Failure::Unknown(_))), "a call has outlasted its client");
+    }
+}
+
+#[test]
 fn a_lone_write_does_not_wait_for_the_room_that_its_call_holds() {
     for (bytes, kept) in [(5, 5), (20_000, 0)] {
         let mut fabric = fabric();
         fabric.most_deliveries = usize::MAX;
-        let ended = call_patiently(&mut fabric, Depot::at("a").hoard_and_keep(bytes));
+        let ended = call(&mut fabric, Depot::at("a").hoard_and_keep(bytes));
+        let ended = Call::<()>::decode_outcome(ended);
+        assert!(!ended.as_ref().is_err_and(CallError::may_have_run), "it waits for itself");
         assert_eq!(ended.is_ok(), kept > 0, "{ended:?}");
         let size = Call::decode_outcome(call(&mut fabric, Depot::at("index").size_of(0)));
         assert_eq!(size, Ok(kept));

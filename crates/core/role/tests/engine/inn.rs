@@ -226,11 +226,11 @@ fn an_old_build_takes_each_turn_as_the_new_one_would() {
     for beds in pairs.into_iter().chain(others) {
         calls.iter().for_each(|call| check(&beds, call.clone()));
         // Each of these ends a record, and does more than that.
-        for call in [inn.copy(), inn.follow(), inn.let_again("bob".into())] {
-            assert!(waits(&beds, call));
+        for call in [inn.copy(), inn.follow(), inn.let_again("bob".into()), inn.promote()] {
+            assert!(waits(&beds, call.clone()), "{call:?} of {beds:?}");
         }
-        for call in [inn.promote(), inn.promote_if_as_expected(), inn.promote_or_pop()] {
-            waits(&beds, call);
+        for call in [inn.promote_if_as_expected(), inn.promote_or_pop()] {
+            assert_eq!(waits(&beds, call), beds == turns([2, 1]), "{beds:?}");
         }
     }
     check(&turns([1; 8000]), inn.exchange(0, 1, false));
@@ -291,14 +291,15 @@ fn a_record_with_one_possible_value_does_not_replace_one_that_has_more() {
 /// Each turn goes to a build drawn at random. The result must be that of the new build alone.
 #[test]
 fn any_mix_of_builds_does_what_the_new_one_would() {
-    let inn_0 = Inn::at(0);
+    let (inn_0, mut waiting) = (Inn::at(0), std::collections::BTreeSet::new());
     for seed in 0..500 {
         let mut rng = selvedge_types::Rng::new(seed);
         let beds = turns((0..12).map(|_| rng.below(3) as u8));
         let [mut mixed, mut alone] = [(); 2].map(|()| inn(beds.clone(), new::registry()));
         for _ in 0..25 {
             let (a, b, flag) = (rng.below(4) as usize, rng.below(4) as usize, rng.one_in(2));
-            let call = match rng.below(15) {
+            let kind = rng.below(15);
+            let call = match kind {
                 0 => inn_0.copy(),
                 1 => inn_0.follow(),
                 2 => inn_0.swap(a as u8),
@@ -317,10 +318,14 @@ fn any_mix_of_builds_does_what_the_new_one_would() {
             };
             let is_old = rng.one_in(2);
             mixed.deploy(if is_old { old::registry() } else { new::registry() });
-            let (result, _) = mixed.call_or_upgrade(call.clone(), new::registry());
+            let (result, has_waited) = mixed.call_or_upgrade(call.clone(), new::registry());
+            assert!(is_old || !has_waited, "seed {seed}: {call:?}");
+            waiting.extend(has_waited.then_some(kind));
             assert_eq!(result.is_ok(), alone.call(call).is_ok(), "seed {seed}");
         }
         mixed.deploy(new::registry());
         assert_eq!(mixed.call(inn_0.beds()), alone.call(inn_0.beds()), "seed {seed}");
     }
+    // With 6, 10 and 12, a bed that has no sum can come to equal another list's. The rest end a record.
+    assert_eq!(waiting, [0, 1, 6, 7, 10, 12, 14].into());
 }

@@ -167,15 +167,18 @@ fn an_edit_keeps_the_newer_field_and_a_new_record_with_the_same_bytes_has_none()
     }
 }
 
-/// The seats after `call`, which begins on `build`. Their holder, number 1, has paid.
-fn seats_after(call: Call<()>, build: Registry) -> Value {
+/// The seats after `call`, which begins on `build`, and `waits` for the new one or not. Their holder,
+/// number 1, has paid.
+fn seats_after(call: Call<()>, build: Registry, waits: bool) -> Value {
     let mut world = World::new(new::registry());
     let seat = serde_json::from_value(json!({ "holder": 1, "paid": 500 })).unwrap();
     world.call(Desk::at(0).seat(seat)).unwrap();
     world.deploy(build);
+    let before = world.call(Desk::at(0).seats()).unwrap();
     let key = selvedge_types::request::CallId::Key("key".into());
     world.send(&key, call.clone());
     world.run(600_000);
+    assert_eq!(world.call(Desk::at(0).seats()).unwrap() == before, waits, "{call:?}");
     world.deploy(new::registry());
     // The key makes it run once, on whichever build can take it.
     world.send(&key, call);
@@ -186,10 +189,11 @@ fn seats_after(call: Call<()>, build: Registry) -> Value {
 #[test]
 fn a_record_without_text_ends_up_as_the_new_build_would_leave_it() {
     let desk = Desk::at(0);
-    let calls = [desk.pass_on(1, 5), desk.pass_on_later(5), desk.queue_up(1)];
-    for (case, call) in calls.into_iter().chain([desk.follow(), desk.count_down()]).enumerate() {
-        let [mixed, alone] =
-            [old::registry(), new::registry()].map(|it| seats_after(call.clone(), it));
-        assert_eq!(mixed, alone, "case {case}");
+    let replacing =
+        [desk.pass_on(1, 5), desk.pass_on_later(5), desk.queue_up(1), desk.count_down()];
+    for (call, waits) in replacing.map(|it| (it, true)).into_iter().chain([(desk.follow(), false)])
+    {
+        let mixed = seats_after(call.clone(), old::registry(), waits);
+        assert_eq!(mixed, seats_after(call.clone(), new::registry(), false), "{call:?}");
     }
 }
