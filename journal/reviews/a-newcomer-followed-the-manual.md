@@ -40,7 +40,7 @@ The guess was that commands would be stale. None was. The faults were in the sen
 
 ## Making it shorter
 
-The manual had 27,800 words without the known issues, and now has about 25,700. Nearly all of the difference moved to READMEs beside the code: thresholds of overload, the network's keys in a scenario, the list of crates, and the tools for work on Selvedge itself.
+The manual had 27,800 words without the known issues, and now has about 25,800. Nearly all of the difference moved to READMEs beside the code: thresholds of overload, the network's keys in a scenario, the list of crates, and the tools for work on Selvedge itself.
 
 The waits were 25 rows by what waits, four of them "The same". An operator comes with the output of `status` and needs an action, so there are now six rows, by action. The core's README already had most exact conditions, and gained the seven that it lacked.
 
