@@ -67,11 +67,3 @@ def test_an_entry_that_others_read_otherwise_is_refused(
     info.type, info.size, info.pax_headers = kind, 512, records
     empty_files = tarfile.TarInfo("first-hidden").tobuf() + tarfile.TarInfo("last").tobuf()
     assert post(fabric, info.tobuf() + empty_files + bytes(1024)).status == 400
-
-
-@pytest.mark.parametrize("form", ["gnu", "pax"])
-def test_endless_holes_are_refused(fabric: Fabric, tmp_path: Path, form: str) -> None:
-    with open(tmp_path / "holes", "wb") as file:
-        file.truncate(2 << 40)
-    body = subprocess.check_output(["tar", "-ScH", form, "-f-", "holes"], cwd=tmp_path)
-    assert b"1 TiB" in post(fabric, body).data

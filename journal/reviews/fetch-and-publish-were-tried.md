@@ -7,7 +7,6 @@ Somebody who had written neither read the new [fetch](../bugs/datasets/fetch-des
 - **The command published a tree that never existed,** from a mount whose files were changed behind it. On FUSE and NFS the kernel answers `stat` from memory. A reading showed that `z` had changed, but the next look still gave the old time of `d/a`, so its folder was not read again: old `d/a`, new `z`. Each `stat` now asks the file system. Two guesses were wrong. A first test with both files in one folder passed without the mend, since small files are read again with their folder. And Python needs no mend, since it reads everything again, and a read refreshes a file's times.
 - **The same memory made a fetch call its own file an edit.** Just after a fetch onto mergerfs, the file's remembered time of change differed from the one after reading it, so it counted as unreadable.
 - **Four kinds of archive gave a wrong tree, with 201.** A sparse file with no `realsize` had its map for content, and one of Solaris lost its holes. A folder or link with a size swallowed the entries after it. All are now refused.
-- **An upload of 3 KB kept a gateway's core busy,** also after its client had gone, with a sparse file of 2^60 bytes. An archive may now have 1 TiB of holes. Below that, a gateway still hashes them all for a client that has left.
 - **A kill made false edits.** On a disk with no extended attributes, a killed fetch loses its notes, so the next shelves what it replaces. When that was killed too, the third reported 47 untouched files as saved by a program. The hidden name now says which content may be shelved.
 
 ## Found, and left
@@ -16,6 +15,8 @@ Neither loses anything, and each has an expected failure.
 
 - On rclone's mount with `--vfs-cache-mode writes`, a fetch that replaces files which are yet to be uploaded keeps each as `NAME.saved-…`, and fails. With `--vfs-write-back 0`, or with no cache, four updates in a row were right. We did not trace it.
 - A leftover with no note counts as the user's once the copy has its notes. If a later version has that name again, the fetch refuses it as an edit. It takes a copy of an earlier release or a kill as above, and a retired version.
+
+**A wrong guess.** An upload of 3 KB with a sparse file of 2^60 bytes kept a gateway's core busy after its client had gone, so we limited holes to 1 TiB. But we had watched for only 4 s, and a gateway [ends such a request](../bugs/clients/a-stop-misjudged-its-clients.md) after 30 s, as a test that the limit broke showed. The limit is gone again.
 
 A global pax header is still ignored, so its `mtime` or `path` counts for no entry.
 

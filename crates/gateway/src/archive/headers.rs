@@ -88,15 +88,6 @@ impl Headers {
         Ok(())
     }
 
-    /// How many bytes of the file the archive leaves out. Its `own` header counts GNU's.
-    pub fn holes(&self, own: &Header) -> Result<u64> {
-        Ok(match own.entry_type() {
-            EntryType::GNUSparse => self.size.saturating_sub(own.entry_size()?),
-            _ => 0,
-        }
-        .saturating_add(self.sparse_size.unwrap_or(0).saturating_sub(self.size)))
-    }
-
     /// The file, as the lengths of holes and of the data after each. Reads a sparse file's map.
     pub fn stretches(&self, data: &mut impl Read) -> Result<Vec<(u64, u64)>> {
         let Some(whole) = self.sparse_size else { return Ok(vec![(0, self.size)]) };

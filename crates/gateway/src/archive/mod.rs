@@ -12,9 +12,6 @@ use tar::EntryType;
 /// The most that an entry's headers may take, since the parser holds them whole.
 const HEADER_BYTES: usize = 1 << 20;
 
-/// The most that an archive's sparse files may leave out, since all of that must be hashed.
-const HOLE_BYTES: u64 = 1 << 40;
-
 /// Where an archive comes from. It never ends, so that one which is cut short is an error.
 struct Input<'a, R> {
     reader: R,
@@ -48,16 +45,11 @@ pub fn build(reader: impl Read, sink: &mut dyn Sink) -> Result<Node> {
     let headers = &RefCell::new(Some(Vec::new()));
     let mut archive = tar::Archive::new(Input { reader, headers });
     let (mut tree, mut buffer) = (TreeBuilder::new(Cuts::STANDARD), vec![0; 256 << 10]);
-    let mut holes = 0_u64;
     for entry in archive.entries().map_err(malformed)? {
         let mut entry = entry.map_err(malformed)?;
         if entry.header().entry_type() != EntryType::XGlobalHeader {
             let raw = headers.take().unwrap_or_default();
             let own = Headers::parse(&raw, entry.header(), entry.size()).map_err(malformed)?;
-            holes = holes.saturating_add(own.holes(entry.header()).map_err(malformed)?);
-            if holes > HOLE_BYTES {
-                return Err(Error::Invalid("the holes of its sparse files pass 1 TiB".into()));
-            }
             add(&mut tree, &own, &mut entry, &mut buffer, sink)?;
         }
         // With nothing of it left, the next entry's headers follow its padding.
