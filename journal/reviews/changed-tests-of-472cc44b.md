@@ -1,4 +1,4 @@
-# The tests that changed from `954cd35a` to `6d9768f5`
+# The tests that changed from `954cd35a` to `472cc44b`
 
 An independent review read each change to an existing test, scenario, checker or promise, and compared the names of all tests at both ends. It did not read every new test.
 No test that passed has become an expected failure, none is newly ignored, and no new one lacks a check. Each known issue that was dropped has a test, but for one whose code is gone (a pool's folder that passed for a copy).
@@ -31,6 +31,10 @@ No test that passed has become an expected failure, none is newly ignored, and n
 4. **More turns wait than lose a field.** In `inn.rs`, an addition or an edit waits in some draws. By reading, a record without newer fields has then come to equal one in another list.
 5. **The simulator's peers have DNS names in any scenario with `new_address`,** and it can't give `take-over`. So no sweep draws a move without names. `wandering.rs` does, for views alone, and the outside check's `taken-over` runs one under load.
 6. **A marked late host stays out of an earlier release's restore,** and needs an empty folder.
+7. **`take-over` needs `--accept-data-loss` more often,** as when a mover has crashed beside a dead peer. Its tests now demand that refusal, or give the flag.
+8. **A fetch on exFAT changes no mirror without `--delete`,** and a test of that refusal replaces the one of kept edits there. A group's mirror may keep swapped files until their owner fetches. P104 says that `--delete` spares only what its disk shows.
+
+Two known issues can still lose data, each with an expected failure: a record that an old build moves in two parts, and rclone's crawl when a gateway dies. A limit on sparse files came and went with its test.
 
 ## Looser, but the old check was wrong
 
@@ -48,7 +52,7 @@ No test that passed has become an expected failure, none is newly ignored, and n
 
 ## The reproductions
 
-Each of 30 cases showed a fault of `954cd35a`. Those that were adapted still show it there, but for the overlay's and the emulator's, which were not run there again.
+On `9e708b8f`, 29 of 30 cases pass. Each showed a fault of `954cd35a`. Those that were adapted still show it there, but for the overlay's and the emulator's, which were not run there again.
 
 | Case | As written | Adapted | The project's test |
 |---|---|---|---|
