@@ -22,6 +22,8 @@
 
 **Another.** The first version counted every folder that its view lists as a whole holder. An independent test gave one peer a new disk while another was behind, moved all three while those two were refilling, and let the third come late. It was left out with the only copy of 40 chunks. Each peer now names the slots that its folder is known to lack, and counts only for the others. A folder that no stop token or boot record vouches for counts for none, or its slots would wait for the very peer that the order has shut out. `backup` had the same flaw, and uses the same rule.
 
+**Reports.** The peers store the new history one after another, so each had met the others as strangers, and `status` said so for 30 s. It now leaves out an address at which its view has a member up. And old folders that had a majority never met their successors, since only a peer without one greeted its seeds. A start now greets the seeds that its view does not list, once, and goes on with any that is of another history. Three greetings broke the silence of a calm fabric. Asking the addresses that were left would find more, but would dial strangers' machines for ever.
+
 **The price of storing first.** If the order dies after a minority has stored the pending history, and the old one then regains its majority, that minority stays out. It refills, or a later take-over joins both.
 
 **Dating.** The command takes a stamp of the leader's clock, and the leader one of each peer's. Every step names its end on the receiver's clock, so a delay only makes it end sooner.

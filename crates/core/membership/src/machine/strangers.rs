@@ -6,6 +6,7 @@ use crate::wire::MembershipMessage as Message;
 use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
 use selvedge_types::net::{Endpoint, Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, History, PeerId, RateLimit, Source, Time};
+use selvedge_view::View;
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Such processes are told of this one so often, and for up to a second's worth at once.
@@ -54,6 +55,9 @@ pub(super) struct Strangers {
     pub crossing: Option<(SocketAddr, Sender)>,
     /// Whether it has asked for a view to set against another's.
     pub has_concluded: bool,
+    /// When it next greets the seeds that its view does not list, and whether it has yet.
+    visit_at: Time,
+    has_visited: bool,
     telling: RateLimit,
     warn_at: Time,
 }
@@ -85,7 +89,40 @@ impl Membership {
     /// A sentence for each process of another history or fork that this one has lately met.
     pub fn strangers(&self, now: Time) -> Vec<String> {
         let recent = self.strangers.met.iter().filter(|(_, (_, at))| now - *at < NAMED_FOR);
+        // It has joined since, as the peers of one take-over do one after another.
+        let has_joined = |address| {
+            let view = self.view.as_ref().filter(|_| self.has_majority(now));
+            view.is_some_and(|it| {
+                it.peer_at(Endpoint::Peer(address)).is_some_and(|peer| it.is_up(peer))
+            })
+        };
+        let recent = recent.filter(|(address, (difference, _))| {
+            !matches!(difference, Difference::History(_)) || !has_joined(**address)
+        });
         recent.map(|(&address, &(difference, _))| self.describe(address, difference)).collect()
+    }
+
+    /// Greets the seeds that the view does not list, which a fabric with a majority would never meet. It
+    /// goes on only with those of another history, so that both sides keep naming each other.
+    pub(super) fn visit_seeds(&mut self, cx: &mut Cx, view: &View) -> Time {
+        if !self.presence.was_admitted {
+            return Time::NEVER;
+        }
+        let Strangers { visit_at, has_visited, met, .. } = &mut self.strangers;
+        if *visit_at <= cx.now {
+            *visit_at = Time::NEVER;
+            let now = cx.now;
+            let is_wanted = |seed: &&SocketAddr| {
+                let is_stranger = met.get(seed).is_some_and(|(_, at)| now - *at < NAMED_FOR);
+                view.peer_at(Endpoint::Peer(**seed)).is_none() && (!*has_visited || is_stranger)
+            };
+            for &seed in self.presence.identity.seeds.iter().filter(is_wanted).take(NAMED) {
+                Message::Hello.send(cx, seed);
+                *visit_at = cx.now + NAMED_FOR / 3;
+            }
+            *has_visited = true;
+        }
+        *visit_at
     }
 
     /// Whether the process has ended only to be started again, with no view.

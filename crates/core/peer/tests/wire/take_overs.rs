@@ -97,8 +97,35 @@ fn peers_that_have_all_moved_wait_and_name_the_order_and_then_have_everything() 
         let status = peer.status(fabric.now());
         assert!(!status.admitted && status.not_ready_because.unwrap().contains("take-over"));
     }
-    take_over(&mut fabric, 2);
+    assert_eq!(give(&mut fabric, 2, false), TakingOver::Begun { absent: Vec::new() });
+    fabric.wait(15);
     assert_one_new_history(&mut fabric);
+    for peer in fabric.peers.iter().flatten() {
+        assert_eq!(peer.status(fabric.now()).other_histories, [""; 0], "all took part");
+    }
+}
+
+#[test]
+fn an_old_folder_with_a_majority_and_its_successor_name_each_other_if_a_seed_joins_them() {
+    let mut fabric = Fabric::alone(1);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    fabric.wait(5);
+    let old = fabric.disks[0].clone();
+    move_all(&mut fabric);
+    fabric.start(1);
+    fabric.wait(10);
+    take_over(&mut fabric, 1);
+    // It is heard only once it serves.
+    fabric.net.loses = Box::new(|it| it.frame.open().unwrap().sender.peer.is_none() && it.to != 0);
+    (fabric.disks[0], fabric.names[0]) = (old, 0);
+    fabric.start(0);
+    for _ in 0..3 {
+        fabric.wait(40);
+        for peer in fabric.peers.iter().flatten() {
+            let status = peer.status(fabric.now());
+            assert!(status.majority && status.other_histories.len() == 1, "{status:?}");
+        }
+    }
 }
 
 #[test]
@@ -352,8 +379,8 @@ fn a_peer_that_only_a_losing_order_has_enlisted_gives_way() {
     assert_eq!(give(&mut fabric, 1, true), TakingOver::Begun { absent: vec!["p3".into()] });
     fabric.wait(20);
     fabric.net.loses = Box::new(|_| false);
-    fabric.wait(20);
-    assert!(
-        !fabric.fatal.is_empty() && fabric.fatal.iter().all(|it| it.contains("an empty folder"))
-    );
+    for _ in 0..1000 {
+        fabric.step(&mut |fabric, _| _ = fabric.peers[4].take_if(|_| !fabric.fatal.is_empty()));
+    }
+    assert!(fabric.fatal.len() == 1 && fabric.fatal[0].contains("an empty folder"));
 }
