@@ -23,6 +23,7 @@ pub use alarm::Alarm;
 pub use clock::{Clock, random};
 pub use drive::{Next, drive};
 pub use faults::{Cut, Faults, PeerFaults};
+pub use listener::runs_at;
 pub use mailbox::{Command, Handle, Mailbox};
 pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;

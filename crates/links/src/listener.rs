@@ -1,11 +1,13 @@
 //! Finding out which peer listens at an address, whatever links there are.
 
-use crate::stream;
 use crate::trust::tls::{self, ANY_PEER};
+use crate::{Credentials, stream};
 use rustls::{ClientConfig, ClientConnection, Connection};
 use selvedge_types::{AddressCheck, SmolStr};
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::{net::TcpStream, time::timeout};
 
@@ -19,6 +21,16 @@ pub async fn identify(config: Arc<ClientConfig>, check: AddressCheck) -> Option<
 /// gets nearly all the time for which it awaits the report.
 pub async fn dial_back(config: Arc<ClientConfig>, check: AddressCheck) -> Option<SmolStr> {
     timeout(selvedge_net::REPORT_WITHIN * 5 / 6, connect(config, check)).await.ok()?
+}
+
+/// Whether a process of the peer with these credentials answers at `address` within `timeout`.
+pub async fn runs_at(
+    credentials: &Credentials,
+    address: SocketAddr,
+    timeout: Duration,
+) -> anyhow::Result<bool> {
+    let check = AddressCheck { address, names: vec![credentials.name.clone()], timeout };
+    Ok(identify(tls::peer(credentials)?.0, check).await.is_some())
 }
 
 async fn connect(config: Arc<ClientConfig>, check: AddressCheck) -> Option<SmolStr> {

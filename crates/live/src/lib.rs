@@ -30,7 +30,7 @@ pub use records::{Happened, Record, read_records};
 pub use restored::{mark_for_take_over, mark_restored};
 pub use selvedge_links::{
     Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
-    TokenDigests, Traffic, delivery, is_half_full, listen, parse_secret, random, silence,
+    TokenDigests, Traffic, delivery, is_half_full, listen, parse_secret, random, runs_at, silence,
     unanswered_for,
 };
 pub use vacated::mark_vacated;

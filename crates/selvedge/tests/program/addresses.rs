@@ -374,6 +374,30 @@ fn two_peers_that_advertise_each_others_addresses_both_serve_after_a_take_over()
 }
 
 #[test]
+fn a_copy_that_advertises_its_running_originals_address_from_another_port_ends_only_itself() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop(2, Signal::TERM);
+    shell(&format!("cd {}; cp -a f/hosts/p2/data/p2-0 copy", lab.dir.display()));
+    lab.start(2, 7002, FIRST[2], FIRST[0]);
+    lab.serves_at(&FIRST);
+    let line = format!(
+        "peer --credentials f/hosts/p2/credentials/p2-0.toml --dir copy --site s2 \
+         --listen 0.0.0.0:7102 --advertise {} --seed {} --http 127.0.0.1:8102",
+        FIRST[2], FIRST[0]
+    );
+    let log = lab.dir.join("copy.log");
+    let copy = lab.command(&line).stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap();
+    lab.peers.push(Some(copy));
+    let mut has_ended = |n: usize| lab.peers[n].as_mut().unwrap().try_wait().unwrap().is_some();
+    eventually("the end of one of the two", || has_ended(2) || has_ended(3));
+    assert!(!has_ended(2), "the original has ended");
+    assert!(std::fs::read_to_string(log).unwrap().contains("p2-0 already runs at 10.9.0.1:7002"));
+    lab.serves_at(&FIRST);
+}
+
+#[test]
 fn peers_that_cannot_be_dialled_are_shown_and_serve_a_new_client() {
     let addresses = [FIRST[0], "10.9.0.99:7001", "10.9.0.99:7002"];
     let Some(mut lab) = Lab::enter("", &addresses) else { return };

@@ -14,7 +14,9 @@ use nix::sys::signal::Signal::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_gateway::{Budgets, Gateway, Server};
-use selvedge_live::{Credentials, Host, Limits, Removed, Replaced, Running, Settings, StartsOver};
+use selvedge_live::{
+    Credentials, Host, Limits, Removed, Replaced, Running, Settings, StartsOver, runs_at,
+};
 use std::cell::Cell;
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -166,6 +168,21 @@ pub(super) fn signals() -> SigSet {
     SigSet::from_iter([SIGTERM, SIGINT, SIGUSR1, SIGHUP, SIGUSR2])
 }
 
+/// A process that asks from its peer's listed address passes for the heir of the one that was there.
+/// Binding the port proves that, unless it listens on another.
+async fn ensure_sole_process(settings: &Settings) -> Result<()> {
+    const SILENCE: Duration = Duration::from_secs(5);
+    let Settings { credentials, listen, advertise, anchor, .. } = settings;
+    let is_bound = listen.port() == advertise.port()
+        && (listen.ip().is_unspecified() || listen.ip() == advertise.ip());
+    ensure!(
+        is_bound || anchor.is_none() || !runs_at(credentials, *advertise, SILENCE).await?,
+        "{} already runs at {advertise}, which this process would advertise. Stop that one first",
+        credentials.name
+    );
+    Ok(())
+}
+
 async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -197,6 +214,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     // The peers of one host share a log, so every line names its own. In JSON, `name` is
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
+    ensure_sole_process(&settings).await?;
     let Running { handle, mut task } = selvedge_live::start(settings)?;
     tokio::spawn(addresses.follow(handle.clone(), selvedge_live::Alarm::new()?));
     let (tokens, accepted) = tokio::sync::watch::channel(credentials.tokens.clone());
