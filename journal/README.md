@@ -154,13 +154,16 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A drain passed over a peer that was down](reviews/a-drain-passed-over-a-peer-that-was-down.md)
 - [A late report undid a newer one](reviews/a-late-report-undid-a-newer-one.md)
+- [A newcomer followed the manual](reviews/a-newcomer-followed-the-manual.md)
 - [Breaking the handover and the list of lost chunks](reviews/breaking-handovers-and-losses.md)
+- [The tests that changed from `954cd35a` to `6d9768f5`](reviews/changed-tests-of-6d9768f5.md)
 - [Checking dozes and rebuffs](reviews/checking-dozes-and-rebuffs.md)
 - [Trying to break "sites before shares"](reviews/checking-sites-and-hosts.md)
 - [Checking uplinks, quiet proofs and stand-ins](reviews/checking-uplinks-and-quiet-proofs.md)
 - [What the fixes up to `936fb5a9` cost](reviews/cost-of-the-fixes-to-936fb5a9.md)
 - [What the fixes up to `aed7510a` cost](reviews/cost-of-the-fixes-to-aed7510a.md)
 - [Fetch and publish were tried](reviews/fetch-and-publish-were-tried.md)
+- [The changes to the gateway and the catalog were tried](reviews/gateway-changes-were-tried.md)
 - [What was late in the check of cefdae6a](reviews/late-in-the-check-of-cefdae6a.md)
 - [Mutating the rules of views](reviews/mutating-the-rules-of-views.md)
 - [The main job on `f2522a34`](reviews/ordinary-internet-on-f2522a34.md)
@@ -174,6 +177,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The promises, checked on `3f238be4`](reviews/promises-of-3f238be4.md)
 - [Changed tests were reviewed](reviews/review-of-changed-tests.md)
 - [A review of the checkers and fault tests since 020da4d](reviews/review-of-the-checkers.md)
+- [The changes to roles were tried by someone who wrote none of them](reviews/role-changes-were-tried.md)
 - [Rules that no test guarded](reviews/rules-that-no-test-guarded.md)
 - [Bugs that the simulator found](reviews/simulator-bugs.md)
 - [Stored types, origins, reads and versions were checked](reviews/stored-types-and-reads-were-checked.md)
@@ -242,6 +246,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [`healthy`, though all roles refused their calls](bugs/checks/healthy-beside-blocked-roles.md)
 - [Health said `healthy` while a holder lacked chunks](bugs/checks/healthy-too-soon.md)
 - [Repair "stalled" while bodies came twelve times as fast as they had to](bugs/checks/late-copies-overtook-repair.md)
+- [A test judged one draw of a lossy line](bugs/checks/one-draw-of-a-lossy-line.md)
 - [One loss counted twice](bugs/checks/one-loss-counted-twice.md)
 - [The page and the timeline said things that were not so](bugs/checks/page-and-timeline-misled.md)
 - [The page showed an old list of datasets](bugs/checks/page-showed-an-old-list-of-datasets.md)
@@ -555,6 +560,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [JSON that a role had accepted failed any migration](bugs/roles/accepted-json-failed-migrations.md)
 - [A limit on addresses aborted peers](bugs/roles/address-limit-aborted-peers.md)
 - [A deposed owner denied a deletion or a method](bugs/roles/calls-denied-by-a-deposed-owner.md)
+- [Calls overtook an `on_start` that had to wait](bugs/roles/calls-overtook-a-refused-on-start.md)
 - [Async calls waited for the room that they held](bugs/roles/calls-waited-for-room-that-they-held.md)
 - [Checking shelves, batches, reloads and floors](bugs/roles/checking-shelves-and-batches.md)
 - [Chunks that an async method read passed the memory budget](bugs/roles/chunks-past-the-memory-budget.md)
@@ -648,6 +654,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Views
 
+- [A copy on another port ended its running original](bugs/views/a-copy-on-another-port-ended-its-original.md)
 - [A dead proposer plans nothing](bugs/views/a-dead-proposer-plans-nothing.md)
 - [A leaver left before its view was stored](bugs/views/a-leaver-left-before-its-view-was-stored.md)
 - [A minority went on acting](bugs/views/a-minority-went-on-acting.md)

@@ -85,6 +85,10 @@ impl Workload for Audits {
 }
 
 fn run(workload: impl Workload, more: &str) -> Run {
+    run_seed(workload, more, 1)
+}
+
+fn run_seed(workload: impl Workload, more: &str, seed: u64) -> Run {
     let text = format!(
         "name = 'downloads'
         duration = '20s'
@@ -93,23 +97,38 @@ fn run(workload: impl Workload, more: &str) -> Run {
         {more}"
     );
     let simulator = Simulator::new(Registry::stock().with_role::<Auditor>()).workload(workload);
-    let run = simulator.run(&Scenario::parse(&text).unwrap(), 1).unwrap();
+    let run = simulator.run(&Scenario::parse(&text).unwrap(), seed).unwrap();
     assert!(run.report.ok, "{}", run.report);
     run
+}
+
+const LOSSY: &str = "network = { profile = 'thin' }";
+
+/// What crosses between sites beside these rounds of downloads, in files.
+fn files_crossed(rounds: &'static [usize], network: &str, seed: u64) -> f64 {
+    let run = run_seed(Downloads(rounds, Duration::from_secs(1)), network, seed);
+    run.report.wan_bytes as f64 / FILE_BYTES as f64
 }
 
 /// With `--nocapture` it prints the figures.
 #[test]
 fn a_file_enters_a_site_once() {
-    for network in ["", "network = { profile = 'thin' }", "sim.host.card_mbit_s = 1000"] {
-        let [none, one, two, many] = [&[][..], &[1], &[1, 1], &[100]].map(|rounds| {
-            let downloads = Downloads(rounds, Duration::from_secs(1));
-            run(downloads, network).report.wan_bytes as f64 / FILE_BYTES as f64
-        });
+    for network in ["", LOSSY, "sim.host.card_mbit_s = 1000"] {
+        let [none, one, two, many] =
+            [&[][..], &[1], &[1, 1], &[100]].map(|rounds| files_crossed(rounds, network, 1));
         let (first, second, hundred) = (one - none, two - one, many - none);
         println!("first {first:.3}, second {second:.3}, 100 at once {hundred:.3} {network}");
-        assert!(first > 0.5 && second < 0.01 && hundred < 1.1);
+        assert!(first > 0.5 && second < 0.01 && (network == LOSSY || hundred < 1.1));
     }
+}
+
+/// Which packets are lost decides what is sent again, so one run says little.
+#[test]
+fn a_hundred_downloads_bring_a_file_in_once_over_a_lossy_line_too() {
+    let cost = |seed| files_crossed(&[100], LOSSY, seed) - files_crossed(&[], LOSSY, seed);
+    let costs = Vec::from_iter((1..=12).map(cost));
+    let mean = costs.iter().sum::<f64>() / costs.len() as f64;
+    assert!(mean < 1.0 && costs.iter().all(|&it| it < 1.3), "{costs:.3?}");
 }
 
 #[test]
