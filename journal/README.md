@@ -156,7 +156,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A late report undid a newer one](reviews/a-late-report-undid-a-newer-one.md)
 - [A newcomer followed the manual](reviews/a-newcomer-followed-the-manual.md)
 - [Breaking the handover and the list of lost chunks](reviews/breaking-handovers-and-losses.md)
-- [The tests that changed from `954cd35a` to `6d9768f5`](reviews/changed-tests-of-6d9768f5.md)
+- [The tests that changed from `954cd35a` to `472cc44b`](reviews/changed-tests-of-472cc44b.md)
 - [Checking dozes and rebuffs](reviews/checking-dozes-and-rebuffs.md)
 - [Trying to break "sites before shares"](reviews/checking-sites-and-hosts.md)
 - [Checking uplinks, quiet proofs and stand-ins](reviews/checking-uplinks-and-quiet-proofs.md)
@@ -173,6 +173,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The outside check of `e96d2df3`](reviews/outside-check-of-e96d2df3.md)
 - [Each promise, checked from outside](reviews/promises-checked-from-outside.md)
 - [The promises, checked on `1bcf6e86`](reviews/promises-checked-on-1bcf6e86.md)
+- [The promises, checked on `9e969d87`](reviews/promises-checked-on-9e969d87.md)
 - [The promises, checked on `d23e178c`](reviews/promises-checked-on-d23e178c.md)
 - [The promises, checked on `3f238be4`](reviews/promises-of-3f238be4.md)
 - [Changed tests were reviewed](reviews/review-of-changed-tests.md)
@@ -235,6 +236,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A test lent its clock to every thread](bugs/checks/a-test-lent-its-clock-to-all-threads.md)
 - [Health said `degraded` while every role waited for an operator](bugs/checks/degraded-while-roles-wait.md)
 - [A peer was called drained while it had the only copy](bugs/checks/drained-with-the-only-copy.md)
+- [Eight draws of a saturated machine](bugs/checks/eight-draws-of-a-saturated-machine.md)
 - [Reports passed what they had not checked](bugs/checks/excuses-as-narrow-as-their-reasons.md)
 - [Excuses that were wider than their reasons](bugs/checks/excuses-wider-than-their-reasons.md)
 - [Three failures named the wrong remedy](bugs/checks/failures-that-named-the-wrong-remedy.md)
