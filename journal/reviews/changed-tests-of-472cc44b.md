@@ -1,7 +1,7 @@
 # The tests that changed from `954cd35a` to `472cc44b`
 
 An independent review read each change to an existing test, scenario, checker or promise, and compared the names of all tests at both ends. It did not read every new test.
-No test that passed has become an expected failure, none is newly ignored, and no new one lacks a check. Each known issue that was dropped has a test, but for one whose code is gone (a pool's folder that passed for a copy).
+Up to there no test that passed has become an expected failure, none is newly ignored, and no new one lacks a check. Each known issue that was dropped has a test, but for one whose code is gone (a pool's folder that passed for a copy).
 
 ## Weaker, and now as strict
 
@@ -24,7 +24,7 @@ No test that passed has become an expected failure, none is newly ignored, and n
 
 ## Weaker by design
 
-1. **Old folders after a whole fabric's move.** They used to meet a knock and exit. After `take-over`, most of them serve as a second history, even within reach and with the new addresses for seeds. Neither side reports it, since peers that have a majority greet no seed.
+1. **Old folders after a whole fabric's move.** They used to meet a knock and exit. After `take-over`, most of them serve as a second history, even within reach and with the new addresses for seeds. Neither side reported it, since peers that had a majority greeted no seed. Since `67a16ce0` they do, so the sides name each other if a seed joins them.
    The new fabric is unharmed, and an old folder exits once it has no majority. `outside_the_assumptions_most_old_folders_go_on_beside_a_fabric_that_was_taken_over` shows it.
 2. **The assumptions have gained two about operators,** beside the three cases that no protocol can fix. One is the above. The other is that folders marked `--for-take-over` are from one moment, which is what remains of "snapshots of two moments": an archive with no backup's id can't show it.
 3. **P50, P69 and P71 promise less.** A majority at new addresses waits for the order; a turn that would lose a newer field waits for its build; only a copy made during `backup` is restored unasked. Tests show each wait or refusal, and then the way on.
@@ -66,3 +66,11 @@ On `9e708b8f`, 29 of 30 cases pass. Each showed a fault of `954cd35a`. Those tha
 | A slow disk, a killed start | Nobody founds the fabric | With `found`, pass | `a_disk_that_only_keeps_chunks_waiting_is_stalled_too`, `kills_at_any_moment_of_a_start_…` |
 | Folders on an overlay, at new addresses | The same | With `found`, the wait and `take-over`, passes | `a_fabric_at_new_addresses_waits_for_the_order_…`, with no overlay: nothing guesses at copies now |
 | An emulator | The same | **The peer still does not serve.** It names the missing option, which the report allows and the script does not | `test_emulator.py` |
+
+## Afterwards, up to `c54aca23`
+
+These were read and not run. Two tests failed on one seed, and were replaced by ones that judge many.
+
+- **`roles_on_a_saturated_machine_get_owners_in_time` is weaker for a single run,** from 22 s to 28 s for three of 24, and has a new limit on the mean. Its old limit is now an expected failure, so this is the one test that passed and became one. [Its figures](../bugs/checks/eight-draws-of-a-saturated-machine.md) show that the release broke that limit more often.
+- **A hundred downloads over a lossy line** may bring in 1.3 files on one seed, not 1.1, but under 1.0 on average. That [catches a general rise sooner](../bugs/checks/one-draw-of-a-lossy-line.md), and a rare one later.
+- **The promise that clones and originals stay apart has an exception.** It is a third known issue that can lose data, and has no expected failure.

@@ -390,7 +390,7 @@ fn an_old_folder_changes_nothing_in_a_fabric_that_was_taken_over_and_exits_witho
     }
 }
 
-/// Peers that have a majority greet no seed, so the two sides never meet.
+/// Each side has a majority, so neither gives way.
 #[test]
 #[should_panic(expected = "both sides serve")]
 fn outside_the_assumptions_most_old_folders_go_on_beside_a_fabric_that_was_taken_over() {
