@@ -132,3 +132,15 @@ fn one_clone_costs_originals_that_have_crashed_neither_their_votes_nor_their_dat
         assert_eq!([&SIDES[0], &SIDES[1], &CHUNK].map(&mut has), [true, false, true]);
     }
 }
+
+/// The original's folder has no view that the clones' past lacks.
+#[test]
+#[should_panic(expected = "it has joined the clones")]
+fn known_issue_a_crashed_original_with_no_view_since_the_copy_joins_a_majority_of_clones() {
+    let mut sides = apart([0, 0], false);
+    swap(&mut sides, &[3]);
+    let clones = &mut sides[1];
+    clones.start(3);
+    clones.wait(40);
+    assert!(!clones.peers[3].as_ref().unwrap().is_listed(), "it has joined the clones");
+}
