@@ -8,6 +8,8 @@ A proposer asks the listed process before it admits another, unless the newcomer
 
 **Not chosen:** having the proposer ask at every restart. That adds a round trip to each, and 5 s for a peer behind NAT, which can't be dialled. It would also come too late for the copy's vote.
 
+The first version took "on its own machine" from the rule for votes, which leaves loopback out. Its test passed, and the check's own case, on loopback, still failed.
+
 An original that is paused for 5 s does not answer, and is replaced as any silent process is.
 
 Test: `a_copy_that_advertises_its_running_originals_address_from_another_port_ends_only_itself`.

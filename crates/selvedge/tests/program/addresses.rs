@@ -373,19 +373,18 @@ fn two_peers_that_advertise_each_others_addresses_both_serve_after_a_take_over()
     lab.is_taken_over_at(&crossed);
 }
 
-#[test]
-fn a_copy_that_advertises_its_running_originals_address_from_another_port_ends_only_itself() {
-    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
-    lab.start_all(&FIRST);
-    lab.serves_at(&FIRST);
+fn start_a_copy_on_another_port(listed: [&str; 3]) {
+    let Some(mut lab) = Lab::enter("", &listed) else { return };
+    lab.start_all(&listed);
+    lab.serves_at(&listed);
     lab.stop(2, Signal::TERM);
     shell(&format!("cd {}; cp -a f/hosts/p2/data/p2-0 copy", lab.dir.display()));
-    lab.start(2, 7002, FIRST[2], FIRST[0]);
-    lab.serves_at(&FIRST);
+    lab.start(2, 7002, listed[2], listed[0]);
+    lab.serves_at(&listed);
     let line = format!(
         "peer --credentials f/hosts/p2/credentials/p2-0.toml --dir copy --site s2 \
          --listen 0.0.0.0:7102 --advertise {} --seed {} --http 127.0.0.1:8102",
-        FIRST[2], FIRST[0]
+        listed[2], listed[0]
     );
     let log = lab.dir.join("copy.log");
     let copy = lab.command(&line).stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap();
@@ -393,8 +392,22 @@ fn a_copy_that_advertises_its_running_originals_address_from_another_port_ends_o
     let mut has_ended = |n: usize| lab.peers[n].as_mut().unwrap().try_wait().unwrap().is_some();
     eventually("the end of one of the two", || has_ended(2) || has_ended(3));
     assert!(!has_ended(2), "the original has ended");
-    assert!(std::fs::read_to_string(log).unwrap().contains("p2-0 already runs at 10.9.0.1:7002"));
-    lab.serves_at(&FIRST);
+    assert!(
+        std::fs::read_to_string(log)
+            .unwrap()
+            .contains(&format!("p2-0 already runs at {}", listed[2]))
+    );
+    lab.serves_at(&listed);
+}
+
+#[test]
+fn a_copy_that_advertises_its_running_originals_address_from_another_port_ends_only_itself() {
+    start_a_copy_on_another_port(FIRST);
+}
+
+#[test]
+fn so_does_one_on_loopback() {
+    start_a_copy_on_another_port(["127.0.0.1:7000", "127.0.0.1:7001", "127.0.0.1:7002"]);
 }
 
 #[test]

@@ -175,8 +175,9 @@ async fn ensure_sole_process(settings: &Settings) -> Result<()> {
     let Settings { credentials, listen, advertise, anchor, .. } = settings;
     let is_bound = listen.port() == advertise.port()
         && (listen.ip().is_unspecified() || listen.ip() == advertise.ip());
+    let is_local = anchor.is_some() || advertise.ip().is_loopback();
     ensure!(
-        is_bound || anchor.is_none() || !runs_at(credentials, *advertise, SILENCE).await?,
+        is_bound || !is_local || !runs_at(credentials, *advertise, SILENCE).await?,
         "{} already runs at {advertise}, which this process would advertise. Stop that one first",
         credentials.name
     );
