@@ -231,6 +231,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Checks
 
+- [A test killed a founder before its admission](bugs/checks/a-founder-was-killed-before-its-admission.md)
 - [A probation outlasted the simulator's audit](bugs/checks/a-probation-outlasted-the-audit.md)
 - [A repeated write awaited no receipt from a holder that had returned](bugs/checks/a-repeated-write-awaited-no-receipt.md)
 - [A test lent its clock to every thread](bugs/checks/a-test-lent-its-clock-to-all-threads.md)

@@ -164,7 +164,11 @@ fn a_second_order_from_an_old_copy_of_the_plan_never_mixes_with_the_first() {
     hosts.append(0, 1);
     hosts.fail("found --dir old", "there is nothing to found");
 
-    // The last host is down, and keeps its folder.
+    // The last host is down, and keeps its folder. Until it had data, it would rightly join either.
+    eventually("the last host's catching up", || {
+        let status = hosts.command(&hosts.via(3, "status h3-0 --json")).output().unwrap();
+        serde_json::from_slice::<Value>(&status.stdout).is_ok_and(|it| it["ready"] == true)
+    });
     hosts.kill(3);
     hosts.install(0..3);
     hosts.succeed("found --dir old");
