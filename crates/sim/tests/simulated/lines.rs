@@ -87,7 +87,7 @@ fn eight_peers_behind_one_line_yield_to_a_download() {
 #[test]
 #[should_panic(expected = "one run crowded the download")]
 fn known_issue_eight_peers_behind_one_line_take_over_a_quarter_of_it_on_some_seeds() {
-    each_seed(1..=64, |seed| {
+    each_seed(1..=400, |seed| {
         let share =
             shares_of_repair_by(24, "site = [{ sites = [0], download = true }]", seed..=seed)[0];
         assert!(share < 0.25, "one run crowded the download: {share} on seed {seed}");
