@@ -136,6 +136,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Earlier runs on many machines](measurements/earlier-cluster-runs.md)
 - [Earlier figures from one machine](measurements/earlier-figures.md)
 - [Earlier simulated figures](measurements/earlier-simulations.md)
+- [The twentieth on `0a195637`, beside `954cd35a`](measurements/figures-of-0a195637.md)
 - [The main job on `42cdcdf4`, against `ef8cb30d`](measurements/figures-of-42cdcdf4.md)
 - [The main job on `5edfcb11`, against the last release](measurements/figures-of-5edfcb11.md)
 - [Figures of the first three releases](measurements/figures-of-the-first-three-releases.md)
@@ -171,6 +172,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The outside check of `a63ae0bb`](reviews/outside-check-of-a63ae0bb.md)
 - [The outside check of `c39260df`](reviews/outside-check-of-c39260df.md)
 - [The outside check of `e96d2df3`](reviews/outside-check-of-e96d2df3.md)
+- [The promises, checked again on `c54aca23`](reviews/promises-checked-again-on-c54aca23.md)
 - [Each promise, checked from outside](reviews/promises-checked-from-outside.md)
 - [The promises, checked on `1bcf6e86`](reviews/promises-checked-on-1bcf6e86.md)
 - [The promises, checked on `9e969d87`](reviews/promises-checked-on-9e969d87.md)
