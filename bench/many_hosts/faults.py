@@ -6,43 +6,70 @@ import signal
 import subprocess
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 from .plan import Host
 
 SIGNALS = {"Pause": signal.SIGSTOP, "Resume": signal.SIGCONT, "Kill": signal.SIGKILL}
 # What is routed to this device vanishes, and its sender is told nothing.
-VOID = "selvedge-void"
+VOID, TABLE = "selvedge-void", 77
+# The user that runs clients, so that a route can tell their packets from the peers'.
+CLIENT_USER = 65534
+
+
+class Power(Protocol):
+    def lose_power(self, pids: list[int]) -> None: ...
+    def regain_power(self) -> None:
+        """Returns when host.json lists the new processes."""
 
 
 def sleep_until(moment: float) -> None:
     time.sleep(max(moment - time.time(), 0))
 
 
-def cut_off(others: list[Host]) -> None:
-    lines = [f"tuntap add {VOID} mode tun", f"link set {VOID} mtu 65535 up"]
-    lines += [f"route add {host.address} dev {VOID}" for host in others]
+def ip(*lines: str) -> None:
     subprocess.run(["ip", "-batch", "-"], input="\n".join(lines) + "\n", text=True, check=True)
 
 
+def prepare_cut(others: list[Host]) -> None:
+    """This takes a while for many machines, and changes nothing yet."""
+    routes = [f"route add {host.address} dev {VOID} table {TABLE}" for host in others]
+    ip(f"tuntap add {VOID} mode tun", f"link set {VOID} mtu 65535 up", *routes)
+
+
+def cut(users: range) -> None:
+    ip(f"rule add uidrange {users[0]}-{users[-1]} lookup {TABLE}")
+
+
 def heal() -> None:
-    subprocess.run(["ip", "link", "delete", VOID], check=True)
+    ip(f"rule delete lookup {TABLE}", f"link delete {VOID}")
 
 
-def make(faults: list[Any], start: float, me: Host, hosts: list[Host], folder: Path) -> None:
-    """A machine that is to lose power is frozen and cut off, and makes no later fault."""
-    listing = json.loads((folder / "host.json").read_text())["peers"] if me.peers else []
-    mine = {int(peer["id"].removeprefix("peer-")): peer for peer in listing}
+def make(
+    faults: list[Any], start: float, me: Host, hosts: list[Host], folder: Path, power: Power
+) -> None:
+    """A machine's peers lose power together, and start together, when the first of them is due."""
+
+    def listing() -> dict[int, Any]:
+        peers = json.loads((folder / "host.json").read_text())["peers"]
+        return {int(peer["id"].removeprefix("peer-")): peer for peer in peers}
+
+    mine, powerless = listing(), set[int]()
     for fault in faults:
         at = start + fault["at_s"]
         match next(iter(fault["action"].items())):
             case "PowerLoss", peer:
-                if peer in mine:
+                if peer in mine and not powerless:
+                    prepare_cut([host for host in hosts if host != me])
                     sleep_until(at)
-                    for each in mine.values():
-                        os.kill(each["pid"], signal.SIGSTOP)
-                    cut_off([host for host in hosts if host != me])
-                    return
+                    power.lose_power([each["pid"] for each in mine.values()])
+                    powerless = set(mine)
+            case "Start", {"peer": peer, "disk": "Kept"} if peer in powerless:
+                if powerless == set(mine):
+                    sleep_until(at)
+                    power.regain_power()
+                    mine = listing()
+                powerless.remove(peer)
             case "Pause" | "Resume" | "Kill" as kind, peer:
                 if peer in mine:
                     sleep_until(at)
@@ -53,8 +80,9 @@ def make(faults: list[Any], start: float, me: Host, hosts: list[Host], folder: P
                     mine[peer]["pid"] = subprocess.Popen(mine[peer]["command"]).pid
             case "Cut", {"group": group, "from": None, "one_way": False}:
                 sites = {end["Clients"] for end in group if "Clients" in end}
+                prepare_cut([host for host in hosts if (host.site in sites) != (me.site in sites)])
                 sleep_until(at)
-                cut_off([host for host in hosts if (host.site in sites) != (me.site in sites)])
+                cut(range(CLIENT_USER + 1))
             case "Heal", _:
                 sleep_until(at)
                 heal()
@@ -62,7 +90,5 @@ def make(faults: list[Any], start: float, me: Host, hosts: list[Host], folder: P
                 raise SystemExit(f"this fault can't be made here: {kind}")
 
 
-def return_of(faults: list[Any], me: Host) -> float:
-    """A machine's peers start together, when the first of them is due."""
-    starts = (it for it in faults if it["action"].get("Start", {}).get("peer") in me.numbers())
-    return float(next(starts)["at_s"])
+def loses_power(faults: list[Any], me: Host) -> bool:
+    return any(fault["action"].get("PowerLoss") in me.numbers() for fault in faults)

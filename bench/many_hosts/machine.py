@@ -3,12 +3,15 @@
 import os
 import random
 import shutil
+import signal
 import subprocess
 import threading
+import time
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import faults, plan, usage
+from . import faults, plan, power, usage
 
 
 @dataclass
@@ -25,7 +28,9 @@ class Machine:
     def __post_init__(self) -> None:
         self.hosts = plan.read(self.fabric)
         self.me = self.hosts[self.index]
-        self.folder = self.data / "hosts" / f"h{self.index}"
+        self.disk = self.data / "disk"
+        self.folder = self.disk / "hosts" / f"h{self.index}"
+        self.volume: power.Volume | None = None
         self.faults = plan.faults(self.selvedge, self.scenario, self.seed)
         self.random = random.Random(self.index)
 
@@ -33,14 +38,15 @@ class Machine:
         every = [f"{host.address}:{port + peer}" for host in hosts for peer in host.numbers()]
         return ",".join(self.random.sample(every, min(most, len(every))))
 
-    def start_peers(self) -> None:
-        command = [self.selvedge, "host", "--dir", str(self.folder), f"--site=site-{self.me.site}"]
+    def start_peers(self, wrapper: list[str]) -> None:
+        command = [*wrapper, self.selvedge, "host", "--dir", str(self.folder)]
+        command += [f"--site=site-{self.me.site}"]
         command += ["--advertise", f"{self.me.address}:{plan.PORT}"]
         command += ["--http", f"{self.me.address}:{plan.HTTP_PORT}"]
         command += ["--seed", self.addresses(self.hosts, plan.PORT, 5)]
         command += ["--records", str(self.records), "--", "--allow-plain-http"]
         with (self.records / f"peers-{self.index}.log").open("a") as log:
-            subprocess.Popen(command, stdout=log, stderr=log)
+            self.host = subprocess.Popen(command, stdout=log, stderr=log)
 
     def found(self, wait_s: int) -> None:
         """Each run has new disks, and so needs an order of its own."""
@@ -52,44 +58,65 @@ class Machine:
             command = [self.selvedge, "found", f"--dir={papers}", f"--wait={wait_s}s"]
             subprocess.Popen(command, stdout=log, stderr=log)
 
-    def start_load(self, number: int, of: int, more: list[str]) -> subprocess.Popen[bytes]:
-        """HTTP requests go to this machine's peers, or to some of its site's if it has none."""
+    def start_load(self, more: list[str]) -> subprocess.Popen[bytes]:
+        """HTTP requests go to this machine's peers."""
         site = [host for host in self.hosts if host.site == self.me.site]
-        gateways = self.addresses([self.me] if self.me.peers else site, plan.HTTP_PORT, 32)
-        name, part = f"{self.index}-{number}", f"{self.me.part * of + number}/{self.me.parts * of}"
+        credentials = shutil.copy(self.fabric / "write.toml", self.data)
+        for path in credentials, self.records:
+            os.chown(path, faults.CLIENT_USER, -1)
         command = [self.selvedge, "load", str(self.scenario), f"--seed={self.seed}"]
-        command += ["--credentials", str(self.fabric / "write.toml"), f"--start={self.start}"]
-        command += ["--peer", self.addresses(site, plan.PORT, 5), "--gateway", gateways]
-        command += [f"--sites={self.me.site}", f"--part={part}"]
-        command += ["--out", str(self.records / f"{name}.load"), *more]
-        with (self.records / f"load-{name}.log").open("w") as log:
-            return subprocess.Popen(command, stdout=log, stderr=log)
+        command += ["--credentials", str(credentials), f"--start={self.start}"]
+        command += ["--peer", self.addresses(site, plan.PORT, 5)]
+        command += ["--gateway", self.addresses([self.me], plan.HTTP_PORT, 32)]
+        command += [f"--sites={self.me.site}", f"--part={self.me.part}/{self.me.parts}"]
+        command += ["--out", str(self.records / f"{self.index}.load"), *more]
+        with (self.records / f"load-{self.index}.log").open("w") as log:
+            return subprocess.Popen(command, stdout=log, stderr=log, user=faults.CLIENT_USER)
 
     def run(self, lead: int, founding: int, watch: int, more: list[str]) -> int:
         """Peers start `lead` seconds before the load, and the preload `founding` seconds later."""
-        self.data.mkdir(parents=True)
+        self.disk.mkdir(parents=True)
         self.records.mkdir(parents=True)
-        if self.me.peers:
-            archive, own = self.fabric / "hosts.tar.zst", self.folder.relative_to(self.data)
-            subprocess.run(["tar", "-xf", archive, "-C", self.data, own], check=True)
-            # The credentials must outlast a loss of power.
-            subprocess.run(["sync", "-f", self.data], check=True)
-            faults.sleep_until(self.start - lead)
-            self.start_peers()
+        if faults.loses_power(self.faults, self.me):
+            self.volume = power.Volume(self.disk)
+        archive, own = self.fabric / "hosts.tar.zst", self.folder.relative_to(self.disk)
+        subprocess.run(["tar", "-xf", archive, "-C", self.disk, own], check=True)
+        # The credentials must outlast a loss of power.
+        subprocess.run(["sync", "-f", self.disk], check=True)
+        times = {"start": self.start, "founding": founding}
+        watched = self.records / f"{self.index}.usage", times, range(-lead, watch + 1)
+        threading.Thread(target=usage.record, args=watched, daemon=True).start()
+        faults.sleep_until(self.start - lead)
+        self.start_peers([])
         if self.index == 0:
-            faults.sleep_until(self.start - lead)
             self.found(lead)
         faults.sleep_until(self.start - lead + founding)
-        # A client has one thread, so a machine without peers runs one on each core.
-        clients = min(self.me.parts, 1) if self.me.peers else len(os.sched_getaffinity(0))
-        loads = [self.start_load(number, clients, more) for number in range(clients)]
-        watched = self.records / f"{self.index}.usage", self.start, self.start + watch
-        threading.Thread(target=usage.record, args=watched, daemon=True).start()
+        load = self.start_load(more)
         faults.sleep_until(self.start - 1)
-        faults.make(self.faults, self.start, self.me, self.hosts, self.folder)
-        return max((abs(load.wait()) for load in loads), default=0)
+        faults.make(self.faults, self.start, self.me, self.hosts, self.folder, self)
+        faults.sleep_until(self.start + watch)
+        token = tomllib.loads((self.fabric / "read.toml").read_text())["token"]
+        usage.save_metrics(self.me, token, self.records)
+        return abs(load.wait())
 
-    def restore_power(self) -> None:
-        faults.sleep_until(self.start + faults.return_of(self.faults, self.me))
+    def lose_power(self, pids: list[int]) -> None:
+        assert self.volume
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        faults.cut(range(faults.CLIENT_USER))
+        self.volume.drop_unsynced()
+        power.forget_closed_links()
+        for pid in self.host.pid, *pids:
+            os.kill(pid, signal.SIGKILL)
+        self.host.wait()
+
+    def regain_power(self) -> None:
+        assert self.volume
+        self.volume.unmount()
+        self.volume.mount()
+        listing = self.folder / "host.json"
+        listing.unlink(missing_ok=True)
         faults.heal()
-        self.start_peers()
+        self.start_peers(power.REBOOTED)
+        while not (listing.exists() and listing.stat().st_size) and self.host.poll() is None:
+            time.sleep(0.1)

@@ -8,21 +8,21 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-# Peer N takes each of these plus N.
 # The files from which the fabric is founded.
 PAPERS = ("authority.toml", "founding.plan")
+# Peer N takes each of these plus N.
 PORT, HTTP_PORT = 4000, 9000
 
 
 @dataclass
 class Host:
-    """One machine. It takes part `part` of the `parts` of its site's load, or none if that is 0."""
+    """One machine. It takes part `part` of the `parts` of its site's load."""
 
     site: int
     first_peer: int
     peers: int
-    part: int = 0
-    parts: int = 0
+    part: int
+    parts: int
     address: str = ""
 
     def numbers(self) -> range:
@@ -43,20 +43,18 @@ def site_sizes(scenario: Path) -> list[int]:
     return [largest] + [ends[n + 1] - ends[n] for n in range(others)]
 
 
-def lay_out(sizes: list[int], machines: int, apart: float) -> list[Host]:
-    """Site 0 loses power, so a share of its machines run only its clients, and stay on."""
-    counts = [2] + [1] * (len(sizes) - 1)
-    if machines < sum(counts):
-        raise SystemExit(f"{len(sizes)} sites need at least {sum(counts)} machines")
+def lay_out(sizes: list[int], machines: int) -> list[Host]:
+    """Each site has machines in proportion to its peers."""
+    counts = [1] * len(sizes)
+    if not len(sizes) <= machines <= sum(sizes):
+        raise SystemExit(f"this fabric needs from {len(sizes)} to {sum(sizes)} machines")
     while sum(counts) < machines:
         counts[max(range(len(sizes)), key=lambda site: sizes[site] / counts[site])] += 1
-    clients = min(max(round(counts[0] * apart), 1), counts[0] - 1)
-    counts[0] -= clients
-    hosts, first = [Host(0, 0, 0, part, clients) for part in range(clients)], 0
+    hosts, first = [], 0
     for site, (size, count) in enumerate(zip(sizes, counts, strict=True)):
         for part in range(count):
             peers = size * (part + 1) // count - size * part // count
-            hosts.append(Host(site, first, peers, part, count if site else 0))
+            hosts.append(Host(site, first, peers, part, count))
             first += peers
     return hosts
 
@@ -67,11 +65,7 @@ def found(selvedge: str, scenario: Path, hosts: list[Host], folder: Path) -> Non
     with tempfile.TemporaryDirectory() as fabric:
         command = [selvedge, "init", "--dir", fabric, "--scenario", str(scenario)]
         for index, host in enumerate(hosts):
-            if host.peers:
-                command += [
-                    "--host",
-                    f"h{index},site-{host.site},{host.address}:{PORT},{host.peers}",
-                ]
+            command += ["--host", f"h{index},site-{host.site},{host.address}:{PORT},{host.peers}"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         archive = [
             "tar",

@@ -1,54 +1,109 @@
-"""What a machine spends during a load, as its own kernel counts it."""
+"""What a machine spends during a run, as its own kernel counts it."""
 
+import hashlib
 import json
-import statistics
+import socket
+import time
+import urllib.request
+from collections import Counter
 from pathlib import Path
 
 from .faults import sleep_until
+from .plan import HTTP_PORT, Host
 
 EVERY = 5
 TICKS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+KERNEL_THREAD = 0x0020_0000
 
 
-def counters() -> dict[str, int]:
-    ticks = map(int, Path("/proc/stat").read_text().split()[1:9])
-    now = dict(zip(TICKS, ticks, strict=True)) | {"peer": 0, "load": 0}
+def job_of(process: Path) -> str:
+    match (process / "cmdline").read_text().split("\0"):
+        case [program, "peer" | "load" as job, *_] if "selvedge" in program:
+            return job
+    name, fields = (process / "stat").read_text().rsplit(")", 1)
+    return "kernel" if int(fields.split()[6]) & KERNEL_THREAD else "other " + name.split("(", 1)[1]
+
+
+def threads() -> dict[str, dict[str, int]]:
+    """Each thread's counts so far, in hundredths of a second. `queued` is its wait for the core."""
+    counts = {}
     for process in Path("/proc").glob("[0-9]*"):
         try:
-            match (process / "cmdline").read_text().split("\0"):
-                case [program, "peer" | "load" as job, *_] if "selvedge" in program:
-                    now[job] += sum(map(int, (process / "stat").read_text().split()[13:15]))
+            job = job_of(process)
+            for thread in (process / "task").iterdir():
+                fields = (thread / "stat").read_text().rsplit(")", 1)[1].split()
+                user, system = int(fields[11]), int(fields[12])
+                if job not in ("peer", "load"):
+                    counts[thread.name] = {job: user + system}
+                    continue
+                part = job if job == "load" or thread.name == process.name else "peer's helpers"
+                queued = int((thread / "schedstat").read_text().split()[1]) // 10_000_000
+                counts[thread.name] = {
+                    f"{part} user": user,
+                    f"{part} system": system,
+                    f"{part} queued": queued,
+                }
         except OSError:
             continue
+    return counts
+
+
+def machine() -> dict[str, int]:
+    now = dict(zip(TICKS, map(int, Path("/proc/stat").read_text().split()[1:9]), strict=True))
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
         name, numbers = line.split(":")
-        if name.strip() != "lo":
-            now[f"{name.strip()}_bytes"] = sum(map(int, numbers.split()[0::8]))
-            now[f"{name.strip()}_packets"] = sum(map(int, numbers.split()[1::8]))
+        now[f"{name.strip()} bytes"] = sum(map(int, numbers.split()[0::8]))
+        now[f"{name.strip()} packets"] = sum(map(int, numbers.split()[1::8]))
     lines = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     for names, values in zip(lines[::2], lines[1::2], strict=True):
         for name, value in zip(names, values, strict=True):
             if name in ("OutSegs", "RetransSegs", "ActiveOpens", "InDatagrams", "RcvbufErrors"):
                 now[names[0] + name] = int(value)
+    for line in Path("/proc/stat").read_text().splitlines():
+        if line.startswith("ctxt "):
+            now["switches"] = int(line.split()[1])
     return now
 
 
-def record(path: Path, start: float, end: float) -> None:
+def speed() -> dict[str, float]:
+    """CPU microseconds for two fixed jobs: hashing a megabyte, and a datagram on loopback."""
+    began = time.thread_time()
+    for _ in range(20):
+        hashlib.blake2b(bytes(1 << 20)).digest()
+    hashed = time.thread_time()
+    with socket.socket(type=socket.SOCK_DGRAM) as link:
+        link.bind(("127.0.0.1", 0))
+        link.connect(link.getsockname())
+        for _ in range(5000):
+            link.send(bytes(100))
+            link.recv(100)
+    return {"hash": (hashed - began) / 20e-6, "datagram": (time.thread_time() - hashed) / 5000e-6}
+
+
+def record(path: Path, times: dict[str, int], seconds: range) -> None:
+    """The first line has the machine's speed and `times`. Each other has what a period used."""
     with path.open("w", buffering=1) as out:
-        for second in range(-EVERY, int(end - start) + 1, EVERY):
-            sleep_until(start + second)
-            print(json.dumps(counters()), file=out)
+        print(json.dumps(speed() | times), file=out)
+        before = None
+        for second in seconds:
+            if second % EVERY == 0:
+                sleep_until(times["start"] + second)
+                now = time.time(), threads() | {"": machine()}
+                if before:
+                    used = Counter[str]()
+                    for name, counts in now[1].items():
+                        used += Counter(counts) - Counter(before[1].get(name, {}))
+                    period = {"from": second - EVERY, "seconds": now[0] - before[0], "used": used}
+                    print(json.dumps(period), file=out)
+                before = now
 
 
-def summarise(paths: list[Path]) -> None:
-    """Prints each counter's rise a second, as median/highest over the machines, for each period."""
-    series = [[json.loads(line) for line in path.read_text().splitlines()] for path in paths]
-    periods = range(max(map(len, series)) - 1)
-    print(f"{'from second':20}", *(f"{(period - 1) * EVERY:>13}" for period in periods))
-    for name in series[0][0]:
-        scale, cells = EVERY * (1000 if name.endswith("bytes") else 1), []
-        for n in periods:
-            rises = [(it[n + 1][name] - it[n][name]) / scale for it in series if len(it) > n + 1]
-            cells.append(f"{statistics.median(rises):.0f}/{max(rises):.0f}")
-        if set(cells) != {"0/0"}:
-            print(f"{name.replace('bytes', 'kB'):20}", *(f"{cell:>13}" for cell in cells))
+def save_metrics(me: Host, token: str, records: Path) -> None:
+    for peer in me.numbers():
+        address = f"http://{me.address}:{HTTP_PORT + peer}/metrics"
+        request = urllib.request.Request(address, headers={"Authorization": f"Bearer {token}"})
+        try:
+            with urllib.request.urlopen(request, timeout=10) as answer:
+                (records / f"peer-{peer}.metrics").write_bytes(answer.read())
+        except OSError as error:
+            print(f"peer-{peer} gave no metrics: {error}")

@@ -33,7 +33,7 @@ pub use load::{
 };
 pub use placement::{Placement, PlacementLog};
 pub use report::{
-    Cost, Goodput, Hosts, KindReport, Outcomes, OverloadFigures, PhaseFigures, Report,
+    Cost, Goodput, Hosts, KindReport, MostFailed, Outcomes, OverloadFigures, PhaseFigures, Report,
     WorkloadFigures,
 };
 pub use topology::{Topology, peer_index, peer_name, role_id, role_index, site_name};

@@ -106,6 +106,7 @@ pub fn load(reach: Reach, options: LoadOptions) -> Result<()> {
         let mut clocks = reached.inspect_err(|_| drop(std::fs::remove_file(&out)))?;
         let clients = Clients::connect(&target, &sites, None).await?;
         let (findings, late) = clients.preload_until(part, start).await?;
+        let preloaded = now();
         if !late.is_empty() {
             eprintln!("warning: {} chunks were not preloaded by the start time", late.len());
         }
@@ -123,6 +124,7 @@ pub fn load(reach: Reach, options: LoadOptions) -> Result<()> {
         let mut share = Share {
             seed,
             start,
+            preloaded,
             end: now(),
             records,
             findings,

@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 use std::io::Write;
 use std::path::Path;
 
-const HEADER: &[u8] = b"selvedge load record 4\n";
+const HEADER: &[u8] = b"selvedge load record 5\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {
     pub seed: u64,
     pub start: Time,
+    /// When the preload ended, or was given up.
+    pub preloaded: Time,
     pub end: Time,
     pub records: Vec<SiteRecord>,
     pub findings: Vec<Findings>,

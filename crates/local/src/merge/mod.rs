@@ -1,5 +1,6 @@
 //! Checking the records of a run that was spread over hosts.
 
+mod clients;
 mod shares;
 mod slowest;
 
@@ -31,6 +32,8 @@ pub struct MergeOptions {
     pub clock_drift: Duration,
     /// Where to list the slowest requests.
     pub slowest: Option<PathBuf>,
+    /// Where to list the clients, with when each ended each stage.
+    pub clients: Option<PathBuf>,
     /// The most by which a fault came into force later than the scenario says.
     pub fault_lag: Duration,
 }

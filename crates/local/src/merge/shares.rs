@@ -19,6 +19,7 @@ pub fn read(options: &MergeOptions, evidence: &mut Evidence) -> Result<Summary> 
     let Share { seed, start, .. } = Share::load(options.records.first().context("no records")?)?;
     let (mut wan_bytes, mut clients, mut clocks) = (0, BTreeSet::new(), Vec::new());
     let (mut parts, mut unacknowledged) = (vec![None; scenario.fabric.sites], BTreeSet::new());
+    let mut table = super::clients::Table::default();
     for path in &options.records {
         let (mut share, name) = (share_of_run(path, scenario, seed, start)?, path.display());
         for &SiteRecord { site, part, .. } in &share.records {
@@ -30,9 +31,13 @@ pub fn read(options: &MergeOptions, evidence: &mut Evidence) -> Result<Summary> 
         wan_bytes += share.wan_bytes;
         unacknowledged.extend(&share.late);
         clocks.push((share.records.iter().map(SiteRecord::client).collect(), share.clocks.clone()));
+        table.add(&share);
         let unread = share.take_unread();
         share.findings.push(unread);
         share.add_to(evidence);
+    }
+    if let Some(path) = &options.clients {
+        table.write(path).with_context(|| format!("can't write {}", path.display()))?;
     }
     ensure!(clients.iter().any(|(_, index)| *index == 0), "give the record of a site's first part");
 

@@ -1,12 +1,14 @@
 //! The report of a run. The crate's README defines each figure.
 
 mod cost;
+mod culprits;
 mod goodput;
 mod latency;
 mod overload;
 mod table;
 
 pub use cost::Cost;
+pub use culprits::MostFailed;
 pub use goodput::{Goodput, Outcomes, PhaseFigures};
 pub use latency::KindReport;
 pub use overload::OverloadFigures;
@@ -73,7 +75,12 @@ pub struct Report {
     pub chunks_by_size: BTreeMap<u32, KindReport>,
     /// How many requests failed for each cause, the stranded included.
     pub failure_causes: BTreeMap<String, u64>,
+    pub most_failed: MostFailed,
     pub storm_p99_ms: Option<f64>,
+    pub storm_p999_ms: Option<f64>,
+    /// The second of the load whose requests of one kind had the highest p99, and that p99.
+    pub worst_second: Option<usize>,
+    pub worst_second_p99_ms: Option<f64>,
     pub calm_p99_ms: Option<f64>,
     pub longest_role_gap_ms: f64,
     /// The longest part of a gap in which no two holders were both able to write and free of doubt.
@@ -198,7 +205,7 @@ impl Report {
         let mut by_second = Kind::ALL.map(|_| vec![Sample::default(); seconds]);
         let mut by_size = BTreeMap::<u32, Sample>::new();
         let mut goodput = goodput::Tally::new(workload.scenario(), seconds);
-        let mut longest_lag_us = 0;
+        let (mut longest_lag_us, mut failures) = (0, culprits::Tally::default());
         for record in &evidence.records {
             for request in &record.requests {
                 let (kind, due) = (request.kind as usize, request.due);
@@ -211,6 +218,7 @@ impl Report {
                     continue;
                 }
                 all[kind].add(request);
+                failures.add(record, request);
                 goodput.add(due - start, request);
                 if matches!(request.kind, Kind::ChunkGet | Kind::ChunkPut) {
                     by_size.entry(request.key).or_default().add(request);
@@ -237,10 +245,17 @@ impl Report {
         (self.requests, self.stranded) = (reports(all), reports(stranded));
         self.chunks_by_size =
             by_size.into_iter().map(|(size, mut all)| (size, all.report())).collect();
+        self.storm_p999_ms =
+            storm.iter_mut().filter_map(|sample| sample.percentile_ms(999)).reduce(f64::max);
         (self.calm_p99_ms, self.storm_p99_ms) = (worst(calm), worst(storm));
         let by_second = by_second.map(|seconds| seconds.into_iter().map(p99).collect());
         self.p99_ms_by_second = Kind::ALL.into_iter().zip(by_second).collect();
-        self.goodput = goodput.finish();
+        let seconds = self.p99_ms_by_second.values().flat_map(|p99s| p99s.iter().enumerate());
+        (self.worst_second, self.worst_second_p99_ms) = seconds
+            .filter_map(|(second, p99)| Some((second, (*p99)?)))
+            .max_by(|a, b| a.1.total_cmp(&b.1).then(b.0.cmp(&a.0)))
+            .unzip();
+        (self.goodput, self.most_failed) = (goodput.finish(), failures.finish());
         self.longest_send_lag_ms = f64::from(longest_lag_us) / 1e3;
     }
 

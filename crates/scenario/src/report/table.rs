@@ -43,6 +43,14 @@ impl fmt::Display for Report {
         for (cause, count) in causes.into_iter().take(MOST_CAUSES) {
             row("failures", format!("{count}, {cause}"))?;
         }
+        let super::MostFailed { roles, clients } = &self.most_failed;
+        for (name, counts) in [("  most, by role", roles), ("  most, by client", clients)] {
+            let counts =
+                Vec::from_iter(counts.iter().map(|(it, count)| format!("{count} of {it}")));
+            if !counts.is_empty() {
+                row(name, counts.join(", "))?;
+            }
+        }
         let [sent, timely] = [&self.goodput.sent_by_second, &self.goodput.timely_by_second]
             .map(|seconds| seconds.iter().sum::<u64>());
         if timely < sent {
@@ -50,6 +58,13 @@ impl fmt::Display for Report {
         }
         row("calm p99", ms(self.calm_p99_ms))?;
         row("storm p99", ms(self.storm_p99_ms))?;
+        row("storm p99.9", ms(self.storm_p999_ms))?;
+        if let Some(second) = self.worst_second {
+            row(
+                "worst second's p99",
+                format!("{}, in second {second}", ms(self.worst_second_p99_ms)),
+            )?;
+        }
         row("longest role gap", ms(Some(self.longest_role_gap_ms)))?;
         if self.longest_forced_wait_ms > 0.0 {
             row("  forced by safety", ms(Some(self.longest_forced_wait_ms)))?;

@@ -26,6 +26,9 @@ pub struct Args {
     /// Write the slowest 2% of each kind of request to this file, as CSV
     #[arg(long, value_name = "FILE")]
     slowest: Option<PathBuf>,
+    /// Write when each client ended each stage, and how its requests went, to this file, as CSV
+    #[arg(long, value_name = "FILE")]
+    clients: Option<PathBuf>,
     /// The most by which a fault came into force later than the scenario says
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
     fault_lag: Duration,
@@ -37,11 +40,28 @@ pub struct Args {
 }
 
 pub fn run(args: Args, program: &Program) -> anyhow::Result<ExitCode> {
-    let Args { scenario, records, events, clock_error, clock_drift, slowest, fault_lag, json } =
-        args;
+    let Args {
+        scenario,
+        records,
+        events,
+        clock_error,
+        clock_drift,
+        slowest,
+        clients,
+        fault_lag,
+        json,
+    } = args;
     let scenario = scenario_file::read(&scenario)?;
-    let options =
-        MergeOptions { scenario, records, events, clock_error, clock_drift, slowest, fault_lag };
+    let options = MergeOptions {
+        scenario,
+        records,
+        events,
+        clock_error,
+        clock_drift,
+        slowest,
+        clients,
+        fault_lag,
+    };
     // A workload's records can't cross hosts, so `load` runs none, and the report must say so.
     let count = program.simulator().scripts().len() as u64;
     let workloads = (count > 0).then(|| WorkloadFigures { count, ..Default::default() });

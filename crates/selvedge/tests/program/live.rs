@@ -163,7 +163,12 @@ fn shares_of_a_load_merge_into_one_report() {
     let mut loads = shares.map(|share| fabric.client("load", &flags(share)).spawn().unwrap());
     assert!(loads.iter_mut().all(|load| load.wait().unwrap().success()));
 
-    let report = report(fabric.merge("a b c").output().unwrap());
+    let report = report(fabric.merge("a b c").args(["--clients", "c.csv"]).output().unwrap());
+    let clients = std::fs::read_to_string(fabric.scratch.path().join("c.csv")).unwrap();
+    let sent = clients.lines().skip(1).map(|row| row.split(',').nth(6).unwrap().parse::<u64>());
+    let kinds = report["requests"].as_object().unwrap().values();
+    let all = kinds.map(|kind| kind["sent"].as_u64().unwrap());
+    assert_eq!(sent.map(Result::unwrap).sum::<u64>(), all.sum::<u64>());
     let kinds = report["requests"].as_object().unwrap().values();
     assert_eq!(kinds.map(|kind| kind["sent"].as_u64().unwrap()).sum::<u64>(), 600);
     assert_eq!(report["hosts"]["unmeasured_clocks"], 0);
