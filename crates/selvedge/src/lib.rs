@@ -20,6 +20,9 @@
 //!     }
 //! }
 //!
+//! #[global_allocator]
+//! static ALLOCATOR: selvedge::Allocator = selvedge::Allocator;
+//!
 //! fn main() -> std::process::ExitCode {
 //!     Program::new().role::<Counter>().main()
 //! }
@@ -30,6 +33,7 @@ mod commands;
 mod program;
 
 pub use program::Program;
+pub use selvedge_allocator::Allocator;
 pub use selvedge_client as client;
 pub use selvedge_dataset as dataset;
 #[doc(hidden)]

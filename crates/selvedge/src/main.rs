@@ -1,9 +1,7 @@
 //! The stock program: every command, and the stock roles.
 
-mod allocator;
-
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: selvedge::Allocator = selvedge::Allocator;
 
 fn main() -> std::process::ExitCode {
     selvedge::Program::new().main()

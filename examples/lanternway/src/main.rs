@@ -3,6 +3,9 @@
 use lanternway::{commands::Command, roles::Mesh};
 use std::process::ExitCode;
 
+#[global_allocator]
+static ALLOCATOR: selvedge::Allocator = selvedge::Allocator;
+
 fn main() -> ExitCode {
     let shards = std::env::var("LANTERNWAY_SIMULATED_SHARDS").unwrap_or("4".into());
     let Ok(simulated) = shards.parse().map(Mesh) else {

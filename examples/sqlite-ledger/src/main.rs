@@ -86,6 +86,9 @@ fn apply(effect: &OutsideEffect) -> anyhow::Result<Bytes> {
     Ok("null".into())
 }
 
+#[global_allocator]
+static ALLOCATOR: selvedge::Allocator = selvedge::Allocator;
+
 fn main() -> std::process::ExitCode {
     let database = |effect: &OutsideEffect| apply(effect).map_err(|error| format!("{error:#}"));
     Program::new().role::<Ledger>().resource("database", database).main()

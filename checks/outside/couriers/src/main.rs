@@ -108,6 +108,9 @@ fn note(effect: &OutsideEffect) -> std::io::Result<()> {
     File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())
 }
 
+#[global_allocator]
+static ALLOCATOR: selvedge::Allocator = selvedge::Allocator;
+
 fn main() -> std::process::ExitCode {
     let ledger =
         |effect: &OutsideEffect| note(effect).map(|()| "null".into()).map_err(|e| e.to_string());

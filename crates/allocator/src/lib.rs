@@ -1,8 +1,10 @@
-//! The stock program's allocator: mimalloc, behind a few small blocks that each thread keeps.
+//! The allocator of Selvedge's programs: mimalloc, behind a few small blocks that each thread keeps.
 //!
 //! A peer wakes with cold caches, and mimalloc then waits for memory three times for each block: for
 //! its page, for the link in the block, and for the map of pages. A rack is one line of memory, and
 //! does not touch its blocks. See journal/measurements/cold-rounds.md.
+//!
+//! It has a crate of its own, since one that is optimised for size borrows unoptimised generic code.
 #![expect(unsafe_code, reason = "an allocator's interface is unsafe")]
 
 use mimalloc::MiMalloc;
@@ -79,6 +81,7 @@ fn with_rack<T>(layout: Layout, action: impl FnOnce(&Rack) -> Option<T>) -> Opti
     RACKS.try_with(|racks| action(&racks.0[index])).ok()?
 }
 
+/// An allocator that suits peers and gateways. A program names it as its `#[global_allocator]`.
 pub struct Allocator;
 
 // SAFETY: each block is mimalloc's, of its `rounded` layout, which any thread may free. It has one
@@ -123,6 +126,9 @@ unsafe impl GlobalAlloc for Allocator {
 mod tests {
     use super::*;
 
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
     #[test]
     fn each_size_has_the_least_rack_that_fits_it() {
         for size in 1..5000 {
@@ -131,7 +137,6 @@ mod tests {
         }
     }
 
-    /// The test program has this allocator too.
     #[test]
     fn blocks_keep_their_bytes_as_they_grow_shrink_and_change_threads() {
         let mut blocks = vec![Vec::<u8>::new(); 64];
