@@ -39,13 +39,15 @@ pub struct State {
 }
 
 pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Connecting>)> {
-    let Options { credentials, seeds, site, views, max_links, keep_links, .. } = options;
+    let Options { credentials, seeds, site, views, max_links, keep_links, cache_bytes, .. } =
+        options;
     let limits = Limits { links: max_links, ..Limits::default() };
     let mut links = Links::of_client(&credentials, site.clone(), limits)?;
     if let Some(faults) = options.faults {
         links.set_faults(faults);
     }
-    let (probe, tuning) = (Probe::default(), Tuning { keep_links, ..Tuning::default() });
+    let (probe, tuning) =
+        (Probe::default(), Tuning { keep_links, cache_bytes, ..Tuning::default() });
     let config = ClientConfig { seeds, site, seed: random(), views, probe, tuning };
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let keyring = Arc::new(ClientKeyring::draw(&credentials, links.client_id())?);

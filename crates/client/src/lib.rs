@@ -54,6 +54,8 @@ pub struct Options {
     // ms at 1,000 peers. Turn it on in a long-lived client whose first requests must be quick. The
     // gain itself is not measured. See journal/measurements/earlier-simulations.md, "Cold links".
     pub keep_links: Option<Duration>,
+    /// The most memory that it gives to the chunks that it reads most. 0 turns that off.
+    pub cache_bytes: u64,
     /// How long [`Client::connect`] waits for a view, or for more of one.
     pub connect_timeout: Duration,
     /// Lets many clients in one process share their views.
@@ -73,6 +75,7 @@ impl Options {
             site: None,
             max_links: Limits::default().links,
             keep_links: None,
+            cache_bytes: 64 << 20,
             connect_timeout: Duration::from_secs(10),
             views: Arc::new(Unshared),
             faults: None,

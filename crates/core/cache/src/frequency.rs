@@ -8,6 +8,7 @@ use selvedge_types::Hash;
 const HISTORY: usize = 32;
 
 /// A count-min sketch with conservative updates, as in TinyLFU.
+#[derive(Clone, Debug)]
 pub(crate) struct Frequency {
     /// A power of two of them.
     counters: Vec<u8>,

@@ -6,6 +6,8 @@
 //! through the short trial queue, and displaces nothing else.
 //!
 //! Bodies are returned unchecked, and any of them may be lost at any time.
+//!
+//! [`Memory`] is the far smaller cache that each reader has for itself.
 #![no_std]
 
 extern crate alloc;
@@ -13,10 +15,12 @@ extern crate alloc;
 mod eviction;
 mod format;
 mod frequency;
+mod memory;
 mod recovery;
 mod writing;
 
 pub use format::PREFIX;
+pub use memory::Memory;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;

@@ -1,8 +1,8 @@
 //! The cache on a disk that crashes, fills up and finishes its work in any order.
 
-use selvedge_cache::{Cache, Lookup};
+use selvedge_cache::{Cache, Lookup, Memory};
 use selvedge_store::testing::Bench;
-use selvedge_types::{Bytes, Duration, Hash, Rng};
+use selvedge_types::{Bytes, Duration, Hash, Rng, Time};
 
 const BODY_BYTES: u64 = 1000;
 
@@ -203,4 +203,33 @@ fn a_start_with_very_many_takedowns_takes_one_pass_over_the_cache() {
     let taken = computed() - began;
     assert!(taken.tv_sec < 5, "it took {taken:?}");
     assert!(!home.has_on_disk(&chunk(7).1[..32]) && home.read(8));
+}
+
+/// Reads a chunk of `size` through `memory`, and says whether it was there.
+fn hits(memory: &mut Memory<u64>, number: u64, size: u32) -> bool {
+    let hash = Hash::of(&number.to_le_bytes());
+    let found = memory.get(Time(0), &hash).copied();
+    match found {
+        Some(found) => assert_eq!(found, number),
+        None => memory.offer(hash, size, Time::NEVER, || number),
+    }
+    found.is_some()
+}
+
+#[test]
+fn memory_keeps_its_budget_and_its_hot_chunks_through_a_scan() {
+    let (mut memory, mut rng, mut hot_hits) = (Memory::new(4 << 20), Rng::new(1), 0);
+    for cold in 1000..21_000 {
+        hot_hits += u32::from(hits(&mut memory, rng.below(100), 16 << 10));
+        assert!(!hits(&mut memory, cold, rng.pick(&[1, 4 << 10, 64 << 10, 1 << 20])));
+        assert!(memory.used() <= 4 << 20);
+    }
+    assert!(hot_hits > 19_500, "{hot_hits}");
+}
+
+#[test]
+fn a_download_takes_no_memory() {
+    let mut memory = Memory::new(64 << 20);
+    assert!((0..200).all(|part| !hits(&mut memory, part, 1 << 20)));
+    assert_eq!(memory.used(), 0);
 }

@@ -12,6 +12,7 @@ mod flows;
 mod gathering;
 mod health;
 mod homes;
+mod kept;
 mod op;
 mod router;
 mod stamps;

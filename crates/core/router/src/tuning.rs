@@ -29,6 +29,8 @@ pub struct Tuning {
     /// A site with fewer peers is reached on their own links. A trunk would merge few of those, and
     /// load two of its peers with all the traffic.
     pub least_trunk_peers: usize,
+    /// The memory in which it keeps the chunks that it reads most. The host knows how much there is.
+    pub cache_bytes: u64,
     /// How a client follows views.
     pub follow: selvedge_view::Tuning,
 }
@@ -46,6 +48,7 @@ impl Default for Tuning {
             backoff: Duration::from_millis(5),
             keep_links: None,
             least_trunk_peers: 5,
+            cache_bytes: 0,
             follow: selvedge_view::Tuning::default(),
         }
     }

@@ -61,7 +61,7 @@ pub struct Settings {
     pub size: Option<u64>,
     /// The most of its disk that it gives to its site's cache, if not the default.
     pub cache_bytes: Option<u64>,
-    /// The memory that it may use. Its copies of roles get two fifths.
+    /// The memory that it may use. Its copies of roles get two fifths, and its gateway's chunks a sixteenth.
     pub memory_bytes: u64,
     /// How long a method may run before it is set aside and the process starts again. Give it only
     /// to a peer that has the process to itself, and runs on the calling thread.
@@ -160,6 +160,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
     tuning.data_plane.total_memory_bytes = settings.memory_bytes;
     tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
+    tuning.router.cache_bytes = (settings.memory_bytes / 16).min(256 << 20);
     let Credentials { may_act_alone, first_joiner, tokens, .. } = credentials;
     let sole = SoleRights { may_act_alone, first_joiner };
     let config = Config {

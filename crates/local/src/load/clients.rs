@@ -52,6 +52,7 @@ impl Clients {
                 // A link to every peer, so that no request waits for a handshake twice.
                 max_links: target.workload.scenario().most_peers() + 1,
                 keep_links: target.keep_links,
+                cache_bytes: target.workload.scenario().client_cache_bytes(),
                 faults: faults.clone(),
                 ..Options::new(target.credentials.clone(), target.seeds.clone())
             };

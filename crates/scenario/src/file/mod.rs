@@ -117,6 +117,10 @@ pub struct Load {
     pub read_recent: f64,
     /// In `run`, the share of requests that go through the gateways of the client's own site.
     pub http: Share,
+    /// The memory in which each client keeps chunks. It has none unless this is given, since one client
+    /// stands for all the callers of its site, who share no memory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub client_cache: Option<Size>,
 }
 
 impl Default for Load {
@@ -130,6 +134,7 @@ impl Default for Load {
             role_skew: 0.0,
             read_recent: 0.0,
             http: Share(0),
+            client_cache: None,
         }
     }
 }
@@ -180,6 +185,7 @@ impl Phase {
         Load {
             rate: self.rate.unwrap_or(load.rate),
             preload_chunks: load.preload_chunks,
+            client_cache: load.client_cache,
             mix: self.mix.unwrap_or(load.mix),
             chunk_sizes: self.chunk_sizes.as_ref().unwrap_or(&load.chunk_sizes).clone(),
             chunk_skew: self.chunk_skew.unwrap_or(load.chunk_skew),
@@ -320,6 +326,11 @@ impl Scenario {
             loads.push((phase.at, phase.applied_to(&loads[loads.len() - 1].1), phase.reshuffle));
         }
         loads
+    }
+
+    /// See [`Load::client_cache`].
+    pub fn client_cache_bytes(&self) -> u64 {
+        self.load.as_ref().and_then(|load| load.client_cache).map_or(0, |size| size.0.into())
     }
 
     /// The sum over the load's phases of `per_request` times the requests in that phase.

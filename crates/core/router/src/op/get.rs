@@ -85,6 +85,11 @@ impl Get {
         }
     }
 
+    /// Whether any cache may answer it.
+    pub fn is_read(&self) -> bool {
+        self.purpose == Purpose::Read
+    }
+
     pub fn is_fill(&self) -> bool {
         self.purpose == Purpose::Fill
     }
@@ -220,7 +225,7 @@ impl Get {
     /// Learns of the site's cache from the answer that brings a chunk of `size`, or its first part.
     pub fn take_hints(&self, run: &mut Run, response: &Response, size: u32) {
         run.homes.on_size(size);
-        if self.purpose == Purpose::Read {
+        if self.is_read() {
             if let Response::Hot { homes } | Response::Cached { homes, .. } = *response {
                 run.homes.on_heat(run.cx.now, self.hash, homes);
             }

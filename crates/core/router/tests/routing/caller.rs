@@ -91,6 +91,12 @@ impl Caller {
         caller
     }
 
+    /// Replaces the router.
+    pub fn restart(&mut self, tuning: Tuning) {
+        self.router = Router::new(&mut self.rng, Some("s0".into()), tuning);
+        self.edit(Vec::new());
+    }
+
     pub fn act(&mut self, act: impl FnOnce(&mut Router, &mut Cx)) {
         let (rng, out, probe) = (&mut self.rng, &mut self.out, &Probe::default());
         let sender = Sender::default();

@@ -9,5 +9,6 @@ mod gathering;
 mod homes;
 mod hosts;
 mod impostors;
+mod kept;
 mod overload;
 mod roles;
